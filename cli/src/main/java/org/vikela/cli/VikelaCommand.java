@@ -1,0 +1,106 @@
+package org.vikela.cli;
+
+import java.util.List;
+import java.util.Objects;
+import org.vikela.cli.analysis.CheckCommand;
+import org.vikela.cli.analysis.ReportCommand;
+import org.vikela.cli.client.FetchCommand;
+import org.vikela.cli.client.InboxCommand;
+import org.vikela.cli.client.OutboxCommand;
+import org.vikela.cli.client.PublishCommand;
+import org.vikela.cli.client.SendCommand;
+import org.vikela.cli.client.StatusCommand;
+import org.vikela.cli.device.InspectCommand;
+import org.vikela.cli.device.NodeCommand;
+import org.vikela.cli.device.ProgramCommand;
+import org.vikela.cli.run.CompareCommand;
+import org.vikela.cli.run.DemoCommand;
+import org.vikela.cli.run.ReplayCommand;
+import org.vikela.cli.run.SimulateCommand;
+import org.vikela.cli.scenario.ScenarioCommand;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.Model.CommandSpec;
+
+/** The {@code vikela} command. Every subcommand gets {@code --help} and {@code --version}. */
+@Command(
+    name = "vikela",
+    description = "An offline message and file network for handsets without cell coverage.",
+    synopsisSubcommandLabel = "COMMAND",
+    exitCodeListHeading = "%nExit status:%n",
+    exitCodeList = {"0:Success", "1:A promise violation or a failed run", "2:Bad input"},
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  vikela demo",
+      "  vikela scenario generate clinic --output runs/clinic",
+      "  vikela simulate runs/clinic --output runs/clinic-result",
+      "  vikela simulate --help"
+    })
+public final class VikelaCommand {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          SimulateCommand.class,
+          ReplayCommand.class,
+          CompareCommand.class,
+          CheckCommand.class,
+          ReportCommand.class,
+          ScenarioCommand.class,
+          ProgramCommand.class,
+          NodeCommand.class,
+          InspectCommand.class,
+          SendCommand.class,
+          InboxCommand.class,
+          OutboxCommand.class,
+          PublishCommand.class,
+          FetchCommand.class,
+          StatusCommand.class,
+          CompletionCommand.class,
+          HelpCommand.class);
+
+  private VikelaCommand() {}
+
+  /** Runs the command and exits with its status. */
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine(selectSubcommands(arguments)).execute(arguments));
+  }
+
+  /** Returns the parser with all subcommands, for execution inside the calling process. */
+  public static CommandLine createCommandLine() {
+    return createCommandLine(SUBCOMMANDS);
+  }
+
+  private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+    CommandLine commandLine = new CommandLine(new VikelaCommand());
+    subcommands.forEach(commandLine::addSubcommand);
+    addStandardOptions(commandLine);
+    ErrorHandler errorHandler = new ErrorHandler();
+    return commandLine
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler(errorHandler)
+        .setExecutionExceptionHandler(errorHandler);
+  }
+
+  /** Returns only the named subcommand, if any: reflection over the others delays start-up. */
+  private static List<Class<?>> selectSubcommands(String[] arguments) {
+    for (Class<?> subcommand : SUBCOMMANDS) {
+      Command command = subcommand.getAnnotation(Command.class);
+      if (arguments.length > 0 && command.name().equals(arguments[0]) && !command.helpCommand()) {
+        return List.of(subcommand);
+      }
+    }
+    return SUBCOMMANDS;
+  }
+
+  private static void addStandardOptions(CommandLine commandLine) {
+    CommandSpec spec = commandLine.getCommandSpec();
+    String version = VikelaCommand.class.getPackage().getImplementationVersion();
+    spec.version("vikela " + Objects.requireNonNullElse(version, "(unpackaged)"));
+    if (spec.findOption("--help") == null) {
+      spec.mixinStandardHelpOptions(true);
+    }
+    commandLine.getSubcommands().values().forEach(VikelaCommand::addStandardOptions);
+  }
+}

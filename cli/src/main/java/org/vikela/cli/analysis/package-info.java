@@ -1,0 +1,5 @@
+/** Commands that read the output of a run. */
+@NullMarked
+package org.vikela.cli.analysis;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,7 @@
+package org.vikela.cli.scenario;
+
+import picocli.CommandLine.Command;
+
+/** The {@code scenario} command. */
+@Command(name = "scenario", description = "Generate, import or validate a scenario.")
+public final class ScenarioCommand {}

@@ -1,0 +1,51 @@
+package org.vikela.scenario;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A whole scenario, or the slice of one machine, in memory.
+ *
+ * @param contacts merged per pair and sorted by start time
+ * @param gatherings sorted by start time
+ * @param notes in row order, like the publications, requests and faults: not sorted by time
+ * @param fileSizes the size in bytes of every title by file id, also in a slice
+ */
+public record Scenario(
+    ScenarioHeader header,
+    List<Contact> contacts,
+    List<Gathering> gatherings,
+    List<Note> notes,
+    List<Publication> publications,
+    Map<String, Long> fileSizes,
+    List<FileRequest> requests,
+    List<Fault> faults) {
+  public Scenario {
+    contacts = List.copyOf(contacts);
+    gatherings = List.copyOf(gatherings);
+    notes = List.copyOf(notes);
+    publications = List.copyOf(publications);
+    fileSizes = Collections.unmodifiableMap(new TreeMap<>(fileSizes));
+    requests = List.copyOf(requests);
+    faults = List.copyOf(faults);
+  }
+
+  /** Returns all devices of the scenario, also in a slice. */
+  public List<DeviceSpec> devices() {
+    return header.devices();
+  }
+
+  public long durationMicros() {
+    return header.durationMicros();
+  }
+
+  public long warmupMicros() {
+    return header.warmupMicros();
+  }
+
+  public Map<String, String> settings() {
+    return header.settings();
+  }
+}

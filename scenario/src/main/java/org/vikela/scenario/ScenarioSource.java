@@ -1,0 +1,77 @@
+package org.vikela.scenario;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+
+/**
+ * A scenario whose tables are streamed from files or from a generator. Every pass over a table
+ * yields the same rows in row order, and throws {@link ScenarioException} at the first invalid row.
+ */
+public interface ScenarioSource {
+  ScenarioHeader getHeader();
+
+  /** Streams the contacts, unsorted and unmerged. */
+  void forEachContact(Consumer<Contact> consumer);
+
+  void forEachAttendance(Consumer<Attendance> consumer);
+
+  void forEachNote(Consumer<Note> consumer);
+
+  void forEachPublication(Consumer<Publication> consumer);
+
+  void forEachRequest(Consumer<FileRequest> consumer);
+
+  void forEachFault(Consumer<Fault> consumer);
+
+  /** Loads the whole scenario. */
+  default Scenario load() {
+    return loadSlice(device -> true);
+  }
+
+  /**
+   * Loads the notes (by sender), publications, requests and faults of the local devices, and every
+   * encounter that includes one. Other devices' traffic is never held; all contacts are held during
+   * the call, at about 100 bytes each.
+   */
+  default Scenario loadSlice(IntPredicate isLocal) {
+    ContactGraph graph = loadContactGraph().selectEncounters(isLocal);
+    List<Publication> publications = collectRows(this::forEachPublication, row -> true);
+    Map<String, Long> fileSizes = new HashMap<>();
+    publications.forEach(row -> fileSizes.put(row.fileId(), row.sizeBytes()));
+    publications.removeIf(row -> !isLocal.test(row.publisher()));
+    return new Scenario(
+        getHeader(),
+        graph.contacts(),
+        graph.gatherings(),
+        collectRows(this::forEachNote, row -> isLocal.test(row.sender())),
+        publications,
+        fileSizes,
+        collectRows(this::forEachRequest, row -> isLocal.test(row.device())),
+        collectRows(this::forEachFault, row -> isLocal.test(row.device())));
+  }
+
+  /** Loads all contacts and gatherings, and no traffic. */
+  default ContactGraph loadContactGraph() {
+    List<Contact> contacts = collectRows(this::forEachContact, row -> true);
+    Contact.sortAndMerge(contacts);
+    List<Attendance> attendances = collectRows(this::forEachAttendance, row -> true);
+    return new ContactGraph(
+        getHeader().devices().size(), contacts, Gathering.groupAttendances(attendances));
+  }
+
+  private static <T> List<T> collectRows(Consumer<Consumer<T>> table, Predicate<T> filter) {
+    List<T> rows = new ArrayList<>();
+    table.accept(
+        row -> {
+          if (filter.test(row)) {
+            rows.add(row);
+          }
+        });
+    return rows;
+  }
+}

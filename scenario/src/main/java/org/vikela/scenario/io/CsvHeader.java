@@ -1,0 +1,73 @@
+package org.vikela.scenario.io;
+
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.vikela.scenario.ScenarioException;
+
+/**
+ * The header row of a table: the first line that names all required columns. It fixes the
+ * delimiter, which spreadsheets choose by locale.
+ */
+record CsvHeader(int lineNumber, char delimiter, List<String> columns) {
+  private static final String DELIMITERS = ",;\t";
+
+  /** Lines above the header, such as a title, are skipped up to this limit. */
+  private static final int MAX_LINE_NUMBER = 20;
+
+  /** Consumes {@code reader} up to the end of the header row. */
+  static CsvHeader readHeader(BufferedReader reader, Path file, Table table) throws IOException {
+    CsvHeader best = new CsvHeader(1, ',', List.of());
+    for (int lineNumber = 1; lineNumber <= MAX_LINE_NUMBER; lineNumber++) {
+      String line = Objects.requireNonNullElse(reader.readLine(), "");
+      for (int index = 0; index < DELIMITERS.length(); index++) {
+        CsvHeader header = parseLine(line, lineNumber, DELIMITERS.charAt(index));
+        if (header.findMissingColumns(table).isEmpty()) {
+          header.rejectDuplicateColumns(file, table);
+          return header;
+        }
+        if (header.findMissingColumns(table).size() < best.findMissingColumns(table).size()) {
+          best = header;
+        }
+      }
+    }
+    throw new ScenarioException(
+        file,
+        best.lineNumber,
+        "missing column %s; expected the header %s, delimited by commas, semicolons or tabs"
+            .formatted(
+                String.join(", ", best.findMissingColumns(table)),
+                String.join(",", table.getRequiredColumns())));
+  }
+
+  private static CsvHeader parseLine(String line, int lineNumber, char delimiter)
+      throws IOException {
+    try (CsvReader<CsvRecord> records =
+        CsvReader.builder().fieldSeparator(delimiter).ofCsvRecord(line)) {
+      List<String> columns =
+          records.stream()
+              .flatMap(record -> record.getFields().stream())
+              .map(name -> name.strip().toLowerCase(Locale.ROOT).replace(' ', '_'))
+              .toList();
+      return new CsvHeader(lineNumber, delimiter, columns);
+    }
+  }
+
+  private List<String> findMissingColumns(Table table) {
+    return table.getRequiredColumns().stream().filter(name -> !columns.contains(name)).toList();
+  }
+
+  private void rejectDuplicateColumns(Path file, Table table) {
+    for (String column : table.getAllColumns()) {
+      if (Collections.frequency(columns, column) > 1) {
+        throw new ScenarioException(file, lineNumber, "duplicate column " + column);
+      }
+    }
+  }
+}

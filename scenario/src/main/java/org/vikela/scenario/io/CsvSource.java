@@ -1,0 +1,119 @@
+package org.vikela.scenario.io;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.vikela.scenario.Attendance;
+import org.vikela.scenario.Contact;
+import org.vikela.scenario.DeviceSpec;
+import org.vikela.scenario.Fault;
+import org.vikela.scenario.FileRequest;
+import org.vikela.scenario.Note;
+import org.vikela.scenario.Publication;
+import org.vikela.scenario.ScenarioException;
+import org.vikela.scenario.ScenarioHeader;
+import org.vikela.scenario.ScenarioSource;
+
+/** Streams the CSV files of a scenario directory. */
+final class CsvSource implements ScenarioSource {
+  private final Path directory;
+  private final ScenarioHeader header;
+  private final RowParser parser;
+
+  CsvSource(Path directory, ScenarioHeader header) {
+    this.directory = directory;
+    this.header = header;
+    parser = new RowParser(header.devices());
+  }
+
+  static List<DeviceSpec> readDevices(Path directory) {
+    Map<String, DeviceSpec> devices = new LinkedHashMap<>();
+    forEachRow(
+        directory,
+        Table.DEVICES,
+        row -> {
+          DeviceSpec device = RowParser.parseDevice(row);
+          if (devices.put(device.id(), device) != null) {
+            throw row.createFieldError("device_id", "is a duplicate");
+          }
+        });
+    if (devices.isEmpty()) {
+      throw new ScenarioException(
+          directory.resolve(Table.DEVICES.getFileName()).toString(), "no devices");
+    }
+    return List.copyOf(devices.values());
+  }
+
+  @Override
+  public ScenarioHeader getHeader() {
+    return header;
+  }
+
+  @Override
+  public void forEachContact(Consumer<Contact> consumer) {
+    forEachRow(directory, Table.CONTACTS, row -> consumer.accept(parser.parseContact(row)));
+  }
+
+  @Override
+  public void forEachAttendance(Consumer<Attendance> consumer) {
+    forEachRow(directory, Table.GATHERINGS, row -> consumer.accept(parser.parseAttendance(row)));
+  }
+
+  @Override
+  public void forEachNote(Consumer<Note> consumer) {
+    forEachRow(directory, Table.NOTES, row -> consumer.accept(parser.parseNote(row)));
+  }
+
+  @Override
+  public void forEachPublication(Consumer<Publication> consumer) {
+    Map<String, Long> fileSizes = new HashMap<>();
+    forEachRow(
+        directory,
+        Table.FILES,
+        row -> {
+          Publication publication = parser.parsePublication(row);
+          long expectedBytes =
+              fileSizes.computeIfAbsent(publication.fileId(), fileId -> publication.sizeBytes());
+          if (publication.sizeBytes() != expectedBytes) {
+            throw row.createFieldError(
+                "size_bytes",
+                "differs from " + expectedBytes + " in an earlier row with this file_id");
+          }
+          consumer.accept(publication);
+        });
+  }
+
+  @Override
+  public void forEachRequest(Consumer<FileRequest> consumer) {
+    Set<String> fileIds = new HashSet<>();
+    forEachPublication(publication -> fileIds.add(publication.fileId()));
+    forEachRow(
+        directory,
+        Table.REQUESTS,
+        row -> {
+          FileRequest request = parser.parseRequest(row);
+          if (!fileIds.contains(request.fileId())) {
+            throw row.createFieldError("file_id", "is an unknown file: it is not in files.csv");
+          }
+          consumer.accept(request);
+        });
+  }
+
+  @Override
+  public void forEachFault(Consumer<Fault> consumer) {
+    forEachRow(directory, Table.FAULTS, row -> consumer.accept(parser.parseFault(row)));
+  }
+
+  private static void forEachRow(Path directory, Table table, Consumer<CsvRow> consumer) {
+    Optional<Path> file = table.findFile(directory);
+    if (file.isPresent() || table.isRequired()) {
+      CsvRow.forEachRow(file.orElse(directory.resolve(table.getFileName())), table, consumer);
+    }
+  }
+}

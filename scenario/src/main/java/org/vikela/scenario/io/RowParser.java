@@ -1,0 +1,147 @@
+package org.vikela.scenario.io;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.vikela.scenario.Attendance;
+import org.vikela.scenario.Contact;
+import org.vikela.scenario.DeviceSpec;
+import org.vikela.scenario.Fault;
+import org.vikela.scenario.FaultKind;
+import org.vikela.scenario.FileRequest;
+import org.vikela.scenario.Micros;
+import org.vikela.scenario.Note;
+import org.vikela.scenario.Publication;
+
+/** Converts and validates the rows of each table. */
+final class RowParser {
+  private static final long MAX_BYTES = 1L << 50;
+  private static final long MAX_DRIFT_PPM = 100_000;
+  private static final List<String> PRIORITIES = List.of("urgent", "routine");
+  private static final List<FaultKind> FAULT_KINDS = List.of(FaultKind.values());
+
+  private final Map<String, Integer> deviceIndexes = new HashMap<>();
+
+  RowParser(List<DeviceSpec> devices) {
+    devices.forEach(device -> deviceIndexes.put(device.id(), deviceIndexes.size()));
+  }
+
+  static DeviceSpec parseDevice(CsvRow row) {
+    return new DeviceSpec(
+        row.getText("device_id"),
+        row.getOptionalText("village"),
+        row.getOptionalText("role"),
+        row.hasValue("clock_drift_ppm")
+            ? row.getNumber("clock_drift_ppm", -MAX_DRIFT_PPM, MAX_DRIFT_PPM)
+            : 0,
+        row.hasValue("clock_offset_s") ? row.getSignedMicros("clock_offset_s") : 0,
+        row.hasValue("cache_bytes")
+            ? OptionalLong.of(row.getInteger("cache_bytes", 0, MAX_BYTES))
+            : OptionalLong.empty());
+  }
+
+  Contact parseContact(CsvRow row) {
+    long startMicros = row.getMicros("start_s");
+    int deviceA = getDevice(row, "device_a");
+    int deviceB = getDevice(row, "device_b");
+    if (deviceA == deviceB) {
+      throw row.createFieldError("device_b", "equals device_a");
+    }
+    long bytesPerSecond =
+        row.hasValue("bytes_per_s")
+            ? Math.round(row.getNumber("bytes_per_s", 1, MAX_BYTES))
+            : Contact.DEFAULT_RATE;
+    return new Contact(
+        startMicros, getEndMicros(row, startMicros), deviceA, deviceB, bytesPerSecond);
+  }
+
+  Attendance parseAttendance(CsvRow row) {
+    long startMicros = row.getMicros("start_s");
+    return new Attendance(
+        startMicros,
+        getEndMicros(row, startMicros),
+        getDevice(row, "device_id"),
+        row.getText("place"));
+  }
+
+  Note parseNote(CsvRow row) {
+    int sender = getDevice(row, "sender");
+    int destination = getDevice(row, "destination");
+    if (sender == destination) {
+      throw row.createFieldError("destination", "equals sender");
+    }
+    return new Note(
+        row.rowIndex(),
+        row.getMicros("time_s"),
+        sender,
+        destination,
+        (int) row.getInteger("size_bytes", 0, Note.MAX_SIZE_BYTES),
+        row.getChoice("priority", PRIORITIES).equals("urgent"),
+        getTtlMicros(row));
+  }
+
+  Publication parsePublication(CsvRow row) {
+    return new Publication(
+        row.rowIndex(),
+        row.getMicros("time_s"),
+        row.getText("file_id"),
+        getDevice(row, "publisher"),
+        row.getInteger("size_bytes", 1, MAX_BYTES),
+        row.hasValue("ttl_s") ? OptionalLong.of(getTtlMicros(row)) : OptionalLong.empty());
+  }
+
+  FileRequest parseRequest(CsvRow row) {
+    return new FileRequest(
+        row.rowIndex(),
+        row.getMicros("time_s"),
+        getDevice(row, "device_id"),
+        row.getText("file_id"),
+        getTtlMicros(row));
+  }
+
+  Fault parseFault(CsvRow row) {
+    FaultKind kind = row.getChoice("kind", FAULT_KINDS);
+    long valueMicros =
+        switch (kind) {
+          case CLOCK_STEP -> row.getSignedMicros("value");
+          case DISK_ROLLBACK -> row.getMicros("value");
+          default -> 0;
+        };
+    long durationMicros =
+        kind == FaultKind.CLOCK_STEP && !row.hasValue("duration_s")
+            ? 0
+            : row.getMicros("duration_s");
+    return new Fault(
+        row.rowIndex(),
+        row.getMicros("time_s"),
+        getDevice(row, "device_id"),
+        kind,
+        durationMicros,
+        valueMicros);
+  }
+
+  private int getDevice(CsvRow row, String column) {
+    Integer index = deviceIndexes.get(row.getText(column));
+    if (index == null) {
+      throw row.createFieldError(column, "is an unknown device: it is not in devices.csv");
+    }
+    return index;
+  }
+
+  private static long getEndMicros(CsvRow row, long startMicros) {
+    long endMicros = row.getMicros("end_s");
+    if (endMicros < startMicros) {
+      throw row.createFieldError("end_s", "is before start_s " + Micros.formatSeconds(startMicros));
+    }
+    return endMicros;
+  }
+
+  private static long getTtlMicros(CsvRow row) {
+    long ttlMicros = row.getMicros("ttl_s");
+    if (ttlMicros == 0) {
+      throw row.createFieldError("ttl_s", "is not positive");
+    }
+    return ttlMicros;
+  }
+}

@@ -1,0 +1,5 @@
+/** Reads, validates and writes scenario directories. */
+@NullMarked
+package org.vikela.scenario.io;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,130 @@
+package org.vikela.core;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.Identity;
+import org.vikela.core.kernel.DeviceClock;
+import org.vikela.core.kernel.DeviceSettings;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.RequestRejectedException;
+import org.vikela.core.kernel.Timers;
+import org.vikela.core.platform.DeviceOutput;
+import org.vikela.core.platform.Platform;
+import org.vikela.core.platform.RadioCommand;
+import org.vikela.core.platform.RadioEvent;
+import org.vikela.core.platform.Reading;
+import org.vikela.core.platform.StoreFullException;
+import org.vikela.core.session.StaleStoreException;
+
+/**
+ * One handset as a deterministic state machine. It starts no thread and reads no clock; the host
+ * calls it from one thread at a time. Nothing leaves a call before the writes it depends on are
+ * durable.
+ */
+public final class Device {
+  /** After a commit fails for lack of space, timers wait this long before they try again. */
+  private static final long FULL_STORE_RETRY_MICROS = 5 * Micros.MINUTE;
+
+  private final Identity identity;
+  private final DeviceSettings settings;
+  private final Platform platform;
+  private final DeviceClock clock;
+  private final long firstIncarnation;
+  private @Nullable Services services;
+  private long timersHeldUntilMicros = Long.MIN_VALUE;
+
+  /**
+   * Creates a device after a boot. It loads its state, and fences itself if the store is old or
+   * empty, in the first {@link #step} or {@link #call}.
+   */
+  public Device(Identity identity, DeviceSettings settings, Platform platform, Reading reading) {
+    PolicyCatalog.validate(settings.policies());
+    this.identity = identity;
+    this.settings = settings;
+    this.platform = platform;
+    firstIncarnation = identity.getMember().getFirstIncarnation();
+    clock = Kernel.resumeClock(platform.store(), reading);
+  }
+
+  /**
+   * Handles {@code events}, then the timers that are due. The host calls this after boot, for radio
+   * events, at {@link DeviceOutput#nextTimerMicros}, and after each {@link #call} that may have
+   * changed state. A full store drops the open links and is otherwise survived.
+   */
+  public DeviceOutput step(Reading reading, List<RadioEvent> events) {
+    try {
+      return call(reading, running -> runStep(running, events)).drainOutput(timersHeldUntilMicros);
+    } catch (StaleStoreException e) {
+      platform.counter().write(e.getWitnessedCommitNumber());
+      return step(reading, Collections.emptyList());
+    } catch (StoreFullException e) {
+      long retryMicros = reading.monotonicMicros() + FULL_STORE_RETRY_MICROS;
+      if (timersHeldUntilMicros == retryMicros) {
+        return new DeviceOutput(List.of(new RadioCommand.Reset()), retryMicros, 0);
+      }
+      timersHeldUntilMicros = retryMicros;
+      return step(reading, Collections.emptyList());
+    }
+  }
+
+  /**
+   * Runs an app's {@code action} as one transaction, and returns its result once that is durable.
+   * This is the only path to a commit. If anything fails, the heap state is discarded, with its
+   * unsent frames, and loaded again from the store by the next call.
+   *
+   * @throws RequestRejectedException if {@code action} was refused
+   * @throws StoreFullException if the transaction did not fit; nothing was saved
+   */
+  public <T extends @Nullable Object> T call(Reading reading, Function<Services, T> action) {
+    clock.advance(reading);
+    Services running = services != null ? services : loadServices();
+    services = null;
+    try {
+      T result = action.apply(running);
+      if (running.kernel().commit()) {
+        timersHeldUntilMicros = Long.MIN_VALUE;
+      }
+      services = running;
+      return result;
+    } catch (RequestRejectedException e) {
+      if (!running.kernel().getTransaction().isCommitRequired()) {
+        services = running;
+      }
+      throw e;
+    }
+  }
+
+  /** Commits the age clock and learned state. A host calls this before an orderly shutdown. */
+  public void saveSoftState(Reading reading) {
+    call(
+        reading,
+        running -> {
+          running.kernel().getTransaction().requireCommit();
+          return running;
+        });
+  }
+
+  private Services loadServices() {
+    Kernel kernel = new Kernel(platform, settings, clock, firstIncarnation);
+    kernel.submit(new RadioCommand.Reset());
+    Services loaded = Services.load(kernel, identity);
+    kernel.commit();
+    return loaded;
+  }
+
+  private Kernel runStep(Services running, List<RadioEvent> events) {
+    events.forEach(running::dispatch);
+    Timers timers = running.kernel().getTimers();
+    boolean timersHeld = clock.getMonotonicMicros() < timersHeldUntilMicros;
+    do {
+      if (!timersHeld) {
+        timers.runDueTimers();
+      }
+      running.sessions().flush();
+    } while (!timersHeld && timers.getNextDueMicros() <= clock.getMonotonicMicros());
+    return running.kernel();
+  }
+}

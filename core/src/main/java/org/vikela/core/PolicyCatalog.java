@@ -1,0 +1,65 @@
+package org.vikela.core;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.crowd.Crowd;
+import org.vikela.core.discovery.Discovery;
+import org.vikela.core.file.FileLibrary;
+import org.vikela.core.kernel.Parameter;
+import org.vikela.core.kernel.Policies;
+import org.vikela.core.message.Messages;
+import org.vikela.core.routing.Routing;
+
+/** The policies and parameters that this library has. */
+public final class PolicyCatalog {
+  private PolicyCatalog() {}
+
+  /** Returns every parameter by its key. */
+  public static Map<String, Parameter> getParameters() {
+    Map<String, Parameter> parameters = new TreeMap<>();
+    for (List<Parameter> group :
+        List.of(
+            Discovery.PARAMETERS,
+            Routing.PARAMETERS,
+            Messages.PARAMETERS,
+            FileLibrary.PARAMETERS,
+            Crowd.PARAMETERS)) {
+      group.forEach(parameter -> parameters.put(parameter.key(), parameter));
+    }
+    return parameters;
+  }
+
+  /** Throws an {@link IllegalArgumentException} that names the first unknown or invalid setting. */
+  public static void validate(Policies policies) {
+    requireKnown("routing", policies.routing(), Routing.POLICY_NAMES);
+    requireKnown("listening", policies.listening(), Discovery.POLICY_NAMES);
+    requireKnown("caching", policies.caching(), FileLibrary.POLICY_NAMES);
+    requireKnown("crowd", policies.crowd(), Crowd.POLICY_NAMES);
+    Map<String, Parameter> parameters = getParameters();
+    policies.overrides().forEach((key, value) -> requireInRange(key, value, parameters.get(key)));
+  }
+
+  private static void requireInRange(String key, double value, @Nullable Parameter parameter) {
+    if (parameter == null) {
+      throw new IllegalArgumentException("unknown setting '" + key + "'");
+    }
+    if (!(value >= parameter.minimum() && value <= parameter.maximum())) {
+      throw new IllegalArgumentException(
+          key
+              + " must be from "
+              + parameter.minimum()
+              + " to "
+              + parameter.maximum()
+              + ", got "
+              + value);
+    }
+  }
+
+  private static void requireKnown(String key, String name, List<String> names) {
+    if (!names.contains(name)) {
+      throw new IllegalArgumentException(key + " must be one of " + names + ", got '" + name + "'");
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package org.vikela.core;
+
+import org.vikela.core.crowd.Crowd;
+import org.vikela.core.discovery.Discovery;
+import org.vikela.core.file.FileLibrary;
+import org.vikela.core.identity.Identity;
+import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.message.Messages;
+import org.vikela.core.platform.RadioEvent;
+import org.vikela.core.routing.Routing;
+import org.vikela.core.session.Sessions;
+
+/** The features of a running device. An app uses them only inside {@link Device#call}. */
+public record Services(
+    Kernel kernel,
+    Membership membership,
+    Sessions sessions,
+    Discovery discovery,
+    Messages messages,
+    FileLibrary files,
+    Crowd crowd) {
+  /** Loads every feature's state from the store. */
+  static Services load(Kernel kernel, Identity identity) {
+    Membership membership = new Membership(identity, kernel.getTransaction());
+    Sessions sessions = new Sessions(kernel, membership);
+    Discovery discovery = new Discovery(kernel, membership, sessions);
+    Routing routing = new Routing(kernel, membership, sessions);
+    Messages messages = new Messages(kernel, membership, sessions, discovery, routing);
+    FileLibrary files = new FileLibrary(kernel, membership, sessions, discovery);
+    Crowd crowd =
+        new Crowd(
+            kernel, membership, sessions, new Crowd.Features(discovery, routing, messages, files));
+    return new Services(kernel, membership, sessions, discovery, messages, files, crowd);
+  }
+
+  void dispatch(RadioEvent event) {
+    if (event instanceof RadioEvent.BroadcastReceived burst) {
+      crowd.onBroadcastReceived(burst);
+    } else if (event instanceof RadioEvent.BroadcastCompleted) {
+      crowd.onBroadcastCompleted();
+    } else {
+      sessions.onEvent(event);
+    }
+  }
+}

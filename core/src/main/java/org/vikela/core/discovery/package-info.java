@@ -1,0 +1,5 @@
+/** When to listen and beacon, and how much energy other features may spend. */
+@NullMarked
+package org.vikela.core.discovery;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,61 @@
+package org.vikela.core.identity;
+
+import java.nio.charset.StandardCharsets;
+import org.bouncycastle.math.ec.rfc7748.X25519;
+import org.bouncycastle.math.ec.rfc8032.Ed25519;
+import org.vikela.core.wire.MalformedDataException;
+
+/** The secret keys of a handset or of a programme, all derived from one 32-byte seed. */
+public final class PrivateKeys {
+  public static final int SEED_BYTES = 32;
+
+  private final byte[] seed;
+  private final byte[] agreementKey;
+  private final byte[] signingKey;
+  private final PublicKeys publicKeys =
+      new PublicKeys(new byte[PublicKeys.KEY_BYTES], new byte[PublicKeys.KEY_BYTES]);
+
+  public PrivateKeys(byte[] seed) {
+    if (seed.length != SEED_BYTES) {
+      throw new MalformedDataException(
+          "a key seed has " + SEED_BYTES + " bytes, got " + seed.length);
+    }
+    this.seed = seed.clone();
+    agreementKey = deriveSecret("agreement");
+    signingKey = deriveSecret("signing");
+    X25519.generatePublicKey(agreementKey, 0, publicKeys.agreementKey(), 0);
+    Ed25519.generatePublicKey(signingKey, 0, publicKeys.signingKey(), 0);
+  }
+
+  public PublicKeys getPublicKeys() {
+    return publicKeys;
+  }
+
+  /** Returns the X25519 private key, for HPKE. */
+  public byte[] getAgreementKey() {
+    return agreementKey.clone();
+  }
+
+  /** Returns 32 secret bytes that are independent for each {@code purpose}. */
+  public byte[] deriveSecret(String purpose) {
+    return Hashes.computeHmac(seed, purpose.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Signs {@code data}; the signature is valid for this {@code purpose} only. */
+  public byte[] sign(String purpose, byte[] data) {
+    byte[] message = PublicKeys.bindPurpose(purpose, data);
+    byte[] signature = new byte[PublicKeys.SIGNATURE_BYTES];
+    Ed25519.sign(
+        signingKey, 0, publicKeys.signingKey(), 0, message, 0, message.length, signature, 0);
+    return signature;
+  }
+
+  /** Returns the key that only this handset and {@code peer} can compute; one X25519 operation. */
+  public byte[] derivePairKey(PublicKeys peer) {
+    byte[] shared = new byte[PublicKeys.KEY_BYTES];
+    if (!X25519.calculateAgreement(agreementKey, 0, peer.agreementKey(), 0, shared, 0)) {
+      throw new MalformedDataException("the peer's agreement key has low order");
+    }
+    return Hashes.computeHmac("vikela pair key".getBytes(StandardCharsets.UTF_8), shared);
+  }
+}

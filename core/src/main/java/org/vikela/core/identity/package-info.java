@@ -1,0 +1,5 @@
+/** Keys, the signed roster, and each device's view of who is enrolled. */
+@NullMarked
+package org.vikela.core.identity;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,4 @@
+package org.vikela.core.platform;
+
+/** The ports that a device calls. Clocks, battery and radio reach it as step arguments instead. */
+public record Platform(Store store, CommitCounter counter, Entropy entropy) {}

@@ -1,0 +1,14 @@
+package org.vikela.core.platform;
+
+/** A device's flash: an ordered key-value store with atomic, durable commits. */
+public interface Store extends StoreReader {
+  /**
+   * Applies {@code batch} atomically and returns after it would survive a power loss.
+   *
+   * @throws StoreFullException if nothing was applied because there is no space
+   */
+  void commit(WriteBatch batch);
+
+  /** Returns about how many more bytes fit. Cheap enough to call at every step. */
+  long getFreeBytes();
+}

@@ -1,0 +1,12 @@
+package org.vikela.core.platform;
+
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Read access to a device's flash. Callers do not modify the returned arrays. */
+public interface StoreReader {
+  byte @Nullable [] get(Table table, byte[] key);
+
+  /** Visits every key and value of {@code table} in unsigned lexicographic key order. */
+  void scan(Table table, BiConsumer<byte[], byte[]> visitor);
+}

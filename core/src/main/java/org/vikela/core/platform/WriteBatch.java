@@ -1,0 +1,15 @@
+package org.vikela.core.platform;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One atomic transaction. The store may keep the arrays; nobody modifies them.
+ *
+ * @param events what the writes mean for the promises; a host that records a history stores them
+ *     atomically with the writes, and others ignore them
+ */
+public record WriteBatch(List<Write> writes, List<AuditEvent> events) {
+  /** Puts {@code value}, or deletes {@code key} if {@code value} is null. */
+  public record Write(Table table, byte[] key, byte @Nullable [] value) {}
+}

@@ -1,0 +1,11 @@
+package org.vikela.core.session;
+
+/** The features that share a session, in the order in which they open and send bulk data. */
+public enum Channel {
+  ROSTER,
+  ROUTING,
+  MESSAGE,
+  DISCOVERY,
+  CROWD,
+  FILE
+}

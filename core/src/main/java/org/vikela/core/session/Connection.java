@@ -1,0 +1,98 @@
+package org.vikela.core.session;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Timers;
+import org.vikela.core.platform.RadioCommand;
+import org.vikela.core.platform.RadioEvent;
+import org.vikela.core.wire.MalformedDataException;
+
+/** The life of one link: handshake, session, inactivity timeout and close. */
+final class Connection {
+  private static final long INACTIVITY_TIMEOUT_MICROS = 30 * Micros.SECOND;
+
+  private final Kernel kernel;
+  private final Link link;
+  private final Handshake handshake;
+  private final Timers.Timer inactivityTimer;
+  private @Nullable Session session;
+  private boolean aborted;
+
+  Connection(Handshake.Context context, RadioEvent.LinkOpened opened) {
+    kernel = context.kernel();
+    link = new Link(opened);
+    handshake = new Handshake(context, link);
+    inactivityTimer = kernel.getTimers().createTimer(this::abort);
+    inactivityTimer.scheduleAfter(INACTIVITY_TIMEOUT_MICROS);
+  }
+
+  Link getLink() {
+    return link;
+  }
+
+  @Nullable Session getSession() {
+    return session;
+  }
+
+  /** Reads {@code frames}, and calls {@code onAuthenticated} if they complete the handshake. */
+  void onFrames(List<byte[]> frames, Consumer<Session> onAuthenticated) {
+    inactivityTimer.scheduleAfter(INACTIVITY_TIMEOUT_MICROS);
+    try {
+      for (int index = 0; index < frames.size() && !aborted; index++) {
+        if (session != null) {
+          session.onFrame(frames.get(index));
+          continue;
+        }
+        Handshake.Result result = handshake.onFrame(frames.get(index));
+        if (result != null) {
+          session = new Session(link, result);
+          onAuthenticated.accept(session);
+        }
+      }
+    } catch (MalformedDataException e) {
+      abort();
+    }
+  }
+
+  void onSendCompleted() {
+    inactivityTimer.scheduleAfter(INACTIVITY_TIMEOUT_MICROS);
+    if (session != null) {
+      session.onSendCompleted();
+    }
+  }
+
+  /** Closes the link at the end of this step, and sends nothing more. */
+  void abort() {
+    aborted = true;
+  }
+
+  boolean isAborted() {
+    return aborted;
+  }
+
+  boolean isFlushNeeded() {
+    return aborted || (session != null && session.isFlushNeeded());
+  }
+
+  /** Submits this step's frames, and returns whether the link stays open. */
+  boolean flush() {
+    if (!aborted) {
+      link.flush(kernel, session != null && session.isFlushNeeded() && session.flush());
+    }
+    boolean closing = aborted || (session != null && session.isClosing());
+    if (closing) {
+      kernel.submit(new RadioCommand.Close(link.getId()));
+    }
+    return !closing;
+  }
+
+  void onClosed() {
+    inactivityTimer.cancel();
+    if (session != null) {
+      session.onClosed();
+    }
+  }
+}

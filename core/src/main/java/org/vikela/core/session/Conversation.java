@@ -1,0 +1,40 @@
+package org.vikela.core.session;
+
+import org.vikela.core.wire.ByteReader;
+
+/** One feature's state in one session. The session may end between any two calls. */
+@FunctionalInterface
+public interface Conversation {
+  /**
+   * Handles one message; each arrives at most once and in order. A {@code MalformedDataException}
+   * closes the session and the step still commits, so state must be consistent wherever it is
+   * thrown.
+   */
+  void onMessage(ByteReader message);
+
+  /**
+   * Called at the end of a step in which the session was active and no bulk batch is on the air.
+   * Sends about a second of data at most, so that urgent messages never wait longer.
+   *
+   * @return whether a batch was sent; the next call then follows its transmission
+   */
+  default boolean sendBulk() {
+    return false;
+  }
+
+  /**
+   * Returns whether to keep the link open although nothing is in flight. Waiting for a reply that
+   * the peer sends in the step that reads the request does not need this.
+   */
+  default boolean isBusy() {
+    return false;
+  }
+
+  /**
+   * Ends the conversation.
+   *
+   * @param acknowledged whether the peer is known to have handled every message sent to it, as it
+   *     is at both ends of a session that closed because it was idle
+   */
+  default void onClosed(boolean acknowledged) {}
+}

@@ -1,0 +1,57 @@
+package org.vikela.core.session;
+
+import java.security.GeneralSecurityException;
+import javax.crypto.AEADBadTagException;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import org.vikela.core.platform.Frame;
+import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.MalformedDataException;
+
+/**
+ * AES-GCM for one direction of a session. The nonce is the frame's position, so a repeated,
+ * dropped, reordered or altered frame fails authentication.
+ */
+final class FrameCipher {
+  private static final int TAG_BYTES = 12;
+  private static final int NONCE_BYTES = 12;
+  private static final int KEY_BYTES = 16;
+
+  private final SecretKeySpec key;
+  private final Cipher cipher;
+  private long frameCount;
+
+  /** Uses the half of {@code sessionKey} that belongs to frames sent by one end. */
+  FrameCipher(byte[] sessionKey, boolean sentByInitiator) {
+    key = new SecretKeySpec(sessionKey, sentByInitiator ? 0 : KEY_BYTES, KEY_BYTES, "AES");
+    try {
+      cipher = Cipher.getInstance("AES/GCM/NoPadding");
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("the platform has no AES-GCM", e);
+    }
+  }
+
+  byte[] encrypt(byte[] plaintext) {
+    return transform(Cipher.ENCRYPT_MODE, plaintext);
+  }
+
+  byte[] decrypt(byte[] frame) {
+    if (frame.length < TAG_BYTES || frame.length > Frame.MAX_UNICAST_BYTES) {
+      throw new MalformedDataException("frame size " + frame.length + " is out of range");
+    }
+    return transform(Cipher.DECRYPT_MODE, frame);
+  }
+
+  private byte[] transform(int mode, byte[] input) {
+    byte[] nonce = new ByteWriter(NONCE_BYTES).writeInt(0).writeLong(frameCount++).toByteArray();
+    try {
+      cipher.init(mode, key, new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce));
+      return cipher.doFinal(input);
+    } catch (AEADBadTagException e) {
+      throw new MalformedDataException("frame " + frameCount + " failed authentication");
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("AES-GCM failed", e);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package org.vikela.core.session;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.vikela.core.platform.Frame;
+import org.vikela.core.wire.ByteWriter;
+
+/** Packs one step's messages into encrypted frames, small enough that a cut loses little. */
+final class FramePacker {
+  private static final int TARGET_AIR_BYTES = 32 << 10;
+  private static final int MAX_HEADER_BYTES = 5;
+
+  private record Message(Channel channel, ByteWriter content, int payloadBytes, int paddingBytes) {}
+
+  private final Link link;
+  private final FrameCipher cipher;
+  private final List<Message> messages = new ArrayList<>();
+
+  FramePacker(Link link, FrameCipher cipher) {
+    this.link = link;
+    this.cipher = cipher;
+  }
+
+  void add(Channel channel, ByteWriter content, int payloadBytes, int paddingBytes) {
+    messages.add(new Message(channel, content, payloadBytes, paddingBytes));
+  }
+
+  boolean isEmpty() {
+    return messages.isEmpty();
+  }
+
+  /**
+   * Queues at least one frame. Each starts with {@code receivedCount} and an idle bit, which only
+   * the last one may set.
+   */
+  void flush(long receivedCount, boolean idle) {
+    int start = 0;
+    do {
+      int end = start;
+      for (int airBytes = 0; end < messages.size(); end++) {
+        airBytes += messages.get(end).content().size() + messages.get(end).paddingBytes();
+        if (airBytes > TARGET_AIR_BYTES && end > start) {
+          break;
+        }
+      }
+      enqueueFrame(
+          (receivedCount << 1) | (idle && end == messages.size() ? 1 : 0),
+          messages.subList(start, end));
+      start = end;
+    } while (start < messages.size());
+    messages.clear();
+  }
+
+  private void enqueueFrame(long status, List<Message> batch) {
+    int capacity = MAX_HEADER_BYTES;
+    int payloadBytes = 0;
+    int paddingBytes = 0;
+    for (Message message : batch) {
+      capacity += MAX_HEADER_BYTES + message.content().size();
+      payloadBytes += message.payloadBytes();
+      paddingBytes += message.paddingBytes();
+    }
+    ByteWriter plaintext = new ByteWriter(capacity).writeVarint(status);
+    for (Message message : batch) {
+      plaintext.writeByte(message.channel().ordinal()).writeSection(message.content());
+    }
+    link.enqueue(new Frame(cipher.encrypt(plaintext.toByteArray()), paddingBytes, payloadBytes));
+  }
+}

@@ -1,0 +1,16 @@
+package org.vikela.core.session;
+
+import org.vikela.core.identity.Member;
+import org.vikela.core.platform.RadioEvent;
+import org.vikela.core.wire.ByteReader;
+
+/**
+ * The latest beacon of an enrolled device. Beacons are not authenticated: they may steer energy and
+ * connections, never a promise.
+ */
+public record Neighbor(Member member, RadioEvent.BeaconHeard beacon) {
+  /** Returns the content of {@code section}, which is empty if the sender set none. */
+  public ByteReader readSection(BeaconSection section) {
+    return BeaconCodec.readSection(beacon.payload(), section);
+  }
+}

@@ -1,0 +1,171 @@
+package org.vikela.core.session;
+
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.vikela.core.identity.Member;
+import org.vikela.core.platform.Frame;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+
+/**
+ * An authenticated, encrypted, ordered exchange of messages with one peer. It closes by itself when
+ * both ends are idle and no message is in flight, because an open link costs energy.
+ */
+public final class Session {
+  /** The limit on one message, padding included. */
+  public static final int MAX_MESSAGE_BYTES = Frame.MAX_UNICAST_BYTES - 64;
+
+  private static final Channel[] CHANNELS = Channel.values();
+
+  private final Link link;
+  private final Handshake.Result handshake;
+  private final FramePacker packer;
+  private final Map<Channel, Conversation> conversations = new EnumMap<>(Channel.class);
+  private long sentCount;
+  private long receivedCount;
+  private long acknowledgedCount;
+
+  /** The received count with which this end last announced that it was idle, or -1. */
+  private long announcedIdleCount = -1;
+
+  private boolean peerIdle;
+  private boolean bulkInFlight;
+  private boolean flushNeeded = true;
+  private boolean closing;
+
+  Session(Link link, Handshake.Result handshake) {
+    this.link = link;
+    this.handshake = handshake;
+    packer = new FramePacker(link, handshake.keys().outbound());
+  }
+
+  public Member getPeer() {
+    return handshake.keys().peer();
+  }
+
+  public long getPeerIncarnation() {
+    return handshake.peerIncarnation();
+  }
+
+  public boolean isInitiator() {
+    return link.isInitiator();
+  }
+
+  /** Sends a control message after this step's commit. The caller gives up {@code message}. */
+  public void send(Channel channel, ByteWriter message) {
+    send(channel, message, 0, 0);
+  }
+
+  /**
+   * Sends a message with note or chunk bodies.
+   *
+   * @param payloadBytes the size of the bodies, {@code paddingBytes} included
+   * @param paddingBytes bytes that a scaled run charges for beyond the size of {@code message}
+   */
+  public void send(Channel channel, ByteWriter message, int payloadBytes, int paddingBytes) {
+    if (message.size() + paddingBytes > MAX_MESSAGE_BYTES) {
+      throw new IllegalStateException(
+          "a "
+              + channel
+              + " message of "
+              + (message.size() + paddingBytes)
+              + " bytes exceeds "
+              + MAX_MESSAGE_BYTES);
+    }
+    packer.add(channel, message, payloadBytes, paddingBytes);
+    sentCount++;
+    flushNeeded = true;
+  }
+
+  /** Returns how many messages have been sent, on all channels. */
+  public long getSentCount() {
+    return sentCount;
+  }
+
+  /** Returns how many of the sent messages the peer is known to have handled and committed. */
+  public long getAcknowledgedCount() {
+    return acknowledgedCount;
+  }
+
+  /** Polls {@code sendBulk} and {@code isBusy} at the end of this step. */
+  public void requestPoll() {
+    flushNeeded = true;
+  }
+
+  /** Closes the link after the messages sent so far. */
+  public void close() {
+    closing = true;
+    flushNeeded = true;
+  }
+
+  int getPeerRosterVersion() {
+    return handshake.keys().peerRosterVersion();
+  }
+
+  void open(Map<Channel, Protocol> protocols) {
+    protocols.forEach((channel, protocol) -> conversations.put(channel, protocol.open(this)));
+  }
+
+  void onFrame(byte[] frame) {
+    ByteReader reader = new ByteReader(handshake.keys().inbound().decrypt(frame));
+    long status = reader.readVarint();
+    acknowledgedCount = Math.min(sentCount, status >>> 1);
+    peerIdle = (status & 1) != 0;
+    flushNeeded = true;
+    while (reader.hasRemaining() && !closing) {
+      Conversation conversation =
+          conversations.get(CHANNELS[reader.readBounded(CHANNELS.length - 1)]);
+      ByteReader message = reader.readSection();
+      if (conversation != null) {
+        conversation.onMessage(message);
+      }
+      receivedCount++;
+    }
+  }
+
+  void onSendCompleted() {
+    bulkInFlight = false;
+    flushNeeded = true;
+  }
+
+  boolean isFlushNeeded() {
+    return flushNeeded;
+  }
+
+  boolean isClosing() {
+    return closing;
+  }
+
+  /** Queues this step's frames on the link, and returns whether they include a bulk batch. */
+  boolean flush() {
+    boolean bulkSent = !closing && !bulkInFlight && anyConversation(Conversation::sendBulk);
+    bulkInFlight |= bulkSent;
+    boolean idle = !bulkInFlight && !anyConversation(Conversation::isBusy);
+    flushNeeded = false;
+    if (idle && peerIdle && acknowledgedCount == sentCount) {
+      closing = true;
+    }
+    // The closing end also reports its received count, so that both ends know the outcome.
+    if (bulkSent || !packer.isEmpty() || (idle && announcedIdleCount != receivedCount)) {
+      packer.flush(receivedCount, idle);
+      announcedIdleCount = idle ? receivedCount : -1;
+    }
+    return bulkSent;
+  }
+
+  void onClosed() {
+    closing = true;
+    boolean acknowledged = acknowledgedCount == sentCount;
+    conversations.values().forEach(conversation -> conversation.onClosed(acknowledged));
+  }
+
+  private boolean anyConversation(Predicate<Conversation> predicate) {
+    for (Conversation conversation : conversations.values()) {
+      if (predicate.test(conversation)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,5 @@
+/** Beacons, neighbors, and authenticated, encrypted sessions that the features share. */
+@NullMarked
+package org.vikela.core.session;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,14 @@
+package org.vikela.core.file;
+
+import java.util.List;
+import org.vikela.core.file.model.StoredFile;
+import org.vikela.core.platform.StoreReader;
+
+/** Reads the files of a stopped or frozen device's store, without writing to it. */
+public final class FileInspector {
+  private FileInspector() {}
+
+  public static List<StoredFile> listFiles(StoreReader store) {
+    return List.of();
+  }
+}

@@ -1,0 +1,51 @@
+package org.vikela.core.file.model;
+
+import org.vikela.core.platform.AuditEvent;
+
+/**
+ * A committed change to files. Sizes are nominal. After a {@code Fenced} event, the same commit
+ * repeats {@link CopyGained}, {@link CustodyChanged} and {@link RequestOpened} for what is kept.
+ */
+public sealed interface FileEvent extends AuditEvent {
+  /** Why a whole copy is gone. */
+  enum LossReason {
+    EVICTED,
+    /** A stored chunk failed verification; the other chunks stay. */
+    CORRUPT,
+    EXPIRED,
+    WITHDRAWN,
+    REPLACED
+  }
+
+  /** This device saved a title; {@code ttlMicros} may be {@link PublishOptions#NO_EXPIRY}. */
+  record Published(FileId id, long sizeBytes, long ttlMicros) implements FileEvent {}
+
+  /**
+   * This device's own publication became {@code EXPIRED}, {@code WITHDRAWN} or {@code REPLACED}.
+   */
+  record PublicationEnded(FileId id, FileState state) implements FileEvent {}
+
+  /** The copy is whole; {@code verifiedHash} was computed from its content. */
+  record CopyGained(FileId id, FileId verifiedHash, long sizeBytes) implements FileEvent {}
+
+  /**
+   * A whole copy is no longer whole.
+   *
+   * @param freeBytes the space that files could still use just before the loss
+   * @param requiredBytes for an eviction, the size of the write that did not fit; otherwise 0
+   */
+  record CopyLost(FileId id, LossReason reason, long freeBytes, long requiredBytes)
+      implements FileEvent {}
+
+  /** This device took or released custody. A publisher is a custodian of its titles. */
+  record CustodyChanged(FileId id, boolean custody) implements FileEvent {}
+
+  /** The app requested a title, or renewed its open request. */
+  record RequestOpened(FileId id, long ttlMicros) implements FileEvent {}
+
+  /** The open request ended. A request for a whole file opens and ends in one commit. */
+  record RequestEnded(FileId id, RequestState state) implements FileEvent {}
+
+  /** The distinct, verified bytes that this commit stored for open requests. */
+  record RequestedBytesReceived(long byteCount) implements FileEvent {}
+}

@@ -1,0 +1,24 @@
+package org.vikela.core.file.model;
+
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.kernel.Micros;
+
+/**
+ * What an app states before it uploads a file.
+ *
+ * @param ttlMicros how long the title stays published, or {@link #NO_EXPIRY}
+ * @param sizeBytes the nominal size, or {@link #UNKNOWN_SIZE}. If it is known, the app uploads
+ *     exactly {@link FileScale#toStoredBytes} of it. Otherwise the nominal size is the uploaded
+ *     size times the file scale.
+ * @param replaces a title of this publisher that ends in the commit that publishes the new one
+ */
+public record PublishOptions(
+    String name, long ttlMicros, long sizeBytes, @Nullable FileId replaces) {
+  public static final long NO_EXPIRY = Long.MAX_VALUE;
+  public static final long UNKNOWN_SIZE = -1;
+  public static final int MAX_NAME_LENGTH = 255;
+  public static final long MAX_SIZE_BYTES = 16_000_000_000L;
+
+  /** The limit on any finite lifetime of a title or a request: 100 years. */
+  public static final long MAX_TTL_MICROS = 36_500 * Micros.DAY;
+}

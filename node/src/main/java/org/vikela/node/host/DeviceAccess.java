@@ -1,0 +1,20 @@
+package org.vikela.node.host;
+
+import java.util.function.Function;
+import org.vikela.core.Services;
+
+/** Runs an app's calls on a device. HTTP threads call it concurrently, and it may block them. */
+public interface DeviceAccess {
+  /**
+   * Runs {@code action} through {@code Device.call}, and arranges a step afterwards. The exceptions
+   * of {@code Device.call} propagate unwrapped.
+   *
+   * @throws DeviceUnavailableException if the device is not running; {@code action} did not run
+   */
+  <T> T call(Function<Services, T> action);
+
+  /** Like {@link #call} for an {@code action} that changes nothing, so that no step is needed. */
+  default <T> T query(Function<Services, T> action) {
+    return call(action);
+  }
+}

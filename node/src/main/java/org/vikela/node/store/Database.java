@@ -1,0 +1,133 @@
+package org.vikela.node.store;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.sqlite.SQLiteConfig;
+
+/** One SQLite connection: its settings, schema, prepared statements and transactions. */
+final class Database implements AutoCloseable {
+  static final String FILE_NAME = "store.db";
+  static final String LOG_FILE_NAME = FILE_NAME + "-wal";
+  static final int FORMAT_VERSION = 1;
+  static final int PAGE_BYTES = 4096;
+
+  /** Exclusive locking keeps the log's index in memory: no shared file and no lock calls. */
+  private static final String SETTINGS =
+      """
+      PRAGMA locking_mode = EXCLUSIVE;
+      PRAGMA journal_mode = WAL;
+      PRAGMA synchronous = FULL;
+      PRAGMA fullfsync = ON;
+      PRAGMA cache_size = 48;
+      PRAGMA wal_autocheckpoint = 256;
+      PRAGMA journal_size_limit = 2097152;
+      """;
+
+  private static final String SCHEMA =
+      """
+      CREATE TABLE entry (table_id INTEGER NOT NULL, key BLOB NOT NULL, file_id INTEGER, value BLOB);
+      CREATE UNIQUE INDEX entry_by_key ON entry (table_id, key);
+      CREATE INDEX entry_by_file ON entry (file_id) WHERE file_id IS NOT NULL;
+      """;
+
+  /** The statements of one transaction. */
+  interface Work {
+    void run() throws SQLException;
+  }
+
+  private final Connection connection;
+  private final Map<String, PreparedStatement> statements = new HashMap<>();
+
+  Database(Path directory) throws SQLException {
+    SQLiteConfig config = new SQLiteConfig();
+    config.setGetGeneratedKeys(false);
+    connection = config.createConnection("jdbc:sqlite:" + directory.resolve(FILE_NAME).toUri());
+    try {
+      // In auto-commit mode the driver runs an extra BEGIN and COMMIT after every statement.
+      connection.setAutoCommit(false);
+      executeScript("COMMIT;" + SETTINGS);
+      requireSchema(directory);
+    } catch (SQLException | RuntimeException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  /** Returns the cached statement for {@code sql}; the caller does not close it. */
+  PreparedStatement prepareStatement(String sql) throws SQLException {
+    PreparedStatement statement = statements.get(sql);
+    if (statement == null) {
+      statement = connection.prepareStatement(sql);
+      statements.put(sql, statement);
+    }
+    return statement;
+  }
+
+  /** Returns a statement that the caller closes, for queries that may be nested. */
+  PreparedStatement prepareUncachedStatement(String sql) throws SQLException {
+    return connection.prepareStatement(sql);
+  }
+
+  long queryLong(String sql) throws SQLException {
+    try (ResultSet rows = prepareStatement(sql).executeQuery()) {
+      rows.next();
+      return rows.getLong(1);
+    }
+  }
+
+  /** Commits {@code work} durably, or rolls it back and throws. */
+  void runTransaction(Work work) throws SQLException {
+    try {
+      prepareStatement("BEGIN").executeUpdate();
+      work.run();
+      prepareStatement("COMMIT").executeUpdate();
+    } catch (SQLException | RuntimeException e) {
+      try {
+        // The driver finalizes a statement that failed, so the cache is invalid.
+        closeStatements();
+        executeScript("ROLLBACK");
+      } catch (SQLException alreadyRolledBack) {
+        e.addSuppressed(alreadyRolledBack);
+      }
+      throw e;
+    }
+  }
+
+  void executeScript(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.executeUpdate(sql);
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    closeStatements();
+    connection.close();
+  }
+
+  private void closeStatements() throws SQLException {
+    List<PreparedStatement> closing = List.copyOf(statements.values());
+    statements.clear();
+    for (PreparedStatement statement : closing) {
+      statement.close();
+    }
+  }
+
+  private void requireSchema(Path directory) throws SQLException {
+    long version = queryLong("PRAGMA user_version");
+    if (version == 0) {
+      runTransaction(() -> executeScript(SCHEMA + "PRAGMA user_version = " + FORMAT_VERSION));
+    } else if (version != FORMAT_VERSION) {
+      throw new IllegalArgumentException(
+          "%s has store format version %d, but this release reads version %d; upgrade Vikela"
+              .formatted(directory, version, FORMAT_VERSION));
+    }
+  }
+}

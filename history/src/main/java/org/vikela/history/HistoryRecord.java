@@ -1,0 +1,114 @@
+package org.vikela.history;
+
+import java.util.List;
+
+/**
+ * One entry of a part file. Records may be written in any order and to any part, and a repeated
+ * record counts once. A {@code refusal} is the device's reason, or empty if it accepted.
+ */
+public sealed interface HistoryRecord {
+  /** The time of something that did not happen. */
+  long NEVER = Long.MAX_VALUE;
+
+  /**
+   * The events of one durable commit. A device's commits are ordered by time, then ordinal.
+   *
+   * @param ordinal counts the device's recorded commits from 1, so that a lost one is detected; it
+   *     may restart from any value at a commit that contains {@link CommitEvent.Fenced}
+   */
+  record Commit(int device, long timeMicros, long ordinal, byte[] encodedEvents)
+      implements HistoryRecord {
+    public static Commit of(
+        int device, long timeMicros, long ordinal, List<? extends CommitEvent> events) {
+      return new Commit(device, timeMicros, ordinal, HistoryFormat.EVENTS.encodeAll(events));
+    }
+
+    public List<CommitEvent> decodeEvents() {
+      return HistoryFormat.EVENTS.decodeAll(encodedEvents);
+    }
+  }
+
+  /** The workload submitted a row of {@code notes.csv}. A refused note has no message id. */
+  record NoteSubmitted(
+      int device,
+      long timeMicros,
+      int rowIndex,
+      int destination,
+      boolean urgent,
+      long ttlMicros,
+      int bodyDigest,
+      long messageId,
+      String refusal)
+      implements HistoryRecord {}
+
+  /** The workload submitted a row of {@code files.csv}. */
+  record FileSubmitted(
+      int device, long timeMicros, int rowIndex, String fileId, long title, String refusal)
+      implements HistoryRecord {}
+
+  /** The workload submitted a row of {@code requests.csv}. */
+  record RequestSubmitted(
+      int device, long timeMicros, int rowIndex, long title, long ttlMicros, String refusal)
+      implements HistoryRecord {}
+
+  /** A fault began. {@code kind} is spelled as in {@code faults.csv}. */
+  record FaultInjected(
+      int device, long timeMicros, String kind, long durationMicros, long valueMicros)
+      implements HistoryRecord {}
+
+  /**
+   * A pairwise contact of the trace ended.
+   *
+   * @param heardMicros when either side first heard the other, or {@link #NEVER}
+   */
+  record ContactEnded(int deviceA, int deviceB, long startMicros, long endMicros, long heardMicros)
+      implements HistoryRecord {}
+
+  /**
+   * A link closed. Byte counts are unscaled sums of both directions.
+   *
+   * @param openMicros the end of link set-up
+   * @param payloadAirMicros the channel time that note and chunk bodies took
+   * @param lastPayloadMicros the end of the last frame with payload, or {@code openMicros}
+   */
+  record SessionEnded(
+      int deviceA,
+      int deviceB,
+      long openMicros,
+      long closeMicros,
+      long controlBytes,
+      long payloadBytes,
+      long payloadAirMicros,
+      long lastPayloadMicros,
+      boolean inGathering)
+      implements HistoryRecord {}
+
+  /** The energy of one charge period. Of several records of a period, the largest counts. */
+  record EnergyPeriod(
+      int device, long startMicros, long endMicros, double budgetJoules, double spentJoules)
+      implements HistoryRecord {}
+
+  /**
+   * A device's totals since the start; the latest record counts. One at or after the end of the run
+   * also states that all of the device's commits were written.
+   */
+  record DeviceTotals(
+      int device,
+      long timeMicros,
+      long exhaustedMicros,
+      double discoveryJoules,
+      double transferJoules,
+      long controlBytes,
+      long peakStateBytes)
+      implements HistoryRecord {}
+
+  /** The channel time of a gathering of the scenario. */
+  record GatheringEnded(
+      String place,
+      long startMicros,
+      long endMicros,
+      int deviceCount,
+      long controlAirMicros,
+      long payloadAirMicros)
+      implements HistoryRecord {}
+}

@@ -1,0 +1,93 @@
+package org.vikela.history;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The content of {@code history/run.json}. Each machine of a run writes one.
+ *
+ * @param hostIndex the machine that wrote this directory; 0 in a run on one machine
+ * @param devices every device of the run, by index
+ */
+public record RunManifest(RunInfo run, int hostIndex, List<DeviceInfo> devices) {
+  private static final String FILE_NAME = "run.json";
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  /**
+   * What is equal on all machines of one run.
+   *
+   * @param mode {@code simulate} or {@code replay}
+   * @param settings every effective setting by its documented key, defaults included
+   */
+  public record RunInfo(
+      String scenarioName,
+      String mode,
+      long seed,
+      long durationMicros,
+      long warmupMicros,
+      int fileScale,
+      int hostCount,
+      Map<String, String> settings) {
+    public RunInfo {
+      settings = Collections.unmodifiableMap(new TreeMap<>(settings));
+    }
+
+    /** Returns a numeric setting, or throws {@link IllegalArgumentException} if it is absent. */
+    public double getNumber(String key) {
+      String value = settings.get(key);
+      if (value == null) {
+        throw new IllegalArgumentException(FILE_NAME + ": setting " + key + " is missing");
+      }
+      return Double.parseDouble(value);
+    }
+  }
+
+  /** A device, and the machine that runs it. */
+  public record DeviceInfo(String id, String village, int hostIndex) {}
+
+  public RunManifest {
+    devices = List.copyOf(devices);
+  }
+
+  public static Path resolveFile(Path historyDirectory) {
+    return historyDirectory.resolve(FILE_NAME);
+  }
+
+  public static RunManifest read(Path historyDirectory) {
+    Path file = resolveFile(historyDirectory);
+    try {
+      return MAPPER.readValue(Files.readAllBytes(file), RunManifest.class);
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException(file + ": " + e.getOriginalMessage(), e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Creates {@code historyDirectory} if necessary and replaces its manifest atomically. */
+  public void write(Path historyDirectory) {
+    try {
+      Files.createDirectories(historyDirectory);
+      Path temporaryFile = historyDirectory.resolve(FILE_NAME + ".tmp");
+      Files.write(
+          temporaryFile,
+          MAPPER.writeValueAsBytes(this),
+          StandardOpenOption.CREATE,
+          StandardOpenOption.TRUNCATE_EXISTING,
+          StandardOpenOption.SYNC);
+      Files.move(temporaryFile, resolveFile(historyDirectory), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

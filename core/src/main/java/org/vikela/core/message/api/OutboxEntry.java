@@ -1,0 +1,30 @@
+package org.vikela.core.message.api;
+
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.Member;
+
+/**
+ * A sent note.
+ *
+ * @param index the position in the outbox, from 1, in send order
+ * @param incarnation the sender's incarnation when it saved the note
+ * @param sequence from 1, for each {@code incarnation} and {@code destination}
+ * @param savedWallMillis the wall clock when the note was saved, for display only
+ * @param ageMicros a lower bound on the time since then
+ * @param reason set only if {@code state} is {@code UNDELIVERABLE}
+ * @param overdue whether the note is urgent and unconfirmed, and needs escalation by other means
+ */
+public record OutboxEntry(
+    long index,
+    long messageId,
+    Member destination,
+    long incarnation,
+    long sequence,
+    Priority priority,
+    long ttlMicros,
+    int sizeBytes,
+    long savedWallMillis,
+    long ageMicros,
+    OutboxState state,
+    @Nullable UndeliverableReason reason,
+    boolean overdue) {}

@@ -49,7 +49,7 @@ public final class Kernel {
       // Consuming a number first keeps incarnations distinct if the fencing commit is lost too.
       commitNumber++;
       incarnation = firstIncarnation + commitNumber;
-      transaction.audit(new Fenced(incarnation));
+      transaction.audit(new Fenced(incarnation, header.commitNumber()));
       transaction.requireCommit();
     } else {
       incarnation = Math.max(firstIncarnation, header.incarnation());

@@ -1,5 +1,6 @@
 package org.vikela.node.host;
 
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.vikela.core.Services;
 
@@ -12,6 +13,15 @@ public interface DeviceAccess {
    * @throws DeviceUnavailableException if the device is not running; {@code action} did not run
    */
   <T> T call(Function<Services, T> action);
+
+  /** Like {@link #call} for an {@code action} with no result. */
+  default void run(Consumer<Services> action) {
+    call(
+        services -> {
+          action.accept(services);
+          return true;
+        });
+  }
 
   /** Like {@link #call} for an {@code action} that changes nothing, so that no step is needed. */
   default <T> T query(Function<Services, T> action) {

@@ -2,26 +2,68 @@ package org.vikela.node.server;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.Inet6Address;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.vikela.node.api.ApiRoutes;
 import org.vikela.node.host.ChangeSignal;
+import org.vikela.node.host.DaemonThreads;
 import org.vikela.node.host.DeviceAccess;
+import org.vikela.node.http.Credentials;
+import org.vikela.node.http.Request;
+import org.vikela.node.http.Route;
 
 /** One HTTP listener for any number of devices, each with its own base URL and token. */
 public final class ApiServer implements AutoCloseable {
-  private final HttpServer server;
-  private final Map<String, DeviceEndpoint> endpointsByPath = new ConcurrentHashMap<>();
+  /** Each request in progress, a long poll included, holds a thread. Further ones are cut. */
+  private static final int MAX_CONCURRENT_REQUESTS = 1024;
 
-  private ApiServer(InetSocketAddress address) throws IOException {
-    server = HttpServer.create(address, 0);
+  private static final long IDLE_THREAD_SECONDS = 30;
+
+  static {
+    // The JDK writes headers and body separately; Nagle's algorithm would add 40 ms to each call.
+    System.setProperty("sun.net.httpserver.nodelay", "true");
+  }
+
+  private final HttpServer server;
+  private final Dispatcher dispatcher;
+  private final ExecutorService executor =
+      new ThreadPoolExecutor(
+          0,
+          MAX_CONCURRENT_REQUESTS,
+          IDLE_THREAD_SECONDS,
+          TimeUnit.SECONDS,
+          new SynchronousQueue<>(),
+          new DaemonThreads("api"));
+
+  private ApiServer(HttpServer server, List<Route> extraRoutes) {
+    this.server = server;
+    dispatcher =
+        new Dispatcher(
+            Stream.of(ApiRoutes.ROUTES, AssetRoutes.ROUTES, extraRoutes)
+                .flatMap(List::stream)
+                .toList());
+    server.createContext("/", dispatcher);
+    server.setExecutor(executor);
     server.start();
   }
 
   /** Listens on {@code address}; port 0 selects a free port. */
   public static ApiServer start(InetSocketAddress address) throws IOException {
-    return new ApiServer(address);
+    return start(address, List.of());
+  }
+
+  /** Like {@link #start(InetSocketAddress)}, with {@code extraRoutes} under each device's URL. */
+  public static ApiServer start(InetSocketAddress address, List<Route> extraRoutes)
+      throws IOException {
+    return new ApiServer(HttpServer.create(address, MAX_CONCURRENT_REQUESTS), extraRoutes);
   }
 
   public int getPort() {
@@ -35,19 +77,28 @@ public final class ApiServer implements AutoCloseable {
 
   /** Serves a device under {@code /devices/INDEX}. */
   public DeviceEndpoint addDevice(int index, String token, DeviceAccess device) {
-    return addEndpoint("/devices/" + index, token, device);
+    return addEndpoint(Dispatcher.DEVICE_PATH_PREFIX + index, token, device);
   }
 
+  /** Cuts every connection. No thread is interrupted: that would close a device's open files. */
   @Override
   public void close() {
     server.stop(0);
+    executor.shutdown();
   }
 
   private DeviceEndpoint addEndpoint(String basePath, String token, DeviceAccess device) {
-    URI url =
-        URI.create("http://" + server.getAddress().getHostString() + ":" + getPort() + basePath);
-    DeviceEndpoint endpoint = new DeviceEndpoint(url, token, device, new ChangeSignal());
-    endpointsByPath.put(basePath, endpoint);
-    return endpoint;
+    InetAddress address = server.getAddress().getAddress();
+    if (address.isAnyLocalAddress()) {
+      address = InetAddress.getLoopbackAddress();
+    }
+    String host =
+        address instanceof Inet6Address
+            ? "[" + address.getHostAddress() + "]"
+            : address.getHostAddress();
+    ChangeSignal changes = new ChangeSignal();
+    dispatcher.addTarget(new Request.Target(basePath, new Credentials(token), device, changes));
+    return new DeviceEndpoint(
+        URI.create("http://" + host + ":" + getPort() + basePath), token, device, changes);
   }
 }

@@ -1,0 +1,82 @@
+package org.vikela.node.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.node.http.Json;
+
+/** Calls one device's API. A refusal is an {@link ApiException}. Thread-safe. */
+public final class DeviceClient {
+  private final String baseUrl;
+  private final String token;
+
+  public DeviceClient(URI url, String token) {
+    HttpCall.requireHttpUrl("the device's URL", url);
+    baseUrl = url.toString().replaceFirst("/*(#.*)?$", "");
+    this.token = token;
+  }
+
+  public String getBaseUrl() {
+    return baseUrl;
+  }
+
+  /** Gets {@code path}, which starts with a slash and may have an encoded query. */
+  public JsonNode getJson(String path) throws IOException {
+    return createCall("GET", path, Map.of()).readJson();
+  }
+
+  public JsonNode putJson(String path, JsonNode body) throws IOException {
+    return createCall("PUT", path, Map.of()).sendJson(body).readJson();
+  }
+
+  public JsonNode deleteResource(String path) throws IOException {
+    return createCall("DELETE", path, Map.of()).readJson();
+  }
+
+  public JsonNode sendMessage(NoteRequest note) throws IOException {
+    ObjectNode body =
+        Json.createObject()
+            .put("destination", note.destination())
+            .put("body_base64", note.body())
+            .put("priority", Json.formatEnum(note.priority()))
+            .put("ttl_s", (double) note.ttlMicros() / Micros.SECOND)
+            .put("content_type", note.contentType());
+    String key = note.idempotencyKey();
+    return createCall(
+            "POST", "/v1/messages", key == null ? Map.of() : Map.of("Idempotency-Key", key))
+        .sendJson(body)
+        .readJson();
+  }
+
+  /** Streams {@code file}, which may be a pipe, as the request's body. */
+  public JsonNode uploadFile(String method, String path, Path file) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw new IllegalArgumentException(file + " is a directory");
+    }
+    try (InputStream body = Files.newInputStream(file)) {
+      return createCall(method, path, Map.of("Content-Type", "application/octet-stream"))
+          .sendBody(body, Files.isRegularFile(file) ? Files.size(file) : HttpCall.UNKNOWN_LENGTH)
+          .readJson();
+    }
+  }
+
+  public void downloadTo(String path, OutputStream output) throws IOException {
+    createCall("GET", path, Map.of()).readBody(output);
+  }
+
+  private HttpCall createCall(String method, String path, Map<String, String> extraHeaders)
+      throws IOException {
+    Map<String, String> headers = new HashMap<>(extraHeaders);
+    headers.put("Authorization", "Bearer " + token);
+    return new HttpCall(method, URI.create(baseUrl + path), headers);
+  }
+}

@@ -1,0 +1,33 @@
+package org.vikela.node.client;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** Repeats an operation after network errors and transient statuses, with exponential backoff. */
+public record Retrier(Duration firstDelay, Consumer<String> log) {
+  private static final long MAX_DELAY_MILLIS = 60_000;
+
+  /** An operation that is safe to repeat. */
+  interface Operation<T> {
+    T run() throws IOException;
+  }
+
+  /** Returns the first success, or throws the first {@link ApiException} that is not transient. */
+  <T> T runUntilSuccess(String name, Operation<T> operation)
+      throws IOException, InterruptedException {
+    for (long delayMillis = firstDelay.toMillis();
+        ;
+        delayMillis = Math.min(MAX_DELAY_MILLIS, 2 * delayMillis)) {
+      try {
+        return operation.run();
+      } catch (IOException e) {
+        if (e instanceof ApiException refusal && !refusal.isTransient()) {
+          throw new IOException(name + " failed: " + e.getMessage(), e);
+        }
+        log.accept(name + " failed: " + e.getMessage() + "; retrying in " + delayMillis + " ms");
+        Thread.sleep(delayMillis);
+      }
+    }
+  }
+}

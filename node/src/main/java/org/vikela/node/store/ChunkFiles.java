@@ -66,11 +66,11 @@ final class ChunkFiles {
     }
   }
 
-  /** Hard-links {@code fileIds} into {@code target}, which must be on the same file system. */
+  /** Hard-links {@code fileIds} into {@code target}, or copies them across file systems. */
   void linkFiles(Collection<Long> fileIds, ChunkFiles target) throws IOException {
     DurableFiles.createDirectories(target.directory);
     for (long fileId : fileIds) {
-      Files.createLink(target.getPath(fileId), getPath(fileId));
+      DurableFiles.linkOrCopy(getPath(fileId), target.getPath(fileId));
     }
     DurableFiles.syncDirectory(target.directory);
   }

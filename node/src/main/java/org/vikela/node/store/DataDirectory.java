@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.vikela.core.identity.Identity;
@@ -73,7 +75,7 @@ public record DataDirectory(Path path) {
   /** Returns the API's bearer token, after generating it on first use. */
   public String getOrCreateToken() throws IOException {
     if (!Files.exists(path.resolve(TOKEN_FILE))) {
-      writeLine(TOKEN_FILE, KeyFile.generateHex(TOKEN_BYTES));
+      writeLine(TOKEN_FILE, HexFormat.of().formatHex(KeyFile.generateSeed(), 0, TOKEN_BYTES));
     }
     return readToken();
   }
@@ -89,7 +91,10 @@ public record DataDirectory(Path path) {
 
   /** Records the API's base URL, by which clients find the device from its directory. */
   public void writeUrl(URI url) throws IOException {
-    writeLine(URL_FILE, url.toString());
+    // A device must be able to restart on a full disk.
+    if (!readUrl().equals(Optional.of(url))) {
+      writeLine(URL_FILE, url.toString());
+    }
   }
 
   /** Returns the base URL of the device's last start, if it has been started. */
@@ -100,10 +105,19 @@ public record DataDirectory(Path path) {
         : Optional.empty();
   }
 
-  /** Completes an enrolment, for which {@link #getKeyFile} has been generated. */
-  public void writeEnrolment(String deviceId, byte[] rosterFile) throws IOException {
-    DurableFiles.writeAtomically(path.resolve(ROSTER_FILE), rosterFile);
+  /** Creates the directory of a new handset; the device id is written last. */
+  public void writeEnrolment(String deviceId, byte[] keySeed, Path rosterFile) throws IOException {
+    DurableFiles.createDirectories(path);
+    KeyFile.writeSeed(getKeyFile(), keySeed);
+    DurableFiles.linkOrCopy(rosterFile, path.resolve(ROSTER_FILE));
     writeLine(DEVICE_ID_FILE, deviceId);
+  }
+
+  /** Makes the secrets owner-only again, as after a copy through a USB stick. */
+  public void restrictPermissions() throws IOException {
+    for (Path secret : List.of(getKeyFile(), path.resolve(TOKEN_FILE), getStoreDirectory())) {
+      DurableFiles.restrictToOwner(secret);
+    }
   }
 
   /** Loads what enrolment wrote, and verifies the roster's signature. */

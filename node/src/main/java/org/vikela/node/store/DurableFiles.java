@@ -3,13 +3,16 @@ package org.vikela.node.store;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** File operations that survive a power loss and give no access to other users. */
@@ -61,6 +64,24 @@ public final class DurableFiles {
   public static Path getParent(Path path) {
     Path absolutePath = path.toAbsolutePath();
     return Objects.requireNonNullElse(absolutePath.getParent(), absolutePath);
+  }
+
+  /** Shares a file that is never modified in place; FAT and other volumes need a copy. */
+  static void linkOrCopy(Path source, Path target) throws IOException {
+    try {
+      Files.createLink(target, source);
+    } catch (FileSystemException noHardLinks) {
+      writeAtomically(target, Files.readAllBytes(source));
+    }
+  }
+
+  static void restrictToOwner(Path path) throws IOException {
+    if (isPosix(path) && Files.exists(path)) {
+      Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(path);
+      if (permissions.retainAll(PosixFilePermissions.fromString("rwx------"))) {
+        Files.setPosixFilePermissions(path, permissions);
+      }
+    }
   }
 
   static void writeAndSync(Path file, byte[] content, StandardOpenOption mode) throws IOException {

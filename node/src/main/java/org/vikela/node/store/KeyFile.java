@@ -13,11 +13,14 @@ import org.vikela.core.identity.PrivateKeys;
 public final class KeyFile {
   private KeyFile() {}
 
-  /** Writes a new random seed to {@code file}, and returns its keys. */
-  public static PrivateKeys generateKeys(Path file) throws IOException {
-    DurableFiles.writeAtomically(
-        file, (generateHex(PrivateKeys.SEED_BYTES) + "\n").getBytes(UTF_8));
-    return readKeys(file);
+  public static byte[] generateSeed() {
+    byte[] seed = new byte[PrivateKeys.SEED_BYTES];
+    new SecureRandom().nextBytes(seed);
+    return seed;
+  }
+
+  public static void writeSeed(Path file, byte[] seed) throws IOException {
+    DurableFiles.writeAtomically(file, (HexFormat.of().formatHex(seed) + "\n").getBytes(UTF_8));
   }
 
   public static PrivateKeys readKeys(Path file) throws IOException {
@@ -27,11 +30,5 @@ public final class KeyFile {
           file + " is not a key file: expected 64 hexadecimal digits");
     }
     return new PrivateKeys(HexFormat.of().parseHex(text));
-  }
-
-  static String generateHex(int byteCount) {
-    byte[] bytes = new byte[byteCount];
-    new SecureRandom().nextBytes(bytes);
-    return HexFormat.of().formatHex(bytes);
   }
 }

@@ -13,4 +13,9 @@ public record DeviceSpec(
     String role,
     double clockDriftPpm,
     long clockOffsetMicros,
-    OptionalLong cacheBytes) {}
+    OptionalLong cacheBytes) {
+  public DeviceSpec withCacheBytes(long newCacheBytes) {
+    return new DeviceSpec(
+        id, village, role, clockDriftPpm, clockOffsetMicros, OptionalLong.of(newCacheBytes));
+  }
+}

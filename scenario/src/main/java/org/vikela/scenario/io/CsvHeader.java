@@ -22,17 +22,18 @@ record CsvHeader(int lineNumber, char delimiter, List<String> columns) {
   private static final int MAX_LINE_NUMBER = 20;
 
   /** Consumes {@code reader} up to the end of the header row. */
-  static CsvHeader readHeader(BufferedReader reader, Path file, Table table) throws IOException {
+  static CsvHeader readHeader(BufferedReader reader, Path file, CsvSchema schema)
+      throws IOException {
     CsvHeader best = new CsvHeader(1, ',', List.of());
     for (int lineNumber = 1; lineNumber <= MAX_LINE_NUMBER; lineNumber++) {
       String line = Objects.requireNonNullElse(reader.readLine(), "");
       for (int index = 0; index < DELIMITERS.length(); index++) {
         CsvHeader header = parseLine(line, lineNumber, DELIMITERS.charAt(index));
-        if (header.findMissingColumns(table).isEmpty()) {
-          header.rejectDuplicateColumns(file, table);
+        if (header.findMissingColumns(schema).isEmpty()) {
+          header.rejectDuplicateColumns(file, schema);
           return header;
         }
-        if (header.findMissingColumns(table).size() < best.findMissingColumns(table).size()) {
+        if (header.findMissingColumns(schema).size() < best.findMissingColumns(schema).size()) {
           best = header;
         }
       }
@@ -42,8 +43,8 @@ record CsvHeader(int lineNumber, char delimiter, List<String> columns) {
         best.lineNumber,
         "missing column %s; expected the header %s, delimited by commas, semicolons or tabs"
             .formatted(
-                String.join(", ", best.findMissingColumns(table)),
-                String.join(",", table.getRequiredColumns())));
+                String.join(", ", best.findMissingColumns(schema)),
+                String.join(",", schema.getRequiredColumns())));
   }
 
   private static CsvHeader parseLine(String line, int lineNumber, char delimiter)
@@ -59,12 +60,12 @@ record CsvHeader(int lineNumber, char delimiter, List<String> columns) {
     }
   }
 
-  private List<String> findMissingColumns(Table table) {
-    return table.getRequiredColumns().stream().filter(name -> !columns.contains(name)).toList();
+  private List<String> findMissingColumns(CsvSchema schema) {
+    return schema.getRequiredColumns().stream().filter(name -> !columns.contains(name)).toList();
   }
 
-  private void rejectDuplicateColumns(Path file, Table table) {
-    for (String column : table.getAllColumns()) {
+  private void rejectDuplicateColumns(Path file, CsvSchema schema) {
+    for (String column : schema.getAllColumns()) {
       if (Collections.frequency(columns, column) > 1) {
         throw new ScenarioException(file, lineNumber, "duplicate column " + column);
       }

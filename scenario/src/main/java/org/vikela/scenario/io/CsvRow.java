@@ -1,72 +1,46 @@
 package org.vikela.scenario.io;
 
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
-import java.io.BufferedReader;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Consumer;
 import org.vikela.scenario.Micros;
 import org.vikela.scenario.ScenarioException;
 
-/**
- * A data row. Its accessors throw {@link ScenarioException} with the file, line and column.
- *
- * @param rowIndex the number of non-blank data rows before this one
- */
-record CsvRow(Path file, CsvHeader header, CsvRecord fields, int rowIndex) {
+/** A data row. Its accessors throw {@link ScenarioException} with the file, line and column. */
+public final class CsvRow {
   /** About 127 years: sums of times cannot overflow, and a double holds every microsecond. */
   static final long MAX_SECONDS = 4_000_000_000L;
 
   private static final int MAX_QUOTED_LENGTH = 60;
 
-  /** Streams the non-blank data rows of {@code file}. */
-  static void forEachRow(Path file, Table table, Consumer<CsvRow> consumer) {
-    try {
-      TextFiles.readText(
-          file,
-          reader -> readRows(file, CsvHeader.readHeader(reader, file, table), reader, consumer));
-    } catch (CsvParseException exception) {
-      throw new ScenarioException(
-          file.toString(), "a field is too large; check for an unclosed quote");
-    }
+  private final Path file;
+  private final CsvHeader header;
+  private final CsvRecord fields;
+  private final int rowIndex;
+
+  CsvRow(Path file, CsvHeader header, CsvRecord fields, int rowIndex) {
+    this.file = file;
+    this.header = header;
+    this.fields = fields;
+    this.rowIndex = rowIndex;
   }
 
-  private static void readRows(
-      Path file, CsvHeader header, BufferedReader reader, Consumer<CsvRow> consumer) {
-    int rowIndex = 0;
-    for (CsvRecord fields :
-        CsvReader.builder().fieldSeparator(header.delimiter()).ofCsvRecord(reader)) {
-      CsvRow row = new CsvRow(file, header, fields, rowIndex);
-      int columnCount = header.columns().size();
-      if (!row.isBlankFrom(columnCount)) {
-        throw row.createError(
-            "%d fields, but the header has %d".formatted(fields.getFieldCount(), columnCount));
-      }
-      if (!row.isBlankFrom(0)) {
-        consumer.accept(row);
-        rowIndex++;
-      }
-    }
+  /** Returns the number of non-blank data rows before this one. */
+  int getRowIndex() {
+    return rowIndex;
   }
 
-  boolean hasValue(String column) {
+  public boolean hasValue(String column) {
     return !getOptionalText(column).isEmpty();
   }
 
   /** Returns the stripped field, which is empty if the column or the field is absent. */
-  String getOptionalText(String column) {
+  public String getOptionalText(String column) {
     int index = header.columns().indexOf(column);
-    String text =
-        index < 0 || index >= fields.getFieldCount() ? "" : fields.getField(index).strip();
-    if (text.indexOf('\n') >= 0) {
-      throw createError(column + " spans several lines; check for an unclosed quote");
-    }
-    return text;
+    return index < 0 || index >= fields.getFieldCount() ? "" : fields.getField(index).strip();
   }
 
-  String getText(String column) {
+  public String getText(String column) {
     String text = getOptionalText(column);
     if (text.isEmpty()) {
       throw createError(column + " is empty");
@@ -75,7 +49,7 @@ record CsvRow(Path file, CsvHeader header, CsvRecord fields, int rowIndex) {
   }
 
   /** Returns the element of {@code choices} whose string form the field equals, ignoring case. */
-  <T> T getChoice(String column, List<T> choices) {
+  public <T> T getChoice(String column, List<T> choices) {
     String text = getText(column);
     for (T choice : choices) {
       if (text.equalsIgnoreCase(choice.toString())) {
@@ -115,7 +89,7 @@ record CsvRow(Path file, CsvHeader header, CsvRecord fields, int rowIndex) {
     return Micros.fromSeconds(getNumber(column, -MAX_SECONDS, MAX_SECONDS));
   }
 
-  ScenarioException createFieldError(String column, String problem) {
+  public ScenarioException createFieldError(String column, String problem) {
     String text = getOptionalText(column);
     String quoted =
         text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text;
@@ -125,6 +99,23 @@ record CsvRow(Path file, CsvHeader header, CsvRecord fields, int rowIndex) {
   private ScenarioException createError(String problem) {
     return new ScenarioException(
         file, header.lineNumber() + fields.getStartingLineNumber(), problem);
+  }
+
+  boolean isBlank() {
+    return isBlankFrom(0);
+  }
+
+  /** Rejects rows whose fields may be misaligned or may have absorbed the following rows. */
+  void validateShape() {
+    for (int index = 0; index < fields.getFieldCount(); index++) {
+      if (fields.getField(index).indexOf('\n') >= 0) {
+        throw createError("field " + (index + 1) + " has a line break or an unclosed quote");
+      }
+    }
+    int columnCount = header.columns().size();
+    if (!isBlankFrom(columnCount)) {
+      throw createError(fields.getFieldCount() + " fields, but the header has " + columnCount);
+    }
   }
 
   private boolean isBlankFrom(int firstIndex) {

@@ -113,7 +113,7 @@ final class CsvSource implements ScenarioSource {
   private static void forEachRow(Path directory, Table table, Consumer<CsvRow> consumer) {
     Optional<Path> file = table.findFile(directory);
     if (file.isPresent() || table.isRequired()) {
-      CsvRow.forEachRow(file.orElse(directory.resolve(table.getFileName())), table, consumer);
+      table.getSchema().forEachRow(file.orElse(directory.resolve(table.getFileName())), consumer);
     }
   }
 }

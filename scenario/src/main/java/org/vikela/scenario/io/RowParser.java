@@ -72,7 +72,7 @@ final class RowParser {
       throw row.createFieldError("destination", "equals sender");
     }
     return new Note(
-        row.rowIndex(),
+        row.getRowIndex(),
         row.getMicros("time_s"),
         sender,
         destination,
@@ -83,7 +83,7 @@ final class RowParser {
 
   Publication parsePublication(CsvRow row) {
     return new Publication(
-        row.rowIndex(),
+        row.getRowIndex(),
         row.getMicros("time_s"),
         row.getText("file_id"),
         getDevice(row, "publisher"),
@@ -93,7 +93,7 @@ final class RowParser {
 
   FileRequest parseRequest(CsvRow row) {
     return new FileRequest(
-        row.rowIndex(),
+        row.getRowIndex(),
         row.getMicros("time_s"),
         getDevice(row, "device_id"),
         row.getText("file_id"),
@@ -113,7 +113,7 @@ final class RowParser {
             ? 0
             : row.getMicros("duration_s");
     return new Fault(
-        row.rowIndex(),
+        row.getRowIndex(),
         row.getMicros("time_s"),
         getDevice(row, "device_id"),
         kind,

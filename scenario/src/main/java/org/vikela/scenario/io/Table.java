@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.vikela.scenario.ScenarioException;
 
 /** The CSV files of a scenario and their columns. */
@@ -36,21 +35,19 @@ enum Table {
     return name().toLowerCase(Locale.ROOT) + ".csv";
   }
 
-  List<String> getRequiredColumns() {
-    return List.of(requiredColumns.split(","));
+  /** Returns the plain and the gzipped file name. */
+  List<String> getFileNames() {
+    return List.of(getFileName(), getFileName() + ".gz");
   }
 
-  List<String> getAllColumns() {
-    return List.of((requiredColumns + "," + optionalColumns).split(","));
+  CsvSchema getSchema() {
+    return new CsvSchema(requiredColumns, optionalColumns);
   }
 
   /** Returns the plain or gzipped file of this table in {@code directory}. */
   Optional<Path> findFile(Path directory) {
     List<Path> files =
-        Stream.of(getFileName(), getFileName() + ".gz")
-            .map(directory::resolve)
-            .filter(Files::exists)
-            .toList();
+        getFileNames().stream().map(directory::resolve).filter(Files::exists).toList();
     if (files.size() > 1) {
       throw new ScenarioException(
           files.get(0).toString(), getFileName() + ".gz exists too; remove one of them");

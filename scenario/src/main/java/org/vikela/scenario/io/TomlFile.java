@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tomlj.Toml;
 import org.tomlj.TomlParseError;
@@ -58,6 +59,21 @@ record TomlFile(Path file, Map<String, String> values, Map<String, String> locat
       throw createError(key, text + " is not between 0 and " + CsvRow.MAX_SECONDS);
     }
     return Micros.fromSeconds(seconds);
+  }
+
+  /** Applies {@code parser} to the value of {@code key} and adds the location to its error. */
+  <T> T parseValue(String key, Function<String, T> parser) {
+    try {
+      return parser.apply(values.getOrDefault(key, ""));
+    } catch (IllegalArgumentException exception) {
+      throw createError(key, "is invalid: " + exception.getMessage());
+    }
+  }
+
+  /** Returns a line that assigns {@code value}, quoted unless it is a decimal number. */
+  static String formatEntry(String key, String value) {
+    boolean isNumber = value.matches("-?(0|[1-9]\\d{0,17})(\\.\\d+)?");
+    return key + " = " + (isNumber ? value : "\"" + Toml.tomlEscape(value) + "\"");
   }
 
   ScenarioException createError(String key, String problem) {

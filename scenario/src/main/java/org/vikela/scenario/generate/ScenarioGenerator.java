@@ -1,0 +1,85 @@
+package org.vikela.scenario.generate;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.vikela.scenario.DeviceSpec;
+import org.vikela.scenario.Micros;
+import org.vikela.scenario.ScenarioHeader;
+import org.vikela.scenario.ScenarioSource;
+
+/** Generates the scenario of a recipe. docs/scenarios.md describes the model. */
+public final class ScenarioGenerator {
+  private static final List<Parameter> DAY_PARAMETERS =
+      List.of(Parameter.WARMUP_DAYS, Parameter.HABIT_CHANGE_DAY, Parameter.WIPE_PUBLISHERS_DAY);
+
+  private ScenarioGenerator() {}
+
+  /**
+   * Returns a source that streams its contacts and notes without holding them.
+   *
+   * @throws IllegalArgumentException if the parameters of {@code recipe} contradict each other
+   */
+  public static ScenarioSource generate(Recipe recipe) {
+    long durationMicros = recipe.getDayCount() * Micros.PER_DAY;
+    long warmupMicros = recipe.getWarmupDayCount() * Micros.PER_DAY;
+    return generate(recipe, devices -> new ScenarioHeader(durationMicros, warmupMicros, devices));
+  }
+
+  /** Like {@link #generate(Recipe)}, with the header that {@code headerFactory} builds. */
+  public static ScenarioSource generate(
+      Recipe recipe, Function<List<DeviceSpec>, ScenarioHeader> headerFactory) {
+    validateDays(recipe);
+    Population population = Population.fromRecipe(recipe);
+    Markets markets = new Markets(recipe, population);
+    long routineTtlDays =
+        recipe.getLong(Parameter.ROUTINE_TTL_DAYS, recipe.preset().routineTtlDays);
+    TrafficSpec traffic =
+        new TrafficSpec(
+            recipe.getSeed(),
+            recipe.getDayCount(),
+            TrafficSpec.NOTES_PER_DEVICE_DAY,
+            recipe.getTitleCount(),
+            TrafficSpec.URGENT_TTL_MICROS,
+            routineTtlDays * Micros.PER_DAY);
+    FileTraffic files = new FileTraffic(population, traffic);
+    if (recipe.preset() == Preset.MARKET) {
+      files.addMarketRelease(markets.listFirstAttendees());
+    }
+    Set<Integer> publishers = files.collectPublishers();
+    List<DeviceSpec> devices = limitCaches(recipe, population.devices, publishers);
+    return new GeneratedSource(
+        headerFactory.apply(devices),
+        consumer -> new Mobility(recipe, population, consumer).emitContacts(),
+        markets.attendances,
+        () -> new NoteTraffic(population, traffic),
+        files,
+        new FaultSchedule(recipe, devices.size(), publishers)::emitFaults);
+  }
+
+  private static void validateDays(Recipe recipe) {
+    for (Parameter parameter : DAY_PARAMETERS) {
+      int day = recipe.getInt(parameter, 0);
+      if (day >= recipe.getDayCount()) {
+        throw new IllegalArgumentException(
+            "%s %d must be less than days %d".formatted(parameter, day, recipe.getDayCount()));
+      }
+    }
+  }
+
+  private static List<DeviceSpec> limitCaches(
+      Recipe recipe, List<DeviceSpec> devices, Set<Integer> publishers) {
+    if (!recipe.isSet(Parameter.CACHE_BYTES)) {
+      return devices;
+    }
+    long cacheBytes = recipe.getLong(Parameter.CACHE_BYTES, 0);
+    return IntStream.range(0, devices.size())
+        .mapToObj(
+            index ->
+                publishers.contains(index)
+                    ? devices.get(index)
+                    : devices.get(index).withCacheBytes(cacheBytes))
+        .toList();
+  }
+}

@@ -37,7 +37,8 @@ public final class ScenarioReader {
     }
     TomlFile settings = TomlFile.readFile(directory.resolve(SETTINGS_FILE));
     if (listRecipeKeys(settings).isEmpty()) {
-      return new CsvSource(directory, buildHeader(settings, CsvSource.readDevices(directory)));
+      return new DirectorySource(
+          directory, buildHeader(settings, DirectorySource.readDevices(directory)));
     }
     for (Table table : Table.values()) {
       if (table.findFile(directory).isPresent()) {

@@ -61,6 +61,11 @@ final class BatchFlood {
   private void openEdge(Contact edge) {
     Vertex first = vertices[edge.deviceA()];
     Vertex second = vertices[edge.deviceB()];
+    // A gathering stores nothing: its data leaves with the last device.
+    if (edgeIndex.isGathering(edge.deviceB())
+        && second.openEdges.stream().allMatch(open -> open.endMicros() <= edge.startMicros())) {
+      second.bits = EMPTY;
+    }
     long[] union = computeUnion(first.bits, second.bits);
     assignComponent(edge.deviceA(), union, edge.startMicros());
     assignComponent(edge.deviceB(), union, edge.startMicros());

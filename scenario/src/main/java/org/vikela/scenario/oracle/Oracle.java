@@ -67,6 +67,9 @@ public final class Oracle {
 
   /** Returns an earliest path of {@code note}, or an empty list if it never arrives. */
   public List<Hop> findPath(Note note) {
+    if (note.timeMicros() > durationMicros) {
+      return List.of();
+    }
     return new PathSearch(edgeIndex, Query.fromNote(note)).findPath();
   }
 

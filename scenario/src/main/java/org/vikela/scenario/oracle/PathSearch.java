@@ -6,20 +6,20 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import org.vikela.scenario.Contact;
 
-/** Dijkstra's algorithm on arrival times. Visits only vertices reached before the target. */
+/** Dijkstra's algorithm on arrival times. Visits only devices reached before the target. */
 final class PathSearch {
   private final EdgeIndex edgeIndex;
   private final Query query;
-  private final Map<Integer, Arrival> earliestArrivals = new HashMap<>();
+  private final Map<Integer, Hop> earliestHops = new HashMap<>();
   private final PriorityQueue<Arrival> queue =
       new PriorityQueue<>(
-          Comparator.comparingLong(Arrival::timeMicros).thenComparingInt(Arrival::edgeCount));
+          Comparator.<Arrival>comparingLong(arrival -> arrival.hop.timeMicros())
+              .thenComparingInt(Arrival::hopCount));
 
-  private record Arrival(int vertex, long timeMicros, int edgeCount, Contact edge) {}
+  private record Arrival(Hop hop, int hopCount) {}
 
   PathSearch(EdgeIndex edgeIndex, Query query) {
     this.edgeIndex = edgeIndex;
@@ -27,64 +27,55 @@ final class PathSearch {
   }
 
   List<Hop> findPath() {
-    relaxEdges(query.source(), query.startMicros(), 0);
+    relaxEdges(query.source(), query.startMicros(), 1);
     while (!queue.isEmpty()) {
       Arrival arrival = queue.remove();
-      if (arrival.vertex() == query.target()) {
-        return buildPath();
+      Hop hop = arrival.hop;
+      if (hop.to() == query.target()) {
+        return buildPath(hop);
       }
-      if (arrival.equals(getArrival(arrival.vertex()))) {
-        relaxEdges(arrival.vertex(), arrival.timeMicros(), arrival.edgeCount());
+      if (hop.equals(earliestHops.get(hop.to()))) {
+        relaxEdges(hop.to(), hop.timeMicros(), arrival.hopCount + 1);
       }
     }
     return List.of();
   }
 
-  private void relaxEdges(int vertex, long fromMicros, int edgeCount) {
-    for (Contact edge : edgeIndex.getIncidentEdges(vertex)) {
-      long timeMicros = Math.max(fromMicros, edge.startMicros());
-      if (timeMicros > query.deadlineMicros()) {
-        return;
-      }
-      int peer = edge.getPeer(vertex);
-      if (timeMicros >= edge.endMicros() || peer == query.source()) {
+  /** An edge to a gathering leads to each device whose attendance overlaps it. */
+  private void relaxEdges(int device, long fromMicros, int hopCount) {
+    for (Contact first : edgeIndex.getIncidentEdges(device)) {
+      if (first.endMicros() <= fromMicros || first.startMicros() > query.deadlineMicros()) {
         continue;
       }
-      Arrival known = earliestArrivals.get(peer);
-      if (known == null || timeMicros < known.timeMicros()) {
-        Arrival arrival = new Arrival(peer, timeMicros, edgeCount + 1, edge);
-        earliestArrivals.put(peer, arrival);
-        queue.add(arrival);
+      int peer = first.getPeer(device);
+      boolean inGathering = edgeIndex.isGathering(peer);
+      for (Contact last : inGathering ? edgeIndex.getIncidentEdges(peer) : List.of(first)) {
+        long startMicros = Math.max(first.startMicros(), last.startMicros());
+        long endMicros = Math.min(first.endMicros(), last.endMicros());
+        long timeMicros = Math.max(fromMicros, startMicros);
+        int receiver = inGathering ? last.getPeer(peer) : peer;
+        if (timeMicros < endMicros && timeMicros <= query.deadlineMicros()) {
+          offerHop(
+              new Hop(device, receiver, timeMicros, startMicros, endMicros, inGathering), hopCount);
+        }
       }
     }
   }
 
-  /** Follows edges back from the target. The two edges through a gathering become one hop. */
-  private List<Hop> buildPath() {
+  private void offerHop(Hop hop, int hopCount) {
+    Hop known = earliestHops.get(hop.to());
+    if (hop.to() != query.source() && (known == null || hop.timeMicros() < known.timeMicros())) {
+      earliestHops.put(hop.to(), hop);
+      queue.add(new Arrival(hop, hopCount));
+    }
+  }
+
+  private List<Hop> buildPath(Hop lastHop) {
     List<Hop> path = new ArrayList<>();
-    int receiver = query.target();
-    while (receiver != query.source()) {
-      Arrival arrival = getArrival(receiver);
-      Contact last = arrival.edge();
-      int previous = last.getPeer(receiver);
-      boolean inGathering = edgeIndex.isGathering(previous);
-      Contact first = inGathering ? getArrival(previous).edge() : last;
-      int sender = inGathering ? first.getPeer(previous) : previous;
-      path.add(
-          new Hop(
-              sender,
-              receiver,
-              arrival.timeMicros(),
-              Math.max(first.startMicros(), last.startMicros()),
-              Math.min(first.endMicros(), last.endMicros()),
-              inGathering));
-      receiver = sender;
+    for (Hop hop = lastHop; hop != null; hop = earliestHops.get(hop.from())) {
+      path.add(hop);
     }
     Collections.reverse(path);
     return path;
-  }
-
-  private Arrival getArrival(int vertex) {
-    return Objects.requireNonNull(earliestArrivals.get(vertex));
   }
 }

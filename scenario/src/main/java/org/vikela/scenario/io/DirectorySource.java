@@ -21,12 +21,12 @@ import org.vikela.scenario.ScenarioHeader;
 import org.vikela.scenario.ScenarioSource;
 
 /** Streams the CSV files of a scenario directory. */
-final class CsvSource implements ScenarioSource {
+final class DirectorySource implements ScenarioSource {
   private final Path directory;
   private final ScenarioHeader header;
   private final RowParser parser;
 
-  CsvSource(Path directory, ScenarioHeader header) {
+  DirectorySource(Path directory, ScenarioHeader header) {
     this.directory = directory;
     this.header = header;
     parser = new RowParser(header.devices());

@@ -1,0 +1,43 @@
+package org.vikela.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DistributionIT {
+  @TempDir Path directory;
+
+  @Test
+  void archiveRunsThroughASymbolicLinkFromAPathWithSpaces() throws Exception {
+    Path home = Files.createDirectory(directory.resolve("program files"));
+    runProcess(
+        "tar",
+        "-xzf",
+        System.getProperty("vikela.archive"),
+        "--strip-components=1",
+        "-C",
+        home.toString());
+    Path link =
+        Files.createSymbolicLink(
+            directory.resolve("vikela"), directory.relativize(home.resolve("bin/vikela")));
+    assertThat(runProcess(link.toString(), "--version"))
+        .containsPattern("vikela \\d+\\.\\d+\\.\\d+");
+    assertThat(runProcess(link.toString(), "scenario", "generate", "tiny", "--output", "tiny"))
+        .contains("devices.csv: 24 rows");
+    assertThat(home.resolve("LICENSE")).isNotEmptyFile();
+    assertThat(home.resolve("completion/vikela.bash")).content().contains("--market-size");
+  }
+
+  private String runProcess(String... command) throws IOException, InterruptedException {
+    Process process =
+        new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+    return output;
+  }
+}

@@ -1,0 +1,60 @@
+package org.vikela.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.scenario.io.ScenarioReader;
+
+class VikelaCommandTest {
+  private final StringWriter output = new StringWriter();
+  private final StringWriter errors = new StringWriter();
+
+  @TempDir Path directory;
+
+  @Test
+  void generatesAScenarioAndReplacesItOnlyWithForce() {
+    String scenario = directory.toString();
+    assertThat(executeCommand("scenario", "generate", "tiny", "--output", scenario)).isZero();
+    assertThat(executeCommand("scenario", "generate", "tiny", "--output", scenario)).isEqualTo(2);
+    assertThat(errors.toString()).contains("--force").hasLineCount(1);
+    assertThat(
+            executeCommand(
+                "scenario", "generate", "tiny", "--devices=36", "--force", "--output", scenario))
+        .isZero();
+    assertThat(executeCommand("scenario", "validate", scenario)).isZero();
+    assertThat(output.toString()).contains("36 devices", "within 24 h");
+  }
+
+  @Test
+  void importReportsMergedAndDroppedRows() throws IOException {
+    Path trace = Files.writeString(directory.resolve("trace.dat"), "20 1 2\n40 2 1\n40 2 2\n");
+    assertThat(
+            executeCommand(
+                "scenario", "import", trace.toString(), "--output", directory.toString()))
+        .isZero();
+    assertThat(output.toString()).contains("1 self-contacts dropped", "1 rows merged");
+    assertThat(ScenarioReader.open(directory).load().contacts()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"simulat", "--unknown", "scenario"})
+  void usageErrorsExitWithStatus2(String argument) {
+    assertThat(executeCommand(argument)).isEqualTo(2);
+    assertThat(errors.toString()).startsWith("vikela: ").contains("--help' for usage");
+  }
+
+  private int executeCommand(String... arguments) {
+    return VikelaCommand.createCommandLine()
+        .setOut(new PrintWriter(output, true))
+        .setErr(new PrintWriter(errors, true))
+        .execute(arguments);
+  }
+}

@@ -6,52 +6,87 @@ import org.vikela.core.discovery.Discovery;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Parameter;
-import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.QueueStatistics;
+import org.vikela.core.message.buffer.CopyBuffer;
+import org.vikela.core.message.exchange.MessageProtocol;
+import org.vikela.core.message.gossip.Rumor;
+import org.vikela.core.message.outbox.OutboxLog;
+import org.vikela.core.message.relay.Receipts;
+import org.vikela.core.message.relay.Relay;
 import org.vikela.core.routing.Routing;
+import org.vikela.core.session.Channel;
 import org.vikela.core.session.Sessions;
 
 /** The app's interface to notes. */
 public final class Messages {
-  public static final List<Parameter> PARAMETERS = List.of();
+  public static final List<Parameter> PARAMETERS =
+      List.of(
+          OutboxLog.OVERDUE_SECONDS,
+          Receipts.URGENT_FANOUT,
+          Receipts.ROUTINE_FANOUT,
+          Receipts.CUMULATIVE_PURGE,
+          MessageProtocol.URGENCY_HINTS);
+
+  private final Relay relay;
+  private final OutboxLog outboxLog;
 
   public Messages(
       Kernel kernel,
       Membership membership,
       Sessions sessions,
       Discovery discovery,
-      Routing routing) {}
+      Routing routing) {
+    MessageProtocol protocol =
+        new MessageProtocol(kernel, membership, sessions, discovery, routing);
+    sessions.register(Channel.MESSAGE, protocol);
+    relay = protocol.getRelay();
+    outboxLog = relay.outbox().getLog();
+  }
 
-  /** Saves a note, or throws {@link RequestRejectedException}. */
+  /**
+   * Saves a note. A repeated idempotency key returns the first answer, in state {@code SAVED}.
+   *
+   * @throws org.vikela.core.kernel.RequestRejectedException if the request is invalid, reuses a key
+   *     for another note, or finds the outbox full
+   */
   public OutboxEntry send(NoteRequest request) {
-    throw new RequestRejectedException(RequestRejectedException.Reason.NO_SPACE, "no outbox");
+    return relay.outbox().send(request, copy -> relay.onCopyAdded(copy, Rumor.NO_PEER));
   }
 
   public @Nullable OutboxEntry findOutboxEntry(long messageId) {
-    return null;
+    return outboxLog.findEntry(messageId);
   }
 
   /** Returns the content of a sent note, which is kept unless the note is confirmed delivered. */
   public @Nullable NoteContent findOutboxContent(long messageId) {
-    return null;
+    return outboxLog.findContent(messageId);
   }
 
   /** Returns up to {@code limit} entries with an index above {@code afterIndex}, oldest first. */
   public List<OutboxEntry> listOutbox(long afterIndex, int limit) {
-    return List.of();
+    return outboxLog.listEntries(afterIndex, limit);
   }
 
   /** Returns up to {@code limit} entries with an index above {@code afterIndex}, oldest first. */
   public List<InboxEntry> readInbox(long afterIndex, int limit) {
-    return List.of();
+    return relay.inbox().getLog().readEntries(afterIndex, limit);
   }
 
   /** Returns the queue sizes in constant time. */
   public QueueStatistics getStatistics() {
-    return new QueueStatistics(0, 0, 0, 0, 0, 0, 0, 0);
+    CopyBuffer buffer = relay.buffer();
+    return new QueueStatistics(
+        outboxLog.getEntryCount(),
+        buffer.getOwnCount(),
+        relay.inbox().getLog().getEntryCount(),
+        relay.inbox().getHeldBackCount(),
+        buffer.getRelayedCount(),
+        buffer.getUrgentCount(),
+        buffer.getStoredBytes(),
+        relay.receipts().getLog().size());
   }
 }

@@ -32,8 +32,23 @@ public sealed interface NoteEvent extends AuditEvent {
   /**
    * The device now holds {@code tokenCount} tokens; 0 means that it deleted its copy. A destination
    * reports 1 while it holds a note back, and nothing for a note that it appends at once.
+   *
+   * @param peer the other end of a handover; {@link #NO_PEER} for any other change, and for a
+   *     held-back note, which has the token that was set aside
    */
-  record CopyHeld(long messageId, int tokenCount) implements NoteEvent {}
+  record CopyHeld(long messageId, int tokenCount, Cause cause, int peer) implements NoteEvent {
+    public static final int NO_PEER = -1;
+
+    /** Why the count changed. {@code KEPT} states what survives fencing. */
+    public enum Cause {
+      CREATED,
+      GIVEN,
+      RECEIVED,
+      REFUNDED,
+      DROPPED,
+      KEPT
+    }
+  }
 
   /** The destination appended a note to its inbox. */
   record MessageAppended(

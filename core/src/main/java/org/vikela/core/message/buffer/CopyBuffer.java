@@ -1,0 +1,202 @@
+package org.vikela.core.message.buffer;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Transaction;
+import org.vikela.core.message.api.NoteEvent.CopyHeld;
+import org.vikela.core.message.api.NoteEvent.CopyHeld.Cause;
+import org.vikela.core.message.note.IdIndex;
+import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.message.note.SealedNote;
+import org.vikela.core.message.note.StreamId;
+import org.vikela.core.platform.StoreReader;
+
+/**
+ * The device's own and relayed copies. Each has at least one token. A sealed note is written once
+ * and stays on flash; a change of tokens or priority rewrites a row of about 40 bytes.
+ */
+public final class CopyBuffer {
+  /** The limit on relayed copies, and separately on own copies. */
+  public static final int MAX_COPIES = 131_072;
+
+  private static final Comparator<Copy> SEND_ORDER =
+      Comparator.comparingLong(Copy::getSequence).thenComparingLong(Copy::getMessageId);
+
+  private final Transaction transaction;
+  private final int selfIndex;
+  private final IdIndex<Copy> copiesById = new IdIndex<>(Copy::getMessageId);
+  private final NavigableMap<StreamId, List<Copy>> streams = new TreeMap<>();
+  private final Consumer<Boolean> urgencyListener;
+  private int ownCount;
+  private int urgentCount;
+  private long storedBytes;
+
+  /**
+   * Loads the copies. After fencing, only the one token of each own copy survives.
+   *
+   * @param urgencyListener told whenever the buffer starts or stops holding an urgent copy
+   */
+  public CopyBuffer(Kernel kernel, int selfIndex, Consumer<Boolean> urgencyListener) {
+    transaction = kernel.getTransaction();
+    this.selfIndex = selfIndex;
+    this.urgencyListener = urgencyListener;
+    List<Copy> stored = readCopies(transaction.getCommitted());
+    stored.sort(SEND_ORDER);
+    stored.forEach(this::index);
+    if (kernel.isFencedAtBoot()) {
+      Collections.reverse(stored);
+      for (Copy copy : stored) {
+        if (isOwn(copy)) {
+          setTokenCount(copy, 1, Cause.KEPT, CopyHeld.NO_PEER);
+        } else {
+          deleteCopy(copy);
+        }
+      }
+    }
+  }
+
+  public static List<Copy> readCopies(StoreReader store) {
+    List<Copy> copies = new ArrayList<>();
+    store.scan(MessageTables.COPY, (key, row) -> copies.add(new Copy(key, row)));
+    return copies;
+  }
+
+  /** Returns whether this device sent the note, and so keeps a token until the outcome is known. */
+  public boolean isOwn(Copy copy) {
+    return copy.getSender() == selfIndex;
+  }
+
+  public @Nullable Copy findCopy(long messageId) {
+    return copiesById.find(messageId);
+  }
+
+  public @Nullable Copy findCopyByPrefix(int idPrefix) {
+    return copiesById.findByPrefix(idPrefix);
+  }
+
+  /** Returns a view of each stream's copies in send order, which callers do not modify. */
+  public NavigableMap<StreamId, List<Copy>> getStreams() {
+    return streams;
+  }
+
+  public List<Copy> getCopies(StreamId stream) {
+    return streams.getOrDefault(stream, Collections.emptyList());
+  }
+
+  /** Returns a new list of the copies that satisfy {@code filter}; visits every copy. */
+  public List<Copy> listCopies(Predicate<Copy> filter) {
+    List<Copy> matches = new ArrayList<>();
+    for (List<Copy> copies : streams.values()) {
+      for (Copy copy : copies) {
+        if (filter.test(copy)) {
+          matches.add(copy);
+        }
+      }
+    }
+    return matches;
+  }
+
+  public SealedNote readNote(Copy copy) {
+    return SealedNote.decode(
+        Objects.requireNonNull(transaction.get(MessageTables.SEALED_NOTE, encodeKey(copy))));
+  }
+
+  /** Stores {@code copy}, whose id must be absent, with a positive {@code tokenCount}. */
+  public void addCopy(Copy copy, SealedNote note, int tokenCount, Cause cause, int peerIndex) {
+    index(copy);
+    transaction.put(MessageTables.SEALED_NOTE, encodeKey(copy), note.bytes());
+    setTokenCount(copy, tokenCount, cause, peerIndex);
+  }
+
+  /** Commits a debit or credit in this step. A {@code tokenCount} of 0 deletes the copy. */
+  public void setTokenCount(Copy copy, int tokenCount, Cause cause, int peerIndex) {
+    transaction.requireCommit();
+    transaction.audit(new CopyHeld(copy.getMessageId(), tokenCount, cause, peerIndex));
+    if (tokenCount == 0) {
+      deleteCopy(copy);
+      return;
+    }
+    copy.setTokenCount(tokenCount);
+    transaction.put(MessageTables.COPY, encodeKey(copy), copy.encodeRow());
+  }
+
+  /** Destroys {@code copy} and its tokens with the next commit; a crash may safely revive both. */
+  public void discardCopy(Copy copy) {
+    deleteCopy(copy);
+    transaction.audit(new CopyHeld(copy.getMessageId(), 0, Cause.DROPPED, CopyHeld.NO_PEER));
+  }
+
+  private void deleteCopy(Copy copy) {
+    List<Copy> copies = getCopies(copy.getStream());
+    copies.remove(Collections.binarySearch(copies, copy, SEND_ORDER));
+    if (copies.isEmpty()) {
+      streams.remove(copy.getStream());
+    }
+    copiesById.remove(copy.getMessageId());
+    updateTotals(copy, -1);
+    copy.setTokenCount(0);
+    byte[] key = encodeKey(copy);
+    transaction.writeDeferred(MessageTables.COPY, key, null);
+    transaction.writeDeferred(MessageTables.SEALED_NOTE, key, null);
+  }
+
+  /** Makes a held {@code copy} urgent as of {@code startMicros}, with the next commit. */
+  public void markUrgent(Copy copy, long startMicros) {
+    updateUrgentCount(copy.isUrgent() ? 0 : 1);
+    copy.markUrgent(startMicros);
+    transaction.writeDeferred(MessageTables.COPY, encodeKey(copy), copy.encodeRow());
+  }
+
+  public int getOwnCount() {
+    return ownCount;
+  }
+
+  public int getRelayedCount() {
+    return copiesById.size() - ownCount;
+  }
+
+  public int getUrgentCount() {
+    return urgentCount;
+  }
+
+  public long getStoredBytes() {
+    return storedBytes;
+  }
+
+  private void index(Copy copy) {
+    List<Copy> copies = streams.computeIfAbsent(copy.getStream(), stream -> new ArrayList<>(2));
+    if (!copies.isEmpty()) {
+      copy.shareStream(copies.get(0).getStream());
+    }
+    copies.add(-Collections.binarySearch(copies, copy, SEND_ORDER) - 1, copy);
+    copiesById.add(copy);
+    updateTotals(copy, 1);
+  }
+
+  private void updateTotals(Copy copy, int sign) {
+    storedBytes += (long) sign * copy.getSizeBytes();
+    ownCount += isOwn(copy) ? sign : 0;
+    updateUrgentCount(copy.isUrgent() ? sign : 0);
+  }
+
+  private void updateUrgentCount(int delta) {
+    boolean wasCarrying = urgentCount > 0;
+    urgentCount += delta;
+    if (wasCarrying != (urgentCount > 0)) {
+      urgencyListener.accept(!wasCarrying);
+    }
+  }
+
+  private static byte[] encodeKey(Copy copy) {
+    return MessageTables.encodeKey(copy.getMessageId());
+  }
+}

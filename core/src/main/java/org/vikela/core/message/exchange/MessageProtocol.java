@@ -1,0 +1,116 @@
+package org.vikela.core.message.exchange;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.discovery.Discovery;
+import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Parameter;
+import org.vikela.core.message.buffer.Copy;
+import org.vikela.core.message.gossip.Rumor;
+import org.vikela.core.message.relay.NoteIntake;
+import org.vikela.core.message.relay.Relay;
+import org.vikela.core.message.relay.RelayListener;
+import org.vikela.core.routing.Routing;
+import org.vikela.core.session.Channel;
+import org.vikela.core.session.Conversation;
+import org.vikela.core.session.Protocol;
+import org.vikela.core.session.Session;
+import org.vikela.core.session.Sessions;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.MalformedDataException;
+
+/** Runs the message channel of every session, and passes new copies on to the peers in range. */
+public final class MessageProtocol implements Protocol, RelayListener {
+  public static final Parameter URGENCY_HINTS = UrgencyHints.ENABLED;
+
+  private final Map<Session, PeerExchange> exchanges = new LinkedHashMap<>();
+  private final Reconnector reconnector;
+  private final ExchangeContext context;
+
+  /** Loads the device's notes. */
+  public MessageProtocol(
+      Kernel kernel,
+      Membership membership,
+      Sessions sessions,
+      Discovery discovery,
+      Routing routing) {
+    reconnector = new Reconnector(kernel, sessions);
+    Relay relay = Relay.load(kernel, membership, discovery, routing, this);
+    context =
+        new ExchangeContext(
+            kernel,
+            membership,
+            discovery,
+            routing,
+            relay,
+            new NoteIntake(kernel, membership, relay));
+  }
+
+  public Relay getRelay() {
+    return context.relay();
+  }
+
+  @Override
+  public Conversation open(Session session) {
+    long knownIncarnation = context.relay().incarnations().getIncarnation(session.getPeer());
+    session.send(Channel.MESSAGE, MessageType.START.createMessage().writeVarint(knownIncarnation));
+    return new MessageConversation(session);
+  }
+
+  @Override
+  public void onCopyAvailable(Copy copy, int sourceIndex) {
+    exchanges.forEach(
+        (session, exchange) -> {
+          if (session.getPeer().index() != sourceIndex) {
+            exchange.onCopyAvailable(copy);
+          }
+        });
+    reconnector.onCopyAvailable(copy, sourceIndex);
+  }
+
+  @Override
+  public void onRumorAdded(Rumor rumor) {
+    if (!rumor.hasArrived()) {
+      exchanges.keySet().forEach(Session::requestPoll);
+      reconnector.addTarget(rumor.getTarget(), false);
+    }
+  }
+
+  /** Waits for the peer's {@code START}, which follows its routing messages. */
+  private final class MessageConversation implements Conversation {
+    private final Session session;
+    private @Nullable PeerExchange exchange;
+
+    MessageConversation(Session session) {
+      this.session = session;
+    }
+
+    @Override
+    public void onMessage(ByteReader message) {
+      MessageType type = MessageType.read(message);
+      if (exchange != null) {
+        exchange.onMessage(type, message);
+      } else if (type == MessageType.START) {
+        exchange = new PeerExchange(context, session, message.readVarint());
+        exchanges.put(session, exchange);
+      } else {
+        throw new MalformedDataException("message type " + type + " arrived before START");
+      }
+    }
+
+    @Override
+    public boolean sendBulk() {
+      return exchange != null && exchange.sendBulk();
+    }
+
+    @Override
+    public void onClosed(boolean acknowledged) {
+      exchanges.remove(session);
+      if (exchange != null && acknowledged) {
+        exchange.onCompleted();
+      }
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package org.vikela.core.message.exchange;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Timers;
+import org.vikela.core.message.buffer.Copy;
+import org.vikela.core.message.gossip.Rumor;
+import org.vikela.core.session.Neighbor;
+import org.vikela.core.session.Sessions;
+
+/** Reopens sessions with neighbors that are still in range when something new arrives for them. */
+final class Reconnector {
+  /** A neighbor heard this recently is dialed at once; any other when its next beacon is heard. */
+  private static final long IN_RANGE_MICROS = 90 * Micros.SECOND;
+
+  private static final long RECENT_MICROS = 10 * Micros.MINUTE;
+
+  /** With more neighbors than this, only the destination of an urgent note is worth a session. */
+  private static final int MAX_GROUP_SIZE = 12;
+
+  private final Kernel kernel;
+  private final Sessions sessions;
+  private final Timers.Timer timer;
+
+  /** The devices that something arrived for in this step, and whether any of it is urgent. */
+  private final Map<Integer, Boolean> targets = new HashMap<>();
+
+  private final Set<Integer> sources = new HashSet<>();
+  private boolean carriersNeeded;
+
+  Reconnector(Kernel kernel, Sessions sessions) {
+    this.kernel = kernel;
+    this.sessions = sessions;
+    timer = kernel.getTimers().createTimer(this::reopenSessions);
+  }
+
+  /** An urgent or newly sent note is worth a session with any neighbor, as a possible carrier. */
+  void onCopyAvailable(Copy copy, int sourceIndex) {
+    carriersNeeded |= copy.isUrgent() || sourceIndex == Rumor.NO_PEER;
+    sources.add(sourceIndex);
+    addTarget(copy.getDestination(), copy.isUrgent());
+  }
+
+  void addTarget(int deviceIndex, boolean urgent) {
+    targets.merge(deviceIndex, urgent, Boolean::logicalOr);
+    if (!timer.isScheduled()) {
+      timer.scheduleAfter(0);
+    }
+  }
+
+  private void reopenSessions() {
+    sessions.getOpenSessions().forEach(session -> sources.add(session.getPeer().index()));
+    List<Neighbor> neighbors = sessions.getNeighborhood().listHeardWithin(RECENT_MICROS);
+    for (Neighbor neighbor : neighbors) {
+      Boolean urgent = targets.get(neighbor.member().index());
+      long silentMicros =
+          kernel.getClock().getMonotonicMicros() - neighbor.beacon().receiverMicros();
+      boolean useful =
+          neighbors.size() > MAX_GROUP_SIZE
+              ? urgent != null && urgent
+              : urgent != null || carriersNeeded;
+      if (!useful || sources.contains(neighbor.member().index())) {
+        continue;
+      }
+      if (silentMicros <= IN_RANGE_MICROS) {
+        sessions.reopen(neighbor);
+      } else {
+        sessions.reopenWhenHeard(neighbor);
+      }
+    }
+    targets.clear();
+    sources.clear();
+    carriersNeeded = false;
+  }
+}

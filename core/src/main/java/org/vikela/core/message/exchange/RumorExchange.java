@@ -1,0 +1,113 @@
+package org.vikela.core.message.exchange;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.vikela.core.identity.Membership;
+import org.vikela.core.message.gossip.Rumor;
+import org.vikela.core.message.gossip.RumorLog;
+import org.vikela.core.message.gossip.Topic;
+import org.vikela.core.message.note.IdIndex;
+import org.vikela.core.routing.PeerRoute;
+import org.vikela.core.session.Channel;
+import org.vikela.core.session.Session;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.MalformedDataException;
+
+/** One topic in one session: 4-byte ids are offered, a bitmap requests some, and those are sent. */
+final class RumorExchange {
+  private final Session session;
+  private final PeerRoute route;
+  private final Membership membership;
+  private final Topic topic;
+  private final int topicCode;
+  private final RumorLog log;
+  private final int peerIndex;
+  private final List<Rumor> unansweredPage = new ArrayList<>();
+  private final List<Rumor> answered = new ArrayList<>();
+  private long nextSerial;
+
+  RumorExchange(
+      Session session, PeerRoute route, Membership membership, Topic topic, int topicCode) {
+    this.session = session;
+    this.route = route;
+    this.membership = membership;
+    this.topic = topic;
+    this.topicCode = topicCode;
+    log = topic.getLog();
+    peerIndex = session.getPeer().index();
+    nextSerial = log.getWatermark(peerIndex);
+  }
+
+  void sendPage() {
+    if (!unansweredPage.isEmpty() || nextSerial == log.getEndSerial()) {
+      return;
+    }
+    nextSerial =
+        log.fillPage(
+            unansweredPage,
+            OfferSender.MAX_PAGE_SIZE,
+            nextSerial,
+            peerIndex,
+            rumor -> topic.shouldForward(rumor, session.getPeer(), route));
+    if (!unansweredPage.isEmpty()) {
+      ByteWriter offer = createMessage(MessageType.RUMOR_OFFER);
+      unansweredPage.forEach(rumor -> offer.writeInt(IdIndex.getPrefix(rumor.getId())));
+      session.send(Channel.MESSAGE, offer);
+    }
+  }
+
+  void onOffer(ByteReader message) {
+    BitSet missing = new BitSet();
+    for (int index = 0; index < OfferSender.MAX_PAGE_SIZE && message.hasRemaining(); index++) {
+      missing.set(index, log.findByPrefix(message.readInt()) == null);
+    }
+    session.send(
+        Channel.MESSAGE, createMessage(MessageType.RUMOR_REQUEST).writeRaw(missing.toByteArray()));
+  }
+
+  void onRequest(ByteReader message) {
+    BitSet missing = BitSet.valueOf(message.readRaw(message.getRemainingBytes()));
+    if (missing.length() > unansweredPage.size()) {
+      throw new MalformedDataException(
+          "rumor "
+              + missing.length()
+              + " was requested, but "
+              + unansweredPage.size()
+              + " were offered");
+    }
+    if (!missing.isEmpty()) {
+      ByteWriter rumors = createMessage(MessageType.RUMORS);
+      missing.stream().forEach(index -> unansweredPage.get(index).writeForPeer(rumors));
+      session.send(Channel.MESSAGE, rumors);
+    }
+    answered.addAll(unansweredPage);
+    unansweredPage.clear();
+  }
+
+  void onRumors(ByteReader message) {
+    for (int count = 0; count < OfferSender.MAX_PAGE_SIZE && message.hasRemaining(); count++) {
+      Rumor rumor = Rumor.read(message);
+      rumor.markKnownBy(peerIndex);
+      if (membership.findMember(rumor.getTarget()) != null) {
+        topic.accept(rumor);
+      }
+    }
+  }
+
+  /** Records what the peer now has. After a cut, the next session offers it all again. */
+  void onCompleted() {
+    for (Rumor rumor : answered) {
+      rumor.markKnownBy(peerIndex);
+      rumor.countForward();
+    }
+    if (unansweredPage.isEmpty()) {
+      log.setWatermark(peerIndex, nextSerial);
+    }
+  }
+
+  private ByteWriter createMessage(MessageType type) {
+    return type.createMessage().writeVarint(topicCode);
+  }
+}

@@ -1,0 +1,101 @@
+package org.vikela.core.message.exchange;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.vikela.core.message.buffer.Copy;
+import org.vikela.core.message.incarnation.Announcement;
+import org.vikela.core.message.note.SealedNote;
+import org.vikela.core.message.note.StreamId;
+import org.vikela.core.message.relay.NoteIntake;
+import org.vikela.core.message.relay.Reply;
+import org.vikela.core.session.Channel;
+import org.vikela.core.session.Session;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.MalformedDataException;
+
+/**
+ * Answers the peer's offers and takes its transfers. A transfer's id is its position in the
+ * session, whose cipher rejects a repeated frame, so none is credited twice.
+ */
+final class TransferReceiver {
+  private final ExchangeContext context;
+  private final NoteIntake intake;
+  private final Session session;
+  private final Set<Integer> announcedDevices = new HashSet<>();
+  private long receivedCount;
+
+  TransferReceiver(ExchangeContext context, Session session) {
+    this.context = context;
+    this.session = session;
+    intake = context.intake();
+  }
+
+  void onOffer(ByteReader message) {
+    ByteWriter answer = MessageType.ANSWER.createMessage();
+    int remainingCount = OfferSender.MAX_PAGE_SIZE;
+    for (TrafficClass trafficClass : TrafficClass.IN_ORDER) {
+      int count = message.readBounded(remainingCount);
+      remainingCount -= count;
+      boolean affordable = count > 0 && context.hasEnergyFor(trafficClass);
+      for (int index = 0; index < count; index++) {
+        Reply reply =
+            trafficClass.isDirect()
+                ? intake.answerDirectOffer(message.readLong())
+                : intake.answerRelayOffer(message.readInt());
+        (affordable || reply.kind() != Reply.Kind.ACCEPTED ? reply : Reply.REFUSED).write(answer);
+      }
+    }
+    session.send(Channel.MESSAGE, answer);
+  }
+
+  /** Sends a result only if the peer asks for one or a transfer was not simply accepted. */
+  void onTransfer(ByteReader message) {
+    boolean resultNeeded = message.readBoolean();
+    ByteWriter result = MessageType.RESULT.createMessage().writeVarint(receivedCount++);
+    for (int index = 0; message.hasRemaining(); index++) {
+      if (index == OfferSender.MAX_PAGE_SIZE) {
+        throw new MalformedDataException("a message has more than " + index + " transfers");
+      }
+      Reply reply = receive(Transfer.read(message, context));
+      if (reply.kind() != Reply.Kind.ACCEPTED) {
+        reply.write(result.writeVarint(index));
+        resultNeeded = true;
+      }
+    }
+    if (resultNeeded) {
+      session.send(Channel.MESSAGE, result);
+    }
+  }
+
+  /** Sends the known announcement of {@code deviceIndex}, once in a session. */
+  void sendAnnouncement(int deviceIndex, long peerKnownIncarnation) {
+    Announcement announcement = context.relay().incarnations().findAnnouncement(deviceIndex);
+    if (announcement != null
+        && announcement.incarnation() > peerKnownIncarnation
+        && announcedDevices.add(deviceIndex)) {
+      session.send(Channel.MESSAGE, announcement.write(MessageType.ANNOUNCEMENT.createMessage()));
+    }
+  }
+
+  private Reply receive(Transfer transfer) {
+    int peerIndex = session.getPeer().index();
+    SealedNote note = transfer.note();
+    Reply reply =
+        note == null
+            ? intake.receiveTokens(transfer.messageId(), transfer.tokenCount(), peerIndex)
+            : intake.receiveNote(note, transfer.createdMicros(), transfer.tokenCount(), peerIndex);
+    if (note != null && reply.kind() == Reply.Kind.REFUSED) {
+      StreamId stream = note.header().stream();
+      sendAnnouncement(stream.destination(), stream.destinationIncarnation());
+    }
+    Copy copy = context.relay().buffer().findCopy(transfer.messageId());
+    if (copy != null && transfer.inheritedMicros() != Transfer.NOT_INHERITED) {
+      context
+          .relay()
+          .inheritance()
+          .promote(copy.getStream(), copy.getSequence(), transfer.inheritedMicros(), peerIndex);
+    }
+    return reply;
+  }
+}

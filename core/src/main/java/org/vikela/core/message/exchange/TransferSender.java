@@ -1,0 +1,189 @@
+package org.vikela.core.message.exchange;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.message.api.NoteEvent.CopyHeld.Cause;
+import org.vikela.core.message.buffer.Copy;
+import org.vikela.core.message.buffer.CopyBuffer;
+import org.vikela.core.message.gossip.Rumor;
+import org.vikela.core.message.note.SealedNote;
+import org.vikela.core.message.relay.Reply;
+import org.vikela.core.routing.PeerRoute;
+import org.vikela.core.session.Channel;
+import org.vikela.core.session.Session;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.MalformedDataException;
+
+/**
+ * Gives tokens and notes to the peer. The token count is chosen and debited in the step that sends,
+ * so concurrent sessions cannot spend a token twice, and the debit is durable before the frame
+ * leaves. Only an explicit refusal refunds; if the session ends first, the tokens are lost.
+ */
+final class TransferSender {
+  /** A message is one frame, which a cut loses whole. */
+  private static final int MESSAGE_BYTES = 24 << 10;
+
+  /** The notes debited by one commit: about 60 ms of airtime. */
+  private static final int BATCH_BYTES = 128 << 10;
+
+  /** Bounds the notes in doubt at a cut, and the heap that is kept for refunds. */
+  private static final int WINDOW_BYTES = 4 * BATCH_BYTES;
+
+  private record Candidate(Copy copy, int peerTokenCount) {}
+
+  /** A sent transfer, with what a refund needs. */
+  private record Handover(Transfer transfer, Copy copy, SealedNote note, int debitedCount) {}
+
+  private record SentMessage(long number, List<@Nullable Handover> handovers, int noteBytes) {}
+
+  private final ExchangeContext context;
+  private final CopyBuffer buffer;
+  private final Session session;
+  private final PeerRoute route;
+  private final ClassQueues<Candidate> candidates = new ClassQueues<>();
+  private final Deque<SentMessage> unconfirmed = new ArrayDeque<>();
+  private int unconfirmedBytes;
+  private long sentCount;
+
+  TransferSender(ExchangeContext context, Session session, PeerRoute route) {
+    this.context = context;
+    this.session = session;
+    this.route = route;
+    buffer = context.relay().buffer();
+  }
+
+  int getQueueSize() {
+    return candidates.size();
+  }
+
+  int getSpareTokenCount(Copy copy) {
+    boolean keepsOne = buffer.isOwn(copy) && !context.routing().isCopyLimitIgnored();
+    return copy.getTokenCount() - (keepsOne ? 1 : 0);
+  }
+
+  void onOfferAnswered(Copy copy, Reply reply) {
+    if (reply.kind() == Reply.Kind.ACCEPTED) {
+      int peerTokenCount = Math.min(reply.tokenCount(), context.intake().getMaxTokenCount());
+      candidates.getQueue(TrafficClass.of(copy, session)).add(new Candidate(copy, peerTokenCount));
+    } else {
+      purgeIfFinished(copy, reply);
+    }
+  }
+
+  /** Debits and sends the next batch, and returns whether there was one. */
+  boolean sendBatch() {
+    long previousCount = sentCount;
+    int limitBytes = Math.min(WINDOW_BYTES, unconfirmedBytes + BATCH_BYTES);
+    for (TrafficClass trafficClass : TrafficClass.IN_ORDER) {
+      Deque<Candidate> queue = candidates.getQueue(trafficClass);
+      if (!queue.isEmpty() && !context.hasEnergyFor(trafficClass)) {
+        queue.clear();
+      }
+      while (!queue.isEmpty() && unconfirmedBytes < limitBytes) {
+        sendMessage(queue, trafficClass.isDirect());
+      }
+    }
+    return sentCount > previousCount;
+  }
+
+  /** Reads the replies other than acceptance for one message, which confirms the earlier ones. */
+  void onResult(ByteReader message) {
+    long number = message.readVarint();
+    SentMessage sent;
+    do {
+      sent = unconfirmed.poll();
+      if (sent == null) {
+        throw new MalformedDataException("transfer message " + number + " is not outstanding");
+      }
+      unconfirmedBytes -= sent.noteBytes();
+    } while (sent.number() != number);
+    while (message.hasRemaining()) {
+      Handover handover =
+          sent.handovers().set(message.readBounded(sent.handovers().size() - 1), null);
+      Reply reply = Reply.read(message);
+      if (handover == null) {
+        throw new MalformedDataException("transfer message " + number + " has a repeated reply");
+      } else if (reply.kind() == Reply.Kind.REFUSED && handover.debitedCount() > 0) {
+        context
+            .intake()
+            .refundTokens(
+                handover.copy(),
+                handover.note(),
+                handover.debitedCount(),
+                session.getPeer().index());
+      } else {
+        purgeIfFinished(handover.copy(), reply);
+      }
+    }
+  }
+
+  private void sendMessage(Deque<Candidate> queue, boolean direct) {
+    List<Handover> handovers = new ArrayList<>();
+    int noteBytes = 0;
+    int capacity = 2;
+    while (!queue.isEmpty() && noteBytes < MESSAGE_BYTES) {
+      Handover handover = debitTokens(queue.remove(), direct);
+      if (handover != null) {
+        handovers.add(handover);
+        noteBytes += handover.copy().getSizeBytes();
+        capacity += handover.transfer().getMaxEncodedBytes();
+      }
+    }
+    if (handovers.isEmpty()) {
+      return;
+    }
+    unconfirmed.add(new SentMessage(sentCount++, new ArrayList<>(handovers), noteBytes));
+    unconfirmedBytes += noteBytes;
+    ByteWriter message = new ByteWriter(capacity).writeByte(MessageType.TRANSFER.ordinal());
+    message.writeBoolean(unconfirmedBytes >= BATCH_BYTES);
+    int payloadBytes = 0;
+    for (Handover handover : handovers) {
+      handover.transfer().write(message, context);
+      payloadBytes += handover.transfer().getPayloadBytes();
+    }
+    session.send(Channel.MESSAGE, message, payloadBytes, 0);
+  }
+
+  private @Nullable Handover debitTokens(Candidate candidate, boolean direct) {
+    Copy copy = candidate.copy();
+    if (copy.getTokenCount() == 0 || copy.getExpiryMicros() <= context.getNowMicros()) {
+      return null;
+    }
+    int tokenCount = direct ? 0 : route.chooseTokenCount(copy, candidate.peerTokenCount());
+    tokenCount = Math.min(tokenCount, getSpareTokenCount(copy));
+    if (tokenCount <= 0 && !direct) {
+      return null;
+    }
+    SealedNote note = buffer.readNote(copy);
+    int debitedCount = context.routing().isCopyLimitIgnored() ? 0 : tokenCount;
+    if (debitedCount > 0) {
+      buffer.setTokenCount(
+          copy, copy.getTokenCount() - debitedCount, Cause.GIVEN, session.getPeer().index());
+    }
+    Transfer transfer = Transfer.of(copy, note, tokenCount, candidate.peerTokenCount() == 0);
+    return new Handover(transfer, copy, note, debitedCount);
+  }
+
+  private void purgeIfFinished(Copy copy, Reply reply) {
+    int peerIndex = session.getPeer().index();
+    if (reply.receipt().length > 0) {
+      Rumor receipt = new Rumor(reply.receipt(), copy.getSender(), copy.isUrgent());
+      receipt.markKnownBy(peerIndex);
+      if (reply.kind() == Reply.Kind.RETURNED_RECEIPT) {
+        receipt.markArrived();
+      }
+      if (receipt.getId() == copy.getMessageId()) {
+        context.relay().receipts().accept(receipt);
+      }
+    } else if (reply.kind() == Reply.Kind.NOT_NEEDED
+        && copy.getDestination() == peerIndex
+        && copy.getTokenCount() > 0
+        && !buffer.isOwn(copy)) {
+      buffer.discardCopy(copy);
+    }
+  }
+}

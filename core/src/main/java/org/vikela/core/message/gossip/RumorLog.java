@@ -1,0 +1,185 @@
+package org.vikela.core.message.gossip;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.note.IdIndex;
+import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.platform.Table;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+
+/**
+ * The rumors of one topic, numbered in order of arrival and dropped oldest first. A watermark for
+ * each recent peer limits offers to what arrived since the last meeting. Rumors cause no commit:
+ * each commit stores those since the previous one as a single row.
+ */
+public final class RumorLog {
+  private static final long RETENTION_MINUTES = 7 * Micros.DAY / Micros.MINUTE;
+
+  /** After this long, a rumor is offered to its target only. */
+  private static final long FORWARDING_MINUTES = 3 * Micros.DAY / Micros.MINUTE;
+
+  private static final int MAX_WATERMARKS = 256;
+
+  private final Kernel kernel;
+  private final Table table;
+  private final int capacity;
+  private final List<Rumor> rumors = new ArrayList<>();
+  private final IdIndex<Rumor> rumorsById = new IdIndex<>(Rumor::getId);
+  private final Map<Integer, Long> watermarks = new LinkedHashMap<>();
+  private final Runnable rowWriter = this::writeRow;
+  private long firstSerial;
+  private long storedEndSerial;
+
+  public RumorLog(Kernel kernel, Table table, int capacity) {
+    this.kernel = kernel;
+    this.table = table;
+    this.capacity = capacity;
+    kernel.getTransaction().getCommitted().scan(table, this::loadRow);
+    firstSerial = storedEndSerial - rumors.size();
+  }
+
+  public int size() {
+    return rumors.size();
+  }
+
+  public @Nullable Rumor find(long id) {
+    return rumorsById.find(id);
+  }
+
+  public @Nullable Rumor findByPrefix(int idPrefix) {
+    return rumorsById.findByPrefix(idPrefix);
+  }
+
+  /** Adds {@code rumor}, and returns false if it was known. A full log drops its oldest eighth. */
+  public boolean add(Rumor rumor) {
+    if (find(rumor.getId()) != null) {
+      return false;
+    }
+    if (rumors.size() >= capacity) {
+      dropOldest(capacity / 8);
+    }
+    rumor.learnedMinutes = getNowMinutes();
+    index(rumor);
+    kernel.getTransaction().runBeforeNextCommit(rowWriter);
+    return true;
+  }
+
+  public void dropExpired() {
+    int count = 0;
+    while (count < rumors.size() && isOlderThan(rumors.get(count), RETENTION_MINUTES)) {
+      count++;
+    }
+    dropOldest(count);
+  }
+
+  /** Returns the serial that the next rumor gets. */
+  public long getEndSerial() {
+    return firstSerial + rumors.size();
+  }
+
+  /**
+   * Adds to {@code page} up to {@code limit} rumors for {@code peerIndex} from {@code startSerial}
+   * on: those that it is the target of, and recent ones that {@code shouldForward} selects.
+   *
+   * @return the serial at which the next page starts
+   */
+  public long fillPage(
+      List<Rumor> page,
+      int limit,
+      long startSerial,
+      int peerIndex,
+      Predicate<Rumor> shouldForward) {
+    long oldestMinutes = getNowMinutes() - FORWARDING_MINUTES;
+    int index = (int) Math.max(0, startSerial - firstSerial);
+    while (index < rumors.size() && page.size() < limit) {
+      Rumor rumor = rumors.get(index++);
+      boolean useful =
+          rumor.getTarget() == peerIndex
+              ? !rumor.hasArrived()
+              : rumor.learnedMinutes >= oldestMinutes
+                  && rumor.hasHopsLeft()
+                  && !rumor.isKnownBy(peerIndex)
+                  && shouldForward.test(rumor);
+      if (useful) {
+        page.add(rumor);
+      }
+    }
+    return firstSerial + index;
+  }
+
+  /** Returns the serial below which {@code peerIndex} has been offered what it needs. */
+  public long getWatermark(int peerIndex) {
+    return watermarks.getOrDefault(peerIndex, 0L);
+  }
+
+  public void setWatermark(int peerIndex, long serial) {
+    watermarks.remove(peerIndex);
+    watermarks.put(peerIndex, serial);
+    if (watermarks.size() > MAX_WATERMARKS) {
+      watermarks.remove(watermarks.keySet().iterator().next());
+    }
+  }
+
+  private void index(Rumor rumor) {
+    // A row outlives its first rumors, so after a reboot it can repeat one that was learned again.
+    if (find(rumor.getId()) != null) {
+      rumorsById.remove(rumor.getId());
+    }
+    rumors.add(rumor);
+    rumorsById.add(rumor);
+  }
+
+  private void dropOldest(int count) {
+    List<Rumor> oldest = rumors.subList(0, count);
+    for (Rumor rumor : oldest) {
+      firstSerial++;
+      if (rumor.equals(find(rumor.getId()))) {
+        rumorsById.remove(rumor.getId());
+      }
+      if (rumor.lastInRow) {
+        kernel.getTransaction().writeDeferred(table, MessageTables.encodeKey(firstSerial), null);
+      }
+    }
+    oldest.clear();
+  }
+
+  /** Stores the rumors since the last commit under the serial that follows them. */
+  private void writeRow() {
+    int startIndex = (int) Math.max(0, storedEndSerial - firstSerial);
+    if (startIndex == rumors.size()) {
+      return;
+    }
+    ByteWriter row = new ByteWriter().writeVarint(getNowMinutes());
+    rumors.subList(startIndex, rumors.size()).forEach(rumor -> rumor.write(row, 0));
+    rumors.get(rumors.size() - 1).lastInRow = true;
+    storedEndSerial = getEndSerial();
+    kernel.getTransaction().put(table, MessageTables.encodeKey(storedEndSerial), row.toByteArray());
+  }
+
+  private void loadRow(byte[] key, byte[] row) {
+    ByteReader reader = new ByteReader(row);
+    int learnedMinutes = reader.readBounded(Integer.MAX_VALUE);
+    while (reader.hasRemaining()) {
+      Rumor rumor = Rumor.read(reader);
+      rumor.learnedMinutes = learnedMinutes;
+      rumor.lastInRow = !reader.hasRemaining();
+      index(rumor);
+    }
+    storedEndSerial = new ByteReader(key).readLong();
+  }
+
+  private boolean isOlderThan(Rumor rumor, long minutes) {
+    return getNowMinutes() - rumor.learnedMinutes > minutes;
+  }
+
+  private int getNowMinutes() {
+    return (int) (kernel.getClock().getAgeMicros() / Micros.MINUTE);
+  }
+}

@@ -1,0 +1,15 @@
+package org.vikela.core.message.gossip;
+
+import org.vikela.core.identity.Member;
+import org.vikela.core.routing.PeerRoute;
+
+/** One kind of rumor: what it means and which peers relay it. */
+public interface Topic {
+  RumorLog getLog();
+
+  /** Returns whether {@code peer}, which is not the target, should relay {@code rumor}. */
+  boolean shouldForward(Rumor rumor, Member peer, PeerRoute route);
+
+  /** Verifies {@code rumor}, acts on it and adds it to the log, unless it is known or invalid. */
+  void accept(Rumor rumor);
+}

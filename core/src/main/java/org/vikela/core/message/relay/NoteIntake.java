@@ -1,0 +1,164 @@
+package org.vikela.core.message.relay;
+
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.DeviceSettings;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.message.api.NoteEvent.CopyHeld.Cause;
+import org.vikela.core.message.buffer.Copy;
+import org.vikela.core.message.buffer.CopyBuffer;
+import org.vikela.core.message.gossip.Rumor;
+import org.vikela.core.message.note.SealedNote;
+import org.vikela.core.message.note.StreamId;
+
+/** Decides which offered notes and tokens a device takes, and stores them. */
+public final class NoteIntake {
+  /** The limit on the size of all copies, above which no other sender's note is taken. */
+  private static final long MAX_RELAYED_BYTES = 512L << 20;
+
+  /** Flash that relayed copies leave free for the device's own inbox and outbox. */
+  private static final long RELAY_RESERVE_BYTES = 4L << 20;
+
+  /** Flash that arriving notes leave free, so that the commit of one batch fits. */
+  private static final long INBOX_RESERVE_BYTES = 512L << 10;
+
+  private final Kernel kernel;
+  private final Membership membership;
+  private final Relay relay;
+  private final CopyBuffer buffer;
+  private final int selfIndex;
+  private final int maxTokenCount;
+
+  public NoteIntake(Kernel kernel, Membership membership, Relay relay) {
+    this.kernel = kernel;
+    this.membership = membership;
+    this.relay = relay;
+    buffer = relay.buffer();
+    selfIndex = membership.getSelf().index();
+    DeviceSettings settings = kernel.getSettings();
+    maxTokenCount = Math.max(settings.urgentCopyLimit(), settings.routineCopyLimit()) - 1;
+  }
+
+  /** Returns the most tokens of one note that an honest device can hold. */
+  public int getMaxTokenCount() {
+    return maxTokenCount;
+  }
+
+  /** Answers the offer of a note for this device. */
+  public Reply answerDirectOffer(long messageId) {
+    Rumor receipt = relay.receipts().getLog().find(messageId);
+    if (receipt != null) {
+      return Reply.ofReceipt(receipt);
+    } else if (relay.inbox().isHeldBack(messageId)) {
+      return Reply.NOT_NEEDED;
+    }
+    return hasInboxSpace() ? Reply.ACCEPTED : Reply.REFUSED;
+  }
+
+  /**
+   * Answers the offer of a note to relay. If {@code idPrefix} matches another note, the giver
+   * misses this one carrier: receipts and token transfers are checked against the whole id.
+   */
+  public Reply answerRelayOffer(int idPrefix) {
+    Copy copy = buffer.findCopyByPrefix(idPrefix);
+    if (copy != null) {
+      return Reply.ofTokenCount(copy.getTokenCount());
+    }
+    Rumor receipt = relay.receipts().getLog().findByPrefix(idPrefix);
+    if (receipt != null) {
+      return Reply.ofReceipt(receipt);
+    }
+    return hasRelaySpace() ? Reply.ACCEPTED : Reply.REFUSED;
+  }
+
+  /** Takes a note that was created by {@code createdMicros} on this device's age clock. */
+  public Reply receiveNote(SealedNote note, long createdMicros, int tokenCount, int sourceIndex) {
+    StreamId stream = note.header().stream();
+    Rumor receipt = relay.receipts().findReceipt(note.hash());
+    if (receipt != null) {
+      return Reply.ofReceipt(receipt);
+    } else if (!isDeliverable(stream)) {
+      return Reply.REFUSED;
+    }
+    Copy copy = new Copy(note, createdMicros);
+    if (isExpired(copy)) {
+      return Reply.REFUSED;
+    } else if (stream.destination() == selfIndex) {
+      return deliver(note, createdMicros, sourceIndex);
+    } else if (buffer.findCopy(note.getMessageId()) != null) {
+      return receiveTokens(note.getMessageId(), tokenCount, sourceIndex);
+    } else if (stream.sender() == selfIndex || tokenCount == 0 || !hasRelaySpace()) {
+      return Reply.REFUSED;
+    }
+    buffer.addCopy(copy, note, Math.min(tokenCount, maxTokenCount), Cause.RECEIVED, sourceIndex);
+    relay.onCopyAdded(copy, sourceIndex);
+    return Reply.ACCEPTED;
+  }
+
+  /** Adds tokens to a copy that this device holds. */
+  public Reply receiveTokens(long messageId, int tokenCount, int sourceIndex) {
+    Copy copy = buffer.findCopy(messageId);
+    if (copy == null) {
+      Rumor receipt = relay.receipts().getLog().find(messageId);
+      return receipt == null ? Reply.REFUSED : Reply.ofReceipt(receipt);
+    }
+    creditTokens(copy, tokenCount, Cause.RECEIVED, sourceIndex);
+    relay.listener().onCopyAvailable(copy, sourceIndex);
+    return Reply.ACCEPTED;
+  }
+
+  /** Takes back tokens that a peer definitely refused, restoring the copy if they were its last. */
+  public void refundTokens(Copy debited, SealedNote note, int tokenCount, int peerIndex) {
+    Copy held = buffer.findCopy(debited.getMessageId());
+    if (held != null) {
+      creditTokens(held, tokenCount, Cause.REFUNDED, peerIndex);
+    } else if (!buffer.isOwn(debited)
+        && !isExpired(debited)
+        && relay.receipts().findReceipt(note.hash()) == null
+        && isDeliverable(debited.getStream())) {
+      buffer.addCopy(debited, note, tokenCount, Cause.REFUNDED, peerIndex);
+    }
+  }
+
+  private Reply deliver(SealedNote note, long createdMicros, int sourceIndex) {
+    StreamId stream = note.header().stream();
+    Member sender = membership.findHandset(stream.sender(), stream.senderIncarnation());
+    if (sender == null
+        || stream.destinationIncarnation() != kernel.getIncarnation()
+        || !hasInboxSpace()
+        || !relay.inbox().accept(note, sender, createdMicros)) {
+      return Reply.REFUSED;
+    }
+    Rumor receipt = relay.receipts().findReceipt(note.hash());
+    if (receipt == null) {
+      return Reply.NOT_NEEDED;
+    }
+    receipt.markKnownBy(sourceIndex);
+    return Reply.ofReceipt(receipt);
+  }
+
+  private void creditTokens(Copy copy, int tokenCount, Cause cause, int peerIndex) {
+    int totalCount = (int) Math.min(maxTokenCount, (long) copy.getTokenCount() + tokenCount);
+    buffer.setTokenCount(copy, totalCount, cause, peerIndex);
+  }
+
+  private boolean isDeliverable(StreamId stream) {
+    return membership.findMember(stream.sender()) != null
+        && membership.findMember(stream.destination()) != null
+        && relay.notices().checkStream(stream) == null;
+  }
+
+  private boolean isExpired(Copy copy) {
+    return copy.getExpiryMicros() <= kernel.getClock().getAgeMicros();
+  }
+
+  private boolean hasInboxSpace() {
+    return kernel.getTransaction().getFreeBytes() >= INBOX_RESERVE_BYTES;
+  }
+
+  private boolean hasRelaySpace() {
+    return buffer.getRelayedCount() < CopyBuffer.MAX_COPIES
+        && buffer.getStoredBytes() < MAX_RELAYED_BYTES
+        && kernel.getTransaction().getFreeBytes() >= RELAY_RESERVE_BYTES;
+  }
+}

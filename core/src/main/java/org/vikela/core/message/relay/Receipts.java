@@ -1,0 +1,109 @@
+package org.vikela.core.message.relay;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.Member;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Parameter;
+import org.vikela.core.message.api.Priority;
+import org.vikela.core.message.buffer.Copy;
+import org.vikela.core.message.buffer.CopyBuffer;
+import org.vikela.core.message.gossip.Rumor;
+import org.vikela.core.message.gossip.RumorLog;
+import org.vikela.core.message.gossip.Topic;
+import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.message.note.NoteHeader;
+import org.vikela.core.message.note.ReceiptHash;
+import org.vikela.core.message.outbox.Outbox;
+import org.vikela.core.routing.PeerRoute;
+
+/**
+ * Receipts purge copies and tell senders. They reach a carrier as the answer to its offer, and are
+ * pushed only toward the sender, to a few peers for each holder (journal/receipts.md).
+ */
+public final class Receipts implements Topic {
+  /** How many peers closer to the sender a holder offers the receipt of an urgent note to. */
+  public static final Parameter URGENT_FANOUT =
+      new Parameter("message.urgent_receipt_fanout", 8, 0, 100);
+
+  public static final Parameter ROUTINE_FANOUT =
+      new Parameter("message.routine_receipt_fanout", 2, 0, 100);
+
+  /** Whether a receipt also purges the relayed predecessors of its note. */
+  public static final Parameter CUMULATIVE_PURGE =
+      Parameter.createSwitch("message.cumulative_purge", true);
+
+  private static final int MAX_RECEIPTS = 65_536;
+
+  private final RumorLog log;
+  private final int selfIndex;
+  private final CopyBuffer buffer;
+  private final Outbox outbox;
+  private final RelayListener listener;
+  private final int urgentFanout;
+  private final int routineFanout;
+  private final boolean cumulativePurge;
+
+  Receipts(Kernel kernel, int selfIndex, CopyBuffer buffer, Outbox outbox, RelayListener listener) {
+    log = new RumorLog(kernel, MessageTables.RECEIPT, MAX_RECEIPTS);
+    this.selfIndex = selfIndex;
+    this.buffer = buffer;
+    this.outbox = outbox;
+    this.listener = listener;
+    urgentFanout = (int) kernel.getPolicies().getValue(URGENT_FANOUT);
+    routineFanout = (int) kernel.getPolicies().getValue(ROUTINE_FANOUT);
+    cumulativePurge = kernel.getPolicies().isEnabled(CUMULATIVE_PURGE);
+  }
+
+  @Override
+  public RumorLog getLog() {
+    return log;
+  }
+
+  @Override
+  public boolean shouldForward(Rumor receipt, Member peer, PeerRoute route) {
+    return !receipt.hasArrived()
+        && receipt.getForwardCount() < (receipt.isUrgent() ? urgentFanout : routineFanout)
+        && route.isCloserTo(receipt.getTarget());
+  }
+
+  @Override
+  public void accept(Rumor receipt) {
+    if (receipt.getContent().length != ReceiptHash.RECEIPT_BYTES) {
+      return;
+    }
+    Copy copy = buffer.findCopy(receipt.getId());
+    if (copy == null ? receipt.getTarget() == selfIndex : buffer.isOwn(copy)) {
+      outbox.reportDelivered(ReceiptHash.compute(receipt.getContent()));
+      receipt.markArrived();
+    } else if (copy != null && isReceiptFor(receipt, copy.getHash())) {
+      purgeRelayed(copy);
+    }
+    if (log.add(receipt)) {
+      listener.onRumorAdded(receipt);
+    }
+  }
+
+  /** Returns the known receipt of the note with {@code hash}. */
+  public @Nullable Rumor findReceipt(ReceiptHash hash) {
+    Rumor receipt = log.find(hash.messageId());
+    return receipt != null && isReceiptFor(receipt, hash) ? receipt : null;
+  }
+
+  void issue(NoteHeader header, byte[] receipt) {
+    accept(new Rumor(receipt, header.stream().sender(), header.priority() == Priority.URGENT));
+  }
+
+  /** The inbox is ordered, so it needs no predecessor of a delivered note either. */
+  private void purgeRelayed(Copy delivered) {
+    List<Copy> copies = buffer.getCopies(delivered.getStream());
+    while (cumulativePurge && copies.get(0).getSequence() < delivered.getSequence()) {
+      buffer.discardCopy(copies.get(0));
+    }
+    buffer.discardCopy(delivered);
+  }
+
+  private static boolean isReceiptFor(Rumor receipt, ReceiptHash hash) {
+    return ReceiptHash.compute(receipt.getContent()).equals(hash);
+  }
+}

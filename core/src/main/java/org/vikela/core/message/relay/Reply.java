@@ -1,0 +1,58 @@
+package org.vikela.core.message.relay;
+
+import org.vikela.core.message.gossip.Rumor;
+import org.vikela.core.message.note.ReceiptHash;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+
+/**
+ * A device's answer to an offer or a transfer of one note.
+ *
+ * @param tokenCount for {@code ACCEPTED} offers, the tokens that the device already holds
+ * @param receipt for the two receipt kinds, the receipt; otherwise empty
+ */
+public record Reply(Kind kind, int tokenCount, byte[] receipt) {
+  private static final byte[] NO_RECEIPT = {};
+  private static final Kind[] KINDS = Kind.values();
+
+  public static final Reply REFUSED = new Reply(Kind.REFUSED, 0, NO_RECEIPT);
+  public static final Reply NOT_NEEDED = new Reply(Kind.NOT_NEEDED, 0, NO_RECEIPT);
+  public static final Reply ACCEPTED = ofTokenCount(0);
+
+  /** The wire code is the ordinal, plus the token count for the last kind. */
+  public enum Kind {
+    /** Nothing was stored, so the giver takes its tokens back. */
+    REFUSED,
+    /** The destination holds the note back, released its gap, or found this copy altered. */
+    NOT_NEEDED,
+    RECEIPT,
+    /** A receipt that the note's sender is known to have. */
+    RETURNED_RECEIPT,
+    ACCEPTED
+  }
+
+  static Reply ofTokenCount(int tokenCount) {
+    return new Reply(Kind.ACCEPTED, tokenCount, NO_RECEIPT);
+  }
+
+  static Reply ofReceipt(Rumor receipt) {
+    return new Reply(
+        receipt.hasArrived() ? Kind.RETURNED_RECEIPT : Kind.RECEIPT, 0, receipt.getContent());
+  }
+
+  public static Reply read(ByteReader reader) {
+    int code = reader.readBounded(Integer.MAX_VALUE);
+    Kind kind = KINDS[Math.min(code, Kind.ACCEPTED.ordinal())];
+    return switch (kind) {
+      case REFUSED -> REFUSED;
+      case NOT_NEEDED -> NOT_NEEDED;
+      case RECEIPT, RETURNED_RECEIPT ->
+          new Reply(kind, 0, reader.readRaw(ReceiptHash.RECEIPT_BYTES));
+      case ACCEPTED -> ofTokenCount(code - kind.ordinal());
+    };
+  }
+
+  public void write(ByteWriter writer) {
+    writer.writeVarint((long) kind.ordinal() + tokenCount).writeRaw(receipt);
+  }
+}

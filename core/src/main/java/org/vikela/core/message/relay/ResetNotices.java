@@ -1,0 +1,135 @@
+package org.vikela.core.message.relay;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.message.api.UndeliverableReason;
+import org.vikela.core.message.buffer.Copy;
+import org.vikela.core.message.buffer.CopyBuffer;
+import org.vikela.core.message.gossip.Rumor;
+import org.vikela.core.message.gossip.RumorLog;
+import org.vikela.core.message.gossip.Topic;
+import org.vikela.core.message.incarnation.Announcement;
+import org.vikela.core.message.incarnation.Incarnations;
+import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.message.note.StreamId;
+import org.vikela.core.message.outbox.Outbox;
+import org.vikela.core.routing.PeerRoute;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+
+/**
+ * Ends the streams that fencing, replacement or revocation made undeliverable. A notice is an
+ * {@link Announcement} for one village: the fenced device's own, or that of a sender whose stale
+ * note was seen. It travels toward that village and floods only there.
+ */
+public final class ResetNotices implements Topic {
+  private static final int MAX_NOTICES = 4_096;
+
+  private final RumorLog log;
+  private final Membership membership;
+  private final Incarnations incarnations;
+  private final CopyBuffer buffer;
+  private final Outbox outbox;
+
+  ResetNotices(
+      Kernel kernel,
+      Membership membership,
+      Incarnations incarnations,
+      CopyBuffer buffer,
+      Outbox outbox) {
+    log = new RumorLog(kernel, MessageTables.RESET_NOTICE, MAX_NOTICES);
+    this.membership = membership;
+    this.incarnations = incarnations;
+    this.buffer = buffer;
+    this.outbox = outbox;
+    membership.addListener(this::onMemberChanged);
+    if (kernel.isFencedAtBoot()) {
+      addNotice(incarnations.getOwnAnnouncement(), membership.getSelf());
+    }
+  }
+
+  @Override
+  public RumorLog getLog() {
+    return log;
+  }
+
+  @Override
+  public boolean shouldForward(Rumor notice, Member peer, PeerRoute route) {
+    Member target = membership.findMember(notice.getTarget());
+    return target != null
+        && (target.villageIndex() == peer.villageIndex() || route.isCloserTo(target.index()));
+  }
+
+  @Override
+  public void accept(Rumor notice) {
+    Announcement announcement = Announcement.read(new ByteReader(notice.getContent()));
+    acceptAnnouncement(announcement);
+    Announcement verified = incarnations.findAnnouncement(announcement.deviceIndex());
+    Member target = membership.findMember(notice.getTarget());
+    if (verified != null
+        && target != null
+        && Arrays.equals(encodeNotice(verified, target), notice.getContent())) {
+      log.add(notice);
+    }
+  }
+
+  /** Verifies {@code announcement} and, if it is news, ends the streams to older incarnations. */
+  public void acceptAnnouncement(Announcement announcement) {
+    if (incarnations.accept(announcement)) {
+      purgeUndeliverable();
+    }
+  }
+
+  /** Reports own notes, and drops relayed ones, that can no longer be delivered. */
+  void purgeUndeliverable() {
+    for (StreamId stream : new ArrayList<>(buffer.getStreams().keySet())) {
+      UndeliverableReason reason = checkStream(stream);
+      if (reason != null) {
+        purgeCopies(buffer.getCopies(stream), reason);
+      }
+    }
+  }
+
+  private void purgeCopies(List<Copy> copies, UndeliverableReason reason) {
+    while (!copies.isEmpty()) {
+      Copy copy = copies.get(copies.size() - 1);
+      if (buffer.isOwn(copy)) {
+        outbox.reportUndeliverable(copy, reason);
+      } else {
+        buffer.discardCopy(copy);
+      }
+    }
+  }
+
+  /** Returns why {@code stream} has ended, if it has, and sends its sender a notice of a reset. */
+  @Nullable UndeliverableReason checkStream(StreamId stream) {
+    UndeliverableReason reason = incarnations.findUndeliverableReason(stream);
+    if (reason == UndeliverableReason.DESTINATION_RESET) {
+      Announcement announcement = incarnations.findAnnouncement(stream.destination());
+      Member sender = membership.findMember(stream.sender());
+      if (announcement != null && sender != null) {
+        addNotice(announcement, sender);
+      }
+    }
+    return reason;
+  }
+
+  private void onMemberChanged(Member member) {
+    if (member.revoked() || member.generation() > 0) {
+      purgeUndeliverable();
+    }
+  }
+
+  private void addNotice(Announcement announcement, Member target) {
+    log.add(new Rumor(encodeNotice(announcement, target), target.index(), true));
+  }
+
+  private static byte[] encodeNotice(Announcement announcement, Member target) {
+    return announcement.write(new ByteWriter()).writeVarint(target.villageIndex()).toByteArray();
+  }
+}

@@ -1,0 +1,48 @@
+package org.vikela.core.message.relay;
+
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Timers;
+import org.vikela.core.message.buffer.CopyBuffer;
+
+/** Frees the flash of expired copies and rumors, and bounds the age that a crash can lose. */
+final class Sweeper {
+  private static final long INTERVAL_MICROS = 4 * Micros.HOUR;
+
+  private final Kernel kernel;
+  private final Relay relay;
+  private final Timers.Timer timer;
+  private long previousCommitNumber = -1;
+
+  Sweeper(Kernel kernel, Relay relay) {
+    this.kernel = kernel;
+    this.relay = relay;
+    timer = kernel.getTimers().createTimer(this::sweep);
+  }
+
+  /** Sweeps in the first step, not while loading, so that a device with a full store starts. */
+  void start() {
+    timer.scheduleAfter(0);
+  }
+
+  private void sweep() {
+    if (previousCommitNumber < 0) {
+      relay.notices().purgeUndeliverable();
+    }
+    long nowMicros = kernel.getClock().getAgeMicros();
+    CopyBuffer buffer = relay.buffer();
+    boolean holdsNotes = !buffer.getStreams().isEmpty() || relay.inbox().getHeldBackCount() > 0;
+    buffer
+        .listCopies(copy -> copy.getExpiryMicros() <= nowMicros && !buffer.isOwn(copy))
+        .forEach(buffer::discardCopy);
+    relay.receipts().getLog().dropExpired();
+    relay.notices().getLog().dropExpired();
+    boolean idle = kernel.getCommitNumber() <= previousCommitNumber;
+    previousCommitNumber = kernel.getCommitNumber();
+    if (idle && (holdsNotes || relay.receipts().getLog().size() > 0)) {
+      kernel.getTransaction().requireCommit();
+      previousCommitNumber++;
+    }
+    timer.scheduleAfter(INTERVAL_MICROS);
+  }
+}

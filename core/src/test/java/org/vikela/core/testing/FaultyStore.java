@@ -1,0 +1,86 @@
+package org.vikela.core.testing;
+
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.platform.Store;
+import org.vikela.core.platform.StoreFullException;
+import org.vikela.core.platform.Table;
+import org.vikela.core.platform.WriteBatch;
+
+/** A memory store that can be full, crash its device at a commit, or be replaced by a snapshot. */
+public final class FaultyStore implements Store {
+  /** Unwinds the device's stack as a power loss would. */
+  public static final class CrashException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    CrashException() {
+      super("injected crash", null, false, false);
+    }
+  }
+
+  private final Consumer<WriteBatch> commitListener;
+  private MemoryStore rows = new MemoryStore();
+  private boolean full;
+  private boolean fullReported;
+  private int boundariesUntilCrash = -1;
+
+  FaultyStore(Consumer<WriteBatch> commitListener) {
+    this.commitListener = commitListener;
+  }
+
+  /**
+   * Crashes the device at a commit boundary: 0 is before the next commit, 1 is after it but before
+   * the commit counter is written, 2 is before the following commit, and so on; -1 cancels.
+   */
+  public void scheduleCrash(int boundaryIndex) {
+    boundariesUntilCrash = boundaryIndex;
+  }
+
+  /** Makes commits fail; {@code reported} is whether {@link #getFreeBytes} shows that. */
+  public void setFull(boolean full, boolean reported) {
+    this.full = full;
+    fullReported = full && reported;
+  }
+
+  public MemoryStore takeSnapshot() {
+    return rows.takeSnapshot();
+  }
+
+  void restoreSnapshot(MemoryStore snapshot) {
+    rows = snapshot.takeSnapshot();
+  }
+
+  @Override
+  public byte @Nullable [] get(Table table, byte[] key) {
+    return rows.get(table, key);
+  }
+
+  @Override
+  public void scan(Table table, BiConsumer<byte[], byte[]> visitor) {
+    rows.scan(table, visitor);
+  }
+
+  @Override
+  public void commit(WriteBatch batch) {
+    if (full) {
+      throw new StoreFullException("injected full store");
+    }
+    passBoundary();
+    rows.commit(batch);
+    commitListener.accept(batch);
+    passBoundary();
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return fullReported ? 0 : rows.getFreeBytes();
+  }
+
+  private void passBoundary() {
+    if (boundariesUntilCrash >= 0 && boundariesUntilCrash-- == 0) {
+      throw new CrashException();
+    }
+  }
+}

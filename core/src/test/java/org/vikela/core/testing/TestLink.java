@@ -1,0 +1,90 @@
+package org.vikela.core.testing;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.platform.Frame;
+import org.vikela.core.platform.RadioCommand;
+import org.vikela.core.platform.RadioEvent;
+import org.vikela.core.platform.RadioProfile;
+
+/** A reliable, ordered link that delivers frame by frame and loses whatever a cut interrupts. */
+final class TestLink {
+  private final long id;
+  private final List<TestDevice> ends;
+  private final TestNetwork network;
+  private final EventQueue queue;
+  private final long[] busyUntilMicros = new long[2];
+  private final boolean[] open = {true, true};
+
+  TestLink(long id, TestDevice initiator, TestDevice responder, TestNetwork network) {
+    this.id = id;
+    this.network = network;
+    ends = List.of(initiator, responder);
+    queue = network.getQueue();
+    scheduleEvent(1, 0, new RadioEvent.LinkOpened(id, initiator.getIndex(), false));
+    scheduleEvent(0, 0, new RadioEvent.LinkOpened(id, responder.getIndex(), true));
+  }
+
+  boolean hasEnd(TestDevice device) {
+    return ends.contains(device);
+  }
+
+  void sendFrames(TestDevice sender, RadioCommand.Send send) {
+    int side = ends.indexOf(sender);
+    for (Frame frame : send.frames()) {
+      network.notifyObservers(observer -> observer.onFrameSent(sender, ends.get(1 - side), frame));
+      long airMicros =
+          1 + frame.getAirBytes() * Micros.SECOND / RadioProfile.DEFAULT.link().bytesPerSecond();
+      busyUntilMicros[side] = queue.getNowMicros() + getBacklogMicros(side) + airMicros;
+      queue.scheduleAfter(
+          getBacklogMicros(side) + TestRadio.LATENCY_MICROS, () -> deliverFrame(1 - side, frame));
+    }
+    if (send.reportCompletion()) {
+      scheduleEvent(side, getBacklogMicros(side), new RadioEvent.SendCompleted(id));
+    }
+  }
+
+  /** Closes {@code closer}'s end at once, and the other after the queued frames. */
+  void closeGracefully(TestDevice closer) {
+    int side = ends.indexOf(closer);
+    open[side] = false;
+    queue.scheduleAfter(getBacklogMicros(side) + TestRadio.LATENCY_MICROS, () -> cut(closer));
+  }
+
+  /** Closes both ends, and tells each but {@code silentEnd}. */
+  void cut(@Nullable TestDevice silentEnd) {
+    for (int side = 0; side < open.length; side++) {
+      TestDevice end = ends.get(side);
+      if (open[side] && !end.equals(silentEnd)) {
+        queue.scheduleAfter(0, () -> end.deliverEvent(new RadioEvent.LinkClosed(id)));
+      }
+      open[side] = false;
+    }
+    queue.scheduleAfter(0, () -> network.getRadio().removeLink(id));
+  }
+
+  private void deliverFrame(int side, Frame frame) {
+    if (open[side] && network.getRadio().countFrameAndCheckCut()) {
+      cut(null);
+    } else if (open[side]) {
+      ends.get(side).deliverEvent(new RadioEvent.FramesReceived(id, List.of(frame.bytes())));
+    }
+  }
+
+  private void scheduleEvent(int side, long delayMicros, RadioEvent event) {
+    queue.scheduleAfter(
+        delayMicros,
+        () -> {
+          if (open[side]) {
+            ends.get(side).deliverEvent(event);
+          } else if (event instanceof RadioEvent.LinkOpened opened) {
+            ends.get(side).deliverEvent(new RadioEvent.ConnectFailed(opened.address()));
+          }
+        });
+  }
+
+  private long getBacklogMicros(int side) {
+    return Math.max(0, busyUntilMicros[side] - queue.getNowMicros());
+  }
+}

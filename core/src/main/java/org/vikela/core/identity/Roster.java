@@ -21,7 +21,8 @@ public final class Roster {
   private final Credentials credentials;
   private final List<Member> members = new ArrayList<>();
   private final Map<String, Member> membersByDeviceId = new HashMap<>();
-  private final List<List<Integer>> villages = new ArrayList<>();
+  private final int[] villagePositions;
+  private final int villageCount;
 
   Roster(PublicKeys programKeys, List<Member> log, Credentials credentials) {
     this.programKeys = programKeys;
@@ -33,12 +34,16 @@ public final class Roster {
       } else {
         members.set(member.index(), member);
       }
-      if (member.villageIndex() == villages.size()) {
-        villages.add(new ArrayList<>());
-      }
+
       membersByDeviceId.put(member.enrolment().deviceId(), member);
     }
-    members.forEach(member -> villages.get(member.villageIndex()).add(member.index()));
+    villagePositions = new int[members.size()];
+    Map<Integer, Integer> villageSizes = new HashMap<>();
+    for (Member member : members) {
+      villagePositions[member.index()] =
+          villageSizes.merge(member.villageIndex(), 1, Integer::sum) - 1;
+    }
+    villageCount = villageSizes.size();
   }
 
   static Roster fromEntries(PublicKeys programKeys, List<RosterEntry> entries) {
@@ -82,11 +87,16 @@ public final class Roster {
     return membersByDeviceId.get(deviceId);
   }
 
-  /** Returns the indexes of the devices of a village, in increasing order. */
-  public List<Integer> getVillageMembers(int villageIndex) {
-    return villageIndex < villages.size()
-        ? Collections.unmodifiableList(villages.get(villageIndex))
-        : Collections.emptyList();
+  public int getVillageCount() {
+    return villageCount;
+  }
+
+  /** Returns the rank of {@code member} by index in its village, or -1 if it joined it later. */
+  public int getVillagePosition(Member member) {
+    Member known = findMember(member.index());
+    return known != null && known.villageIndex() == member.villageIndex()
+        ? villagePositions[member.index()]
+        : -1;
   }
 
   Member getLoggedMember(int version) {

@@ -6,8 +6,8 @@ import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.MalformedDataException;
 
-/** The row that every commit rewrites: its number, the incarnation and the age clock. */
-record CommitHeader(long commitNumber, long incarnation, long ageMicros) {
+/** The row that every commit rewrites: its number, the incarnation and the clocks. */
+record CommitHeader(long commitNumber, long incarnation, DeviceClock.Checkpoint clocks) {
   /** The version of the row encodings of every table in this library. */
   private static final int FORMAT_VERSION = 1;
 
@@ -18,7 +18,7 @@ record CommitHeader(long commitNumber, long incarnation, long ageMicros) {
   static CommitHeader load(StoreReader store) {
     byte[] row = store.get(TABLE, KEY);
     if (row == null) {
-      return new CommitHeader(0, 0, 0);
+      return new CommitHeader(0, 0, new DeviceClock.Checkpoint(0, 0, Long.MAX_VALUE));
     }
     ByteReader reader = new ByteReader(row);
     long version = reader.readVarint();
@@ -30,11 +30,15 @@ record CommitHeader(long commitNumber, long incarnation, long ageMicros) {
               + FORMAT_VERSION
               + "; upgrade Vikela");
     }
-    return new CommitHeader(reader.readVarint(), reader.readVarint(), reader.readVarint());
+    return new CommitHeader(
+        reader.readVarint(),
+        reader.readVarint(),
+        new DeviceClock.Checkpoint(reader.readVarint(), reader.readVarint(), reader.readLong()));
   }
 
   void save(Transaction transaction) {
     ByteWriter row = new ByteWriter().writeVarint(FORMAT_VERSION).writeVarint(commitNumber);
-    transaction.put(TABLE, KEY, row.writeVarint(incarnation).writeVarint(ageMicros).toByteArray());
+    row.writeVarint(incarnation).writeVarint(clocks.ageMicros()).writeVarint(clocks.habitMicros());
+    transaction.put(TABLE, KEY, row.writeLong(clocks.wallMillis()).toByteArray());
   }
 }

@@ -61,7 +61,7 @@ public final class Kernel {
 
   /** Returns a clock whose age resumes from the last commit in {@code store}. */
   public static DeviceClock resumeClock(StoreReader store, Reading reading) {
-    return new DeviceClock(reading, CommitHeader.load(store).ageMicros());
+    return new DeviceClock(reading, CommitHeader.load(store).clocks());
   }
 
   public DeviceSettings getSettings() {
@@ -124,7 +124,7 @@ public final class Kernel {
     if (!transaction.isCommitRequired()) {
       return false;
     }
-    new CommitHeader(commitNumber + 1, incarnation, clock.getAgeMicros()).save(transaction);
+    new CommitHeader(commitNumber + 1, incarnation, clock.createCheckpoint()).save(transaction);
     platform.store().commit(transaction.drainBatch());
     commitNumber++;
     commitCount++;

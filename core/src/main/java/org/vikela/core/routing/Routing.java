@@ -1,47 +1,90 @@
 package org.vikela.core.routing;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Parameter;
 import org.vikela.core.kernel.Policies;
+import org.vikela.core.session.Channel;
+import org.vikela.core.session.Conversation;
 import org.vikela.core.session.Session;
 import org.vikela.core.session.Sessions;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
 
 /** Runs the selected router's exchange at the start of each session. */
 public final class Routing {
-  public static final List<String> POLICY_NAMES = List.of(Policies.OWN);
-  public static final List<Parameter> PARAMETERS = List.of();
+  private static final String DIRECT = "direct";
+  private static final String SPRAY_AND_WAIT = "spray-and-wait";
+  private static final String SPRAY_AND_FOCUS = "spray-and-focus";
+  private static final String PROPHET = "prophet";
+  private static final String EPIDEMIC = "epidemic";
 
-  public Routing(Kernel kernel, Membership membership, Sessions sessions) {}
+  public static final List<String> POLICY_NAMES =
+      List.of(Policies.OWN, DIRECT, SPRAY_AND_WAIT, SPRAY_AND_FOCUS, PROPHET, EPIDEMIC);
+  public static final List<Parameter> PARAMETERS = RoutingParameters.ALL;
+
+  private final Router router;
+  private final Map<Session, PeerRoute> routes = new HashMap<>();
+  private final boolean copyLimitIgnored;
+  private final boolean priorityInherited;
+
+  public Routing(Kernel kernel, Membership membership, Sessions sessions) {
+    Policies policies = kernel.getPolicies();
+    router =
+        switch (policies.routing()) {
+          case DIRECT -> FixedRouter.DIRECT;
+          case SPRAY_AND_WAIT -> FixedRouter.SPRAY_AND_WAIT;
+          case EPIDEMIC -> FixedRouter.EPIDEMIC;
+          case PROPHET ->
+              new ProphetRouter(kernel, membership, ProphetRouter.Rule.BETTER_CARRIERS_ONLY);
+          case SPRAY_AND_FOCUS ->
+              new ProphetRouter(kernel, membership, ProphetRouter.Rule.SPRAY_THEN_FOCUS);
+          default -> new ReachRouter(kernel, membership, sessions);
+        };
+    copyLimitIgnored = policies.routing().equals(EPIDEMIC);
+    priorityInherited =
+        policies.routing().equals(Policies.OWN)
+            && policies.isEnabled(RoutingParameters.PRIORITY_INHERITANCE);
+    sessions.register(Channel.ROUTING, this::openConversation);
+  }
 
   /** Returns the route through the peer; it is informed once any later channel has a message. */
   public PeerRoute getRoute(Session session) {
-    return new PeerRoute() {
-      @Override
-      public boolean shouldOffer(RoutedNote note) {
-        return note.getTokenCount() > 1;
-      }
-
-      @Override
-      public int chooseTokenCount(RoutedNote note, int peerTokenCount) {
-        return peerTokenCount > 0 ? 0 : note.getTokenCount() / 2;
-      }
-
-      @Override
-      public boolean isCloserTo(int destination) {
-        return session.getPeer().index() == destination;
-      }
-    };
+    return routes.getOrDefault(session, FixedRouter.DIRECT);
   }
 
   /** Returns whether a giver keeps the tokens that it gives, as {@code epidemic} does. */
   public boolean isCopyLimitIgnored() {
-    return false;
+    return copyLimitIgnored;
   }
 
   /** Returns whether an urgent note makes its predecessors urgent. */
   public boolean isPriorityInherited() {
-    return true;
+    return priorityInherited;
+  }
+
+  /** Reports that a note from {@code sender} has reached this device as its destination. */
+  public void onNoteReceived(int sender) {
+    router.onNoteReceived(sender);
+  }
+
+  private Conversation openConversation(Session session) {
+    ByteWriter advert = new ByteWriter();
+    Router.AdvertHandler handler = router.meetPeer(session.getPeer(), advert);
+    session.send(Channel.ROUTING, advert);
+    return new Conversation() {
+      @Override
+      public void onMessage(ByteReader message) {
+        routes.computeIfAbsent(session, key -> handler.onAdvert(message));
+      }
+
+      @Override
+      public void onClosed(boolean acknowledged) {
+        routes.remove(session);
+      }
+    };
   }
 }

@@ -1,0 +1,64 @@
+package org.vikela.core.routing;
+
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.wire.ByteWriter;
+
+/** The baselines that compare carriers by PRoPHET's delivery predictability. */
+final class ProphetRouter implements Router {
+  /** How tokens follow the predictability. */
+  enum Rule {
+    /** Spare tokens go to better carriers only, and a last token stays. */
+    BETTER_CARRIERS_ONLY,
+    /** Spare tokens go to anyone, and a last token moves to a better carrier. */
+    SPRAY_THEN_FOCUS
+  }
+
+  private final PredictabilityTable table;
+  private final Rule rule;
+  private final double margin;
+
+  ProphetRouter(Kernel kernel, Membership membership, Rule rule) {
+    this.rule = rule;
+    table = new PredictabilityTable(kernel, membership.getBaseRoster().getMembers().size());
+    margin = kernel.getPolicies().getValue(RoutingParameters.PROPHET_MARGIN);
+  }
+
+  @Override
+  public AdvertHandler meetPeer(Member peer, ByteWriter advert) {
+    float[] ownValues = table.publish(advert);
+    return peerAdvert -> new Route(ownValues, table.recordMeeting(peer.index(), peerAdvert));
+  }
+
+  private final class Route implements PeerRoute {
+    private final float[] ownValues;
+    private final float[] peerValues;
+
+    Route(float[] ownValues, float[] peerValues) {
+      this.ownValues = ownValues;
+      this.peerValues = peerValues;
+    }
+
+    @Override
+    public boolean shouldOffer(RoutedNote note) {
+      return chooseTokenCount(note, 0) > 0;
+    }
+
+    @Override
+    public int chooseTokenCount(RoutedNote note, int peerTokenCount) {
+      int tokenCount = peerTokenCount > 0 ? 0 : note.getTokenCount();
+      boolean closer = isCloserTo(note.getDestination());
+      return switch (rule) {
+        case BETTER_CARRIERS_ONLY -> closer && tokenCount > 1 ? (tokenCount + 1) / 2 : 0;
+        case SPRAY_THEN_FOCUS -> (tokenCount + (closer ? 1 : 0)) / 2;
+      };
+    }
+
+    @Override
+    public boolean isCloserTo(int destination) {
+      return destination < ownValues.length
+          && peerValues[destination] > ownValues[destination] * margin;
+    }
+  }
+}

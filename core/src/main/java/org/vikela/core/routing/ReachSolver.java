@@ -1,0 +1,124 @@
+package org.vikela.core.routing;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Computes reach from the meeting history by backward induction over the hours of a day: in each
+ * hour the device meets each peer with its learned probability, and hands the copy over if that
+ * peer's reach is then higher. Costs about {@code 48 * peers * targets} multiplications.
+ */
+final class ReachSolver {
+  /** A peer met once is mostly a chance meeting, so this much weight is taken off every peer. */
+  private static final float CHANCE_MEETING_WEIGHT = 0.5f;
+
+  private static final float MIN_MEETING_PROBABILITY = 0.001f;
+  private static final float MAX_MEETING_PROBABILITY = 0.95f;
+  private static final float PRIOR_CONTACTS_PER_DAY = 3;
+
+  /** The days solved; the last one starts from nearly the right boundary values. */
+  private static final int SOLVED_DAY_COUNT = 3;
+
+  private final int[] keys;
+  private final List<Carrier> carriers = new ArrayList<>();
+  private final float contactsPerDay;
+
+  ReachSolver(Collection<PeerHabit> habits, long nowMicros) {
+    int[] union = {};
+    for (PeerHabit habit : habits) {
+      union = mergeKeys(union, habit.getAdvert().keys());
+    }
+    keys = union;
+    float observedDays = MeetingHistory.computeObservedDays(nowMicros);
+    float totalWeight = 0;
+    for (PeerHabit habit : habits) {
+      float weight = habit.getWeight(nowMicros);
+      totalWeight += weight;
+      float repeatWeight =
+          Math.max(weight - CHANCE_MEETING_WEIGHT, weight * (1 - CHANCE_MEETING_WEIGHT));
+      carriers.add(new Carrier(habit, repeatWeight / observedDays, keys));
+    }
+    contactsPerDay = (totalWeight + PRIOR_CONTACTS_PER_DAY) / (observedDays + 1);
+  }
+
+  ReachTable solve(double discountHours, boolean timeOfDay) {
+    float hourlyDiscount = (float) StrictMath.exp(-1 / discountHours);
+    float[][] reachByHour = new float[Reach.HOURS_PER_DAY][keys.length];
+    float[] reach = new float[keys.length];
+    for (int step = SOLVED_DAY_COUNT * Reach.HOURS_PER_DAY - 1; step >= 0; step--) {
+      int hour = step % Reach.HOURS_PER_DAY;
+      for (Carrier carrier : carriers) {
+        carrier.applyMeeting(reach, hour, timeOfDay);
+      }
+      for (int index = 0; index < reach.length; index++) {
+        reach[index] *= hourlyDiscount;
+      }
+      System.arraycopy(reach, 0, reachByHour[hour], 0, reach.length);
+    }
+    return new ReachTable(keys, reachByHour, contactsPerDay);
+  }
+
+  private static int[] mergeKeys(int[] first, int[] second) {
+    if (Arrays.equals(first, second)) {
+      return first;
+    }
+    int[] merged = new int[first.length + second.length];
+    int count = 0;
+    int left = 0;
+    int right = 0;
+    while (left < first.length || right < second.length) {
+      int leftKey = left < first.length ? first[left] : Integer.MAX_VALUE;
+      int rightKey = right < second.length ? second[right] : Integer.MAX_VALUE;
+      merged[count++] = Math.min(leftKey, rightKey);
+      left += leftKey <= rightKey ? 1 : 0;
+      right += rightKey <= leftKey ? 1 : 0;
+    }
+    return Arrays.copyOf(merged, count);
+  }
+
+  /** A peer's advertised reach, aligned with the solver's keys. */
+  private static final class Carrier {
+    private final PeerHabit habit;
+    private final float meetingsPerDay;
+    private final float[] peerReach;
+    private final List<Advert.Forecast> forecasts;
+    private final int[] forecastIndexes;
+
+    Carrier(PeerHabit habit, float meetingsPerDay, int[] keys) {
+      this.habit = habit;
+      this.meetingsPerDay = meetingsPerDay;
+      Advert advert = habit.getAdvert();
+      peerReach = new float[keys.length];
+      int next = 0;
+      for (int index = 0; next < advert.keys().length; index++) {
+        if (keys[index] == advert.keys()[next]) {
+          peerReach[index] = Reach.fromCost(advert.costs()[next++]);
+        }
+      }
+      forecasts = advert.forecasts();
+      forecastIndexes = new int[forecasts.size()];
+      Arrays.setAll(
+          forecastIndexes, index -> Arrays.binarySearch(keys, forecasts.get(index).key()));
+    }
+
+    void applyMeeting(float[] reach, int hour, boolean timeOfDay) {
+      float share = timeOfDay ? habit.getHourShare(hour) : 1f / Reach.HOURS_PER_DAY;
+      float probability = Math.min(MAX_MEETING_PROBABILITY, meetingsPerDay * share);
+      if (probability < MIN_MEETING_PROBABILITY) {
+        return;
+      }
+      int offset = Math.floorMod(hour - (int) habit.getAdvertHour(), Reach.HOURS_PER_DAY);
+      for (int index = 0; timeOfDay && index < forecastIndexes.length; index++) {
+        peerReach[forecastIndexes[index]] =
+            Reach.fromCost(forecasts.get(index).hourlyCosts()[offset]);
+      }
+      for (int index = 0; index < reach.length; index++) {
+        // (x + |x|) / 2 is max(x, 0) in a form that the compiler vectorizes.
+        float gain = peerReach[index] - reach[index];
+        reach[index] += probability / 2 * (gain + Math.abs(gain));
+      }
+    }
+  }
+}

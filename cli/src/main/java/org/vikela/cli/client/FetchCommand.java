@@ -1,7 +1,152 @@
 package org.vikela.cli.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.Hashes;
+import org.vikela.node.client.DeviceClient;
+import org.vikela.node.http.Json;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** The {@code fetch} command. */
-@Command(name = "fetch", description = "Request and download a file.")
-public final class FetchCommand {}
+@Command(
+    name = "fetch",
+    description = "Request a file, wait until it is whole and save it; or list the catalog.",
+    footer = {
+      "  vikela fetch -d devices/amina",
+      "  vikela fetch -d devices/amina handwashing.mp4",
+      "  vikela fetch -d devices/amina handwashing.mp4 --no-wait"
+    })
+public final class FetchCommand extends ClientCommand {
+  private static final int WRITE_BUFFER_BYTES = 1 << 20;
+
+  /** A publisher's name is used only if it is a visible file in the current directory. */
+  private static final Pattern SAFE_FILE_NAME =
+      Pattern.compile("[^./\\\\:\\p{Cc}-][^/\\\\:\\p{Cc}]*");
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "TITLE",
+      description = "A file's name or SHA-256. Without it, the catalog is listed.")
+  private @Nullable String title;
+
+  @Option(
+      names = {"-o", "--output"},
+      paramLabel = "FILE",
+      description = "Where to save it. Default: a new file with the title's name.")
+  private @Nullable Path outputFile;
+
+  @Option(
+      names = "--ttl",
+      paramLabel = "SECONDS",
+      description = "The time until the request expires. Default: 7 days.")
+  private @Nullable Long ttlSeconds;
+
+  @Option(names = "--no-wait", description = "Only open the request.")
+  private boolean requestOnly;
+
+  @Option(names = "--cancel", description = "Cancel the request.")
+  private boolean cancel;
+
+  @Mixin private Deadline deadline;
+
+  @Override
+  protected int runCommand(DeviceClient client) throws IOException {
+    if (title == null) {
+      if (cancel || requestOnly || outputFile != null) {
+        throw new IllegalArgumentException("--output, --no-wait and --cancel need a TITLE");
+      }
+      printResult(client.getJson("/v1/files"), Catalog::formatCatalog);
+      return 0;
+    }
+    String path = "/v1/files/" + Catalog.resolveTitle(client, title);
+    JsonNode file =
+        cancel
+            ? client.deleteResource(path + "/request")
+            : client.putJson(path + "/request", Json.createObject().put("ttl_s", ttlSeconds));
+    if (cancel || requestOnly) {
+      printResult(file, Catalog::formatFile);
+      return 0;
+    }
+    file = waitForOutcome(client, path, file);
+    if (!file.has("content_path")) {
+      printResult(file, Catalog::formatFile);
+      return 1;
+    }
+    Path target = selectTarget(file.path("name").asText());
+    downloadFile(client, file.path("sha256").asText(), target);
+    printResult(
+        ((ObjectNode) file).put("output", target.toString()),
+        saved -> Catalog.formatFile(saved) + "\nWrote " + target);
+    return 0;
+  }
+
+  private JsonNode waitForOutcome(DeviceClient client, String path, JsonNode requested)
+      throws IOException {
+    JsonNode file = requested;
+    String shownProgress = "";
+    while (file.path("request_state").asText().equals("open") && !deadline.hasPassed()) {
+      if (!Catalog.formatFile(file).equals(shownProgress)) {
+        shownProgress = Catalog.formatFile(file);
+        printNotice(shownProgress);
+      }
+      file = client.getJson(path + deadline.getPollQuery());
+    }
+    return file;
+  }
+
+  private Path selectTarget(String name) throws IOException {
+    if (outputFile != null && !Files.isDirectory(outputFile)) {
+      if (Files.exists(outputFile) && !Files.isRegularFile(outputFile, LinkOption.NOFOLLOW_LINKS)) {
+        throw new IllegalArgumentException("--output " + outputFile + " is not a regular file");
+      }
+      return outputFile;
+    }
+    if (!SAFE_FILE_NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          "the title's name is not a plain file name; give --output FILE");
+    }
+    Path target = outputFile == null ? Path.of(name) : outputFile.resolve(name);
+    if (Files.exists(target)) {
+      throw new IllegalArgumentException(
+          target + " already exists; give --output FILE to overwrite it");
+    }
+    return target;
+  }
+
+  /** {@code target} appears only once its content has the expected hash. */
+  private static void downloadFile(DeviceClient client, String sha256, Path target)
+      throws IOException {
+    Path partialFile = target.resolveSibling(".vikela-" + UUID.randomUUID() + ".part");
+    try {
+      MessageDigest digest = Hashes.createSha256();
+      try (OutputStream output =
+          new BufferedOutputStream(
+              new DigestOutputStream(Files.newOutputStream(partialFile), digest),
+              WRITE_BUFFER_BYTES)) {
+        client.downloadTo("/v1/files/" + sha256 + "/content", output);
+      }
+      if (!HexFormat.of().formatHex(digest.digest()).equals(sha256)) {
+        throw new IOException("the downloaded content does not have sha256 " + sha256);
+      }
+      Files.move(partialFile, target, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(partialFile);
+    }
+  }
+}

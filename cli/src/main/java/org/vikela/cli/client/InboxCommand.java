@@ -1,7 +1,135 @@
 package org.vikela.cli.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.vikela.node.client.DeviceClient;
+import org.vikela.node.client.InboxCursor;
+import org.vikela.node.client.InboxReader;
+import org.vikela.node.client.Retrier;
+import org.vikela.node.client.Webhook;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** The {@code inbox} command. */
-@Command(name = "inbox", description = "List received notes.")
-public final class InboxCommand {}
+@Command(
+    name = "inbox",
+    description = "Print received notes in order, or forward them to a webhook.",
+    footer = {
+      "  vikela inbox -d devices/clinic",
+      "  vikela inbox -d devices/clinic --follow --json",
+      "  vikela inbox -d devices/clinic --follow --cursor emr.cursor --webhook http://localhost:9000/in"
+    })
+public final class InboxCommand extends ClientCommand {
+  private static final String AUTHORIZATION_VARIABLE = "VIKELA_WEBHOOK_AUTHORIZATION";
+
+  @Option(
+      names = "--after",
+      paramLabel = "INDEX",
+      description = "Skip entries up to this index, unless --cursor exists.")
+  private long afterIndex;
+
+  @Option(
+      names = {"-f", "--follow"},
+      description = "Keep waiting for new entries. With --json, prints one entry a line.")
+  private boolean follow;
+
+  @Option(
+      names = "--cursor",
+      paramLabel = "FILE",
+      description = "Resume from FILE, and save the position there after each entry.")
+  private @Nullable Path cursorFile;
+
+  @Option(
+      names = "--webhook",
+      paramLabel = "URL",
+      description =
+          "POST each entry to URL with an Idempotency-Key, retrying until it is accepted. Needs --cursor. $"
+              + AUTHORIZATION_VARIABLE
+              + " sets the Authorization header.")
+  private @Nullable URI webhookUrl;
+
+  @Override
+  protected int runCommand(DeviceClient client) throws IOException, InterruptedException {
+    if (afterIndex < 0) {
+      throw new IllegalArgumentException("--after must be at least 0, got " + afterIndex);
+    }
+    Retrier retrier = new Retrier(Duration.ofSeconds(1), this::printNotice);
+    ListPrinter printer = new ListPrinter(this, "entries", InboxCommand::formatEntry);
+    InboxReader.Handler handler =
+        follow ? entry -> printResult(entry, InboxCommand::formatEntry) : printer::printElement;
+    InboxReader reader =
+        new InboxReader(
+            client,
+            new InboxCursor(cursorFile, afterIndex),
+            webhookUrl == null ? handler : createForwarder(webhookUrl, retrier, handler));
+    if (follow) {
+      reader.followInbox(retrier);
+    } else {
+      reader.readAvailable();
+      printer.finishList("No new entries.");
+    }
+    return 0;
+  }
+
+  private InboxReader.Handler createForwarder(
+      URI url, Retrier retrier, InboxReader.Handler printer) {
+    if (cursorFile == null) {
+      throw new IllegalArgumentException(
+          "--webhook needs --cursor FILE, or each start would forward the whole inbox");
+    }
+    String authorization = System.getenv(AUTHORIZATION_VARIABLE);
+    Webhook webhook =
+        new Webhook(
+            url,
+            authorization == null ? Map.of() : Map.of("Authorization", authorization),
+            retrier);
+    return entry -> {
+      webhook.postEntry(entry);
+      // A forwarder's output is a log, so it holds no note's body.
+      printer.handleEntry(((ObjectNode) entry).without("body_base64"));
+    };
+  }
+
+  private static String formatEntry(JsonNode entry) {
+    String heading =
+        "#"
+            + entry.path("index").asLong()
+            + "  "
+            + entry.path("received_at").asText()
+            + "  from "
+            + entry.path("sender").asText()
+            + "  ";
+    if (entry.path("kind").asText().equals("gap")) {
+      long first = entry.path("sequence").asLong();
+      long last = entry.path("last_sequence").asLong();
+      return heading
+          + "GAP: "
+          + (first == last ? "note " + first : "notes " + first + " to " + last)
+          + " expired on the way";
+    }
+    heading += entry.path("priority").asText();
+    return entry.has("body_base64")
+        ? heading + "\n" + formatBody(entry).indent(4).stripTrailing()
+        : heading;
+  }
+
+  private static String formatBody(JsonNode entry) {
+    byte[] body = Base64.getDecoder().decode(entry.path("body_base64").asText());
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(body)).toString();
+    } catch (CharacterCodingException e) {
+      return "(" + body.length + " bytes that are not text; --json prints them)";
+    }
+  }
+}

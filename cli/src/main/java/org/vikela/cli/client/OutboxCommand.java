@@ -1,7 +1,87 @@
 package org.vikela.cli.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URLEncoder;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.message.api.OutboxState;
+import org.vikela.node.client.DeviceClient;
+import org.vikela.node.http.Json;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** The {@code outbox} command. */
-@Command(name = "outbox", description = "List sent notes and their states.")
-public final class OutboxCommand {}
+@Command(
+    name = "outbox",
+    description = "List sent notes and their states.",
+    footer = {
+      "  vikela outbox -d devices/amina",
+      "  vikela outbox -d devices/amina --overdue --json"
+    })
+public final class OutboxCommand extends ClientCommand {
+  private static final int PAGE_SIZE = 4096;
+
+  @Parameters(arity = "0..1", paramLabel = "MESSAGE_ID", description = "Show only this note.")
+  private @Nullable String messageId;
+
+  @Option(
+      names = "--state",
+      paramLabel = "STATE",
+      description = "One of saved, delivered, expired_unconfirmed and undeliverable.")
+  private @Nullable OutboxState state;
+
+  @Option(
+      names = "--overdue",
+      description = "Only urgent notes that need escalation by other means.")
+  private boolean overdue;
+
+  @Option(names = "--after", paramLabel = "INDEX", description = "Skip notes up to this index.")
+  private long afterIndex;
+
+  @Override
+  protected int runCommand(DeviceClient client) throws IOException {
+    if (messageId != null) {
+      printResult(
+          client.getJson("/v1/messages/" + URLEncoder.encode(messageId, UTF_8)),
+          OutboxCommand::formatNote);
+      return 0;
+    }
+    String query =
+        "&limit="
+            + PAGE_SIZE
+            + "&overdue="
+            + overdue
+            + (state == null ? "" : "&state=" + Json.formatEnum(state));
+    ListPrinter printer = new ListPrinter(this, "messages", OutboxCommand::formatNote);
+    JsonNode page;
+    do {
+      page = client.getJson("/v1/messages?after=" + afterIndex + query).path("messages");
+      for (JsonNode note : page) {
+        printer.printElement(note);
+        afterIndex = note.path("index").asLong();
+      }
+    } while (page.size() == PAGE_SIZE);
+    printer.finishList("No notes.");
+    return 0;
+  }
+
+  static String formatState(JsonNode note) {
+    return note.path("state").asText()
+        + (note.has("reason") ? " (" + note.path("reason").asText() + ")" : "")
+        + (note.path("overdue").asBoolean() ? ", OVERDUE: escalate by other means" : "");
+  }
+
+  private static String formatNote(JsonNode note) {
+    return String.join(
+        "  ",
+        "#" + note.path("index").asLong(),
+        note.path("message_id").asText(),
+        "to " + note.path("destination").asText(),
+        note.path("priority").asText(),
+        Terminal.formatSeconds(note.path("age_s")) + " old",
+        formatState(note));
+  }
+}

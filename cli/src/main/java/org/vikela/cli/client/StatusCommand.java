@@ -1,7 +1,84 @@
 package org.vikela.cli.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.List;
+import org.vikela.node.client.DeviceClient;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** The {@code status} command. */
-@Command(name = "status", description = "Show a device's battery, storage and queues.")
-public final class StatusCommand {}
+@Command(
+    name = "status",
+    description = "Show a device's battery, storage, queues and likely contacts.",
+    footer = {
+      "  vikela status -d devices/amina",
+      "  vikela status -d devices/amina --roster --json"
+    })
+public final class StatusCommand extends ClientCommand {
+  @Option(names = "--roster", description = "List the addresses that the device knows instead.")
+  private boolean roster;
+
+  @Override
+  protected int runCommand(DeviceClient client) throws IOException {
+    if (roster) {
+      printResult(client.getJson("/v1/roster"), Terminal::formatRoster);
+    } else {
+      printResult(client.getJson("/v1/status"), StatusCommand::formatStatus);
+    }
+    return 0;
+  }
+
+  private static String formatStatus(JsonNode status) {
+    JsonNode battery = status.path("battery");
+    JsonNode storage = status.path("storage");
+    JsonNode queues = status.path("queues");
+    return Terminal.formatTable(
+        List.of(
+            List.of(
+                "Device",
+                "%s (%s, %s), incarnation %s, roster version %s%s"
+                    .formatted(
+                        status.path("device_id").asText(),
+                        status.path("name").asText(),
+                        status.path("village").asText(),
+                        status.path("incarnation").asLong(),
+                        status.path("roster_version").asLong(),
+                        status.path("revoked").asBoolean() ? ", REVOKED" : "")),
+            List.of(
+                "Battery",
+                "%s of %s J for the radio, next charge in %s"
+                    .formatted(
+                        battery.path("remaining_j").asLong(),
+                        battery.path("budget_j").asLong(),
+                        Terminal.formatSeconds(battery.path("until_charge_s")))),
+            List.of(
+                "Storage",
+                "%s free; files use %s of %s"
+                    .formatted(
+                        Terminal.formatBytes(storage.path("free_bytes")),
+                        Terminal.formatBytes(storage.path("cache_used_bytes")),
+                        Terminal.formatBytes(storage.path("cache_bytes")))),
+            List.of(
+                "Notes",
+                "%s sent (%s awaiting a receipt), %s in the inbox, %s carried for others"
+                    .formatted(
+                        queues.path("outbox_count").asLong(),
+                        queues.path("pending_count").asLong(),
+                        queues.path("inbox_count").asLong(),
+                        queues.path("relayed_count").asLong())),
+            List.of(
+                "Files",
+                "%s in the catalog, %s whole, %s requested"
+                    .formatted(
+                        storage.path("title_count").asLong(),
+                        storage.path("complete_count").asLong(),
+                        storage.path("open_request_count").asLong())),
+            List.of("Nearby", formatDeviceIds(status.path("neighbors"))),
+            List.of("Likely next", formatDeviceIds(status.path("predicted_contacts")))));
+  }
+
+  private static String formatDeviceIds(JsonNode devices) {
+    return devices.isEmpty() ? "none" : String.join(", ", devices.findValuesAsText("device_id"));
+  }
+}

@@ -1,7 +1,127 @@
 package org.vikela.cli.device;
 
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.kernel.DeviceSettings;
+import org.vikela.core.kernel.Policies;
+import org.vikela.core.platform.RadioProfile;
+import org.vikela.node.LanNode;
+import org.vikela.node.NodeSettings;
+import org.vikela.node.lan.LanRadio;
+import org.vikela.node.store.DataDirectory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The {@code node} command. */
-@Command(name = "node", description = "Run one device on a LAN.")
-public final class NodeCommand {}
+@Command(
+    name = "node",
+    description = "Run one device on a LAN or hotspot, with its web app and HTTP API.",
+    sortOptions = false,
+    abbreviateSynopsis = true,
+    usageHelpWidth = 100,
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  vikela node -d devices/clinic",
+      "  vikela node -d devices/amina --odk-destination clinic",
+      "  vikela node -d devices/amina --bind 127.0.0.1 --port 0 --api-port 0 --peer 127.0.0.1:8471"
+    })
+public final class NodeCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = {"-d", "--data-directory"},
+      required = true,
+      paramLabel = "DIR",
+      description = "A directory made by 'vikela program'.")
+  private Path dataDirectory;
+
+  @Mixin private NetworkOptions network;
+
+  @Option(
+      names = "--odk-destination",
+      paramLabel = "ID",
+      description = "Serve ODK Collect, and send its submissions to this device.")
+  private @Nullable String odkDestination;
+
+  @Option(
+      names = "--cache-bytes",
+      paramLabel = "N",
+      description = "The size of the file store. Default: ${DEFAULT-VALUE}.")
+  private long cacheBytes = DeviceSettings.DEFAULT.cacheBytes();
+
+  @Option(
+      names = "--energy-budget",
+      paramLabel = "JOULES",
+      description = "The radio's modelled energy for three days. Default: ${DEFAULT-VALUE}.")
+  private long budgetJoules = (long) RadioProfile.DEFAULT.budget().joules();
+
+  @Option(
+      names = "--listening",
+      paramLabel = "POLICY",
+      description = "The listening policy, as in a scenario. Default: ${DEFAULT-VALUE}.")
+  private String listening = Policies.OWN;
+
+  @Option(
+      names = "--counter-directory",
+      paramLabel = "DIR",
+      description =
+          "Holds the counter that detects a restored backup; never restore it. Default: $XDG_STATE_HOME/vikela, or ~/.local/state/vikela.")
+  private @Nullable Path counterDirectory;
+
+  @Override
+  public Integer call() throws IOException {
+    try (LanNode node = LanNode.start(createSettings())) {
+      Runtime.getRuntime().addShutdownHook(new Thread(node::close, "node-shutdown"));
+      PrintWriter output = spec.commandLine().getOut();
+      output.println("Device " + node.getDeviceId() + " is running; Ctrl-C stops it.");
+      output.println("  Peers: UDP and TCP port " + node.getPeerPort());
+      output.println("  API:   " + node.getEndpoint().url());
+      output.println("  App:   " + node.getEndpoint().getAppUrl());
+      if (odkDestination != null) {
+        output.println("  ODK:   " + node.getOdkUrl());
+      }
+      node.waitUntilStopped();
+    }
+    return 0;
+  }
+
+  private NodeSettings createSettings() {
+    if (budgetJoules <= 0) {
+      throw new IllegalArgumentException("--energy-budget must be positive, got " + budgetJoules);
+    }
+    DeviceSettings defaults = DeviceSettings.DEFAULT;
+    DeviceSettings device =
+        new DeviceSettings(
+            LanRadio.createProfile(
+                new RadioProfile.Budget(
+                    (double) budgetJoules, defaults.radio().budget().periodMicros())),
+            defaults.urgentCopyLimit(),
+            defaults.routineCopyLimit(),
+            cacheBytes,
+            1,
+            new Policies(Policies.OWN, listening, Policies.OWN, Policies.OWN, Map.of()));
+    return new NodeSettings(
+        new DataDirectory(dataDirectory),
+        counterDirectory == null ? getDefaultCounterDirectory() : counterDirectory,
+        device,
+        network.createLanSettings(),
+        network.getApiAddress(),
+        odkDestination);
+  }
+
+  private static Path getDefaultCounterDirectory() {
+    return Optional.ofNullable(System.getenv("XDG_STATE_HOME"))
+        .map(Path::of)
+        .filter(Path::isAbsolute)
+        .orElse(Path.of(System.getProperty("user.home"), ".local", "state"))
+        .resolve("vikela");
+  }
+}

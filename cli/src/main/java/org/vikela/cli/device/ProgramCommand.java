@@ -1,7 +1,140 @@
 package org.vikela.cli.device;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.vikela.cli.client.Terminal;
+import org.vikela.core.identity.Enrolment;
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Roster;
+import org.vikela.node.api.RosterJson;
+import org.vikela.node.program.ProgramDirectory;
+import org.vikela.node.store.DataDirectory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** The {@code program} command. */
-@Command(name = "program", description = "Manage the programme key and the signed roster.")
-public final class ProgramCommand {}
+@Command(
+    name = "program",
+    description = "Create a programme; enrol, replace and revoke its devices.",
+    subcommands = PushRosterCommand.class,
+    synopsisSubcommandLabel = "COMMAND",
+    footerHeading = "%nExamples:%n",
+    footer = {
+      ProgramCommand.INIT_EXAMPLE,
+      ProgramCommand.ENROLL_EXAMPLE,
+      ProgramCommand.REVOKE_EXAMPLE
+    })
+public final class ProgramCommand {
+  static final String INIT_EXAMPLE =
+      "  vikela program init program amina clinic --publisher clinic";
+  static final String ENROLL_EXAMPLE =
+      "  vikela program enroll program juma --name 'Juma Otieno' --village Kisian";
+  static final String REVOKE_EXAMPLE = "  vikela program revoke program juma";
+
+  private static final String DIRECTORY_HELP = "The programme's directory.";
+  private static final String PUSH_NOTICE =
+      "Running devices learn of this after 'vikela program push' to any one of them.";
+
+  @Spec private CommandSpec spec;
+
+  @Command(
+      name = "init",
+      description = "Create the programme key and the signed roster, and enrol the first devices.",
+      footerHeading = "%nExample:%n",
+      footer = INIT_EXAMPLE)
+  void createProgram(
+      @Parameters(index = "0", paramLabel = "DIR", description = DIRECTORY_HELP) Path directory,
+      @Mixin EnrolmentOptions options)
+      throws IOException {
+    List<ProgramDirectory.Handset> handsets =
+        ProgramDirectory.createProgram(
+            directory, options.listEnrolments(deviceId -> Optional.empty()));
+    printLine(
+        "Created a programme in "
+            + directory
+            + ". Keep program.key secret, and back it up with roster.bin.");
+    printHandsets(handsets);
+  }
+
+  @Command(
+      name = "enroll",
+      description = "Add or replace devices, and create a data directory for each.",
+      footerHeading = "%nExamples:%n",
+      footer = {ENROLL_EXAMPLE, "  vikela program enroll program juma --replace"})
+  void enrollDevices(
+      @Parameters(index = "0", paramLabel = "DIR", description = DIRECTORY_HELP) Path directory,
+      @Mixin EnrolmentOptions options,
+      @Option(
+              names = "--replace",
+              description =
+                  "Give the IDs to new handsets. Names and villages stay; --publisher must be given again.")
+          boolean replace)
+      throws IOException {
+    try (ProgramDirectory program = ProgramDirectory.open(directory)) {
+      Roster roster = program.readRoster();
+      List<Enrolment> enrolments =
+          options.listEnrolments(
+              deviceId -> Optional.ofNullable(roster.findMember(deviceId)).map(Member::enrolment));
+      if (enrolments.isEmpty()) {
+        throw new IllegalArgumentException("give at least one device ID");
+      }
+      printHandsets(
+          replace ? program.replaceDevices(enrolments) : program.enrollDevices(enrolments));
+    }
+    printLine(PUSH_NOTICE);
+  }
+
+  @Command(
+      name = "revoke",
+      description = "Exclude lost or stolen devices from the network.",
+      footerHeading = "%nExample:%n",
+      footer = REVOKE_EXAMPLE)
+  void revokeDevices(
+      @Parameters(index = "0", paramLabel = "DIR", description = DIRECTORY_HELP) Path directory,
+      @Parameters(index = "1..*", arity = "1..*", paramLabel = "ID", description = "A device's id.")
+          List<String> deviceIds)
+      throws IOException {
+    try (ProgramDirectory program = ProgramDirectory.open(directory)) {
+      program
+          .revokeDevices(deviceIds)
+          .forEach(member -> printLine("Revoked " + member.enrolment().deviceId()));
+    }
+    printLine(PUSH_NOTICE);
+  }
+
+  @Command(
+      name = "list",
+      description = "List the roster.",
+      footerHeading = "%nExample:%n",
+      footer = "  vikela program list program")
+  void listDevices(@Parameters(paramLabel = "DIR", description = DIRECTORY_HELP) Path directory)
+      throws IOException {
+    Roster roster = DataDirectory.readRoster(ProgramDirectory.getRosterFile(directory));
+    printLine(
+        Terminal.formatRoster(RosterJson.encodeRoster(roster.getVersion(), roster.getMembers())));
+  }
+
+  private void printHandsets(List<ProgramDirectory.Handset> handsets) {
+    for (ProgramDirectory.Handset handset : handsets) {
+      Enrolment enrolment = handset.member().enrolment();
+      printLine(
+          "Enrolled "
+              + enrolment.deviceId()
+              + (enrolment.publisher() ? " (publisher): " : ": ")
+              + handset.dataDirectory().path());
+    }
+    if (!handsets.isEmpty()) {
+      printLine("Move each directory to its device, and run 'vikela node -d DIRECTORY' there.");
+    }
+  }
+
+  private void printLine(String text) {
+    spec.commandLine().getOut().println(Terminal.escapeControls(text));
+  }
+}

@@ -3,12 +3,10 @@ package org.vikela.node.api;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.util.List;
 import java.util.Objects;
 import org.vikela.core.Services;
 import org.vikela.core.discovery.ListeningStatus;
 import org.vikela.core.file.model.LibraryStatus;
-import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.Roster;
@@ -39,18 +37,14 @@ final class DeviceHandlers {
   }
 
   static Response getRoster(Request request) {
-    ObjectNode json = Json.createObject();
-    List<Member> members =
+    return Response.fromJson(
+        Status.OK,
         request
             .getDevice()
             .query(
-                services -> {
-                  json.put("version", services.membership().getVersion());
-                  return services.membership().listMembers();
-                });
-    ArrayNode devices = json.putArray("devices");
-    members.forEach(member -> devices.add(encodeMember(member)));
-    return Response.fromJson(Status.OK, json);
+                services ->
+                    RosterJson.encodeRoster(
+                        services.membership().getVersion(), services.membership().listMembers())));
   }
 
   static Response importRoster(Request request) throws IOException {
@@ -77,7 +71,7 @@ final class DeviceHandlers {
     Member self = membership.getSelf();
     Member latest = Objects.requireNonNullElse(membership.findMember(self.index()), self);
     ObjectNode json =
-        encodeMember(self)
+        RosterJson.encodeMember(self)
             .put("revoked", latest.revoked() || latest.generation() > self.generation())
             .put("incarnation", kernel.getIncarnation())
             .put("roster_version", membership.getVersion());
@@ -125,24 +119,14 @@ final class DeviceHandlers {
     sessions
         .getNeighborhood()
         .listHeardWithin(NEIGHBOR_WINDOW_MICROS)
-        .forEach(neighbor -> neighbors.add(encodeMember(neighbor.member())));
+        .forEach(neighbor -> neighbors.add(RosterJson.encodeMember(neighbor.member())));
     ArrayNode contacts = json.putArray("predicted_contacts");
     for (ListeningStatus.LikelyContact contact : listening.likelyContacts()) {
       contacts.add(
-          encodeMember(contact.member())
+          RosterJson.encodeMember(contact.member())
               .put("probability", contact.probability())
               .put("expected_in_s", contact.microsUntilExpected() / Micros.SECOND));
     }
     listening.hourlyContacts().forEach(json.putArray("hourly_contacts")::add);
-  }
-
-  private static ObjectNode encodeMember(Member member) {
-    Enrolment enrolment = member.enrolment();
-    return Json.createObject()
-        .put("device_id", enrolment.deviceId())
-        .put("name", enrolment.name())
-        .put("village", enrolment.village())
-        .put("publisher", enrolment.publisher())
-        .put("revoked", member.revoked());
   }
 }

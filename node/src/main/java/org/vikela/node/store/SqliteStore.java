@@ -134,6 +134,19 @@ public final class SqliteStore implements Store, AutoCloseable {
     return Math.max(0, freeBytes);
   }
 
+  /** Returns the bytes of keys and values in a range of tables, without chunk files. Scans them. */
+  public long measureBytes(int firstTableId, int lastTableId) {
+    try {
+      return database.queryLong(
+          "SELECT sum(length(key) + ifnull(length(value), 0)) FROM entry WHERE table_id BETWEEN "
+              + firstTableId
+              + " AND "
+              + lastTableId);
+    } catch (SQLException e) {
+      throw EntryReader.wrapFailure(directory, e);
+    }
+  }
+
   /**
    * Writes a durable copy of this store to the new directory {@code target}, on the same file
    * system. Copies the database and hard-links the chunk files. The copy appears whole or not at

@@ -1,0 +1,33 @@
+package org.vikela.cli.client;
+
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Option;
+
+/** The {@code --timeout} option of a command that waits. */
+final class Deadline {
+  private static final long MAX_POLL_MILLIS = 5_000;
+
+  private final long startNanos = System.nanoTime();
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "Stop waiting after this time, with exit status 1. Default: never.")
+  private long timeoutSeconds = Long.MAX_VALUE;
+
+  boolean hasPassed() {
+    return getRemainingMillis() == 0;
+  }
+
+  /** Returns the query string of a long poll that ends by the deadline. */
+  String getPollQuery() {
+    return "?wait_s=" + Math.min(MAX_POLL_MILLIS, getRemainingMillis()) / 1e3;
+  }
+
+  private long getRemainingMillis() {
+    return Math.max(
+        0,
+        TimeUnit.SECONDS.toMillis(timeoutSeconds)
+            - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+  }
+}

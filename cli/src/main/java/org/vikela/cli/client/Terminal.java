@@ -1,0 +1,77 @@
+package org.vikela.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Formats values for a person at a terminal. */
+public final class Terminal {
+  private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}&&[^\\n\\t]]");
+  private static final List<String> BYTE_UNITS = List.of("B", "kB", "MB", "GB", "TB");
+  private static final int UNIT_FACTOR = 1000;
+
+  private Terminal() {}
+
+  /** Replaces control characters, so that other people's text cannot command the terminal. */
+  public static String escapeControls(String text) {
+    return CONTROL_CHARACTER.matcher(text.replace("\r\n", "\n")).replaceAll("?");
+  }
+
+  public static String formatRoster(JsonNode roster) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("ID", "NAME", "VILLAGE", "STATE"));
+    for (JsonNode device : roster.path("devices")) {
+      String rights = device.path("publisher").asBoolean() ? "publisher" : "enrolled";
+      rows.add(
+          List.of(
+              device.path("device_id").asText(),
+              device.path("name").asText(),
+              device.path("village").asText(),
+              device.path("revoked").asBoolean() ? "revoked" : rights));
+    }
+    return formatTable(rows);
+  }
+
+  /** Returns {@code rows} as lines with aligned columns. */
+  static String formatTable(List<List<String>> rows) {
+    int[] widths = new int[rows.get(0).size()];
+    rows.forEach(
+        row -> Arrays.setAll(widths, column -> Math.max(widths[column], row.get(column).length())));
+    return rows.stream().map(row -> formatRow(row, widths)).collect(Collectors.joining("\n"));
+  }
+
+  static String formatBytes(JsonNode byteCount) {
+    double value = byteCount.asDouble();
+    int unitIndex = 0;
+    while (value >= UNIT_FACTOR && unitIndex < BYTE_UNITS.size() - 1) {
+      value /= UNIT_FACTOR;
+      unitIndex++;
+    }
+    return String.format(
+        Locale.ROOT, unitIndex == 0 ? "%.0f %s" : "%.1f %s", value, BYTE_UNITS.get(unitIndex));
+  }
+
+  static String formatSeconds(JsonNode seconds) {
+    Duration duration = Duration.ofSeconds(seconds.asLong());
+    if (duration.toDays() > 1) {
+      return duration.toDays() + " d " + duration.toHoursPart() + " h";
+    } else if (duration.toHours() > 1) {
+      return duration.toHours() + " h";
+    }
+    return duration.toMinutes() > 1 ? duration.toMinutes() + " min" : duration.toSeconds() + " s";
+  }
+
+  private static String formatRow(List<String> row, int[] widths) {
+    StringBuilder line = new StringBuilder();
+    for (int column = 0; column < widths.length; column++) {
+      line.append(row.get(column).replace('\n', ' '))
+          .append(" ".repeat(widths[column] - row.get(column).length() + 2));
+    }
+    return line.toString().stripTrailing();
+  }
+}

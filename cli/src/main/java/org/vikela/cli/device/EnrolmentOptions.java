@@ -1,0 +1,73 @@
+package org.vikela.cli.device;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.vikela.core.identity.Enrolment;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The arguments that describe devices to enrol. */
+final class EnrolmentOptions {
+  private static final String DEFAULT_VILLAGE = "default";
+
+  @Parameters(
+      index = "1..*",
+      paramLabel = "ID",
+      description = "A device's id: its address for notes.")
+  private List<String> deviceIds = new ArrayList<>();
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description = "The name that people see, for a single ID. Default: the ID.")
+  private String name = "";
+
+  @Option(
+      names = "--village",
+      paramLabel = "NAME",
+      description = "Where the devices usually are; routing uses it.")
+  private String village = "";
+
+  @Option(
+      names = "--publisher",
+      paramLabel = "ID",
+      description = "Let this one of the devices publish files. Repeatable.")
+  private List<String> publisherIds = new ArrayList<>();
+
+  /**
+   * Returns the devices. One that {@code findPrevious} knows keeps the name and village not given.
+   */
+  List<Enrolment> listEnrolments(Function<String, Optional<Enrolment>> findPrevious) {
+    if (!name.isEmpty() && deviceIds.size() != 1) {
+      throw new IllegalArgumentException("--name needs exactly one ID, got " + deviceIds.size());
+    }
+    List<Enrolment> enrolments = new ArrayList<>();
+    deviceIds.forEach(
+        deviceId -> enrolments.add(createEnrolment(deviceId, name, village, findPrevious)));
+    for (String publisherId : publisherIds) {
+      if (enrolments.stream().noneMatch(enrolment -> enrolment.deviceId().equals(publisherId))) {
+        throw new IllegalArgumentException(
+            "--publisher '" + publisherId + "' is not among the devices to enrol");
+      }
+    }
+    return enrolments;
+  }
+
+  private Enrolment createEnrolment(
+      String deviceId,
+      String givenName,
+      String givenVillage,
+      Function<String, Optional<Enrolment>> findPrevious) {
+    Enrolment defaults =
+        findPrevious
+            .apply(deviceId)
+            .orElse(new Enrolment(deviceId, deviceId, DEFAULT_VILLAGE, false));
+    return new Enrolment(
+        deviceId,
+        givenName.isEmpty() ? defaults.name() : givenName,
+        givenVillage.isEmpty() ? defaults.village() : givenVillage,
+        publisherIds.contains(deviceId));
+  }
+}

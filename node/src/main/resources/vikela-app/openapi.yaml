@@ -1,0 +1,362 @@
+openapi: 3.1.0
+info:
+  title: Vikela device API
+  version: "1"
+  description: The interface between an app and the device on the same handset.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - url: .
+security:
+  - token: []
+paths:
+  /v1/messages:
+    post:
+      operationId: sendMessage
+      summary: Save a note. The answer follows the fsync.
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: A repeat returns the first answer, or 409 if the note differs.
+          schema: {type: string, maxLength: 255}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [destination, body_base64]
+              additionalProperties: false
+              properties:
+                destination: {type: string, description: A device id of the roster}
+                body_base64: {type: string, contentEncoding: base64, description: At most 65536 bytes decoded}
+                priority: {enum: [urgent, routine], default: routine}
+                ttl_s: {type: number, exclusiveMinimum: 0, maximum: 31536000, description: "Default: 3 days if urgent, otherwise 7"}
+                content_type: {type: string, maxLength: 255}
+      responses:
+        "201":
+          description: Saved
+          content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: listOutbox
+      summary: List sent notes, oldest first.
+      parameters:
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Limit"
+        - {name: state, in: query, schema: {$ref: "#/components/schemas/MessageState"}}
+        - {name: overdue, in: query, description: Only overdue notes, schema: {type: boolean}}
+      responses:
+        "200":
+          description: The outbox
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [device_incarnation, last_index, messages]
+                properties:
+                  device_incarnation: {type: integer}
+                  last_index: {type: integer}
+                  messages: {type: array, items: {$ref: "#/components/schemas/Message"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/messages/{message_id}:
+    get:
+      operationId: getMessage
+      summary: Get a sent note, with its body until it is delivered. wait_s waits while it is saved.
+      parameters:
+        - {name: message_id, in: path, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/Wait"
+      responses:
+        "200":
+          description: The note
+          content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/inbox:
+    get:
+      operationId: readInbox
+      summary: Read the append-only inbox. wait_s waits for a first entry.
+      parameters:
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Wait"
+      responses:
+        "200":
+          description: Entries in index order
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [device_incarnation, last_index, entries]
+                properties:
+                  device_incarnation: {type: integer, description: Indexes may be reused when this changes}
+                  last_index: {type: integer}
+                  entries: {type: array, items: {$ref: "#/components/schemas/InboxEntry"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/files:
+    post:
+      operationId: publishFile
+      summary: Publish the streamed body. The answer follows the fsync.
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string, maxLength: 255}}
+        - {name: ttl_s, in: query, description: "Default: no expiry", schema: {type: number}}
+        - {name: replaces, in: query, description: The sha256 of the version to end, schema: {type: string}}
+      requestBody:
+        required: true
+        content: {application/octet-stream: {}}
+      responses:
+        "201": {$ref: "#/components/responses/File"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: listFiles
+      summary: List the catalog.
+      responses:
+        "200":
+          description: Every known title
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [files]
+                properties:
+                  files: {type: array, items: {$ref: "#/components/schemas/File"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/files/{sha256}:
+    parameters:
+      - $ref: "#/components/parameters/Sha256"
+    get:
+      operationId: getFile
+      summary: Get a title. wait_s waits while its request is open.
+      parameters:
+        - $ref: "#/components/parameters/Wait"
+      responses:
+        "200": {$ref: "#/components/responses/File"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: withdrawFile
+      summary: Withdraw a title that this device published.
+      responses:
+        "200": {$ref: "#/components/responses/File"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/files/{sha256}/request:
+    parameters:
+      - $ref: "#/components/parameters/Sha256"
+    put:
+      operationId: requestFile
+      summary: Request a file, even before its catalog entry has arrived.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                ttl_s: {type: number, exclusiveMinimum: 0, default: 604800}
+      responses:
+        "200": {$ref: "#/components/responses/File"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: cancelRequest
+      summary: Cancel the request.
+      responses:
+        "200": {$ref: "#/components/responses/File"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/files/{sha256}/content:
+    get:
+      operationId: getContent
+      summary: Read verified content. The status is 409 until the file is whole.
+      security:
+        - token: []
+        - contentKey: []
+      parameters:
+        - $ref: "#/components/parameters/Sha256"
+        - {name: Range, in: header, description: One byte range, schema: {type: string}}
+      responses:
+        "200": {description: The content, content: {"*/*": {}}}
+        "206": {description: The range, content: {"*/*": {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Get the battery, storage, queues and predicted contacts.
+      responses:
+        "200":
+          description: The status
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/roster:
+    get:
+      operationId: getRoster
+      summary: List the programme's devices.
+      responses:
+        "200": {$ref: "#/components/responses/Roster"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: importRoster
+      summary: Import a signed roster.bin. Its new entries spread at contacts.
+      requestBody:
+        required: true
+        content: {application/octet-stream: {}}
+      responses:
+        "200": {$ref: "#/components/responses/Roster"}
+        default: {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get the status in Prometheus's text format.
+      responses:
+        "200": {description: The metrics, content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+    contentKey: {type: apiKey, in: query, name: key, description: From one file's content_path}
+  parameters:
+    After: {name: after, in: query, schema: {type: integer, minimum: 0, default: 0}}
+    Limit: {name: limit, in: query, description: "Default: no limit", schema: {type: integer, minimum: 1}}
+    Wait: {name: wait_s, in: query, description: Long poll for up to 300 seconds, schema: {type: number, minimum: 0}}
+    Sha256: {name: sha256, in: path, required: true, schema: {type: string, pattern: "^[0-9a-fA-F]{64}$"}}
+  responses:
+    File:
+      description: The title
+      content: {application/json: {schema: {$ref: "#/components/schemas/File"}}}
+    Roster:
+      description: The roster; after an import, only its version
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [version]
+            properties:
+              version: {type: integer}
+              devices: {type: array, items: {$ref: "#/components/schemas/Member"}}
+    Problem:
+      description: RFC 9457 problem details
+      content:
+        application/problem+json:
+          schema:
+            type: object
+            required: [type, title, status, detail]
+            properties:
+              type: {type: string}
+              title: {type: string}
+              status: {type: integer}
+              detail: {type: string, description: Names the field at fault}
+  schemas:
+    MessageState:
+      enum: [saved, delivered, expired_unconfirmed, undeliverable]
+    Message:
+      type: object
+      required: [message_id, incarnation, sequence, state]
+      properties:
+        message_id: {type: string}
+        incarnation: {type: integer}
+        sequence: {type: integer}
+        state: {$ref: "#/components/schemas/MessageState"}
+        reason: {enum: [destination_reset, destination_replaced, destination_revoked, sender_revoked]}
+        overdue: {type: boolean, description: Urgent and in need of escalation by other means}
+        index: {type: integer}
+        destination: {type: string}
+        destination_name: {type: string}
+        priority: {enum: [urgent, routine]}
+        size_bytes: {type: integer}
+        ttl_s: {type: integer}
+        age_s: {type: integer, description: A lower bound}
+        saved_at: {type: string, format: date-time, description: By the handset's clock}
+        content_type: {type: string}
+        body_base64: {type: string}
+    InboxEntry:
+      type: object
+      required: [index, kind, sender, incarnation, sequence, message_id, body_base64]
+      properties:
+        index: {type: integer, minimum: 1}
+        kind: {enum: [message, gap]}
+        sender: {type: string}
+        sender_name: {type: string}
+        incarnation: {type: integer, description: The sender's; each is ordered separately}
+        sequence: {type: integer}
+        last_sequence: {type: integer, description: The last note that a gap stands for}
+        device_incarnation: {type: integer, description: This device's when it appended the entry}
+        received_at: {type: string, format: date-time, description: By the handset's clock}
+        message_id: {type: [string, "null"]}
+        priority: {enum: [urgent, routine]}
+        delay_s: {type: integer, description: A lower bound on the time since it was sent}
+        content_type: {type: string}
+        body_base64: {type: [string, "null"]}
+    File:
+      type: object
+      required: [sha256, state, file_state, request_state, received_bytes, custody]
+      properties:
+        sha256: {type: string}
+        state:
+          description: The request's state while the file is not whole, and otherwise file_state
+          enum: [unknown, available, requested, partial, complete, saved, expired, withdrawn, replaced, undeliverable]
+        file_state: {enum: [unknown, available, partial, complete, saved, expired, withdrawn, replaced]}
+        request_state: {enum: [none, open, complete, expired, undeliverable, cancelled]}
+        received_bytes: {type: integer}
+        custody: {type: boolean}
+        name: {type: string}
+        publisher: {type: string}
+        size_bytes: {type: integer}
+        progress: {type: number, minimum: 0, maximum: 1}
+        replaced_by: {type: string}
+        content_path: {type: string, description: Reads this whole file with no Authorization header}
+    Member:
+      type: object
+      required: [device_id, name, village, publisher, revoked]
+      properties:
+        device_id: {type: string}
+        name: {type: string}
+        village: {type: string}
+        publisher: {type: boolean}
+        revoked: {type: boolean}
+        probability: {type: number, description: Of a predicted contact within 24 hours}
+        expected_in_s: {type: integer, description: Until a predicted contact's usual time}
+    Status:
+      type: object
+      required: [device_id, incarnation, battery, storage, queues, radio, neighbors, predicted_contacts]
+      properties:
+        device_id: {type: string}
+        name: {type: string}
+        village: {type: string}
+        publisher: {type: boolean}
+        revoked: {type: boolean}
+        incarnation: {type: integer}
+        roster_version: {type: integer}
+        battery:
+          type: object
+          properties:
+            remaining_j: {type: number}
+            budget_j: {type: number}
+            until_charge_s: {type: integer}
+        storage:
+          type: object
+          properties:
+            free_bytes: {type: integer}
+            commit_count: {type: integer}
+            cache_bytes: {type: integer}
+            cache_used_bytes: {type: integer}
+            file_scale: {type: integer}
+            title_count: {type: integer}
+            complete_count: {type: integer}
+            custody_count: {type: integer}
+            open_request_count: {type: integer}
+        queues:
+          type: object
+          properties:
+            outbox_count: {type: integer}
+            pending_count: {type: integer}
+            inbox_count: {type: integer}
+            held_back_count: {type: integer}
+            relayed_count: {type: integer}
+            urgent_count: {type: integer}
+            receipt_count: {type: integer}
+            stored_bytes: {type: integer}
+        radio:
+          type: object
+          properties:
+            listening_policy: {type: string}
+            synchronization: {enum: [unsynchronized, converging, synchronized]}
+            listening_w: {type: number}
+            link_count: {type: integer}
+        neighbors: {type: array, items: {$ref: "#/components/schemas/Member"}, description: Heard in the last five minutes}
+        predicted_contacts: {type: array, items: {$ref: "#/components/schemas/Member"}}
+        hourly_contacts: {type: array, items: {type: number}, description: Expected contacts in each of the next 24 hours}

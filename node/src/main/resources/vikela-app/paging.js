@@ -1,0 +1,20 @@
+import { getElement } from './dom.js';
+
+const PAGE_SIZE = 30;
+
+/**
+ * Connects a log's "show older" button. Returns a function from the log's last index to the index
+ * after which entries are shown.
+ */
+export function createPager(buttonId) {
+  const button = getElement(buttonId);
+  let visibleCount = PAGE_SIZE;
+  button.addEventListener('click', () => {
+    visibleCount += PAGE_SIZE;
+    dispatchEvent(new Event('refresh'));
+  });
+  return (lastIndex) => {
+    button.hidden = lastIndex <= visibleCount;
+    return Math.max(0, lastIndex - visibleCount);
+  };
+}

@@ -45,19 +45,19 @@ public record ContactGraph(int deviceCount, List<Contact> contacts, List<Gatheri
       return this;
     }
     List<Contact> edges = buildEdges();
-    int[] parents = unionOverlappingEdges(edges);
-    BitSet localRoots = new BitSet();
+    int[] labels = labelEncounters(edges);
+    BitSet localLabels = new BitSet();
     for (int index = 0; index < edges.size(); index++) {
       Contact edge = edges.get(index);
       if (isLocal.test(edge.deviceA())
           || (edge.deviceB() < deviceCount && isLocal.test(edge.deviceB()))) {
-        localRoots.set(findRoot(parents, index));
+        localLabels.set(labels[index]);
       }
     }
     List<Contact> selectedContacts = new ArrayList<>();
     BitSet selectedGatherings = new BitSet();
     for (int index = 0; index < edges.size(); index++) {
-      if (localRoots.get(findRoot(parents, index))) {
+      if (localLabels.get(labels[index])) {
         Contact edge = edges.get(index);
         if (edge.deviceB() < deviceCount) {
           selectedContacts.add(edge);
@@ -72,8 +72,12 @@ public record ContactGraph(int deviceCount, List<Contact> contacts, List<Gatheri
         selectedGatherings.stream().mapToObj(gatherings::get).toList());
   }
 
-  /** Returns a union-find forest over edge indexes with one tree per encounter. */
-  private int[] unionOverlappingEdges(List<Contact> edges) {
+  /**
+   * Returns one label per edge; the edges of an encounter share a label.
+   *
+   * @param edges the result of {@link #buildEdges}, or a prefix of it
+   */
+  public int[] labelEncounters(List<Contact> edges) {
     int[] parents = IntStream.range(0, edges.size()).toArray();
     int[] lastEdgeIndex = new int[vertexCount()];
     long[] busyUntilMicros = new long[vertexCount()];
@@ -88,7 +92,7 @@ public record ContactGraph(int deviceCount, List<Contact> contacts, List<Gatheri
         busyUntilMicros[vertex] = Math.max(busyUntilMicros[vertex], edge.endMicros());
       }
     }
-    return parents;
+    return IntStream.range(0, parents.length).map(index -> findRoot(parents, index)).toArray();
   }
 
   private static int findRoot(int[] parents, int index) {

@@ -10,6 +10,7 @@ final class Numbers {
       Pattern.compile("[-+]?[1-9]\\d{0,2}(,\\d{3})++(\\.\\d++)?");
   private static final Pattern POINT_GROUPED =
       Pattern.compile("[-+]?[1-9]\\d{0,2}(\\.\\d{3})++(,\\d++)?");
+  private static final Pattern SPACE_GROUPING = Pattern.compile("(?<=\\d)\\h(?=\\d{3}(?!\\d))");
   private static final Pattern AMBIGUOUS = Pattern.compile("[-+]?[1-9]\\d{0,2}[.,]\\d{3}");
 
   private Numbers() {}
@@ -41,6 +42,9 @@ final class Numbers {
     if (COMMA_GROUPED.matcher(text).matches()) {
       return text.replace(",", "");
     }
-    return POINT_GROUPED.matcher(text).matches() ? text.replace(".", "") : text;
+    if (POINT_GROUPED.matcher(text).matches()) {
+      return text.replace(".", "");
+    }
+    return SPACE_GROUPING.matcher(text).replaceAll("");
   }
 }

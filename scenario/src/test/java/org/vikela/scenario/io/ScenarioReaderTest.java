@@ -59,7 +59,7 @@ class ScenarioReaderTest {
         "sep=;\nstart_s;end_s;device_a;device_b\n1,5;2.000,00;a;b",
         "Contacts,,\n\n Device B ,device_a,END_S,start_s,comment,\n a ,b,2E+03,1.50,x,\n",
         "\"start_s\",\"end_s\",\"device_a\",\"device_b\"\r\"1.5\",\"2,000.0\",\"a\",\"b\"\r",
-        "start_s\tend_s\tdevice_a\tdevice_b\n\n1.5\t2000\ta\tb\n"
+        "start_s\tend_s\tdevice_a\tdevice_b\n\n1.5\t2\u00a0000\ta\tb\n"
       })
   void readsFilesSavedBySpreadsheets(String text) throws IOException {
     writeFile("contacts.csv", text);

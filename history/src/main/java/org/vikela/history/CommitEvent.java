@@ -2,11 +2,14 @@ package org.vikela.history;
 
 /**
  * A change that a device made durable. A {@code title} is the first 8 bytes of a file's SHA-256,
- * big-endian; a {@code bodyDigest} is the CRC-32 of a note's plaintext.
+ * big-endian; a {@code bodyDigest} is 32 bits of a hash of a note's plaintext.
  */
 public sealed interface CommitEvent {
   /** The {@code peer} of a token change that involves no other device. */
   int NO_PEER = -1;
+
+  /** The incarnation of a device that has never fenced itself. */
+  long FIRST_INCARNATION = 1;
 
   /**
    * The device found an old or empty disk. Whatever it held is gone; the events that follow in the
@@ -29,7 +32,10 @@ public sealed interface CommitEvent {
       int bodyDigest)
       implements CommitEvent {}
 
-  /** The device now holds {@code tokens} of a note; with 0 it has no copy. */
+  /**
+   * The device now holds {@code tokens} of a note; with 0 it has no copy. A destination that holds
+   * a note back uses the token reserved for it: {@code RECEIVED} from {@link #NO_PEER}.
+   */
   record TokensChanged(long messageId, int tokens, TokenCause cause, int peer)
       implements CommitEvent {}
 

@@ -59,10 +59,14 @@ public final class HistoryFormat {
   }
 
   /** Throws {@link IllegalArgumentException} unless this release reads {@code version}. */
-  public static void checkVersion(Path file, int version) {
-    if (version != VERSION) {
+  public static void checkVersion(Path file, int version, int supportedVersion) {
+    if (version != supportedVersion) {
       throw new IllegalArgumentException(
-          file + ": format version is " + version + ", but this release reads version " + VERSION);
+          file
+              + ": format version is "
+              + version
+              + ", but this release reads version "
+              + supportedVersion);
     }
   }
 }

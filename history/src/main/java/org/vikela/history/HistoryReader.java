@@ -46,7 +46,7 @@ public final class HistoryReader {
       if (input.readInt() != HistoryFormat.MAGIC) {
         return classifyRemainder(input);
       }
-      HistoryFormat.checkVersion(part, input.readInt());
+      HistoryFormat.checkVersion(part, input.readInt(), HistoryFormat.VERSION);
       return readBlocks(input, remainingBytes, consumer);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -10,14 +10,19 @@ public sealed interface HistoryRecord {
   /** The time of something that did not happen. */
   long NEVER = Long.MAX_VALUE;
 
+  /** A record about one device, written by the machine that runs it. */
+  sealed interface DeviceRecord extends HistoryRecord {
+    int device();
+  }
+
   /**
    * The events of one durable commit. A device's commits are ordered by time, then ordinal.
    *
    * @param ordinal counts the device's recorded commits from 1, so that a lost one is detected; it
-   *     may restart from any value at a commit that contains {@link CommitEvent.Fenced}
+   *     may restart from a lower value at a commit that contains {@link CommitEvent.Fenced}
    */
   record Commit(int device, long timeMicros, long ordinal, byte[] encodedEvents)
-      implements HistoryRecord {
+      implements DeviceRecord {
     public static Commit of(
         int device, long timeMicros, long ordinal, List<? extends CommitEvent> events) {
       return new Commit(device, timeMicros, ordinal, HistoryFormat.EVENTS.encodeAll(events));
@@ -39,22 +44,22 @@ public sealed interface HistoryRecord {
       int bodyDigest,
       long messageId,
       String refusal)
-      implements HistoryRecord {}
+      implements DeviceRecord {}
 
   /** The workload submitted a row of {@code files.csv}. */
   record FileSubmitted(
       int device, long timeMicros, int rowIndex, String fileId, long title, String refusal)
-      implements HistoryRecord {}
+      implements DeviceRecord {}
 
   /** The workload submitted a row of {@code requests.csv}. */
   record RequestSubmitted(
       int device, long timeMicros, int rowIndex, long title, long ttlMicros, String refusal)
-      implements HistoryRecord {}
+      implements DeviceRecord {}
 
   /** A fault began. {@code kind} is spelled as in {@code faults.csv}. */
   record FaultInjected(
       int device, long timeMicros, String kind, long durationMicros, long valueMicros)
-      implements HistoryRecord {}
+      implements DeviceRecord {}
 
   /**
    * A pairwise contact of the trace ended.
@@ -86,7 +91,7 @@ public sealed interface HistoryRecord {
   /** The energy of one charge period. Of several records of a period, the largest counts. */
   record EnergyPeriod(
       int device, long startMicros, long endMicros, double budgetJoules, double spentJoules)
-      implements HistoryRecord {}
+      implements DeviceRecord {}
 
   /**
    * A device's totals since the start; the latest record counts. One at or after the end of the run
@@ -100,7 +105,7 @@ public sealed interface HistoryRecord {
       double transferJoules,
       long controlBytes,
       long peakStateBytes)
-      implements HistoryRecord {}
+      implements DeviceRecord {}
 
   /** The channel time of a gathering of the scenario. */
   record GatheringEnded(

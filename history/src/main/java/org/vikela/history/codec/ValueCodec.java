@@ -1,5 +1,6 @@
 package org.vikela.history.codec;
 
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
@@ -55,7 +56,9 @@ record ValueCodec(BiConsumer<Object, ByteOutput> encoder, Function<ByteInput, Ob
           (value, output) -> output.writeLong(((Enum<?>) value).ordinal()),
           input -> constants[input.readInt()]);
     }
-    return Objects.requireNonNull(SCALARS.get(type), () -> "unsupported component type " + type);
+    Class<?> unboxedType = MethodType.methodType((Class<?>) type).unwrap().returnType();
+    return Objects.requireNonNull(
+        SCALARS.get(unboxedType), () -> "unsupported component type " + type);
   }
 
   private static ValueCodec forList(ValueCodec elementCodec) {

@@ -1,0 +1,84 @@
+package org.vikela.analysis;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.vikela.analysis.check.CheckedHistory;
+import org.vikela.analysis.figure.Measurement;
+import org.vikela.analysis.output.CsvFiles;
+import org.vikela.analysis.output.Details;
+import org.vikela.analysis.output.Digest;
+import org.vikela.analysis.output.Json;
+import org.vikela.analysis.output.Summary;
+import org.vikela.analysis.reduce.MergedRun;
+import org.vikela.analysis.reduce.Reduction;
+import org.vikela.analysis.reduce.RunMerger;
+import org.vikela.analysis.report.HtmlReport;
+import org.vikela.analysis.report.ReportedRun;
+import org.vikela.history.HistoryFormat;
+import org.vikela.scenario.Scenario;
+import org.vikela.scenario.oracle.Oracle;
+
+/** What {@code simulate} and {@code replay} call when a run has ended. */
+public final class RunAnalysis {
+  private RunAnalysis() {}
+
+  /**
+   * Checks {@code outputDirectory/history} and writes the result files next to it. One machine of
+   * several writes its reduction and the results of its own devices.
+   *
+   * @param scenario the whole scenario, or this machine's slice
+   * @param oracle the oracle of the whole scenario
+   */
+  public static RunVerdict analyzeRun(
+      Path outputDirectory, Scenario scenario, Oracle oracle, double wallSeconds) {
+    CheckedHistory checked =
+        CheckedHistory.load(List.of(HistoryFormat.resolveDirectory(outputDirectory)));
+    Measurement measurement = new Measurement(checked, scenario, oracle);
+    Reduction reduction = Reduction.of(checked, measurement.computeFigures(wallSeconds));
+    CsvFiles csvFiles = new CsvFiles(outputDirectory);
+    csvFiles.writeRequests(measurement.getRequests());
+    csvFiles.writeErasedNotes(checked);
+    if (!checked.getHistory().isWholeRun()) {
+      csvFiles.writeDevices(reduction.devices());
+      return writeReduction(reduction, Reduction.resolveFile(outputDirectory));
+    }
+    csvFiles.writeNotes(measurement.getNotes());
+    csvFiles.writeLateNotes(measurement.getLateNotes(), checked.getHistory());
+    MergedRun merged = RunMerger.mergeReductions(checked.getRun(), Stream.of(reduction));
+    ReportedRun reported = ReportedRun.of(RunOutput.formatLabel(outputDirectory), merged);
+    writeMergedFiles(merged, reported, outputDirectory);
+    HtmlReport.writeReport(List.of(reported), outputDirectory);
+    return RunVerdict.of(Digest.formatRun(reported.summary()), merged.findings());
+  }
+
+  static void writeMergedFiles(MergedRun merged, ReportedRun reported, Path outputDirectory) {
+    CsvFiles csvFiles = new CsvFiles(outputDirectory);
+    csvFiles.writeDevices(merged.devices().values());
+    csvFiles.writeGatherings(merged.gatherings());
+    Json.writeFile(outputDirectory.resolve(Details.FILE_NAME), reported.details());
+    Json.writeFile(outputDirectory.resolve(Summary.FILE_NAME), reported.summary());
+  }
+
+  /** Completeness is judged when the machines are merged. */
+  private static RunVerdict writeReduction(Reduction reduction, Path file) {
+    reduction.write(file);
+    long violationCount = reduction.findings().countViolations();
+    return new RunVerdict(
+        "Machine "
+            + reduction.hostIndexes().get(0)
+            + " of "
+            + reduction.run().hostCount()
+            + ", file scale "
+            + reduction.run().fileScale()
+            + ": "
+            + violationCount
+            + " local violations. Wrote "
+            + file
+            + " ("
+            + file.toFile().length()
+            + " bytes); pass every machine's to 'vikela check' and 'vikela report'.",
+        violationCount,
+        true);
+  }
+}

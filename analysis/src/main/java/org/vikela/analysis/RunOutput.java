@@ -1,0 +1,145 @@
+package org.vikela.analysis;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.vikela.analysis.check.CheckedHistory;
+import org.vikela.analysis.figure.HostFigures;
+import org.vikela.analysis.figure.NoteResult;
+import org.vikela.analysis.figure.RequestResult;
+import org.vikela.analysis.load.RunHistory;
+import org.vikela.analysis.output.CsvFiles;
+import org.vikela.analysis.output.Details;
+import org.vikela.analysis.output.Digest;
+import org.vikela.analysis.output.Json;
+import org.vikela.analysis.output.Summary;
+import org.vikela.analysis.reduce.MergedRun;
+import org.vikela.analysis.reduce.Reduction;
+import org.vikela.analysis.reduce.RunMerger;
+import org.vikela.analysis.report.HtmlReport;
+import org.vikela.analysis.report.ReportedRun;
+import org.vikela.history.RunManifest.RunInfo;
+
+/** The available outputs of the machines of one run, for {@code check} and {@code report}. */
+public final class RunOutput {
+  private final RunInfo run;
+  private final SortedMap<Integer, HostOutput> hosts = new TreeMap<>();
+  private final Path firstDirectory;
+
+  private RunOutput(HostOutput first) {
+    run = first.run();
+    firstDirectory = first.directory();
+    hosts.put(first.hostIndex(), first);
+  }
+
+  /** Groups the outputs in or below {@code directories}: equal run settings, distinct machines. */
+  public static List<RunOutput> findRuns(List<Path> directories) {
+    List<RunOutput> runs = new ArrayList<>();
+    for (HostOutput host :
+        directories.parallelStream()
+            .flatMap(root -> HostOutput.findOutputs(root).stream())
+            .distinct()
+            .toList()) {
+      runs.stream()
+          .filter(
+              known -> known.run.equals(host.run()) && !known.hosts.containsKey(host.hostIndex()))
+          .reduce((earlier, later) -> later)
+          .ifPresentOrElse(
+              known -> known.hosts.put(host.hostIndex(), host),
+              () -> runs.add(new RunOutput(host)));
+    }
+    return runs;
+  }
+
+  /**
+   * Writes {@code report.html} with {@code runs} side by side, and returns it. For a single run of
+   * several machines it also writes the merged result files.
+   */
+  public static Path writeReport(List<RunOutput> runs, Path outputDirectory) throws IOException {
+    Files.createDirectories(outputDirectory);
+    boolean distinctNames =
+        runs.stream().map(output -> formatLabel(output.firstDirectory)).distinct().count()
+            == runs.size();
+    List<ReportedRun> reported =
+        runs.stream()
+            .map(
+                output ->
+                    output.loadResults(
+                        distinctNames
+                            ? formatLabel(output.firstDirectory)
+                            : output.firstDirectory.toString(),
+                        runs.size() == 1 ? outputDirectory : null))
+            .toList();
+    return HtmlReport.writeReport(reported, outputDirectory);
+  }
+
+  static String formatLabel(Path directory) {
+    return String.valueOf(directory.toAbsolutePath().normalize().getFileName());
+  }
+
+  /** Checks all histories together if they are present and fit the heap, else the reductions. */
+  public RunVerdict checkRun() {
+    Optional<CheckedHistory> whole = loadWholeHistory();
+    MergedRun merged =
+        RunMerger.mergeReductions(
+            run,
+            whole.isPresent()
+                ? Stream.of(Reduction.of(whole.get(), HostFigures.NONE))
+                : hosts.values().stream().map(HostOutput::loadReduction));
+    String source =
+        run.hostCount() == 1
+            ? firstDirectory.toString()
+            : (whole.isPresent() ? "Full histories of " : "Reduced histories of ")
+                + hosts.size()
+                + " of "
+                + run.hostCount()
+                + " machines";
+    return RunVerdict.of(
+        source + ": " + Digest.formatCheck(Summary.buildSummary(merged)), merged.findings());
+  }
+
+  private ReportedRun loadResults(String label, @Nullable Path mergedDirectory) {
+    if (run.hostCount() == 1) {
+      return new ReportedRun(
+          label,
+          Json.readFile(firstDirectory.resolve(Summary.FILE_NAME)),
+          Json.readFile(firstDirectory.resolve(Details.FILE_NAME)));
+    }
+    // A machine that wrote no reduction has no figures, so it is reported as missing.
+    MergedRun merged =
+        RunMerger.mergeReductions(
+            run,
+            hosts.values().stream()
+                .flatMap(host -> host.reducedFile().stream())
+                .map(Reduction::read));
+    ReportedRun reported = ReportedRun.of(label + " (" + run.hostCount() + " machines)", merged);
+    if (mergedDirectory != null) {
+      RunAnalysis.writeMergedFiles(merged, reported, mergedDirectory);
+      loadWholeHistory()
+          .ifPresent(
+              checked -> {
+                CsvFiles csvFiles = new CsvFiles(mergedDirectory);
+                csvFiles.writeNotes(NoteResult.collectResults(checked, List.of()).values());
+                csvFiles.writeRequests(RequestResult.collectResults(checked, List.of()).values());
+                csvFiles.writeErasedNotes(checked);
+              });
+    }
+    return reported;
+  }
+
+  private Optional<CheckedHistory> loadWholeHistory() {
+    List<Path> histories =
+        hosts.values().stream().flatMap(host -> host.historyDirectory().stream()).toList();
+    boolean loadable =
+        histories.size() == run.hostCount()
+            && (histories.size() == 1 || RunHistory.fitsInHeap(histories));
+    return loadable ? Optional.of(CheckedHistory.load(histories)) : Optional.empty();
+  }
+}

@@ -1,0 +1,138 @@
+package org.vikela.analysis.check;
+
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.vikela.analysis.check.CopyCheck.CopyCounts;
+import org.vikela.analysis.finding.Findings;
+import org.vikela.analysis.load.RunHistory;
+import org.vikela.analysis.scan.DeviceScanner;
+import org.vikela.analysis.scan.NoteTrace;
+import org.vikela.analysis.scan.NoteTraces;
+import org.vikela.analysis.scan.OutboxNote;
+import org.vikela.analysis.scan.ScannedDevice;
+import org.vikela.analysis.scan.StreamKey;
+import org.vikela.history.RunManifest.RunInfo;
+
+/** A history after every check that needs no other machine. */
+public final class CheckedHistory {
+  private final RunHistory history;
+  private final Findings findings = new Findings();
+  private final NoteTraces traces = new NoteTraces();
+  private final Map<Integer, ScannedDevice> devices = new LinkedHashMap<>();
+  private final Map<StreamKey, NoteStream> streams = new ConcurrentHashMap<>();
+  private final Map<Long, CopyCounts> copyCounts = new ConcurrentHashMap<>();
+
+  private CheckedHistory(RunHistory history) {
+    this.history = history;
+  }
+
+  /** Loads and checks {@code historyDirectories}, of one run, on the common fork-join pool. */
+  public static CheckedHistory load(List<Path> historyDirectories) {
+    CheckedHistory checked = new CheckedHistory(new RunHistory(historyDirectories));
+    checked.scanDevices();
+    checked.checkCopies();
+    checked.checkStreams();
+    return checked;
+  }
+
+  public RunHistory getHistory() {
+    return history;
+  }
+
+  public RunInfo getRun() {
+    return history.getRun();
+  }
+
+  public Findings getFindings() {
+    return findings;
+  }
+
+  /** Returns the local devices in index order. */
+  public List<ScannedDevice> getDevices() {
+    return List.copyOf(devices.values());
+  }
+
+  public ScannedDevice getDevice(int device) {
+    return Objects.requireNonNull(devices.get(device));
+  }
+
+  public NoteTrace getTrace(long messageId) {
+    return traces.getTrace(messageId);
+  }
+
+  /** Returns every stream with a local end. One with a remote end has only its local half. */
+  public Collection<NoteStream> getStreams() {
+    return streams.values();
+  }
+
+  public boolean hasBothEnds(NoteStream stream) {
+    return history.isLocal(stream.key().sender()) && history.isLocal(stream.key().destination());
+  }
+
+  public CopyCounts getCopyCounts(long messageId) {
+    return copyCounts.getOrDefault(messageId, new CopyCounts(0, 0, 0));
+  }
+
+  public Collection<CopyCounts> getAllCopyCounts() {
+    return copyCounts.values();
+  }
+
+  private void scanDevices() {
+    findings.addUnchecked("part files with a corrupt block", history.getCorruptPartCount());
+    history.getDevices().parallelStream()
+        .map(records -> new DeviceScanner(history, records, traces, findings).scanDevice())
+        .toList()
+        .forEach(device -> devices.put(device.result().getDevice(), device));
+  }
+
+  private void checkCopies() {
+    CopyCheck check =
+        new CopyCheck(
+            getRun(),
+            devices.values().stream().allMatch(device -> device.result().complete()),
+            findings);
+    traces.asMap().keySet().parallelStream()
+        .forEach(
+            messageId -> {
+              NoteTrace trace = getTrace(messageId);
+              copyCounts.put(
+                  messageId, check.checkCopies(messageId, trace.getNote(), trace.listChanges()));
+            });
+    if (history.isWholeRun()) {
+      getDevices().parallelStream()
+          .map(ScannedDevice::outbox)
+          .forEach(new StuckCopyCheck(this)::checkOutbox);
+    }
+  }
+
+  private void checkStreams() {
+    getDevices().parallelStream().forEach(this::addStreamHalves);
+    streams.values().parallelStream()
+        .filter(this::hasBothEnds)
+        .forEach(
+            stream ->
+                new StreamCheck(stream, device -> getDevice(device).result(), findings)
+                    .checkStream());
+  }
+
+  private void addStreamHalves(ScannedDevice device) {
+    device.outbox().stream()
+        .collect(
+            Collectors.groupingBy(
+                OutboxNote::getStreamKey, Collectors.mapping(SentNote::of, Collectors.toList())))
+        .forEach(
+            (key, notes) ->
+                streams.merge(key, new NoteStream(key, notes, List.of()), NoteStream::concat));
+    device
+        .inbox()
+        .forEach(
+            (key, entries) ->
+                streams.merge(key, new NoteStream(key, List.of(), entries), NoteStream::concat));
+  }
+}

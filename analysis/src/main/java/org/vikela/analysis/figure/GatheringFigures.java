@@ -1,0 +1,167 @@
+package org.vikela.analysis.figure;
+
+import static org.vikela.history.HistoryRecord.NEVER;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.vikela.analysis.check.CheckedHistory;
+import org.vikela.analysis.scan.NoteTrace;
+import org.vikela.analysis.scan.NoteTrace.Holding;
+import org.vikela.analysis.scan.OutboxNote;
+import org.vikela.history.HistoryRecord.GatheringEnded;
+import org.vikela.scenario.Attendance;
+import org.vikela.scenario.FileRequest;
+import org.vikela.scenario.Gathering;
+import org.vikela.scenario.Micros;
+
+/** What the attendees of gatherings received. */
+final class GatheringFigures {
+  private static final long HANDOVER_TARGET_MICROS = 120 * Micros.PER_SECOND;
+
+  private final CheckedHistory checked;
+  private final List<Gathering> gatherings;
+  private final Map<Integer, List<Presence>> presenceByDevice = new HashMap<>();
+
+  private record Presence(int gatheringIndex, long startMicros, long endMicros) {}
+
+  private record DemandKey(int gatheringIndex, String fileId) {}
+
+  GatheringFigures(CheckedHistory checked, List<Gathering> gatherings) {
+    this.checked = checked;
+    this.gatherings = gatherings;
+    for (int index = 0; index < gatherings.size(); index++) {
+      for (Attendance row : gatherings.get(index).attendances()) {
+        long endMicros = Math.min(row.endMicros(), checked.getRun().durationMicros());
+        if (checked.getHistory().isLocal(row.device()) && row.startMicros() < endMicros) {
+          presenceByDevice
+              .computeIfAbsent(row.device(), device -> new ArrayList<>())
+              .add(new Presence(index, row.startMicros(), endMicros));
+        }
+      }
+    }
+  }
+
+  List<GatheringResult> collectResults() {
+    long[] requestedBytes = new long[gatherings.size()];
+    presenceByDevice.forEach(
+        (device, intervals) ->
+            intervals.forEach(
+                presence ->
+                    checked
+                        .getDevice(device)
+                        .requestedBytes()
+                        .subMap(presence.startMicros(), true, presence.endMicros(), true)
+                        .forEach(
+                            (timeMicros, byteCount) ->
+                                requestedBytes[presence.gatheringIndex()] += byteCount)));
+    Stream<GatheringResult> received =
+        IntStream.range(0, gatherings.size())
+            .mapToObj(index -> createResult(gatherings.get(index), requestedBytes[index]));
+    Stream<GatheringResult> airtime =
+        checked.getHistory().getGatherings().stream().map(GatheringFigures::createResult);
+    return GatheringResult.mergeParts(Stream.concat(received, airtime));
+  }
+
+  /**
+   * Counts the requests that were open in a gathering, and those complete when their device left:
+   * overall, and for the title with the most such requests in one gathering.
+   */
+  void addRequests(List<FileRequest> rows, Map<Integer, RequestResult> results, Tally tally) {
+    Map<DemandKey, List<Boolean>> outcomes = new LinkedHashMap<>();
+    for (FileRequest row : rows) {
+      long completedMicros = Objects.requireNonNull(results.get(row.rowIndex())).completedMicros();
+      for (Presence presence : listPresence(row.device())) {
+        if (row.timeMicros() < presence.endMicros()
+            && presence.startMicros() < Math.min(completedMicros, row.expiryMicros())) {
+          boolean met = completedMicros <= presence.endMicros();
+          tally.addCount(Metric.GATHERING_REQUESTS, Tally.ALL, 1);
+          tally.countIf(Metric.GATHERING_REQUESTS_MET, Tally.ALL, met);
+          outcomes
+              .computeIfAbsent(
+                  new DemandKey(presence.gatheringIndex(), row.fileId()), key -> new ArrayList<>())
+              .add(met);
+        }
+      }
+    }
+    if (checked.getHistory().isWholeRun() && !outcomes.isEmpty()) {
+      List<Boolean> top = Collections.max(outcomes.values(), Comparator.comparingInt(List::size));
+      tally.addCount(Metric.TOP_TITLE_REQUESTS, Tally.ALL, top.size());
+      tally.addCount(Metric.TOP_TITLE_REQUESTS_MET, Tally.ALL, Collections.frequency(top, true));
+    }
+  }
+
+  /**
+   * Counts each time that an urgent note's destination lacked it while a holder was in the same
+   * gathering, and whether it committed the note within 120 s. Needs the whole run.
+   */
+  void addHandovers(OutboxNote note, Tally tally) {
+    int destination = note.getSaved().destination();
+    NoteTrace trace = checked.getTrace(note.getSaved().messageId());
+    for (Presence presence : listPresence(destination)) {
+      long startMicros =
+          trace.listHoldings().stream()
+              .filter(holding -> holding.device() != destination)
+              .mapToLong(holding -> findOverlapStart(holding, presence))
+              .min()
+              .orElse(NEVER);
+      long arrivalMicros = trace.findArrivalMicros(destination);
+      if (startMicros < Math.min(arrivalMicros, note.getExpiryMicros())) {
+        tally.addCount(Metric.HANDOVERS, Tally.ALL, 1);
+        tally.countIf(
+            Metric.TIMELY_HANDOVERS,
+            Tally.ALL,
+            arrivalMicros - startMicros <= HANDOVER_TARGET_MICROS);
+      }
+    }
+  }
+
+  private long findOverlapStart(Holding holding, Presence destination) {
+    for (Presence holder : listPresence(holding.device())) {
+      long startMicros =
+          Math.max(
+              holding.startMicros(), Math.max(holder.startMicros(), destination.startMicros()));
+      long endMicros =
+          Math.min(holding.endMicros(), Math.min(holder.endMicros(), destination.endMicros()));
+      if (holder.gatheringIndex() == destination.gatheringIndex() && startMicros < endMicros) {
+        return startMicros;
+      }
+    }
+    return NEVER;
+  }
+
+  private List<Presence> listPresence(int device) {
+    return presenceByDevice.getOrDefault(device, List.of());
+  }
+
+  private static GatheringResult createResult(Gathering gathering, long requestedBytes) {
+    int deviceCount =
+        (int) gathering.attendances().stream().mapToInt(Attendance::device).distinct().count();
+    return new GatheringResult(
+        gathering.place(),
+        gathering.startMicros(),
+        gathering.endMicros(),
+        deviceCount,
+        0,
+        0,
+        requestedBytes);
+  }
+
+  private static GatheringResult createResult(GatheringEnded ended) {
+    return new GatheringResult(
+        ended.place(),
+        ended.startMicros(),
+        ended.endMicros(),
+        ended.deviceCount(),
+        ended.controlAirMicros(),
+        ended.payloadAirMicros(),
+        0);
+  }
+}

@@ -1,0 +1,144 @@
+package org.vikela.analysis.figure;
+
+import static org.vikela.history.HistoryRecord.NEVER;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.stream.IntStream;
+import org.vikela.analysis.check.CheckedHistory;
+import org.vikela.analysis.check.CopyCheck;
+import org.vikela.analysis.load.RunHistory;
+import org.vikela.analysis.scan.OutboxNote;
+import org.vikela.scenario.Note;
+import org.vikela.scenario.Scenario;
+import org.vikela.scenario.oracle.Oracle;
+
+/** Joins a checked history with its scenario, or slice, and the oracle. */
+public final class Measurement {
+  private final CheckedHistory checked;
+  private final Scenario scenario;
+  private final SortedMap<Integer, NoteResult> notes;
+  private final SortedMap<Integer, RequestResult> requests;
+  private final long[] oracleArrivals;
+  private final long[] oracleReceipts;
+  private final List<LateNote> lateNotes;
+
+  public Measurement(CheckedHistory checked, Scenario scenario, Oracle oracle) {
+    this.checked = checked;
+    this.scenario = scenario;
+    notes = NoteResult.collectResults(checked, scenario.notes());
+    requests = RequestResult.collectResults(checked, scenario.requests());
+    oracleArrivals = oracle.computeArrivals(scenario.notes());
+    oracleReceipts = oracle.computeReceipts(scenario.notes(), oracleArrivals);
+    lateNotes = checked.getHistory().isWholeRun() ? diagnoseLateNotes(oracle) : List.of();
+  }
+
+  public Collection<NoteResult> getNotes() {
+    return notes.values();
+  }
+
+  public Collection<RequestResult> getRequests() {
+    return requests.values();
+  }
+
+  /** Returns an empty list unless the history is that of the whole run. */
+  public List<LateNote> getLateNotes() {
+    return lateNotes;
+  }
+
+  public HostFigures computeFigures(double wallSeconds) {
+    Tally tally = new Tally();
+    RunHistory history = checked.getHistory();
+    GatheringFigures gatherings = new GatheringFigures(checked, scenario.gatherings());
+    addWaits(tally);
+    checked
+        .getDevices()
+        .forEach(device -> device.outbox().forEach(note -> addSavedNote(note, gatherings, tally)));
+    tally.addCount(
+        Metric.COPIES_MADE,
+        Tally.ALL,
+        checked.getAllCopyCounts().stream().mapToLong(CopyCheck.CopyCounts::totalCount).sum());
+    tally.addCount(
+        Metric.REFUSED_NOTES,
+        Tally.ALL,
+        getNotes().stream().filter(note -> note.savedMicros() == NEVER).count());
+    for (LateNote late : lateNotes) {
+      tally.addCount(Metric.LATE_NOTES, late.cause().getKey(), 1);
+      tally.addCount(
+          Metric.LATE_NOTES, late.cause().toVillageGroup(getVillage(late.note().sender())), 1);
+    }
+    RadioFigures.addContacts(history, scenario.contacts(), tally);
+    RadioFigures.addSessions(history, tally);
+    gatherings.addRequests(scenario.requests(), requests, tally);
+    return new HostFigures(
+        tally.toSnapshot(),
+        TitleDemand.collectDemand(history, scenario, requests),
+        gatherings.collectResults(),
+        wallSeconds);
+  }
+
+  /** The waits of streams that cross machines are added when the machines are merged. */
+  private void addWaits(Tally tally) {
+    NoteFigures figures = new NoteFigures(checked.getRun(), tally);
+    for (int index = 0; index < oracleArrivals.length; index++) {
+      Note note = scenario.notes().get(index);
+      figures.addRow(note, getVillage(note.sender()), oracleArrivals[index], oracleReceipts[index]);
+    }
+    checked.getStreams().stream()
+        .filter(checked::hasBothEnds)
+        .forEach(stream -> figures.addStream(stream, getVillage(stream.key().sender())));
+  }
+
+  private void addSavedNote(OutboxNote note, GatheringFigures gatherings, Tally tally) {
+    tally.addCount(Metric.SAVED_NOTES, Tally.ALL, 1);
+    tally.countIf(Metric.OUTSIDE_NOTES, Tally.ALL, note.getSubmittedMicros() == NEVER);
+    tally.countIf(Metric.ERASED_NOTES, Tally.ALL, note.getErasedMicros() != NEVER);
+    if (!checked.getHistory().isWholeRun()) {
+      return;
+    }
+    if (scenario.header().isScored(note.getSavedMicros(), note.getExpiryMicros())) {
+      tally.recordValue(
+          Metric.PEAK_COPIES,
+          Tally.ALL,
+          checked.getCopyCounts(note.getSaved().messageId()).peakCount());
+    }
+    if (note.getSaved().urgent()) {
+      gatherings.addHandovers(note, tally);
+    }
+  }
+
+  private List<LateNote> diagnoseLateNotes(Oracle oracle) {
+    Diagnosis diagnosis = new Diagnosis(checked);
+    return IntStream.range(0, oracleArrivals.length)
+        .filter(this::isAvoidablyLate)
+        .boxed()
+        .toList()
+        .parallelStream()
+        .map(
+            index -> {
+              Note note = scenario.notes().get(index);
+              return diagnosis.diagnoseNote(
+                  note, getResult(note), oracleArrivals[index], oracle.findPath(note));
+            })
+        .toList();
+  }
+
+  private boolean isAvoidablyLate(int index) {
+    Note note = scenario.notes().get(index);
+    long deadlineMicros = note.timeMicros() + NoteFigures.URGENT_TARGET_MICROS;
+    return note.urgent()
+        && scenario.header().isScored(note.timeMicros(), note.expiryMicros())
+        && oracleArrivals[index] <= deadlineMicros
+        && getResult(note).deliveredMicros() > deadlineMicros;
+  }
+
+  private NoteResult getResult(Note note) {
+    return Objects.requireNonNull(notes.get(note.rowIndex()));
+  }
+
+  private String getVillage(int device) {
+    return checked.getHistory().getDeviceInfo(device).village();
+  }
+}

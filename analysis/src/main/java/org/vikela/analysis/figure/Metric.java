@@ -1,0 +1,36 @@
+package org.vikela.analysis.figure;
+
+/** The keys of a {@link Tally}. Times in histograms are seconds. */
+public enum Metric {
+  // Counters and histograms by note group; see NoteFigures.
+  NOTES,
+  SHOWN_24H,
+  SHOWN_72H,
+  SHOWN_BEFORE_EXPIRY,
+  WAIT,
+  RECEIPT_WAIT,
+
+  SAVED_NOTES,
+  OUTSIDE_NOTES,
+  REFUSED_NOTES,
+  ERASED_NOTES,
+  COPIES_MADE,
+  PEAK_COPIES,
+
+  /** By cause, and by cause and village. */
+  LATE_NOTES,
+
+  // By contact group; see RadioFigures.
+  CONTACTS,
+  CAPTURED_CONTACTS,
+
+  SESSION_CONTROL_BYTES,
+  BULK_LINK_MICROS,
+  BULK_PAYLOAD_MICROS,
+  HANDOVERS,
+  TIMELY_HANDOVERS,
+  GATHERING_REQUESTS,
+  GATHERING_REQUESTS_MET,
+  TOP_TITLE_REQUESTS,
+  TOP_TITLE_REQUESTS_MET
+}

@@ -1,0 +1,105 @@
+package org.vikela.analysis.figure;
+
+import static org.vikela.history.HistoryRecord.NEVER;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.vikela.analysis.check.NoteStream;
+import org.vikela.analysis.check.SentNote;
+import org.vikela.history.RunManifest.RunInfo;
+import org.vikela.scenario.Micros;
+import org.vikela.scenario.Note;
+
+/** Adds notes to the groups that they are scored in. The oracle's results form parallel groups. */
+public final class NoteFigures {
+  public static final String URGENT = "urgent";
+  public static final String ROUTINE = "routine";
+
+  /** Precedes a priority for the notes of the first three days, warm-up included. */
+  public static final String EARLY_PREFIX = "first_3d_";
+
+  static final long URGENT_TARGET_MICROS = Micros.PER_DAY;
+  private static final long THREE_DAYS_MICROS = 3 * Micros.PER_DAY;
+
+  private final RunInfo run;
+  private final Tally tally;
+
+  public NoteFigures(RunInfo run, Tally tally) {
+    this.run = run;
+    this.tally = tally;
+  }
+
+  /** Returns the group of the scored urgent notes that are sent from {@code village}. */
+  public static String toVillageGroup(String village) {
+    return "village:" + village;
+  }
+
+  public static String toOracleGroup(String group) {
+    return "oracle:" + group;
+  }
+
+  /** Adds the waits of a stream whose two halves are joined; {@code village} is the sender's. */
+  public void addStream(NoteStream stream, String village) {
+    Map<Long, Long> shownMicros = stream.indexShownMicros();
+    for (SentNote note : stream.notes()) {
+      if (note.submittedMicros() != NEVER) {
+        Timing timing =
+            new Timing(
+                note.submittedMicros(),
+                note.ttlMicros(),
+                shownMicros.getOrDefault(note.sequence(), NEVER),
+                note.receiptMicros());
+        listGroups(timing, note.urgent(), village).forEach(group -> addTiming(group, timing));
+      }
+    }
+  }
+
+  /** Adds a scenario row to the denominators, and the oracle's waits. */
+  void addRow(Note note, String village, long oracleArrivalMicros, long oracleReceiptMicros) {
+    Timing timing =
+        new Timing(note.timeMicros(), note.ttlMicros(), oracleArrivalMicros, oracleReceiptMicros);
+    for (String group : listGroups(timing, note.urgent(), village)) {
+      tally.addCount(Metric.NOTES, group, 1);
+      tally.addCount(Metric.NOTES, toOracleGroup(group), 1);
+      addTiming(toOracleGroup(group), timing);
+    }
+  }
+
+  private List<String> listGroups(Timing timing, boolean urgent, String village) {
+    List<String> groups = new ArrayList<>();
+    if (timing.submittedMicros() + timing.ttlMicros() > run.durationMicros()) {
+      return groups;
+    }
+    String priority = urgent ? URGENT : ROUTINE;
+    if (timing.submittedMicros() < THREE_DAYS_MICROS) {
+      groups.add(EARLY_PREFIX + priority);
+    }
+    if (timing.submittedMicros() >= run.warmupMicros()) {
+      groups.add(priority);
+      if (urgent) {
+        groups.add(toVillageGroup(village));
+      }
+    }
+    return groups;
+  }
+
+  private void addTiming(String group, Timing timing) {
+    if (timing.shownMicros() != NEVER) {
+      long waitMicros = timing.shownMicros() - timing.submittedMicros();
+      tally.countIf(Metric.SHOWN_24H, group, waitMicros <= URGENT_TARGET_MICROS);
+      tally.countIf(Metric.SHOWN_72H, group, waitMicros <= THREE_DAYS_MICROS);
+      tally.countIf(Metric.SHOWN_BEFORE_EXPIRY, group, waitMicros <= timing.ttlMicros());
+      tally.recordValue(Metric.WAIT, group, waitMicros / Micros.PER_SECOND);
+    }
+    if (timing.receiptMicros() != NEVER) {
+      tally.recordValue(
+          Metric.RECEIPT_WAIT,
+          group,
+          (timing.receiptMicros() - timing.submittedMicros()) / Micros.PER_SECOND);
+    }
+  }
+
+  private record Timing(
+      long submittedMicros, long ttlMicros, long shownMicros, long receiptMicros) {}
+}

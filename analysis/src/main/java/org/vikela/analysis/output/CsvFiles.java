@@ -1,0 +1,177 @@
+package org.vikela.analysis.output;
+
+import static org.vikela.history.HistoryRecord.NEVER;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.vikela.analysis.check.CheckedHistory;
+import org.vikela.analysis.figure.GatheringResult;
+import org.vikela.analysis.figure.LateNote;
+import org.vikela.analysis.figure.NoteResult;
+import org.vikela.analysis.figure.RequestResult;
+import org.vikela.analysis.load.RunHistory;
+import org.vikela.analysis.scan.DeviceResult;
+import org.vikela.analysis.scan.OutboxNote;
+import org.vikela.scenario.Micros;
+import org.vikela.scenario.Note;
+import org.vikela.scenario.oracle.Hop;
+
+/** The CSV files of an output directory. */
+public final class CsvFiles {
+  private static final Pattern FORMULA_START = Pattern.compile("\\s*[=+\\-@]|[\\t\\r]");
+
+  private final Path directory;
+
+  public CsvFiles(Path directory) {
+    this.directory = directory;
+  }
+
+  public void writeNotes(Collection<NoteResult> notes) {
+    writeTable(
+        "note_results.csv",
+        "row_index,state,saved_s,delivered_s,reported_s,peak_copies",
+        notes,
+        note ->
+            List.of(
+                Integer.toString(note.rowIndex()),
+                note.state(),
+                formatTime(note.savedMicros()),
+                formatTime(note.deliveredMicros()),
+                formatTime(note.reportedMicros()),
+                Integer.toString(note.peakCopies())));
+  }
+
+  public void writeRequests(Collection<RequestResult> requests) {
+    writeTable(
+        "request_results.csv",
+        "row_index,state,completed_s",
+        requests,
+        request ->
+            List.of(
+                Integer.toString(request.rowIndex()),
+                request.state(),
+                formatTime(request.completedMicros())));
+  }
+
+  public void writeDevices(Collection<DeviceResult> devices) {
+    writeTable(
+        "device_results.csv",
+        "device_id,max_period_energy_j,exhausted_s,discovery_j,transfer_j,control_bytes,peak_state_bytes",
+        devices,
+        device ->
+            List.of(
+                escapeText(device.info().id()),
+                formatJoules(device.maxPeriodJoules()),
+                formatTime(device.totals().exhaustedMicros()),
+                formatJoules(device.totals().discoveryJoules()),
+                formatJoules(device.totals().transferJoules()),
+                Long.toString(device.totals().controlBytes()),
+                Long.toString(device.totals().peakStateBytes())));
+  }
+
+  public void writeGatherings(List<GatheringResult> gatherings) {
+    writeTable(
+        "gathering_results.csv",
+        "place,start_s,end_s,device_count,control_airtime_s,payload_airtime_s,requested_bytes_received",
+        gatherings,
+        gathering ->
+            List.of(
+                escapeText(gathering.place()),
+                formatTime(gathering.startMicros()),
+                formatTime(gathering.endMicros()),
+                Integer.toString(gathering.deviceCount()),
+                formatTime(gathering.controlAirMicros()),
+                formatTime(gathering.payloadAirMicros()),
+                Long.toString(gathering.requestedBytes())));
+  }
+
+  public void writeLateNotes(List<LateNote> lateNotes, RunHistory history) {
+    writeTable(
+        "late_urgent_notes.csv",
+        "row_index,cause,sender,destination,submitted_s,oracle_s,delivered_s,hop_from,hop_to,hop_s,hop_in_gathering",
+        lateNotes,
+        late -> formatLateNote(late, history));
+  }
+
+  public void writeErasedNotes(CheckedHistory checked) {
+    RunHistory history = checked.getHistory();
+    List<OutboxNote> erased =
+        checked.getDevices().stream()
+            .flatMap(device -> device.outbox().stream())
+            .filter(note -> note.getErasedMicros() != NEVER)
+            .toList();
+    writeTable(
+        "erased_notes.csv",
+        "sender,destination,incarnation,sequence,saved_s,erased_s",
+        erased,
+        note ->
+            List.of(
+                formatDevice(history, note.getSender()),
+                formatDevice(history, note.getSaved().destination()),
+                Long.toString(note.getSaved().incarnation()),
+                Long.toString(note.getSaved().sequence()),
+                formatTime(note.getSavedMicros()),
+                formatTime(note.getErasedMicros())));
+  }
+
+  private static List<String> formatLateNote(LateNote late, RunHistory history) {
+    Note note = late.note();
+    Hop hop = late.missedHop();
+    List<String> cells =
+        new ArrayList<>(
+            List.of(
+                Integer.toString(note.rowIndex()),
+                late.cause().getKey(),
+                formatDevice(history, note.sender()),
+                formatDevice(history, note.destination()),
+                formatTime(note.timeMicros()),
+                formatTime(late.oracleMicros()),
+                formatTime(late.deliveredMicros())));
+    cells.addAll(
+        hop == null
+            ? List.of("", "", "", "")
+            : List.of(
+                formatDevice(history, hop.from()),
+                formatDevice(history, hop.to()),
+                formatTime(hop.timeMicros()),
+                Boolean.toString(hop.inGathering())));
+    return cells;
+  }
+
+  private <T> void writeTable(
+      String fileName, String header, Collection<T> rows, Function<T, List<String>> formatter) {
+    try (CsvWriter csv =
+        CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(directory.resolve(fileName))) {
+      csv.writeRecord(header.split(",", -1));
+      rows.forEach(row -> csv.writeRecord(formatter.apply(row)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static String formatDevice(RunHistory history, int device) {
+    return escapeText(history.getDeviceInfo(device).id());
+  }
+
+  /** Prefixes an apostrophe to text that a spreadsheet would evaluate as a formula. */
+  private static String escapeText(String text) {
+    return FORMULA_START.matcher(text).lookingAt() ? "'" + text : text;
+  }
+
+  private static String formatTime(long micros) {
+    return micros == NEVER ? "" : Micros.formatSeconds(micros);
+  }
+
+  private static String formatJoules(double joules) {
+    return String.format(Locale.ROOT, "%.3f", joules);
+  }
+}

@@ -1,0 +1,126 @@
+package org.vikela.analysis.output;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** The text that commands print about a run. */
+public final class Digest {
+  /** Names a run. */
+  public static final String RUN_TEMPLATE =
+      "{mode:text} {scenario:text}, seed {seed:text}: {device_count:count} devices, {duration_s:days}, "
+          + "file scale {file_scale:text}";
+
+  private static final int MAX_EXAMPLES_PER_RULE = 5;
+  private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}&&[^\\n]]");
+
+  private static final String FIGURES_TEMPLATE =
+      """
+      Urgent 24 h    {urgent_24h_share:percent} (oracle {urgent_24h_oracle_share:percent}, \
+      ratio {urgent_24h_ratio:ratio}) of {urgent_note_count:count}; \
+      avoidable late {avoidable_late_share:percent}
+      Urgent 72 h    {urgent_72h_share:percent} (oracle {urgent_72h_oracle_share:percent}, \
+      ratio {urgent_72h_ratio:ratio}); worst village {worst_village:text}, \
+      ratio {worst_village_72h_ratio:ratio}
+      First 3 days   {first_3d_urgent_24h_share:percent} of urgent in 24 h \
+      (oracle {first_3d_urgent_24h_oracle_share:percent}, ratio {first_3d_urgent_24h_ratio:ratio})
+      Routine        {routine_before_expiry_share:percent} before expiry \
+      (oracle {routine_before_expiry_oracle_share:percent}, \
+      ratio {routine_before_expiry_ratio:ratio})
+      Urgent wait    p50/p90/p99 {urgent_wait_p50_s:hours} / {urgent_wait_p90_s:hours} / \
+      {urgent_wait_p99_s:hours} (oracle {urgent_wait_p50_oracle_s:hours} / \
+      {urgent_wait_p90_oracle_s:hours} / {urgent_wait_p99_oracle_s:hours})
+      Urgent receipt p50/p90 {urgent_receipt_p50_s:hours} / {urgent_receipt_p90_s:hours} \
+      (oracle {urgent_receipt_p50_oracle_s:hours} / {urgent_receipt_p90_oracle_s:hours})
+      Copies         per note: peak {peak_copies_mean:number} (max {peak_copies_max:count}), \
+      {copies_made_per_note:number} made; {refused_note_count:count} notes refused
+      Capture        {contact_capture_ratio:percent}; under 30 s \
+      {short_contact_capture_ratio:percent}; night {night_contact_capture_ratio:percent}
+      Energy         discovery {discovery_mw_mean:number} mW, transfer {transfer_mw_mean:number} mW; \
+      {exhausted_radio_count:count} radios exhausted
+      Sessions       {session_count:count}; control bytes p50 {session_control_bytes_p50:count}, \
+      p99 {session_control_bytes_p99:count}; link utilisation {link_utilisation:percent}
+      Titles         {lost_title_count:count} of {title_count:count} lost; \
+      {replicated_title_share:percent} on 3 devices in 2 villages \
+      after {replication_checkpoint_s:days}
+      Requests       {unmet_request_count:count} of {request_count:count} unmet; less popular half \
+      {unpopular_unmet_request_count:count} of {unpopular_request_count:count}
+      Gatherings     control airtime at most {gathering_control_share_max:percent}; urgent in 120 s \
+      {gathering_handover_120s_share:percent} of {gathering_handover_count:count}
+                     {gathering_requested_bytes:gigabytes} requested and received; top title met \
+      {gathering_top_title_met_share:percent} of {gathering_top_title_request_count:count}
+      Device p50/p99 state {per_device/peak_state_bytes/p50:megabytes} / \
+      {per_device/peak_state_bytes/p99:megabytes}; \
+      control {per_device/control_bytes/p50:megabytes} / {per_device/control_bytes/p99:megabytes}; \
+      period {per_device/max_period_energy_j/p50:count} / \
+      {per_device/max_period_energy_j/p99:count} J
+      Wall time      {wall_s:number} s
+      """;
+
+  private Digest() {}
+
+  /** Returns the figures and the verdict. */
+  public static String formatRun(JsonNode summary) {
+    StringBuilder text =
+        new StringBuilder(
+            FigureTemplate.fillTemplate(RUN_TEMPLATE + "\n" + FIGURES_TEMPLATE, summary));
+    JsonNode causes = summary.path("late_cause_counts");
+    if (!causes.isEmpty()) {
+      text.append(
+          causes.properties().stream()
+              .sorted(Comparator.comparingLong(cause -> -cause.getValue().asLong()))
+              .map(cause -> cause.getKey() + " " + cause.getValue())
+              .collect(Collectors.joining(", ", "Late causes    ", "\n")));
+    }
+    return finishText(text, summary, false);
+  }
+
+  /** Returns the verdict on each rule. */
+  public static String formatCheck(JsonNode summary) {
+    return finishText(
+        new StringBuilder(FigureTemplate.fillTemplate(RUN_TEMPLATE + "\n", summary)),
+        summary,
+        true);
+  }
+
+  /** Returns what limits the verdicts, one sentence each. */
+  public static List<String> listCaveats(JsonNode summary) {
+    List<String> caveats = new ArrayList<>();
+    summary.path("unchecked").forEach(item -> caveats.add("Not checked: " + item.asText() + "."));
+    if (!summary.path("copy_limit_checked").asBoolean()) {
+      caveats.add("Not checked: the copy limit, which epidemic routing does not have.");
+    }
+    if (summary.path("fence_count").asLong() + summary.path("erased_note_count").asLong() > 0) {
+      caveats.add(
+          FigureTemplate.fillTemplate(
+              "Old or empty disks: {fence_count:count} ({unexplained_fence_count:count} with no recorded "
+                  + "fault); they erased {erased_note_count:count} saved notes (erased_notes.csv).",
+              summary));
+    }
+    return caveats;
+  }
+
+  /** Appends the verdicts, and replaces characters of ids that a terminal would interpret. */
+  private static String finishText(StringBuilder text, JsonNode summary, boolean listsAllRules) {
+    for (JsonNode verdict : summary.path("verdicts")) {
+      if (listsAllRules || verdict.path("violation_count").asLong() > 0) {
+        text.append(
+            FigureTemplate.fillTemplate(
+                "{rule:text}: {violation_count:count} violations\n", verdict));
+        verdict
+            .path("examples")
+            .valueStream()
+            .limit(MAX_EXAMPLES_PER_RULE)
+            .forEach(example -> text.append("    ").append(example.asText()).append('\n'));
+      }
+    }
+    listCaveats(summary).forEach(caveat -> text.append(caveat).append('\n'));
+    String result = summary.path("history_complete").asBoolean() ? "PASSED" : "INCOMPLETE";
+    text.append(summary.path("violation_count").asLong() > 0 ? "FAILED" : result);
+    text.append(FigureTemplate.fillTemplate(": {violation_count:count} violations", summary));
+    return CONTROL_CHARACTER.matcher(text).replaceAll("?");
+  }
+}

@@ -1,0 +1,53 @@
+package org.vikela.analysis.output;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.vikela.analysis.figure.TitleDemand;
+import org.vikela.analysis.figure.TitleReplicas;
+import org.vikela.analysis.reduce.MergedRun;
+import org.vikela.analysis.scan.TitleHistory;
+import org.vikela.scenario.Micros;
+
+/** The figures of {@code summary.json} about files. */
+final class FileSummary {
+  private FileSummary() {}
+
+  static void putFigures(MergedRun merged, ObjectNode summary) {
+    List<TitleHistory.Ending> losses =
+        merged.titles().stream()
+            .map(TitleReplicas::findLoss)
+            .filter(ending -> ending != TitleHistory.Ending.HELD)
+            .toList();
+    summary.put("title_count", merged.titles().size());
+    summary.put("lost_title_count", losses.size());
+    summary.put(
+        "lost_title_by_disk_fault_count",
+        Collections.frequency(losses, TitleHistory.Ending.DISK_FAULT));
+    long checkpointMicros = TitleReplicas.getCheckpointMicros(merged.run());
+    Json.putNumber(summary, "replication_checkpoint_s", Micros.toSeconds(checkpointMicros));
+    Json.putNumber(
+        summary,
+        "replicated_title_share",
+        merged.titles().stream()
+            .filter(title -> title.history().isLive(checkpointMicros))
+            .mapToInt(title -> title.isReplicated() ? 1 : 0)
+            .average()
+            .orElse(Double.NaN));
+    List<TitleDemand> leastPopularFirst =
+        merged.demand().stream()
+            .sorted(Comparator.comparingInt(TitleDemand::requestCount))
+            .toList();
+    putRequests(summary, "", leastPopularFirst);
+    putRequests(summary, "unpopular_", leastPopularFirst.subList(0, leastPopularFirst.size() / 2));
+  }
+
+  private static void putRequests(ObjectNode summary, String prefix, List<TitleDemand> demand) {
+    int scoredCount = demand.stream().mapToInt(TitleDemand::scoredCount).sum();
+    int unmetCount = demand.stream().mapToInt(TitleDemand::unmetCount).sum();
+    summary.put(prefix + "request_count", scoredCount);
+    summary.put(prefix + "unmet_request_count", unmetCount);
+    Json.putNumber(summary, prefix + "unmet_request_share", (double) unmetCount / scoredCount);
+  }
+}

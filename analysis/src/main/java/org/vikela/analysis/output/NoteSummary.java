@@ -1,0 +1,112 @@
+package org.vikela.analysis.output;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.Optional;
+import org.HdrHistogram.Histogram;
+import org.vikela.analysis.figure.LateCause;
+import org.vikela.analysis.figure.Metric;
+import org.vikela.analysis.figure.NoteFigures;
+import org.vikela.analysis.figure.Tally;
+import org.vikela.analysis.reduce.MergedRun;
+
+/** The figures of {@code summary.json} about notes. */
+final class NoteSummary {
+  private static final List<Integer> PERCENTILES = List.of(50, 90, 99);
+
+  private final MergedRun merged;
+  private final Tally tally;
+  private final ObjectNode summary;
+
+  NoteSummary(MergedRun merged, ObjectNode summary) {
+    this.merged = merged;
+    this.summary = summary;
+    tally = merged.tally();
+  }
+
+  void putFigures() {
+    for (String prefix : List.of("", NoteFigures.EARLY_PREFIX)) {
+      String urgent = prefix + NoteFigures.URGENT;
+      Json.putNumber(
+          summary,
+          prefix + "avoidable_late_share",
+          computeShare(Metric.SHOWN_24H, NoteFigures.toOracleGroup(urgent))
+              - computeShare(Metric.SHOWN_24H, urgent));
+      putGroup(urgent);
+      putGroup(prefix + NoteFigures.ROUTINE);
+    }
+    for (String group : List.of(NoteFigures.URGENT, NoteFigures.ROUTINE)) {
+      putPercentiles(group + "_wait", Metric.WAIT, group);
+      putPercentiles(group + "_receipt", Metric.RECEIPT_WAIT, group);
+    }
+    Optional<String> worstVillage =
+        VillageResult.rankVillages(merged).stream().findFirst().map(VillageResult::name);
+    summary.put("worst_village", worstVillage.orElse(null));
+    putShares(
+        "worst_village_72h", Metric.SHOWN_72H, NoteFigures.toVillageGroup(worstVillage.orElse("")));
+    putCounts();
+  }
+
+  private void putGroup(String group) {
+    summary.put(group + "_note_count", tally.getCount(Metric.NOTES, group));
+    putShares(group + "_24h", Metric.SHOWN_24H, group);
+    putShares(group + "_72h", Metric.SHOWN_72H, group);
+    putShares(group + "_before_expiry", Metric.SHOWN_BEFORE_EXPIRY, group);
+  }
+
+  private void putCounts() {
+    ObjectNode causes = summary.putObject("late_cause_counts");
+    for (LateCause cause : LateCause.values()) {
+      long count = tally.getCount(Metric.LATE_NOTES, cause.getKey());
+      if (count > 0) {
+        causes.put(cause.getKey(), count);
+      }
+    }
+    summary.put("saved_note_count", tally.getCount(Metric.SAVED_NOTES));
+    summary.put("refused_note_count", tally.getCount(Metric.REFUSED_NOTES));
+    summary.put("outside_note_count", tally.getCount(Metric.OUTSIDE_NOTES));
+    Histogram peaks = tally.getHistogram(Metric.PEAK_COPIES, Tally.ALL);
+    boolean hasPeaks = peaks.getTotalCount() > 0;
+    Json.putNumber(summary, "peak_copies_mean", hasPeaks ? peaks.getMean() : Double.NaN);
+    Json.putNumber(summary, "peak_copies_max", hasPeaks ? peaks.getMaxValueAsDouble() : Double.NaN);
+    Json.putNumber(
+        summary,
+        "copies_made_per_note",
+        tally.computeShare(Metric.COPIES_MADE, Metric.SAVED_NOTES, Tally.ALL));
+  }
+
+  private void putShares(String key, Metric metric, String group) {
+    double share = computeShare(metric, group);
+    double oracleShare = computeShare(metric, NoteFigures.toOracleGroup(group));
+    Json.putNumber(summary, key + "_share", share);
+    Json.putNumber(summary, key + "_oracle_share", oracleShare);
+    Json.putNumber(summary, key + "_ratio", share / oracleShare);
+  }
+
+  private void putPercentiles(String key, Metric metric, String group) {
+    for (int percentile : PERCENTILES) {
+      Json.putNumber(
+          summary, key + "_p" + percentile + "_s", computePercentile(metric, group, percentile));
+      Json.putNumber(
+          summary,
+          key + "_p" + percentile + "_oracle_s",
+          computePercentile(metric, NoteFigures.toOracleGroup(group), percentile));
+    }
+  }
+
+  private double computeShare(Metric metric, String group) {
+    return tally.computeShare(metric, Metric.NOTES, group);
+  }
+
+  /** The histogram holds finite waits only; the group's other notes wait forever. */
+  private double computePercentile(Metric metric, String group, double percentile) {
+    Histogram finiteWaits = tally.getHistogram(metric, group);
+    double rescaled =
+        percentile
+            * (double) tally.getCount(Metric.NOTES, group)
+            / (double) finiteWaits.getTotalCount();
+    return rescaled <= 100
+        ? (double) finiteWaits.medianEquivalentValue(finiteWaits.getValueAtPercentile(rescaled))
+        : Double.POSITIVE_INFINITY;
+  }
+}

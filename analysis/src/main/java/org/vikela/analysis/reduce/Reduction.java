@@ -1,0 +1,88 @@
+package org.vikela.analysis.reduce;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipException;
+import org.vikela.analysis.check.CheckedHistory;
+import org.vikela.analysis.figure.HostFigures;
+import org.vikela.analysis.figure.TitleReplicas;
+import org.vikela.analysis.finding.Findings;
+import org.vikela.analysis.scan.DeviceResult;
+import org.vikela.analysis.scan.ScannedDevice;
+import org.vikela.history.HistoryFormat;
+import org.vikela.history.RunManifest.RunInfo;
+import org.vikela.history.codec.RecordCodec;
+
+/**
+ * The results of the local checks of some machines, and the input of the checks across machines.
+ */
+public record Reduction(
+    RunInfo run,
+    List<Integer> hostIndexes,
+    Findings.Snapshot findings,
+    List<DeviceResult> devices,
+    List<TitleReplicas> titles,
+    HostFigures figures,
+    List<PeerSection> peers) {
+  /** The name of the encoded file. */
+  public static final String FILE_NAME = "host.reduced";
+
+  /** Increment when the components of any record that a reduction contains change. */
+  private static final int VERSION = 1;
+
+  private static final RecordCodec<Reduction> CODEC = new RecordCodec<>(List.of(Reduction.class));
+
+  /** Only the history of exactly one machine gets peer sections. */
+  public static Reduction of(CheckedHistory checked, HostFigures figures) {
+    List<Integer> hostIndexes = checked.getHistory().getHostIndexes();
+    return new Reduction(
+        checked.getRun(),
+        hostIndexes,
+        checked.getFindings().toSnapshot(),
+        checked.getDevices().stream().map(ScannedDevice::result).toList(),
+        TitleReplicas.collectReplicas(checked),
+        figures,
+        hostIndexes.size() == 1 ? PeerSection.collectSections(checked) : List.of());
+  }
+
+  public static Path resolveFile(Path outputDirectory) {
+    return outputDirectory.resolve("reduced").resolve(FILE_NAME);
+  }
+
+  public static Reduction read(Path file) {
+    try (InputStream compressed = Files.newInputStream(file);
+        InputStream input = new GZIPInputStream(compressed)) {
+      HistoryFormat.checkVersion(file, input.read(), VERSION);
+      return CODEC.decodeAll(input.readAllBytes()).get(0);
+    } catch (ZipException | EOFException e) {
+      throw new IllegalArgumentException(file + ": the file is truncated or corrupt", e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Replaces {@code file} atomically. */
+  public void write(Path file) {
+    try {
+      Files.createDirectories(Objects.requireNonNull(file.getParent()));
+      Path temporaryFile = file.resolveSibling(FILE_NAME + ".tmp");
+      try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(temporaryFile))) {
+        output.write(VERSION);
+        output.write(CODEC.encodeAll(List.of(this)));
+      }
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package org.vikela.analysis.reduce;
+
+import static org.vikela.history.HistoryRecord.NEVER;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.vikela.analysis.check.NoteStream;
+import org.vikela.analysis.check.SentNote;
+import org.vikela.analysis.scan.InboxEntry;
+import org.vikela.analysis.scan.StreamKey;
+import org.vikela.history.codec.ByteOutput;
+import org.vikela.history.codec.RecordCodec;
+import org.vikela.scenario.Micros;
+
+/**
+ * A lossy encoding of stream halves. Times are rounded down to seconds and fingerprints cut to 13
+ * bits; neither can make a correct stream fail its check.
+ */
+final class StreamCodec {
+  /** The widest mask whose values fit a two-byte varint. */
+  private static final int FINGERPRINT_MASK = 0x1fff;
+
+  private static final int ABSENT = -1;
+  private static final RecordCodec<CompactStream> CODEC =
+      new RecordCodec<>(List.of(CompactStream.class));
+
+  private record CompactStream(
+      int senderDelta,
+      long incarnation,
+      int destinationDelta,
+      long destinationIncarnation,
+      List<CompactNote> notes,
+      List<CompactEntry> entries) {}
+
+  private record CompactNote(
+      long sequence,
+      long savedSeconds,
+      int fingerprint,
+      long receiptSeconds,
+      long submissionDelaySeconds,
+      long ttlSeconds,
+      boolean urgent,
+      boolean undeliverable) {
+    static CompactNote of(SentNote note) {
+      long savedSeconds = toSeconds(note.savedMicros());
+      return new CompactNote(
+          note.sequence(),
+          savedSeconds,
+          note.fingerprint() & FINGERPRINT_MASK,
+          toSeconds(note.receiptMicros()),
+          note.submittedMicros() == NEVER
+              ? ABSENT
+              : Math.max(0, savedSeconds - toSeconds(note.submittedMicros())),
+          toSeconds(note.ttlMicros()),
+          note.urgent(),
+          note.undeliverable());
+    }
+
+    SentNote toSentNote() {
+      return new SentNote(
+          sequence,
+          submissionDelaySeconds == ABSENT
+              ? NEVER
+              : toMicros(savedSeconds - submissionDelaySeconds),
+          toMicros(savedSeconds),
+          toMicros(ttlSeconds),
+          urgent,
+          fingerprint,
+          toMicros(receiptSeconds),
+          undeliverable);
+    }
+  }
+
+  private record CompactEntry(
+      long timeSeconds, int fingerprint, boolean gap, long extraCount, long firstSequence) {
+    static CompactEntry of(InboxEntry entry) {
+      return new CompactEntry(
+          toSeconds(entry.timeMicros()),
+          entry.fingerprint() & FINGERPRINT_MASK,
+          entry.gap(),
+          entry.lastSequence() - entry.firstSequence(),
+          entry.firstSequence());
+    }
+
+    InboxEntry toInboxEntry() {
+      return new InboxEntry(
+          toMicros(timeSeconds), firstSequence, firstSequence + extraCount, gap, fingerprint);
+    }
+  }
+
+  private StreamCodec() {}
+
+  static byte[] encodeStreams(List<NoteStream> streams) {
+    Comparator<StreamKey> order =
+        Comparator.comparingInt(StreamKey::destination).thenComparingInt(StreamKey::sender);
+    ByteOutput output = new ByteOutput();
+    StreamKey previous = new StreamKey(0, 0, 0, 0);
+    for (NoteStream stream :
+        streams.stream().sorted(Comparator.comparing(NoteStream::key, order)).toList()) {
+      StreamKey key = stream.key();
+      CODEC.encode(
+          new CompactStream(
+              key.sender() - previous.sender(),
+              key.incarnation(),
+              key.destination() - previous.destination(),
+              key.destinationIncarnation(),
+              stream.notes().stream().map(CompactNote::of).toList(),
+              stream.entries().stream().map(CompactEntry::of).toList()),
+          output);
+      previous = key;
+    }
+    return output.toByteArray();
+  }
+
+  static List<NoteStream> decodeStreams(byte[] bytes) {
+    List<NoteStream> streams = new ArrayList<>();
+    StreamKey key = new StreamKey(0, 0, 0, 0);
+    for (CompactStream stream : CODEC.decodeAll(bytes)) {
+      key =
+          new StreamKey(
+              key.sender() + stream.senderDelta(),
+              stream.incarnation(),
+              key.destination() + stream.destinationDelta(),
+              stream.destinationIncarnation());
+      streams.add(
+          new NoteStream(
+              key,
+              stream.notes().stream().map(CompactNote::toSentNote).toList(),
+              stream.entries().stream().map(CompactEntry::toInboxEntry).toList()));
+    }
+    return streams;
+  }
+
+  private static long toSeconds(long micros) {
+    return micros == NEVER ? ABSENT : micros / Micros.PER_SECOND;
+  }
+
+  private static long toMicros(long seconds) {
+    return seconds == ABSENT ? NEVER : seconds * Micros.PER_SECOND;
+  }
+}

@@ -1,0 +1,25 @@
+package org.vikela.analysis.scan;
+
+import org.vikela.history.HistoryRecord.DeviceTotals;
+import org.vikela.history.RunManifest.DeviceInfo;
+
+/**
+ * One device's totals.
+ *
+ * @param complete whether all of its commits are in the history
+ * @param unexplainedFenceCount fences with no recorded disk fault, as after an operator's restore
+ * @param commitDigest a hash of the times and events of all of its commits
+ */
+public record DeviceResult(
+    DeviceInfo info,
+    DeviceTotals totals,
+    double maxPeriodJoules,
+    boolean complete,
+    int fenceCount,
+    int unexplainedFenceCount,
+    int erasedNoteCount,
+    int commitDigest) {
+  public int getDevice() {
+    return totals.device();
+  }
+}

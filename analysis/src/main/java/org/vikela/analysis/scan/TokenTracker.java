@@ -1,0 +1,121 @@
+package org.vikela.analysis.scan;
+
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.vikela.analysis.finding.Rule;
+import org.vikela.history.CommitEvent;
+import org.vikela.history.CommitEvent.TokenCause;
+import org.vikela.history.CommitEvent.TokensChanged;
+
+/** Follows the tokens on a device, and checks that each change matches its stated cause. */
+final class TokenTracker implements Tracker {
+  private final ScanContext context;
+  private final NoteTraces traces;
+  private final Long2IntMap tokensByNote = new Long2IntOpenHashMap();
+  private final LongSet createdNotes = new LongOpenHashSet();
+  private final List<ScannedDevice.RemoteTransfer> remoteTransfers = new ArrayList<>();
+  private boolean fencing;
+
+  TokenTracker(ScanContext context, NoteTraces traces) {
+    this.context = context;
+    this.traces = traces;
+  }
+
+  boolean isHeld(long messageId) {
+    return tokensByNote.containsKey(messageId);
+  }
+
+  LongSet getCreatedNotes() {
+    return createdNotes;
+  }
+
+  List<ScannedDevice.RemoteTransfer> getRemoteTransfers() {
+    return remoteTransfers;
+  }
+
+  @Override
+  public void applyEvent(CommitEvent event) {
+    if (!(event instanceof TokensChanged change)) {
+      return;
+    }
+    long messageId = change.messageId();
+    int tokens = Math.max(0, change.tokens());
+    int previous =
+        tokens == 0 ? tokensByNote.remove(messageId) : tokensByNote.put(messageId, tokens);
+    if (!matchesCause(change, previous)) {
+      context.reportInferredViolation(
+          Rule.COPIES,
+          "the token count of "
+              + Labels.formatNote(messageId)
+              + " changed from "
+              + previous
+              + " to "
+              + change.tokens()
+              + ", which cause "
+              + change.cause()
+              + " does not allow");
+    }
+    NoteTrace.Kind kind = NoteTrace.Kind.OTHER;
+    if (change.cause() == TokenCause.RECEIVED && change.peer() == CommitEvent.NO_PEER) {
+      kind = NoteTrace.Kind.RESERVED_TOKEN;
+    } else if (isTransfer(change) && context.history.isLocal(change.peer())) {
+      kind = NoteTrace.Kind.LOCAL_TRANSFER;
+    } else if (isTransfer(change)) {
+      boolean received = change.cause() == TokenCause.RECEIVED;
+      remoteTransfers.add(
+          new ScannedDevice.RemoteTransfer(
+              context.history.getDeviceInfo(change.peer()).hostIndex(),
+              messageId,
+              received,
+              received ? tokens - previous : previous - tokens));
+    }
+    traces
+        .getTrace(messageId)
+        .addChange(
+            new NoteTrace.Change(context.timeMicros, context.device, previous, tokens, kind));
+  }
+
+  @Override
+  public void finishCommit() {
+    fencing = false;
+  }
+
+  @Override
+  public void discardLostState(long lossMicros, List<CommitEvent> fenceEvents) {
+    for (Long2IntMap.Entry held : tokensByNote.long2IntEntrySet()) {
+      traces
+          .getTrace(held.getLongKey())
+          .addChange(
+              new NoteTrace.Change(
+                  lossMicros, context.device, held.getIntValue(), 0, NoteTrace.Kind.OTHER));
+    }
+    tokensByNote.clear();
+    fencing = true;
+  }
+
+  /** A restored disk may revive only the one token that a sender never gives away. */
+  private boolean matchesCause(TokensChanged change, int previous) {
+    int tokens = change.tokens();
+    boolean hasPeer = change.peer() != CommitEvent.NO_PEER;
+    return tokens >= 0
+        && switch (change.cause()) {
+          case CREATED -> createdNotes.add(change.messageId()) && previous == 0;
+          case GIVEN, DROPPED -> tokens <= previous;
+          case RECEIVED -> hasPeer ? tokens >= previous : tokens == 1;
+          case REFUNDED -> hasPeer && tokens >= previous;
+          case KEPT -> fencing && tokens <= 1 && createdNotes.contains(change.messageId());
+        };
+  }
+
+  private static boolean isTransfer(TokensChanged change) {
+    return change.peer() != CommitEvent.NO_PEER
+        && switch (change.cause()) {
+          case GIVEN, RECEIVED, REFUNDED -> true;
+          case CREATED, DROPPED, KEPT -> false;
+        };
+  }
+}

@@ -1,16 +1,24 @@
 package org.vikela.cli.device;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Enrolment;
+import org.vikela.node.program.ProgramDirectory;
+import org.vikela.scenario.io.CsvRow;
+import org.vikela.scenario.io.CsvSchema;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The arguments that describe devices to enrol. */
 final class EnrolmentOptions {
   private static final String DEFAULT_VILLAGE = "default";
+
+  @Parameters(index = "0", paramLabel = "DIR", description = ProgramCommand.DIRECTORY_HELP)
+  private Path directory;
 
   @Parameters(
       index = "1..*",
@@ -36,6 +44,16 @@ final class EnrolmentOptions {
       description = "Let this one of the devices publish files. Repeatable.")
   private List<String> publisherIds = new ArrayList<>();
 
+  @Option(
+      names = "--csv",
+      paramLabel = "FILE",
+      description = "Devices in the columns device_id, name and village.")
+  private @Nullable Path csvFile;
+
+  Path getDirectory() {
+    return directory;
+  }
+
   /**
    * Returns the devices. One that {@code findPrevious} knows keeps the name and village not given.
    */
@@ -46,6 +64,10 @@ final class EnrolmentOptions {
     List<Enrolment> enrolments = new ArrayList<>();
     deviceIds.forEach(
         deviceId -> enrolments.add(createEnrolment(deviceId, name, village, findPrevious)));
+    if (csvFile != null) {
+      new CsvSchema("device_id", "name,village")
+          .forEachRow(csvFile, row -> enrolments.add(parseRow(row, findPrevious)));
+    }
     for (String publisherId : publisherIds) {
       if (enrolments.stream().noneMatch(enrolment -> enrolment.deviceId().equals(publisherId))) {
         throw new IllegalArgumentException(
@@ -53,6 +75,18 @@ final class EnrolmentOptions {
       }
     }
     return enrolments;
+  }
+
+  private Enrolment parseRow(CsvRow row, Function<String, Optional<Enrolment>> findPrevious) {
+    String deviceId = row.getText("device_id");
+    String rowName = row.getOptionalText("name");
+    String rowVillage = row.hasValue("village") ? row.getText("village") : village;
+    try {
+      ProgramDirectory.requireValidId(deviceId);
+      return createEnrolment(deviceId, rowName, rowVillage, findPrevious);
+    } catch (IllegalArgumentException e) {
+      throw row.createFieldError("device_id", "cannot be enrolled: " + e.getMessage());
+    }
   }
 
   private Enrolment createEnrolment(

@@ -37,7 +37,7 @@ public final class ProgramCommand {
       "  vikela program enroll program juma --name 'Juma Otieno' --village Kisian";
   static final String REVOKE_EXAMPLE = "  vikela program revoke program juma";
 
-  private static final String DIRECTORY_HELP = "The programme's directory.";
+  static final String DIRECTORY_HELP = "The programme's directory.";
   private static final String PUSH_NOTICE =
       "Running devices learn of this after 'vikela program push' to any one of them.";
 
@@ -48,16 +48,13 @@ public final class ProgramCommand {
       description = "Create the programme key and the signed roster, and enrol the first devices.",
       footerHeading = "%nExample:%n",
       footer = INIT_EXAMPLE)
-  void createProgram(
-      @Parameters(index = "0", paramLabel = "DIR", description = DIRECTORY_HELP) Path directory,
-      @Mixin EnrolmentOptions options)
-      throws IOException {
+  void createProgram(@Mixin EnrolmentOptions options) throws IOException {
     List<ProgramDirectory.Handset> handsets =
         ProgramDirectory.createProgram(
-            directory, options.listEnrolments(deviceId -> Optional.empty()));
+            options.getDirectory(), options.listEnrolments(deviceId -> Optional.empty()));
     printLine(
         "Created a programme in "
-            + directory
+            + options.getDirectory()
             + ". Keep program.key secret, and back it up with roster.bin.");
     printHandsets(handsets);
   }
@@ -66,9 +63,12 @@ public final class ProgramCommand {
       name = "enroll",
       description = "Add or replace devices, and create a data directory for each.",
       footerHeading = "%nExamples:%n",
-      footer = {ENROLL_EXAMPLE, "  vikela program enroll program juma --replace"})
+      footer = {
+        ENROLL_EXAMPLE,
+        "  vikela program enroll program juma --replace",
+        "  vikela program enroll program --csv workers.csv"
+      })
   void enrollDevices(
-      @Parameters(index = "0", paramLabel = "DIR", description = DIRECTORY_HELP) Path directory,
       @Mixin EnrolmentOptions options,
       @Option(
               names = "--replace",
@@ -76,13 +76,13 @@ public final class ProgramCommand {
                   "Give the IDs to new handsets. Names and villages stay; --publisher must be given again.")
           boolean replace)
       throws IOException {
-    try (ProgramDirectory program = ProgramDirectory.open(directory)) {
+    try (ProgramDirectory program = ProgramDirectory.open(options.getDirectory())) {
       Roster roster = program.readRoster();
       List<Enrolment> enrolments =
           options.listEnrolments(
               deviceId -> Optional.ofNullable(roster.findMember(deviceId)).map(Member::enrolment));
       if (enrolments.isEmpty()) {
-        throw new IllegalArgumentException("give at least one device ID");
+        throw new IllegalArgumentException("give at least one device ID, or --csv");
       }
       printHandsets(
           replace ? program.replaceDevices(enrolments) : program.enrollDevices(enrolments));

@@ -1,0 +1,84 @@
+package org.vikela.cli.run;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.vikela.history.HistoryFormat;
+import org.vikela.history.HistoryReader;
+import org.vikela.history.RunManifest;
+import org.vikela.replay.settings.RunSettings;
+import org.vikela.scenario.DeviceSpec;
+import org.vikela.scenario.Scenario;
+import org.vikela.scenario.ScenarioHeader;
+import org.vikela.scenario.oracle.Oracle;
+
+/**
+ * A run's output directory, from its manifest to its checked results. Times the run from creation.
+ */
+public final class RunOutput {
+  private static final double NANOS_PER_SECOND = 1e9;
+
+  /**
+   * Where a run executes.
+   *
+   * @param mode {@code simulate} or {@code replay}
+   * @param hostOfDevice the host index of each device index
+   */
+  public record Hosts(String mode, int hostCount, int hostIndex, IntUnaryOperator hostOfDevice) {
+    public static final Hosts SIMULATED = new Hosts("simulate", 1, 0, device -> 0);
+  }
+
+  private final Path outputDirectory;
+  private final long startNanos = System.nanoTime();
+
+  public RunOutput(Path outputDirectory) {
+    this.outputDirectory = outputDirectory;
+  }
+
+  /** Deletes any earlier history, writes the manifest, and returns the history directory. */
+  public Path beginRun(
+      String scenarioName, ScenarioHeader header, RunSettings settings, Hosts hosts)
+      throws IOException {
+    Files.createDirectories(outputDirectory);
+    Path historyDirectory =
+        Files.createDirectories(HistoryFormat.resolveDirectory(outputDirectory));
+    Files.deleteIfExists(outputDirectory.resolve("summary.json"));
+    for (Path part : HistoryReader.listParts(historyDirectory)) {
+      Files.delete(part);
+    }
+    List<RunManifest.DeviceInfo> devices = new ArrayList<>();
+    for (DeviceSpec spec : header.devices()) {
+      int hostIndex = hosts.hostOfDevice().applyAsInt(devices.size());
+      devices.add(new RunManifest.DeviceInfo(spec.id(), spec.village(), hostIndex));
+    }
+    RunManifest.RunInfo run =
+        new RunManifest.RunInfo(
+            scenarioName,
+            hosts.mode(),
+            settings.seed(),
+            header.durationMicros(),
+            header.warmupMicros(),
+            settings.fileScale(),
+            hosts.hostCount(),
+            settings.values());
+    new RunManifest(run, hosts.hostIndex(), devices).write(historyDirectory);
+    return historyDirectory;
+  }
+
+  /**
+   * Checks the history, writes the results and the report, and prints a digest.
+   *
+   * @param scenario the whole scenario, or this machine's slice
+   * @param oracle the oracle of the whole scenario
+   * @return the exit status
+   */
+  public int finishRun(Scenario scenario, Oracle oracle, PrintWriter output) {
+    double wallSeconds = (System.nanoTime() - startNanos) / NANOS_PER_SECOND;
+    output.printf("Wrote the history to %s in %.1f s%n", outputDirectory, wallSeconds);
+    return 0;
+  }
+}

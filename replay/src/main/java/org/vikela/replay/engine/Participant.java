@@ -1,0 +1,233 @@
+package org.vikela.replay.engine;
+
+import static org.vikela.replay.time.EventQueue.NEVER;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.vikela.core.platform.DeviceOutput;
+import org.vikela.core.platform.RadioCommand;
+import org.vikela.core.platform.RadioEvent;
+import org.vikela.replay.handset.HandsetReply;
+import org.vikela.replay.handset.HandsetRequest;
+import org.vikela.replay.handset.NumberedOperation;
+import org.vikela.replay.plan.Stay;
+import org.vikela.replay.radio.Medium;
+import org.vikela.replay.radio.Radio;
+import org.vikela.replay.state.Condition;
+import org.vikela.replay.state.DeviceState;
+import org.vikela.replay.state.Handover;
+import org.vikela.replay.state.ProcessState;
+import org.vikela.replay.state.TimedEvent;
+import org.vikela.replay.state.WorkloadItem;
+import org.vikela.replay.time.EventQueue;
+
+/** A device during a stay: its faults, the input of its next step, and when that step is due. */
+final class Participant {
+  private final Stay stay;
+  private final EventQueue queue;
+  private final Medium medium;
+  private final StepQueue steps;
+  private final Sensors sensors;
+  private final Radio radio;
+  private final Deque<WorkloadItem> workload;
+
+  /** Sorted by time; events of equal time keep the order in which the radio produced them. */
+  private final List<TimedEvent> events;
+
+  private final List<NumberedOperation> operations;
+  private List<RadioCommand> commands;
+  private Condition condition;
+  private boolean booted;
+  private long nextTimerMicros;
+  private long busyUntilMicros;
+  private long peakStateBytes;
+
+  Participant(
+      RunContext run,
+      Stay stay,
+      Handover handover,
+      EventQueue queue,
+      Medium medium,
+      StepQueue steps) {
+    this.stay = stay;
+    this.queue = queue;
+    this.medium = medium;
+    this.steps = steps;
+    ProcessState process = handover.state().process();
+    workload = new ArrayDeque<>(handover.workload());
+    events = new ArrayList<>(process.backlog().events());
+    operations = new ArrayList<>(process.backlog().operations());
+    commands = process.backlog().commands();
+    condition = process.condition();
+    booted = process.booted();
+    nextTimerMicros = process.nextTimerMicros();
+    busyUntilMicros = process.busyUntilMicros();
+    peakStateBytes = process.peakStateBytes();
+    sensors = new Sensors(run, stay.device(), process.clockOriginMicros());
+    radio = medium.attachRadio(handover.state(), sensors.getClock(), this::addEvent);
+  }
+
+  /** Starts the stay. The totals are also recorded at {@code warmupMicros}, if it is within. */
+  void beginStay(long warmupMicros) {
+    updatePower();
+    scheduleWorkloadItem();
+    if (warmupMicros >= stay.startMicros()) {
+      scheduleWithinStay(warmupMicros, this::recordTotals);
+    }
+    scheduleCommands();
+  }
+
+  Stay getStay() {
+    return stay;
+  }
+
+  /** Returns whether a step may run at {@code timeMicros} before the event queue gets there. */
+  boolean canStepAhead(long timeMicros) {
+    return booted && (workload.isEmpty() || workload.element().timeMicros() > timeMicros);
+  }
+
+  void requestStep(long timeMicros) {
+    nextTimerMicros = Math.min(nextTimerMicros, timeMicros);
+    updateDueTime();
+  }
+
+  /** Takes the events that have arrived by {@code timeMicros} as the input of a step. */
+  HandsetRequest beginStep(long timeMicros) {
+    if (!booted) {
+      sensors.restartClock(timeMicros);
+      radio.restartWithClock(sensors.getClock());
+      events.clear();
+    }
+    List<RadioEvent> arrived = new ArrayList<>(events.size());
+    while (arrived.size() < events.size()
+        && events.get(arrived.size()).timeMicros() <= timeMicros) {
+      arrived.add(events.get(arrived.size()).event());
+    }
+    events.subList(0, arrived.size()).clear();
+    return new HandsetRequest(
+        stay.device(),
+        timeMicros,
+        sensors.takeReading(timeMicros, condition.wallStepMicros(), radio.settleLedger()),
+        !booted,
+        condition.diskFull(),
+        operations.isEmpty() ? List.of() : List.copyOf(operations),
+        arrived);
+  }
+
+  void endStep(long timeMicros, HandsetReply reply) {
+    boolean wasBooted = booted;
+    if (reply instanceof HandsetReply.Stepped stepped) {
+      DeviceOutput output = stepped.output();
+      booted = true;
+      operations.clear();
+      commands = output.commands();
+      nextTimerMicros = Math.max(timeMicros + 1, sensors.toTrueMicros(output.nextTimerMicros()));
+      busyUntilMicros = timeMicros + output.commitCount() * steps.getCommitMicros();
+      peakStateBytes = Math.max(peakStateBytes, stepped.stateBytes());
+    } else {
+      booted = false;
+      busyUntilMicros = Math.max(timeMicros + 1, ((HandsetReply.Unavailable) reply).retryMicros());
+    }
+    if (booted != wasBooted) {
+      queue.scheduleAction(timeMicros, this::updatePower);
+    }
+    scheduleCommands();
+  }
+
+  void endStay() {
+    medium.detachRadio(radio);
+  }
+
+  void recordTotals() {
+    radio.settleLedger().recordTotals(peakStateBytes);
+  }
+
+  DeviceState exportState() {
+    return new DeviceState(
+        stay.device(),
+        queue.getNowMicros(),
+        new ProcessState(
+            condition,
+            booted,
+            sensors.getClock().originMicros(),
+            nextTimerMicros,
+            busyUntilMicros,
+            peakStateBytes,
+            new ProcessState.Backlog(List.copyOf(operations), List.copyOf(events), commands)),
+        radio.exportState(),
+        radio.settleLedger().exportState());
+  }
+
+  private void addEvent(TimedEvent event) {
+    int index = events.size();
+    while (index > 0 && events.get(index - 1).timeMicros() > event.timeMicros()) {
+      index--;
+    }
+    events.add(index, event);
+    if (index == 0) {
+      updateDueTime();
+    }
+  }
+
+  private void updateDueTime() {
+    long inputMicros = booted && operations.isEmpty() ? nextTimerMicros : 0;
+    if (!events.isEmpty()) {
+      inputMicros = Math.min(inputMicros, events.get(0).timeMicros());
+    }
+    long dueMicros = Math.max(inputMicros, Math.max(busyUntilMicros, queue.getNowMicros()));
+    boolean ready = isRunning() && commands.isEmpty() && dueMicros < stay.endMicros();
+    steps.setDueTime(this, ready ? dueMicros : NEVER);
+  }
+
+  /** Passes the last step's commands to the radio when its commits are durable. */
+  private void scheduleCommands() {
+    if (!commands.isEmpty()) {
+      scheduleWithinStay(busyUntilMicros, this::executeCommands);
+    }
+    updateDueTime();
+  }
+
+  private void executeCommands() {
+    commands.forEach(command -> medium.executeCommand(radio, command));
+    commands = List.of();
+    updateDueTime();
+  }
+
+  private void scheduleWorkloadItem() {
+    if (!workload.isEmpty()) {
+      scheduleWithinStay(workload.element().timeMicros(), this::applyWorkloadItem);
+    }
+  }
+
+  private void applyWorkloadItem() {
+    WorkloadItem item = workload.remove();
+    if (item instanceof WorkloadItem.ChangeCondition change) {
+      if (change.condition().crashCount() != condition.crashCount()) {
+        booted = false;
+        commands = List.of();
+      }
+      condition = change.condition();
+      updatePower();
+    } else {
+      operations.add(((WorkloadItem.SubmitOperation) item).operation());
+    }
+    scheduleWorkloadItem();
+    updateDueTime();
+  }
+
+  private boolean isRunning() {
+    return !condition.crashed() && !condition.paused();
+  }
+
+  private void updatePower() {
+    radio.setPowered(booted && isRunning() && !condition.radioOff());
+  }
+
+  private void scheduleWithinStay(long timeMicros, Runnable action) {
+    if (timeMicros < stay.endMicros()) {
+      queue.scheduleAction(timeMicros, action);
+    }
+  }
+}

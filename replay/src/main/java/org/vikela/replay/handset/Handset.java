@@ -1,0 +1,109 @@
+package org.vikela.replay.handset;
+
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.Device;
+import org.vikela.core.Services;
+import org.vikela.core.platform.DeviceOutput;
+import org.vikela.core.platform.Reading;
+
+/**
+ * A device on its platform, in the device's own process. Not thread-safe. A new instance boots from
+ * its storage at the first request.
+ */
+public final class Handset {
+  private final HandsetFactory factory;
+  private final int deviceIndex;
+  private final HandsetStorage storage;
+  private final RecordingStore store;
+  private final WorkloadClient workload;
+  private @Nullable Device device;
+  private @Nullable Reading reading;
+  private long timeMicros;
+
+  Handset(HandsetFactory factory, int deviceIndex, HandsetStorage storage) {
+    this.factory = factory;
+    this.deviceIndex = deviceIndex;
+    this.storage = storage;
+    store = new RecordingStore(deviceIndex, storage);
+    workload = new WorkloadClient(this, store, factory.getContent());
+  }
+
+  public HandsetReply handleRequest(HandsetRequest request) {
+    return handleRequest(request, () -> {});
+  }
+
+  /**
+   * Runs one step. A request that is older than the last one, as from a replayer that was paused
+   * and has lost the device, is answered as unavailable.
+   *
+   * @param outsideCalls runs before the radio events, and may use {@link #callDevice}
+   */
+  public HandsetReply handleRequest(HandsetRequest request, Runnable outsideCalls) {
+    if (request.timeMicros() < timeMicros) {
+      return new HandsetReply.Unavailable(timeMicros + 1);
+    }
+    timeMicros = request.timeMicros();
+    reading = request.reading();
+    store.beginRequest(request);
+    if (request.reboot()) {
+      device = null;
+    }
+    for (NumberedOperation numbered : request.operations()) {
+      if (!store.isCompleted(numbered.sequence())) {
+        runOperation(numbered.sequence(), numbered.operation());
+        store.flushCompletion();
+      }
+    }
+    outsideCalls.run();
+    DeviceOutput output = ensureBooted(request.reading()).step(request.reading(), request.events());
+    return new HandsetReply.Stepped(output, storage.getStateBytes());
+  }
+
+  /** Returns whether a request has supplied the clocks that {@link #callDevice} needs. */
+  public boolean isRunning() {
+    return reading != null;
+  }
+
+  /**
+   * Runs an app's call at the time of the latest request. A call that changes state must run in the
+   * {@code outsideCalls} of a request: a note saved with a stale clock would expire early.
+   */
+  public <T extends @Nullable Object> T callDevice(Function<Services, T> action) {
+    Reading current = Objects.requireNonNull(reading, "the handset has had no request");
+    return ensureBooted(current).call(current, action);
+  }
+
+  private Device ensureBooted(Reading current) {
+    if (device == null) {
+      device = factory.bootDevice(deviceIndex, store, storage.getCounter(), timeMicros, current);
+    }
+    return device;
+  }
+
+  private void runOperation(int sequence, Operation operation) {
+    if (operation instanceof Operation.SendNote send) {
+      workload.sendNote(sequence, send.note());
+    } else if (operation instanceof Operation.RequestFile request) {
+      workload.requestFile(sequence, request.request());
+    } else if (operation instanceof Operation.PublishFile publish) {
+      workload.publishFile(sequence, publish, deviceIndex, timeMicros);
+    } else {
+      runDiskOperation(operation);
+      store.stageCompletion(sequence, null);
+    }
+  }
+
+  private void runDiskOperation(Operation operation) {
+    if (operation instanceof Operation.TakeSnapshot snapshot) {
+      storage.takeSnapshot(snapshot.snapshotId());
+    } else if (operation instanceof Operation.RestoreSnapshot snapshot) {
+      device = null;
+      storage.restoreSnapshot(snapshot.snapshotId());
+    } else {
+      device = null;
+      storage.wipe();
+    }
+  }
+}

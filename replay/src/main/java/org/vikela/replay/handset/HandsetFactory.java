@@ -1,0 +1,66 @@
+package org.vikela.replay.handset;
+
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.vikela.core.Device;
+import org.vikela.core.identity.Enrolment;
+import org.vikela.core.identity.SeededProgram;
+import org.vikela.core.platform.CommitCounter;
+import org.vikela.core.platform.Platform;
+import org.vikela.core.platform.Reading;
+import org.vikela.core.platform.Store;
+import org.vikela.replay.settings.RandomStream;
+import org.vikela.replay.settings.RunSettings;
+import org.vikela.scenario.DeviceSpec;
+
+/** What the handsets of one process share: the roster, the settings and the titles. Thread-safe. */
+public final class HandsetFactory {
+  private final List<DeviceSpec> devices;
+  private final RunSettings settings;
+  private final SeededProgram program;
+  private final WorkloadContent content;
+
+  /**
+   * Enrols every device of the scenario, with the right to publish.
+   *
+   * @param fileSizes the nominal size of every title by file id
+   */
+  public HandsetFactory(
+      List<DeviceSpec> devices, Map<String, Long> fileSizes, RunSettings settings) {
+    this.devices = devices;
+    this.settings = settings;
+    program =
+        new SeededProgram(
+            settings.seed(),
+            devices.stream()
+                .map(spec -> new Enrolment(spec.id(), spec.id(), spec.village(), true))
+                .toList());
+    content = new WorkloadContent(devices, fileSizes, settings.fileScale());
+  }
+
+  public Handset createHandset(int device, HandsetStorage storage) {
+    return new Handset(this, device, storage);
+  }
+
+  public SeededProgram getProgram() {
+    return program;
+  }
+
+  WorkloadContent getContent() {
+    return content;
+  }
+
+  /** Boots a device with entropy that differs for each seed, device and boot. */
+  Device bootDevice(
+      int device, Store store, CommitCounter counter, long timeMicros, Reading reading) {
+    SplittableRandom random =
+        new SplittableRandom(
+            RandomStream.ENTROPY.drawLong(settings.seed(), device, timeMicros, counter.read()));
+    return new Device(
+        program.getIdentity(device),
+        settings.getDeviceSettings(devices.get(device)),
+        new Platform(store, counter, random::nextBytes),
+        reading);
+  }
+}

@@ -1,0 +1,25 @@
+package org.vikela.replay.handset;
+
+import org.vikela.scenario.FileRequest;
+import org.vikela.scenario.Note;
+
+/** A row of the scenario that takes effect in the device's own process. */
+public sealed interface Operation {
+  /** Sends a note through the device's API. */
+  record SendNote(Note note) implements Operation {}
+
+  /** Publishes a title through the device's API; {@link Long#MAX_VALUE} is no expiry. */
+  record PublishFile(int rowIndex, String fileId, long ttlMicros) implements Operation {}
+
+  /** Requests a title through the device's API. */
+  record RequestFile(FileRequest request) implements Operation {}
+
+  /** Copies the disk for the one later {@link RestoreSnapshot} with this id. */
+  record TakeSnapshot(int snapshotId) implements Operation {}
+
+  /** Replaces the disk with an earlier copy. */
+  record RestoreSnapshot(int snapshotId) implements Operation {}
+
+  /** Replaces the disk with an empty one. */
+  record WipeDisk() implements Operation {}
+}

@@ -1,0 +1,94 @@
+package org.vikela.replay.handset;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.platform.Store;
+import org.vikela.core.platform.StoreFullException;
+import org.vikela.core.platform.Table;
+import org.vikela.core.platform.WriteBatch;
+import org.vikela.history.CommitEvent;
+import org.vikela.history.HistoryRecord;
+
+/** The store that a device sees. It adds the history to each commit, and injects a full disk. */
+final class RecordingStore implements Store {
+  private final int device;
+  private final HandsetStorage storage;
+  private HandsetStorage.Cursor cursor;
+  private long timeMicros;
+  private boolean diskFull;
+  private @Nullable HistoryRecord stagedRecord;
+  private int stagedNextSequence;
+
+  RecordingStore(int device, HandsetStorage storage) {
+    this.device = device;
+    this.storage = storage;
+    cursor = storage.readCursor();
+    stagedNextSequence = cursor.nextSequence();
+  }
+
+  void beginRequest(HandsetRequest request) {
+    timeMicros = request.timeMicros();
+    diskFull = request.diskFull();
+  }
+
+  boolean isCompleted(int sequence) {
+    return sequence < cursor.nextSequence();
+  }
+
+  /** Makes the next commit also complete operation {@code sequence}, and add {@code outcome}. */
+  void stageCompletion(int sequence, @Nullable HistoryRecord outcome) {
+    stagedNextSequence = sequence + 1;
+    stagedRecord = outcome;
+  }
+
+  /** Commits a staged completion that no commit of the device has carried. */
+  void flushCompletion() {
+    if (stagedNextSequence != cursor.nextSequence()) {
+      commitWithHistory(List.of(), List.of());
+    }
+  }
+
+  @Override
+  public void commit(WriteBatch batch) {
+    if (diskFull) {
+      throw new StoreFullException("the disk is full");
+    }
+    commitWithHistory(batch.writes(), AuditMapper.mapEvents(batch.events()));
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return diskFull ? 0 : storage.getFreeBytes();
+  }
+
+  @Override
+  public byte @Nullable [] get(Table table, byte[] key) {
+    return storage.get(table, key);
+  }
+
+  @Override
+  public void scan(Table table, BiConsumer<byte[], byte[]> visitor) {
+    storage.scan(table, visitor);
+  }
+
+  private void commitWithHistory(List<WriteBatch.Write> writes, List<CommitEvent> events) {
+    List<HistoryRecord> records = new ArrayList<>(2);
+    long ordinal = cursor.commitOrdinal();
+    if (!events.isEmpty()) {
+      records.add(HistoryRecord.Commit.of(device, timeMicros, ++ordinal, events));
+    }
+    if (stagedRecord != null) {
+      records.add(stagedRecord);
+    }
+    HandsetStorage.Cursor next = new HandsetStorage.Cursor(ordinal, stagedNextSequence);
+    try {
+      storage.commit(writes, records, next);
+      cursor = next;
+    } finally {
+      stagedRecord = null;
+      stagedNextSequence = cursor.nextSequence();
+    }
+  }
+}

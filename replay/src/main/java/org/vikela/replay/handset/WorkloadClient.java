@@ -1,0 +1,132 @@
+package org.vikela.replay.handset;
+
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.vikela.core.Services;
+import org.vikela.core.file.model.FileId;
+import org.vikela.core.file.model.PublishOptions;
+import org.vikela.core.kernel.RequestRejectedException;
+import org.vikela.core.message.api.NoteEvent;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.platform.StoreFullException;
+import org.vikela.history.HistoryRecord;
+import org.vikela.scenario.FileRequest;
+import org.vikela.scenario.Note;
+
+/** Acts as a device's app: submits the scenario's traffic, and records what the app was told. */
+final class WorkloadClient {
+  private static final String ACCEPTED = "";
+
+  private final Handset handset;
+  private final RecordingStore store;
+  private final WorkloadContent content;
+
+  WorkloadClient(Handset handset, RecordingStore store, WorkloadContent content) {
+    this.handset = handset;
+    this.store = store;
+    this.content = content;
+  }
+
+  void sendNote(int sequence, Note note) {
+    NoteRequest request = content.createNoteRequest(note);
+    int bodyDigest = (int) NoteEvent.computeBodyDigest(request.body());
+    try {
+      commitWithOutcome(
+          sequence,
+          services ->
+              describeNote(
+                  note, bodyDigest, services.messages().send(request).messageId(), ACCEPTED));
+    } catch (RequestRejectedException | StoreFullException e) {
+      store.stageCompletion(sequence, describeNote(note, bodyDigest, 0, describeRefusal(e)));
+    }
+  }
+
+  void requestFile(int sequence, FileRequest row) {
+    FileId id = content.computeHash(row.fileId());
+    Function<String, HistoryRecord> describe =
+        refusal ->
+            new HistoryRecord.RequestSubmitted(
+                row.device(),
+                row.timeMicros(),
+                row.rowIndex(),
+                id.word0(),
+                row.ttlMicros(),
+                refusal);
+    try {
+      commitWithOutcome(
+          sequence,
+          services -> {
+            services.files().requestFile(id, row.ttlMicros());
+            return describe.apply(ACCEPTED);
+          });
+    } catch (RequestRejectedException | StoreFullException e) {
+      store.stageCompletion(sequence, describe.apply(describeRefusal(e)));
+    }
+  }
+
+  void publishFile(int sequence, Operation.PublishFile row, int device, long timeMicros) {
+    long title = content.computeHash(row.fileId()).word0();
+    Function<String, HistoryRecord> describe =
+        refusal ->
+            new HistoryRecord.FileSubmitted(
+                device, timeMicros, row.rowIndex(), row.fileId(), title, refusal);
+    try {
+      uploadFile(sequence, row, describe.apply(ACCEPTED));
+    } catch (RequestRejectedException | StoreFullException e) {
+      store.stageCompletion(sequence, describe.apply(describeRefusal(e)));
+    }
+  }
+
+  private void uploadFile(int sequence, Operation.PublishFile row, HistoryRecord accepted) {
+    PublishOptions options =
+        new PublishOptions(
+            row.fileId(), row.ttlMicros(), content.getNominalBytes(row.fileId()), null);
+    long uploadId = handset.callDevice(services -> services.files().beginPublish(options));
+    try {
+      content.forEachBlock(
+          row.fileId(),
+          block -> runTransaction(services -> services.files().appendPublish(uploadId, block)));
+      commitWithOutcome(
+          sequence,
+          services -> {
+            services.files().finishPublish(uploadId);
+            return accepted;
+          });
+    } catch (RequestRejectedException e) {
+      runTransaction(services -> services.files().abortPublish(uploadId));
+      throw e;
+    }
+  }
+
+  /** Makes {@code call} and the record of its outcome durable in one commit. */
+  private void commitWithOutcome(int sequence, Function<Services, HistoryRecord> call) {
+    runTransaction(services -> store.stageCompletion(sequence, call.apply(services)));
+  }
+
+  private void runTransaction(Consumer<Services> action) {
+    handset.callDevice(
+        services -> {
+          action.accept(services);
+          return services;
+        });
+  }
+
+  private static HistoryRecord describeNote(
+      Note note, int bodyDigest, long messageId, String refusal) {
+    return new HistoryRecord.NoteSubmitted(
+        note.sender(),
+        note.timeMicros(),
+        note.rowIndex(),
+        note.destination(),
+        note.urgent(),
+        note.ttlMicros(),
+        bodyDigest,
+        messageId,
+        refusal);
+  }
+
+  private static String describeRefusal(RuntimeException refusal) {
+    return Objects.requireNonNullElse(refusal.getMessage(), refusal.toString());
+  }
+}

@@ -1,0 +1,42 @@
+package org.vikela.replay.radio;
+
+import org.vikela.core.platform.Frame;
+import org.vikela.history.HistoryRecord;
+
+/** The traffic of a link in both directions. */
+final class LinkMeter {
+  private long controlBytes;
+  private long payloadBytes;
+  private double payloadAirMicros;
+  private long lastPayloadMicros;
+  private boolean inGathering;
+
+  void setInGathering(boolean value) {
+    inGathering = value;
+  }
+
+  void addFrame(Frame frame) {
+    payloadBytes += frame.payloadBytes();
+    controlBytes += frame.getAirBytes() - frame.payloadBytes();
+  }
+
+  void addPayloadAirtime(double airMicros, long endMicros) {
+    if (airMicros > 0) {
+      payloadAirMicros += airMicros;
+      lastPayloadMicros = endMicros;
+    }
+  }
+
+  HistoryRecord createRecord(int address, int peerAddress, long openMicros, long closeMicros) {
+    return new HistoryRecord.SessionEnded(
+        Math.min(address, peerAddress),
+        Math.max(address, peerAddress),
+        openMicros,
+        closeMicros,
+        controlBytes,
+        payloadBytes,
+        Math.round(payloadAirMicros),
+        Math.max(openMicros, lastPayloadMicros),
+        inGathering);
+  }
+}

@@ -1,0 +1,24 @@
+package org.vikela.replay.radio;
+
+import java.util.function.Consumer;
+import org.vikela.core.platform.RadioProfile;
+import org.vikela.history.HistoryRecord;
+import org.vikela.replay.settings.RunSettings;
+import org.vikela.replay.time.EventQueue;
+
+/** What every part of one encounter's radio model uses. */
+public record RadioContext(
+    RunSettings settings, EventQueue queue, Consumer<HistoryRecord> history) {
+  RadioProfile profile() {
+    return settings.radio();
+  }
+
+  long getNowMicros() {
+    return queue.getNowMicros();
+  }
+
+  /** Returns when something that leaves the air now reaches a device. */
+  long getArrivalMicros() {
+    return getNowMicros() + profile().channel().latencyMicros();
+  }
+}

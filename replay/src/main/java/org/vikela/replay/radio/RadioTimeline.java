@@ -1,0 +1,108 @@
+package org.vikela.replay.radio;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.List;
+import org.vikela.replay.energy.RadioMode;
+import org.vikela.replay.time.EventQueue;
+import org.vikela.replay.time.WakeSchedule;
+
+/**
+ * A radio's modes and schedules since its stay began, so that a burst or a batch of beacons can be
+ * resolved once, at its end. A query costs the changes and windows since its start.
+ */
+final class RadioTimeline {
+  /** The radio's configuration from {@code startMicros} until the next segment. */
+  record Segment(long startMicros, RadioMode mode, WakeSchedule schedule, byte[] payload) {
+    long findNextBeacon(long timeMicros) {
+      return mode == RadioMode.OFF ? EventQueue.NEVER : schedule.findNextBeacon(timeMicros);
+    }
+
+    long findListenStart(long timeMicros) {
+      if (mode == RadioMode.OFF) {
+        return EventQueue.NEVER;
+      }
+      return mode.isAlwaysListening() ? timeMicros : schedule.findListenStart(timeMicros);
+    }
+
+    /** Returns when listening that is under way at {@code timeMicros} ends, at most the limit. */
+    long findListenEnd(long timeMicros, long limitMicros) {
+      return mode.isAlwaysListening()
+          ? limitMicros
+          : schedule.findListenEnd(timeMicros, limitMicros);
+    }
+
+    Beacon createBeacon(int address, long timeMicros) {
+      return new Beacon(
+          address, timeMicros, schedule.getClock().toMonotonicMicros(timeMicros), payload);
+    }
+  }
+
+  private final List<Segment> segments = new ArrayList<>();
+  private Segment current;
+
+  RadioTimeline(Segment first) {
+    current = first;
+    segments.add(first);
+  }
+
+  Segment getCurrent() {
+    return current;
+  }
+
+  void appendSegment(Segment next) {
+    if (next.startMicros() == current.startMicros()) {
+      segments.remove(segments.size() - 1);
+    }
+    segments.add(next);
+    current = next;
+  }
+
+  /** Returns the maximal listening intervals within the given one, as start and end pairs. */
+  LongList listListeningIntervals(long startMicros, long endMicros) {
+    LongList bounds = new LongArrayList(2);
+    for (int index = findSegmentIndex(startMicros); index < segments.size(); index++) {
+      Segment segment = segments.get(index);
+      long limitMicros = Math.min(endMicros, getEndMicros(index));
+      long openMicros = segment.findListenStart(Math.max(startMicros, segment.startMicros()));
+      while (openMicros < limitMicros) {
+        long closeMicros = segment.findListenEnd(openMicros, limitMicros);
+        if (!bounds.isEmpty() && bounds.getLong(bounds.size() - 1) == openMicros) {
+          bounds.set(bounds.size() - 1, closeMicros);
+        } else {
+          bounds.add(openMicros);
+          bounds.add(closeMicros);
+        }
+        openMicros =
+            closeMicros < limitMicros ? segment.findListenStart(closeMicros + 1) : limitMicros;
+      }
+    }
+    return bounds;
+  }
+
+  /** Adds the beacons that start within the interval to {@code beacons}. */
+  void collectBeacons(int address, long startMicros, long endMicros, List<Beacon> beacons) {
+    for (int index = findSegmentIndex(startMicros); index < segments.size(); index++) {
+      Segment segment = segments.get(index);
+      long limitMicros = Math.min(endMicros, getEndMicros(index));
+      for (long timeMicros = segment.findNextBeacon(Math.max(startMicros, segment.startMicros()));
+          timeMicros < limitMicros;
+          timeMicros = segment.findNextBeacon(timeMicros + 1)) {
+        beacons.add(segment.createBeacon(address, timeMicros));
+      }
+    }
+  }
+
+  private int findSegmentIndex(long timeMicros) {
+    int index = segments.size() - 1;
+    while (index > 0 && segments.get(index).startMicros() > timeMicros) {
+      index--;
+    }
+    return index;
+  }
+
+  private long getEndMicros(int index) {
+    return index + 1 < segments.size() ? segments.get(index + 1).startMicros() : EventQueue.NEVER;
+  }
+}

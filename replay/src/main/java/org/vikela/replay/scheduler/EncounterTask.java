@@ -1,0 +1,111 @@
+package org.vikela.replay.scheduler;
+
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.vikela.replay.engine.Demand;
+import org.vikela.replay.engine.EncounterRun;
+import org.vikela.replay.engine.EnginePorts;
+import org.vikela.replay.engine.RunContext;
+import org.vikela.replay.engine.StayListener;
+import org.vikela.replay.handset.HandsetReply;
+import org.vikela.replay.plan.Encounter;
+import org.vikela.replay.plan.Stay;
+
+/**
+ * Drives one {@link EncounterRun} on the executor. Any thread may post to it; it occupies a thread
+ * only while it can make progress, and holds no run before its first arrival or after its end.
+ */
+final class EncounterTask {
+  /**
+   * What all tasks of a scheduler share.
+   *
+   * @param completion fails when a task does, which stops the others
+   */
+  record Host(
+      RunContext run,
+      EnginePorts ports,
+      StayListener listener,
+      Consumer<Stay> onBlocked,
+      CompletableFuture<Void> completion) {}
+
+  private final Host host;
+  private final Encounter encounter;
+  private final Queue<Consumer<EncounterRun>> mailbox = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean active = new AtomicBoolean();
+  private @Nullable EncounterRun run;
+  private @Nullable Demand lastDemand;
+
+  EncounterTask(Host host, Encounter encounter) {
+    this.host = host;
+    this.encounter = encounter;
+  }
+
+  /** Applies {@code message} to the run between two batches of steps, unless the run has ended. */
+  void postMessage(Consumer<EncounterRun> message) {
+    mailbox.add(message);
+    if (active.compareAndSet(false, true)) {
+      host.ports().executor().execute(() -> resumeRun(null));
+    }
+  }
+
+  private void resumeRun(@Nullable CompletableFuture<List<HandsetReply>> replies) {
+    try {
+      if (run == null) {
+        run = new EncounterRun(host.run(), encounter, host.listener());
+      }
+      EncounterRun current = run;
+      if (replies != null) {
+        current.acceptReplies(replies.join());
+      }
+      boolean runnable = true;
+      while (runnable && !host.completion().isCompletedExceptionally()) {
+        runnable = advanceRun(current);
+      }
+    } catch (RuntimeException | Error e) {
+      host.completion().completeExceptionally(e);
+    }
+  }
+
+  /** Returns whether the calling thread still owns the run and should continue. */
+  @SuppressWarnings(
+      "FutureReturnValueIgnored") // resumeRun joins the replies, and reports a failure.
+  private boolean advanceRun(EncounterRun current) {
+    for (var message = mailbox.poll(); message != null; message = mailbox.poll()) {
+      message.accept(current);
+    }
+    Demand demand = current.advanceUntil(host.ports().pacer().getLimitMicros());
+    if (demand instanceof Demand.Steps steps) {
+      CompletableFuture<List<HandsetReply>> replies =
+          host.ports().driver().stepHandsets(steps.requests());
+      if (replies.isDone()) {
+        current.acceptReplies(replies.join());
+        return true;
+      }
+      replies.whenCompleteAsync((result, failure) -> resumeRun(replies), host.ports().executor());
+      return false;
+    }
+    if (demand instanceof Demand.Finished) {
+      run = null;
+      return false;
+    }
+    if (!demand.equals(lastDemand)) {
+      lastDemand = demand;
+      announceDemand(demand);
+    }
+    active.set(false);
+    return !mailbox.isEmpty() && active.compareAndSet(false, true);
+  }
+
+  private void announceDemand(Demand demand) {
+    if (demand instanceof Demand.Time time) {
+      host.ports().pacer().runWhenReached(time.timeMicros(), () -> postMessage(unused -> {}));
+    } else if (demand instanceof Demand.Arrival arrival) {
+      host.onBlocked().accept(arrival.stay());
+    }
+  }
+}

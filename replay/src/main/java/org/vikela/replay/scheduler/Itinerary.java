@@ -1,0 +1,120 @@
+package org.vikela.replay.scheduler;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.vikela.replay.plan.Encounter;
+import org.vikela.replay.plan.Stay;
+import org.vikela.replay.state.DeviceState;
+import org.vikela.replay.state.Handover;
+import org.vikela.replay.state.WorkloadItem;
+import org.vikela.replay.time.EventQueue;
+
+/**
+ * A local device's position in its sequence of encounters and the intervals between. Thread-safe.
+ */
+final class Itinerary {
+  /**
+   * A stay, and where it runs.
+   *
+   * @param task null if the home replayer of {@code arbiterDevice} is another one
+   */
+  record Visit(Stay stay, int arbiterDevice, @Nullable EncounterTask task) {}
+
+  /** A visit that begins, with a wake that may have been lost at the end of the previous one. */
+  record Departure(Visit visit, Handover handover, long wakeMicros) {}
+
+  private final EncounterTask.Host host;
+  private final Deque<Visit> visits = new ArrayDeque<>();
+  private final List<WorkloadItem> workload;
+  private int workloadIndex;
+  private @Nullable Visit current;
+  private long wakeMicros = EventQueue.NEVER;
+  private volatile DeviceState checkpoint;
+
+  Itinerary(EncounterTask.Host host, int device, List<WorkloadItem> workload) {
+    this.host = host;
+    this.workload = workload;
+    checkpoint = DeviceState.createInitial(device);
+  }
+
+  DeviceState getCheckpoint() {
+    return checkpoint;
+  }
+
+  synchronized void addVisit(Visit visit) {
+    visits.add(visit);
+  }
+
+  synchronized void skipVisitsBefore(long timeMicros) {
+    visits.removeIf(visit -> visit.stay().startMicros() < timeMicros);
+  }
+
+  /** Returns whether {@code stay} has been left or skipped. */
+  synchronized boolean hasPassed(Stay stay) {
+    return !isCurrent(stay)
+        && (visits.isEmpty() || visits.element().stay().startMicros() > stay.startMicros());
+  }
+
+  synchronized void saveCheckpoint(Stay stay, DeviceState state) {
+    if (isCurrent(stay)) {
+      checkpoint = state;
+    }
+  }
+
+  /** Ends {@code stay}, and returns false if it had already ended. */
+  synchronized boolean endVisit(Stay stay) {
+    boolean ended = isCurrent(stay);
+    if (ended) {
+      current = null;
+    }
+    return ended;
+  }
+
+  /** Begins what follows {@code state}, or returns null at the end of the run. */
+  synchronized @Nullable Departure beginNextVisit(DeviceState state) {
+    checkpoint = state;
+    long durationMicros = host.run().header().durationMicros();
+    if (state.timeMicros() >= durationMicros) {
+      return null;
+    }
+    long nextMicros = visits.isEmpty() ? durationMicros : visits.element().stay().startMicros();
+    if (nextMicros > state.timeMicros()) {
+      Stay stay = new Stay(state.device(), state.timeMicros(), nextMicros);
+      current =
+          new Visit(stay, stay.device(), new EncounterTask(host, Encounter.createSolitary(stay)));
+    } else {
+      current = visits.remove();
+    }
+    Departure departure =
+        new Departure(current, new Handover(state, selectWorkload(current.stay())), wakeMicros);
+    if (wakeMicros < current.stay().endMicros()) {
+      wakeMicros = EventQueue.NEVER;
+    }
+    return departure;
+  }
+
+  /** Remembers a wake for the next visit, and returns the current one. */
+  synchronized @Nullable Visit recordWake(long timeMicros) {
+    wakeMicros = timeMicros;
+    return current;
+  }
+
+  private boolean isCurrent(Stay stay) {
+    return current != null && current.stay().equals(stay);
+  }
+
+  private List<WorkloadItem> selectWorkload(Stay stay) {
+    workloadIndex = findItemIndex(stay.startMicros());
+    return List.copyOf(workload.subList(workloadIndex, findItemIndex(stay.endMicros())));
+  }
+
+  private int findItemIndex(long timeMicros) {
+    int index = workloadIndex;
+    while (index < workload.size() && workload.get(index).timeMicros() < timeMicros) {
+      index++;
+    }
+    return index;
+  }
+}

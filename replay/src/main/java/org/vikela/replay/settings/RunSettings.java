@@ -1,0 +1,121 @@
+package org.vikela.replay.settings;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.vikela.core.PolicyCatalog;
+import org.vikela.core.crowd.Crowd;
+import org.vikela.core.discovery.Discovery;
+import org.vikela.core.file.FileLibrary;
+import org.vikela.core.kernel.DeviceSettings;
+import org.vikela.core.kernel.Parameter;
+import org.vikela.core.kernel.Policies;
+import org.vikela.core.platform.RadioProfile;
+import org.vikela.core.routing.Routing;
+import org.vikela.scenario.DeviceSpec;
+import org.vikela.scenario.ScenarioException;
+import org.vikela.scenario.ScenarioHeader;
+
+/**
+ * Everything besides the scenario that a run's results depend on.
+ *
+ * @param device the settings of a device that has no {@code cache_bytes} of its own
+ * @param values the effective value of every setting by key, defaults included
+ */
+public record RunSettings(
+    long seed,
+    DeviceSettings device,
+    long commitMicros,
+    double wanderPpm,
+    Map<String, String> values) {
+  /** The largest error of a monotonic clock that devices are specified for. */
+  private static final double MAX_CLOCK_ERROR_PPM = 400;
+
+  private static final double MAX_WANDER_PPM = 100;
+  private static final double DEFAULT_WANDER_PPM = 2;
+  private static final long DEFAULT_COMMIT_MICROS = 20_000;
+  private static final int MIN_COPY_LIMIT = 2;
+  private static final int MAX_COPY_LIMIT = 1_000_000;
+  private static final long MAX_CACHE_BYTES = 1L << 50;
+
+  /**
+   * Applies {@code overrides} to the settings of {@code scenario.toml}, at file scale 1.
+   *
+   * @throws ScenarioException that names the location of an unknown or invalid setting
+   */
+  public static RunSettings resolve(
+      ScenarioHeader header, Map<String, String> overrides, long seed) {
+    SettingValues values = new SettingValues(header, overrides);
+    RadioSettings radio = new RadioSettings(values);
+    DeviceSettings defaults = DeviceSettings.DEFAULT;
+    DeviceSettings device =
+        new DeviceSettings(
+            radio.readProfile(),
+            readCopyLimit(values, "copy_limit.urgent", defaults.urgentCopyLimit()),
+            readCopyLimit(values, "copy_limit.routine", defaults.routineCopyLimit()),
+            values.readInteger("cache_bytes", defaults.cacheBytes(), 0, MAX_CACHE_BYTES),
+            1,
+            readPolicies(values));
+    long commitMicros = radio.readDelayMicros("flash.commit_s", DEFAULT_COMMIT_MICROS);
+    double wanderPpm = values.readNumber("clock.wander_ppm", DEFAULT_WANDER_PPM, 0, MAX_WANDER_PPM);
+    header.devices().forEach(spec -> checkClockError(spec, wanderPpm));
+    return new RunSettings(seed, device, commitMicros, wanderPpm, values.getEffectiveValues());
+  }
+
+  public RadioProfile radio() {
+    return device.radio();
+  }
+
+  public int fileScale() {
+    return device.fileScale();
+  }
+
+  public RunSettings withFileScale(int fileScale) {
+    return new RunSettings(
+        seed, deriveDevice(device.cacheBytes(), fileScale), commitMicros, wanderPpm, values);
+  }
+
+  public DeviceSettings getDeviceSettings(DeviceSpec spec) {
+    return deriveDevice(spec.cacheBytes().orElse(device.cacheBytes()), device.fileScale());
+  }
+
+  private DeviceSettings deriveDevice(long cacheBytes, int fileScale) {
+    return new DeviceSettings(
+        device.radio(),
+        device.urgentCopyLimit(),
+        device.routineCopyLimit(),
+        cacheBytes,
+        fileScale,
+        device.policies());
+  }
+
+  private static int readCopyLimit(SettingValues values, String key, int defaultLimit) {
+    return (int) values.readInteger(key, defaultLimit, MIN_COPY_LIMIT, MAX_COPY_LIMIT);
+  }
+
+  private static Policies readPolicies(SettingValues values) {
+    Map<String, Double> overrides = new HashMap<>();
+    for (Parameter parameter : PolicyCatalog.getParameters().values()) {
+      double value =
+          values.readNumber(
+              parameter.key(), parameter.defaultValue(), parameter.minimum(), parameter.maximum());
+      if (values.isGiven(parameter.key())) {
+        overrides.put(parameter.key(), value);
+      }
+    }
+    return new Policies(
+        values.readName("routing", Policies.OWN, Routing.POLICY_NAMES),
+        values.readName("listening", Policies.OWN, Discovery.POLICY_NAMES),
+        values.readName("caching", Policies.OWN, FileLibrary.POLICY_NAMES),
+        values.readName("crowd", Policies.OWN, Crowd.POLICY_NAMES),
+        overrides);
+  }
+
+  private static void checkClockError(DeviceSpec spec, double wanderPpm) {
+    if (Math.abs(spec.clockDriftPpm()) + 2 * wanderPpm > MAX_CLOCK_ERROR_PPM) {
+      throw new ScenarioException(
+          "devices.csv",
+          "clock_drift_ppm %s of device '%s' plus twice clock.wander_ppm %s exceeds %s"
+              .formatted(spec.clockDriftPpm(), spec.id(), wanderPpm, MAX_CLOCK_ERROR_PPM));
+    }
+  }
+}

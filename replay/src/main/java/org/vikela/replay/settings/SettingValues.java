@@ -1,0 +1,112 @@
+package org.vikela.replay.settings;
+
+import java.math.BigDecimal;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.vikela.scenario.ScenarioException;
+import org.vikela.scenario.ScenarioHeader;
+
+/** The settings that a user gave, and the effective value of every key that was read. */
+final class SettingValues {
+  private static final String OVERRIDE_LOCATION = "--set";
+
+  private final ScenarioHeader header;
+  private final Map<String, String> overrides;
+  private final Map<String, String> given = new TreeMap<>();
+  private final Map<String, String> effective = new TreeMap<>();
+
+  SettingValues(ScenarioHeader header, Map<String, String> overrides) {
+    this.header = header;
+    this.overrides = overrides;
+    given.putAll(header.settings());
+    given.putAll(overrides);
+  }
+
+  /** Replaces the defaults of the keys in {@code defaults}. */
+  void applyDefaults(Map<String, String> defaults) {
+    defaults.forEach(given::putIfAbsent);
+  }
+
+  boolean isGiven(String key) {
+    return given.containsKey(key);
+  }
+
+  String readName(String key, String defaultName, Collection<String> names) {
+    String name = given.getOrDefault(key, defaultName);
+    if (!names.contains(name)) {
+      throw createError(key, "must be one of " + new TreeSet<>(names) + ", got '" + name + "'");
+    }
+    effective.put(key, name);
+    return name;
+  }
+
+  /** Returns a number in an inclusive range; {@code true} and {@code false} are 1 and 0. */
+  double readNumber(String key, double defaultValue, double minimum, double maximum) {
+    String text = given.get(key);
+    double value = text == null ? defaultValue : parseNumber(key, text);
+    if (value < minimum || value > maximum) {
+      throw createError(
+          key,
+          "must be from "
+              + formatNumber(minimum)
+              + " to "
+              + formatNumber(maximum)
+              + ", got "
+              + text);
+    }
+    effective.put(key, formatNumber(value));
+    return value;
+  }
+
+  long readInteger(String key, long defaultValue, long minimum, long maximum) {
+    double value = readNumber(key, (double) defaultValue, (double) minimum, (double) maximum);
+    if (value != Math.rint(value)) {
+      throw createError(key, "must be an integer, got " + given.get(key));
+    }
+    return (long) value;
+  }
+
+  /** Returns every value that was read, or throws if a given key was never read. */
+  Map<String, String> getEffectiveValues() {
+    for (String key : given.keySet()) {
+      if (!effective.containsKey(key)) {
+        String prefix = key.substring(0, key.indexOf('.') + 1);
+        List<String> related =
+            effective.keySet().stream().filter(known -> known.startsWith(prefix)).toList();
+        throw createError(
+            key,
+            "is an unknown setting; known settings: "
+                + String.join(", ", related.isEmpty() ? effective.keySet() : related));
+      }
+    }
+    return Collections.unmodifiableMap(effective);
+  }
+
+  ScenarioException createError(String key, String problem) {
+    return new ScenarioException(
+        overrides.containsKey(key) ? OVERRIDE_LOCATION : header.locateSetting(key),
+        key + " " + problem);
+  }
+
+  private double parseNumber(String key, String text) {
+    try {
+      return switch (text) {
+        case "true" -> 1;
+        case "false" -> 0;
+        default -> new BigDecimal(text.replace("_", "")).doubleValue();
+      };
+    } catch (NumberFormatException e) {
+      throw createError(key, "must be a number, got '" + text + "'");
+    }
+  }
+
+  private static String formatNumber(double value) {
+    return Double.isFinite(value)
+        ? BigDecimal.valueOf(value).stripTrailingZeros().toPlainString()
+        : Double.toString(value);
+  }
+}

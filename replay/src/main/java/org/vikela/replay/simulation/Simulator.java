@@ -1,0 +1,79 @@
+package org.vikela.replay.simulation;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
+import java.util.stream.IntStream;
+import org.vikela.history.HistoryRecord;
+import org.vikela.replay.engine.EnginePorts;
+import org.vikela.replay.engine.Pacer;
+import org.vikela.replay.handset.Handset;
+import org.vikela.replay.handset.HandsetFactory;
+import org.vikela.replay.handset.MemoryStorage;
+import org.vikela.replay.scheduler.Scheduler;
+import org.vikela.replay.settings.RunSettings;
+import org.vikela.scenario.Scenario;
+
+/** Runs a scenario on a pool of threads. The history does not depend on their number. */
+public final class Simulator {
+  private static final long PROGRESS_INTERVAL_MILLIS = 500;
+
+  private final Scenario scenario;
+  private final RunSettings settings;
+  private final int threadCount;
+
+  public Simulator(Scenario scenario, RunSettings settings, int threadCount) {
+    this.scenario = scenario;
+    this.settings = settings;
+    this.threadCount = threadCount;
+  }
+
+  /** Writes the history's part files, and reports the progress, from 0 to 1, on this thread. */
+  public void runScenario(Path historyDirectory, DoubleConsumer progress)
+      throws InterruptedException, ExecutionException {
+    try (ThreadLocalHistory history = new ThreadLocalHistory(historyDirectory)) {
+      runScenario(history, progress);
+    }
+  }
+
+  /** Passes each record to {@code history}, on any thread. */
+  public void runScenario(Consumer<HistoryRecord> history, DoubleConsumer progress)
+      throws InterruptedException, ExecutionException {
+    HandsetFactory factory = new HandsetFactory(scenario.devices(), scenario.fileSizes(), settings);
+    List<Handset> handsets =
+        IntStream.range(0, scenario.devices().size())
+            .mapToObj(device -> factory.createHandset(device, new MemoryStorage(history)))
+            .toList();
+    ForkJoinPool pool =
+        new ForkJoinPool(threadCount, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+    try {
+      EnginePorts ports =
+          new EnginePorts(
+              new LocalDriver(handsets, pool, threadCount), pool, Pacer.UNLIMITED, history);
+      Scheduler scheduler = new Scheduler(scenario, settings, ports, new SingleReplayer());
+      CompletableFuture<Void> completion = scheduler.start(List.of(), 0);
+      while (!awaitCompletion(completion)) {
+        progress.accept(scheduler.getProgress());
+      }
+      progress.accept(1);
+    } finally {
+      pool.shutdown();
+    }
+  }
+
+  private static boolean awaitCompletion(CompletableFuture<Void> completion)
+      throws InterruptedException, ExecutionException {
+    try {
+      completion.get(PROGRESS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      return true;
+    } catch (TimeoutException e) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package org.vikela.replay.simulation;
+
+import org.vikela.replay.plan.Stay;
+import org.vikela.replay.scheduler.RemotePort;
+import org.vikela.replay.state.DeviceState;
+import org.vikela.replay.state.Handover;
+
+/** The port of a replayer that is the home of every device, and so never sends anything. */
+final class SingleReplayer implements RemotePort {
+  @Override
+  public boolean isLocal(int device) {
+    return true;
+  }
+
+  @Override
+  public void lendDevice(int arbiterDevice, Stay stay, Handover handover) {
+    throw createError(stay);
+  }
+
+  @Override
+  public void returnDevice(Stay stay, DeviceState state) {
+    throw createError(stay);
+  }
+
+  @Override
+  public void forwardWake(int arbiterDevice, Stay stay, long timeMicros) {
+    throw createError(stay);
+  }
+
+  @Override
+  public void reportBlocked(Stay stay) {
+    throw createError(stay);
+  }
+
+  private static IllegalStateException createError(Stay stay) {
+    return new IllegalStateException("there is no other replayer for " + stay);
+  }
+}

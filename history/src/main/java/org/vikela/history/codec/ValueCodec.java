@@ -8,13 +8,14 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
-/** The encoding of one Java type: a scalar, an enum, a record or a list. */
+/** The encoding of one Java type: a scalar, an enum, a record, a list or a map. */
 record ValueCodec(BiConsumer<Object, ByteOutput> encoder, Function<ByteInput, Object> decoder) {
   private static final Map<Type, ValueCodec> SCALARS =
       Map.of(
@@ -43,8 +44,12 @@ record ValueCodec(BiConsumer<Object, ByteOutput> encoder, Function<ByteInput, Ob
                   input -> new String(input.readBytes(), StandardCharsets.UTF_8)));
 
   static ValueCodec forType(Type type) {
-    if (type instanceof ParameterizedType generic && generic.getRawType().equals(List.class)) {
-      return forList(forType(generic.getActualTypeArguments()[0]));
+    if (type instanceof ParameterizedType generic) {
+      List<ValueCodec> arguments =
+          Arrays.stream(generic.getActualTypeArguments()).map(ValueCodec::forType).toList();
+      return generic.getRawType().equals(Map.class)
+          ? forMap(arguments.get(0), arguments.get(1))
+          : forList(arguments.get(0));
     }
     if (type instanceof Class<?> recordType && recordType.isRecord()) {
       ComponentCodec components = new ComponentCodec(recordType);
@@ -72,6 +77,25 @@ record ValueCodec(BiConsumer<Object, ByteOutput> encoder, Function<ByteInput, Ob
           Object[] elements = new Object[input.readInt()];
           Arrays.setAll(elements, index -> elementCodec.decoder.apply(input));
           return Arrays.asList(elements);
+        });
+  }
+
+  private static ValueCodec forMap(ValueCodec keyCodec, ValueCodec valueCodec) {
+    return new ValueCodec(
+        (value, output) -> {
+          Map<?, ?> entries = (Map<?, ?>) value;
+          output.writeLong(entries.size());
+          for (Map.Entry<?, ?> entry : entries.entrySet()) {
+            keyCodec.encoder.accept(entry.getKey(), output);
+            valueCodec.encoder.accept(entry.getValue(), output);
+          }
+        },
+        input -> {
+          Map<Object, Object> entries = new LinkedHashMap<>();
+          for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            entries.put(keyCodec.decoder.apply(input), valueCodec.decoder.apply(input));
+          }
+          return entries;
         });
   }
 

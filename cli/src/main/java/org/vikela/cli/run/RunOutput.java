@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import org.vikela.analysis.RunAnalysis;
+import org.vikela.analysis.RunVerdict;
 import org.vikela.history.HistoryFormat;
 import org.vikela.history.HistoryReader;
 import org.vikela.history.RunManifest;
@@ -78,7 +80,9 @@ public final class RunOutput {
    */
   public int finishRun(Scenario scenario, Oracle oracle, PrintWriter output) {
     double wallSeconds = (System.nanoTime() - startNanos) / NANOS_PER_SECOND;
-    output.printf("Wrote the history to %s in %.1f s%n", outputDirectory, wallSeconds);
-    return 0;
+    RunVerdict verdict = RunAnalysis.analyzeRun(outputDirectory, scenario, oracle, wallSeconds);
+    output.println(verdict.digest());
+    output.flush();
+    return verdict.exitCode();
   }
 }

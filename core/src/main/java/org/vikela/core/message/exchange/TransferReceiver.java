@@ -85,9 +85,13 @@ final class TransferReceiver {
         note == null
             ? intake.receiveTokens(transfer.messageId(), transfer.tokenCount(), peerIndex)
             : intake.receiveNote(note, transfer.createdMicros(), transfer.tokenCount(), peerIndex);
-    if (note != null && reply.kind() == Reply.Kind.REFUSED) {
+    if (note != null) {
       StreamId stream = note.header().stream();
-      sendAnnouncement(stream.destination(), stream.destinationIncarnation());
+      if (reply.kind() == Reply.Kind.REFUSED) {
+        sendAnnouncement(stream.destination(), stream.destinationIncarnation());
+      } else if (stream.destination() == context.membership().getSelf().index()) {
+        context.routing().onNoteReceived(stream.sender());
+      }
     }
     Copy copy = context.relay().buffer().findCopy(transfer.messageId());
     if (copy != null && transfer.inheritedMicros() != Transfer.NOT_INHERITED) {

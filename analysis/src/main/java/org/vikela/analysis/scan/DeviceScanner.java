@@ -157,7 +157,8 @@ public final class DeviceScanner {
       unexplainedFenceCount++;
       // Only a replay has disks that an operator can replace without a record.
       if (context.history.getRun().mode().equals("simulate")) {
-        context.reportViolation(Rule.DURABILITY, "fenced itself although its disk had no fault");
+        context.reportInferredViolation(
+            Rule.DURABILITY, "fenced itself although its disk had no fault");
       }
     }
     long lossMicros =

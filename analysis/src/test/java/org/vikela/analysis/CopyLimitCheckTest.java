@@ -1,0 +1,89 @@
+package org.vikela.analysis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.vikela.analysis.HistoryBuilder.CARRIER;
+import static org.vikela.analysis.HistoryBuilder.DESTINATION;
+import static org.vikela.analysis.HistoryBuilder.SECOND_CARRIER;
+import static org.vikela.analysis.HistoryBuilder.SENDER;
+import static org.vikela.analysis.HistoryBuilder.THIRD_CARRIER;
+import static org.vikela.analysis.HistoryBuilder.createTokenChange;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.vikela.analysis.finding.Rule;
+import org.vikela.history.CommitEvent.Fenced;
+import org.vikela.history.CommitEvent.TokenCause;
+import org.vikela.history.CommitEvent.TokensChanged;
+import org.vikela.scenario.FaultKind;
+import org.vikela.scenario.Micros;
+
+class CopyLimitCheckTest extends CheckFixture {
+  @BeforeEach
+  void saveNote() {
+    history.saveNote(1, 200);
+  }
+
+  @Test
+  void acceptsLostAndRefundedTokensAndAHeldBackNote() {
+    history.addCommit(DESTINATION, 200.5, createTokenChange(1, 1, TokenCause.RECEIVED));
+    history.addCommit(SENDER, 201, new TokensChanged(1, 1, TokenCause.GIVEN, CARRIER));
+    history.addCommit(SENDER, 201.1, new TokensChanged(1, 3, TokenCause.REFUNDED, CARRIER));
+    history.giveTokens(1, 202, 1);
+    history.addCommit(SENDER, 203, new TokensChanged(1, 1, TokenCause.GIVEN, SECOND_CARRIER));
+    assertNoViolation();
+  }
+
+  @Test
+  void detectsAnExcessCopyThatLastsOneMicrosecond() {
+    history.addCommit(DESTINATION, 201, createTokenChange(1, 1, TokenCause.RECEIVED));
+    for (int carrier : List.of(CARRIER, SECOND_CARRIER, THIRD_CARRIER)) {
+      history.addCommit(carrier, 202, new TokensChanged(1, 1, TokenCause.RECEIVED, SENDER));
+      history.addCommit(
+          carrier, 202 + 1.0 / Micros.PER_HOUR, createTokenChange(1, 0, TokenCause.DROPPED));
+    }
+
+    assertViolation(
+        history.checkRun(directory.resolve("whole")), Rule.COPIES, "has 5 copies; the limit is 4");
+    assertViolation(
+        HistoryBuilder.checkOutputs(history.reduceOutputs(directory)),
+        Rule.COPIES,
+        "machine 2 credited more tokens");
+  }
+
+  @Test
+  void detectsARefundOfAnAcceptedTransfer() {
+    history.giveTokens(1, 201, 2);
+    history.addCommit(SENDER, 202, new TokensChanged(1, 3, TokenCause.REFUNDED, CARRIER));
+    assertViolation(Rule.COPIES, "tokens");
+  }
+
+  @Test
+  void detectsARepeatedCreditBelowTheLimit() {
+    history.giveTokens(1, 201, 1);
+    history.addCommit(SENDER, 202, new TokensChanged(1, 1, TokenCause.GIVEN, SECOND_CARRIER));
+    history.addCommit(
+        SECOND_CARRIER,
+        202,
+        new TokensChanged(1, 1, TokenCause.RECEIVED, SENDER),
+        createTokenChange(1, 0, TokenCause.DROPPED));
+    history.addCommit(CARRIER, 203, new TokensChanged(1, 2, TokenCause.RECEIVED, SENDER));
+    assertViolation(Rule.COPIES, "debited");
+  }
+
+  @Test
+  void detectsARelayedCopyThatARollbackRevived() {
+    history.giveTokens(1, 201, 1);
+    history.addFault(CARRIER, 202, FaultKind.DISK_ROLLBACK, 0);
+    history.addCommit(CARRIER, 202, new Fenced(9, false), createTokenChange(1, 1, TokenCause.KEPT));
+    assertViolation(Rule.COPIES, "cause KEPT does not allow");
+  }
+
+  @Test
+  void statesThatFloodingHasNoCopyLimit() {
+    history.settings.put("routing", "epidemic");
+    history.addCommit(CARRIER, 201, new TokensChanged(1, 9, TokenCause.RECEIVED, SENDER));
+    assertThat(history.checkRun(directory).digest())
+        .contains("Not checked: the copy limit", "PASSED");
+  }
+}

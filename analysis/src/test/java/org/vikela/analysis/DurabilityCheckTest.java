@@ -1,0 +1,96 @@
+package org.vikela.analysis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.vikela.analysis.HistoryBuilder.BODY_DIGEST;
+import static org.vikela.analysis.HistoryBuilder.CARRIER;
+import static org.vikela.analysis.HistoryBuilder.DESTINATION;
+import static org.vikela.analysis.HistoryBuilder.SENDER;
+import static org.vikela.analysis.HistoryBuilder.TITLE;
+import static org.vikela.analysis.HistoryBuilder.createTokenChange;
+import static org.vikela.analysis.HistoryBuilder.toMicros;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.vikela.analysis.finding.Rule;
+import org.vikela.history.CommitEvent.DropReason;
+import org.vikela.history.CommitEvent.Fenced;
+import org.vikela.history.CommitEvent.FileCompleted;
+import org.vikela.history.CommitEvent.FileDropped;
+import org.vikela.history.CommitEvent.OutboxState;
+import org.vikela.history.CommitEvent.TokenCause;
+import org.vikela.history.HistoryRecord.EnergyPeriod;
+import org.vikela.history.HistoryRecord.NoteSubmitted;
+import org.vikela.scenario.FaultKind;
+
+class DurabilityCheckTest extends CheckFixture {
+  @Test
+  void acceptsADeliveredNoteWhoseRecordsAreRepeatedAndUnordered() {
+    history.submitNote(1, 1);
+    history.giveTokens(1, 2, 2);
+    history.showNote(1, 3, 1);
+    history.addCommit(CARRIER, 3.1, createTokenChange(1, 0, TokenCause.DROPPED));
+    history.reportOutcome(1, 4, OutboxState.DELIVERED);
+    history.records.addAll(List.copyOf(history.records));
+    Collections.shuffle(history.records, new Random(1));
+    assertNoViolation();
+  }
+
+  @Test
+  void detectsAConfirmedNoteThatWasNeverCommitted() {
+    history.records.add(new NoteSubmitted(SENDER, 0, 0, DESTINATION, true, 1, BODY_DIGEST, 1, ""));
+    assertViolation(Rule.DURABILITY, "confirmed as saved, but no commit stores it");
+  }
+
+  @Test
+  void detectsASenderThatDeletesAPendingNote() {
+    history.saveNote(1, 200);
+    history.giveTokens(1, 201, 3);
+    assertViolation(Rule.DURABILITY, "the sender has no copy");
+  }
+
+  @Test
+  void detectsACrashThatLosesCommits() {
+    history.saveNote(1, 1);
+    history.addFault(SENDER, 2, FaultKind.CRASH, 1);
+    history.addCommit(SENDER, 3, new Fenced(9, false));
+    assertViolation(Rule.DURABILITY, "its disk had no fault");
+  }
+
+  @Test
+  void detectsAPublisherThatEvictsItsLiveTitle() {
+    history.publishFile(1, 0);
+    history.addCommit(CARRIER, 2, new FileCompleted(TITLE, TITLE));
+    history.addCommit(SENDER, 3, new FileDropped(TITLE, DropReason.EVICTED, 0, 1));
+    assertViolation(Rule.DURABILITY, "the publisher has no whole copy");
+  }
+
+  @Test
+  void listsNotesThatARollbackErased() {
+    history.saveNote(1, 200);
+    history.saveNote(2, 202);
+    history.addFault(SENDER, 203, FaultKind.DISK_ROLLBACK, 1);
+    history.addCommit(SENDER, 204, new Fenced(9, false), createTokenChange(1, 1, TokenCause.KEPT));
+
+    assertNoViolation();
+    assertThat(directory.resolve("split/machine-0/erased_notes.csv"))
+        .hasContent(
+            "sender,destination,incarnation,sequence,saved_s,erased_s\n"
+                + "sender,destination,1,2,727200,730800");
+  }
+
+  @Test
+  void acceptsASenderThatStaysDownAfterAWipe() {
+    history.saveNote(1, 1);
+    history.addFault(SENDER, 2, FaultKind.DISK_WIPE, 500);
+    assertThat(history.checkRun(directory).digest()).contains("erased 1 saved notes", "PASSED");
+  }
+
+  @Test
+  void detectsAnOverspentEnergyBudget() {
+    history.records.add(new EnergyPeriod(CARRIER, 0, toMicros(72), 6000, 6000));
+    history.records.add(new EnergyPeriod(SENDER, 0, toMicros(10), 2000, 2001));
+    assertViolation(Rule.ENERGY, "budget: 1 violations");
+  }
+}

@@ -1,0 +1,96 @@
+package org.vikela.analysis;
+
+import static org.vikela.analysis.HistoryBuilder.CARRIER;
+import static org.vikela.analysis.HistoryBuilder.SENDER;
+import static org.vikela.analysis.HistoryBuilder.TITLE;
+import static org.vikela.analysis.HistoryBuilder.toMicros;
+
+import org.junit.jupiter.api.Test;
+import org.vikela.analysis.finding.Rule;
+import org.vikela.history.CommitEvent.DropReason;
+import org.vikela.history.CommitEvent.Fenced;
+import org.vikela.history.CommitEvent.FileCompleted;
+import org.vikela.history.CommitEvent.FileDropped;
+import org.vikela.history.CommitEvent.PublicationEnded;
+import org.vikela.history.CommitEvent.RequestChanged;
+import org.vikela.history.CommitEvent.RequestState;
+import org.vikela.scenario.FaultKind;
+
+class FileCheckTest extends CheckFixture {
+  @Test
+  void detectsAWrongContentHash() {
+    history.publishFile(1, 0);
+    history.addCommit(CARRIER, 2, new FileCompleted(TITLE, TITLE + 1));
+    assertViolation(Rule.AT_MOST_ONCE, "different content hash");
+  }
+
+  @Test
+  void detectsARequestCompletedWithAPartialFile() {
+    history.publishFile(1, 0);
+    history.addCommit(CARRIER, 2, new RequestChanged(TITLE, RequestState.OPEN, toMicros(9)));
+    history.addCommit(CARRIER, 3, new RequestChanged(TITLE, RequestState.COMPLETE, 0));
+    assertViolation(Rule.AT_MOST_ONCE, "without a whole, verified copy");
+  }
+
+  @Test
+  void acceptsAnEvictionFromAFullCacheSoonAfterTheCustodianWasWiped() {
+    dropLastCopy(4, new FileDropped(TITLE, DropReason.EVICTED, 10, 11));
+    assertNoViolation();
+  }
+
+  @Test
+  void detectsAnEvictionOfTheLastCopyWithFreeSpace() {
+    dropLastCopy(4, new FileDropped(TITLE, DropReason.EVICTED, 11, 11));
+    assertViolation(Rule.COPIES, "carrier-1: deleted the last whole copy");
+  }
+
+  @Test
+  void detectsAnEvictionOfTheLastCopyLongAfterTheCustodianWasWiped() {
+    dropLastCopy(235, new FileDropped(TITLE, DropReason.EVICTED, 10, 11));
+    assertViolation(Rule.COPIES, "deleted the last whole copy");
+  }
+
+  @Test
+  void detectsALiveTitleDeletedAsExpired() {
+    dropLastCopy(4, new FileDropped(TITLE, DropReason.EXPIRED, 0, 0));
+    assertViolation(Rule.COPIES, "deleted the last whole copy");
+  }
+
+  @Test
+  void acceptsDeletingAWithdrawnTitle() {
+    history.publishFile(1, 0);
+    history.addCommit(
+        SENDER,
+        2,
+        new FileDropped(TITLE, DropReason.WITHDRAWN, 99, 0),
+        new PublicationEnded(TITLE, false));
+    assertNoViolation();
+  }
+
+  @Test
+  void detectsAnUnreportedTitleExpiry() {
+    history.publishFile(1, 10);
+    assertViolation(Rule.REPORTING, "did not report the expiry");
+  }
+
+  @Test
+  void detectsAnUnreportedRequest() {
+    history.addCommit(CARRIER, 2, new RequestChanged(TITLE, RequestState.OPEN, toMicros(9)));
+    assertViolation(Rule.REPORTING, "expired and has no reported outcome");
+  }
+
+  @Test
+  void detectsARequestExpiredEarly() {
+    history.addCommit(CARRIER, 2, new RequestChanged(TITLE, RequestState.OPEN, toMicros(9)));
+    history.addCommit(CARRIER, 10, new RequestChanged(TITLE, RequestState.EXPIRED, 0));
+    assertViolation(Rule.REPORTING, "was reported expired before");
+  }
+
+  private void dropLastCopy(double hours, FileDropped drop) {
+    history.publishFile(1, 0);
+    history.addCommit(CARRIER, 2, new FileCompleted(TITLE, TITLE));
+    history.addFault(SENDER, 3, FaultKind.DISK_WIPE, 5);
+    history.addCommit(SENDER, 8, new Fenced(9, true));
+    history.addCommit(CARRIER, hours, drop);
+  }
+}

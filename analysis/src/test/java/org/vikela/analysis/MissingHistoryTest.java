@@ -1,0 +1,91 @@
+package org.vikela.analysis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.vikela.analysis.HistoryBuilder.DEVICE_COUNT;
+import static org.vikela.analysis.HistoryBuilder.SENDER;
+import static org.vikela.analysis.HistoryBuilder.toMicros;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.vikela.analysis.finding.Rule;
+import org.vikela.analysis.reduce.Reduction;
+import org.vikela.history.CommitEvent.Fenced;
+import org.vikela.history.CommitEvent.OutboxState;
+import org.vikela.history.HistoryRecord.Commit;
+
+class MissingHistoryTest extends CheckFixture {
+  @BeforeEach
+  void deliverNote() {
+    history.saveNote(1, 200);
+    history.giveTokens(1, 201, 1);
+    history.showNote(1, 202, 1);
+    history.reportOutcome(1, 203, OutboxState.DELIVERED);
+  }
+
+  @Test
+  void reportsAMissingMachine() {
+    List<Path> outputs = history.writeOutputs(directory, DEVICE_COUNT);
+    assertIncomplete(
+        HistoryBuilder.checkOutputs(outputs.subList(1, DEVICE_COUNT)), "1 machines with no output");
+  }
+
+  @Test
+  void reportsAReplacedMachine() {
+    history.records.removeIf(
+        record -> record instanceof Commit commit && commit.device() == SENDER);
+    history.records.add(Commit.of(SENDER, toMicros(210), 1, List.of(new Fenced(9, true))));
+    assertIncomplete(
+        HistoryBuilder.checkOutputs(history.reduceOutputs(directory)), "depend on missing history");
+  }
+
+  @Test
+  void reportsALostCommit() {
+    history.records.removeIf(record -> record instanceof Commit commit && commit.ordinal() == 2);
+    assertIncomplete(history.checkRun(directory), "1 devices whose history has a hole");
+  }
+
+  @Test
+  void doesNotPassAnEmptyHistory() {
+    history.records.clear();
+    assertIncomplete(
+        history.checkRun(directory), "5 devices whose history has a hole or ends early");
+  }
+
+  @Test
+  void stillDetectsViolationsOnTheOtherMachines() {
+    history.showNote(1, 204, 2);
+    List<Path> outputs = history.reduceOutputs(directory);
+    assertViolation(
+        HistoryBuilder.checkOutputs(outputs.subList(1, DEVICE_COUNT)),
+        Rule.AT_MOST_ONCE,
+        "shown twice");
+  }
+
+  @Test
+  void rejectsADirectoryWithoutRunOutput() {
+    assertThatThrownBy(() -> RunOutput.findRuns(List.of(directory)))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("no run output found");
+  }
+
+  @Test
+  void rejectsATruncatedReduction() throws IOException {
+    List<Path> outputs = history.reduceOutputs(directory);
+    Path file = outputs.get(0).resolve(Reduction.FILE_NAME);
+    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 40));
+    assertThatThrownBy(() -> RunOutput.findRuns(outputs))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(file + ": the file is truncated");
+  }
+
+  private static void assertIncomplete(RunVerdict verdict, String expectedMessage) {
+    assertThat(verdict.digest()).contains(expectedMessage, "INCOMPLETE: 0 violations");
+    assertThat(verdict.exitCode()).isOne();
+  }
+}

@@ -1,0 +1,279 @@
+package org.vikela.analysis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.vikela.analysis.HistoryBuilder.BODY_DIGEST;
+import static org.vikela.analysis.HistoryBuilder.CARRIER;
+import static org.vikela.analysis.HistoryBuilder.DESTINATION;
+import static org.vikela.analysis.HistoryBuilder.SECOND_CARRIER;
+import static org.vikela.analysis.HistoryBuilder.SENDER;
+import static org.vikela.analysis.HistoryBuilder.TITLE;
+import static org.vikela.analysis.HistoryBuilder.createTokenChange;
+import static org.vikela.analysis.HistoryBuilder.toMicros;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.vikela.analysis.output.Json;
+import org.vikela.history.CommitEvent.FileCompleted;
+import org.vikela.history.CommitEvent.NoteSaved;
+import org.vikela.history.CommitEvent.OutboxState;
+import org.vikela.history.CommitEvent.RequestChanged;
+import org.vikela.history.CommitEvent.RequestState;
+import org.vikela.history.CommitEvent.RequestedBytesReceived;
+import org.vikela.history.CommitEvent.TokenCause;
+import org.vikela.history.HistoryRecord.ContactEnded;
+import org.vikela.history.HistoryRecord.FileSubmitted;
+import org.vikela.history.HistoryRecord.GatheringEnded;
+import org.vikela.history.HistoryRecord.NoteSubmitted;
+import org.vikela.history.HistoryRecord.RequestSubmitted;
+import org.vikela.history.HistoryRecord.SessionEnded;
+import org.vikela.scenario.Attendance;
+import org.vikela.scenario.Contact;
+import org.vikela.scenario.FileRequest;
+import org.vikela.scenario.Gathering;
+import org.vikela.scenario.Micros;
+import org.vikela.scenario.Note;
+import org.vikela.scenario.Scenario;
+import org.vikela.scenario.oracle.Oracle;
+
+/**
+ * Four urgent notes: one on time, one missed in a contact, one refused, one handed over at a
+ * market.
+ */
+class RunAnalysisTest {
+  private final HistoryBuilder history = new HistoryBuilder();
+  @TempDir Path directory;
+
+  @Test
+  void writesOneResultPerRow() {
+    Path output = analyzeRun("run");
+
+    assertThat(output.resolve("note_results.csv"))
+        .hasContent(
+            """
+        row_index,state,saved_s,delivered_s,reported_s,peak_copies
+        0,delivered,3600,10800,14400,2
+        1,delivered,36000,144000,147600,1
+        2,refused,,,,0
+        3,saved,720000,756036,,1
+        """);
+    assertThat(output.resolve("request_results.csv"))
+        .hasContent("row_index,state,completed_s\n0,complete,759600\n1,expired,");
+    assertThat(output.resolve("gathering_results.csv"))
+        .content()
+        .endsWith("\nmarket,756000,763200,3,72,3600,5000\n");
+    assertThat(output.resolve("late_urgent_notes.csv"))
+        .content()
+        .endsWith(
+            "\n1,asleep,sender,destination,36000,82800,144000,sender,destination,82800,false\n");
+  }
+
+  @Test
+  void computesFiguresBesideTheOracle() {
+    JsonNode summary = Json.readFile(analyzeRun("run").resolve("summary.json"));
+
+    Map.ofEntries(
+            Map.entry("violation_count", 0.0),
+            Map.entry("urgent_24h_share", 0.5),
+            Map.entry("urgent_24h_oracle_share", 0.75),
+            Map.entry("avoidable_late_share", 0.25),
+            Map.entry("urgent_72h_ratio", 1.0),
+            Map.entry("worst_village_72h_share", 0.75),
+            Map.entry("contact_capture_ratio", 0.75),
+            Map.entry("short_contact_capture_ratio", 0.5),
+            Map.entry("night_contact_capture_ratio", 0.666667),
+            Map.entry("discovery_mw_mean", 3.0),
+            Map.entry("session_control_bytes_p50", 200.0),
+            Map.entry("link_utilisation", 0.9),
+            Map.entry("lost_title_count", 0.0),
+            Map.entry("replicated_title_share", 1.0),
+            Map.entry("unmet_request_share", 0.5),
+            Map.entry("gathering_control_share_max", 0.01),
+            Map.entry("gathering_handover_120s_share", 1.0),
+            Map.entry("gathering_top_title_met_share", 0.5))
+        .forEach(
+            (key, expected) ->
+                assertThat(summary.path(key).asDouble(-1)).as(key).isEqualTo(expected));
+    assertThat(summary.path("urgent_wait_p50_s").asDouble()).isCloseTo(36_036, within(360.0));
+    assertThat(summary.path("urgent_wait_p90_s").isNull())
+        .as("a refused note waits forever")
+        .isTrue();
+  }
+
+  @Test
+  void mergesMachinesIntoTheResultsOfOneMachine() throws IOException {
+    Scenario scenario = buildRun();
+    Path whole = history.writeOutputs(directory.resolve("whole"), 1).get(0);
+    RunAnalysis.analyzeRun(whole, scenario, Oracle.of(scenario), 1);
+    Path split = directory.resolve("split");
+    history.reduceOutputs(split, 3, scenario);
+
+    RunOutput.writeReport(RunOutput.findRuns(List.of(split)), split);
+
+    for (String table : List.of("note", "request", "device", "gathering")) {
+      assertThat(split.resolve(table + "_results.csv"))
+          .hasSameTextualContentAs(whole.resolve(table + "_results.csv"));
+    }
+    assertThat(readMergeableFigures(split)).isEqualTo(readMergeableFigures(whole));
+  }
+
+  @Test
+  void keepsUserTextAsText() {
+    history.deviceIds.set(SENDER, "=1+1,\"x\"");
+    history.villages.set(SENDER, "<script>alert(1)</script>");
+
+    Path output = analyzeRun("run");
+
+    assertThat(output.resolve("device_results.csv")).content().contains("\n\"'=1+1,\"\"x\"\"\",");
+    assertThat(output.resolve("report.html"))
+        .content()
+        .contains("&lt;script&gt;alert(1)")
+        .doesNotContain("<script", "src=", "href=");
+  }
+
+  @Test
+  void reportsRunsSideBySide() throws IOException {
+    Scenario scenario = buildRun();
+    for (String routing : List.of("direct", "prophet")) {
+      history.settings.put("routing", routing);
+      RunAnalysis.analyzeRun(
+          history.writeOutputs(directory.resolve(routing), 1).get(0),
+          scenario,
+          Oracle.of(scenario),
+          1);
+    }
+
+    Path report = RunOutput.writeReport(RunOutput.findRuns(List.of(directory)), directory);
+
+    assertThat(report)
+        .content()
+        .contains(
+            "<td>routing</td><td>direct</td><td>prophet</td>",
+            "<td>50.00% (oracle 75.00%)</td>".repeat(2),
+            "<polyline");
+  }
+
+  private static JsonNode readMergeableFigures(Path output) {
+    return ((ObjectNode) Json.readFile(output.resolve("summary.json")))
+        .remove(
+            List.of(
+                "host_count",
+                "late_cause_counts",
+                "peak_copies_mean",
+                "peak_copies_max",
+                "gathering_handover_count",
+                "gathering_handover_120s_share",
+                "gathering_top_title_request_count",
+                "gathering_top_title_met_share"));
+  }
+
+  private Path analyzeRun(String name) {
+    Scenario scenario = buildRun();
+    Path output = history.writeOutputs(directory.resolve(name), 1).get(0);
+    RunVerdict verdict = RunAnalysis.analyzeRun(output, scenario, Oracle.of(scenario), 1);
+    assertThat(verdict.digest())
+        .contains("Urgent 24 h    50.00% (oracle 75.00%, ratio 0.667)", "PASSED")
+        .doesNotContain("{");
+    return output;
+  }
+
+  private Scenario buildRun() {
+    List<Contact> contacts =
+        List.of(
+            addContact(SENDER, CARRIER, 2, 20, 17),
+            addContact(CARRIER, DESTINATION, 3, 60, 0),
+            addContact(SENDER, DESTINATION, 23, 20, 18),
+            addContact(SENDER, DESTINATION, 40, 60, 0));
+    history.records.add(
+        new SessionEnded(SENDER, CARRIER, 0, 9000, 200, 5_000_000, 900, 1000, false));
+    Gathering market =
+        new Gathering(
+            "market",
+            toMicros(210),
+            toMicros(212),
+            Stream.of(SENDER, DESTINATION, CARRIER)
+                .map(device -> new Attendance(toMicros(210), toMicros(212), device, "market"))
+                .toList());
+    history.records.add(
+        new GatheringEnded("market", toMicros(210), toMicros(212), 3, toMicros(0.02), toMicros(1)));
+    history.publishFile(0, 0);
+    return history.createScenario(contacts, List.of(market), addNotes(), addRequests());
+  }
+
+  private List<Note> addNotes() {
+    Note timely = history.submitNote(1, 1);
+    history.giveTokens(1, 2, 1);
+    history.showNote(1, 3, 1);
+    history.addCommit(CARRIER, 3, createTokenChange(1, 0, TokenCause.DROPPED));
+    history.reportOutcome(1, 4, OutboxState.DELIVERED);
+    Note late = history.submitNote(2, 10);
+    history.showNote(2, 40, 2);
+    history.reportOutcome(2, 41, OutboxState.DELIVERED);
+    history.records.add(
+        new NoteSubmitted(
+            SENDER, toMicros(100), 2, DESTINATION, true, toMicros(72), 0, 0, "disk full"));
+    history.addCommit(
+        SENDER,
+        200,
+        new NoteSaved(4, DESTINATION, 1, 1, 4, true, toMicros(40), 4, BODY_DIGEST),
+        createTokenChange(4, 3, TokenCause.CREATED));
+    history.records.add(
+        new NoteSubmitted(
+            SENDER, toMicros(200), 3, DESTINATION, true, toMicros(40), BODY_DIGEST, 4, ""));
+    history.showNote(4, 210.01, 3);
+    return List.of(
+        timely,
+        late,
+        new Note(2, toMicros(100), SENDER, DESTINATION, 1, true, toMicros(72)),
+        new Note(3, toMicros(200), SENDER, DESTINATION, 1, true, toMicros(40)));
+  }
+
+  private List<FileRequest> addRequests() {
+    history.records.add(new FileSubmitted(SENDER, 0, 0, "form", TITLE, ""));
+    history.addCommit(SECOND_CARRIER, 5, new FileCompleted(TITLE, TITLE));
+    List<FileRequest> rows =
+        List.of(
+            new FileRequest(0, toMicros(210.5), DESTINATION, "form", toMicros(9)),
+            new FileRequest(1, toMicros(210.5), CARRIER, "form", toMicros(9)));
+    for (FileRequest row : rows) {
+      history.records.add(
+          new RequestSubmitted(
+              row.device(), row.timeMicros(), row.rowIndex(), TITLE, row.ttlMicros(), ""));
+      history.addCommit(
+          row.device(), 210.5, new RequestChanged(TITLE, RequestState.OPEN, row.ttlMicros()));
+    }
+    history.addCommit(
+        DESTINATION,
+        211,
+        new RequestedBytesReceived(5000),
+        new RequestChanged(TITLE, RequestState.COMPLETE, 0),
+        new FileCompleted(TITLE, TITLE));
+    history.addCommit(
+        CARRIER,
+        220,
+        new RequestedBytesReceived(7),
+        new RequestChanged(TITLE, RequestState.EXPIRED, 0));
+    return rows;
+  }
+
+  private Contact addContact(
+      int deviceA, int deviceB, double startHours, int durationSeconds, int heardAfterSeconds) {
+    long startMicros = toMicros(startHours);
+    long endMicros = startMicros + Micros.fromSeconds(durationSeconds);
+    history.records.add(
+        new ContactEnded(
+            deviceA,
+            deviceB,
+            startMicros,
+            endMicros,
+            startMicros + Micros.fromSeconds(heardAfterSeconds)));
+    return new Contact(startMicros, endMicros, deviceA, deviceB);
+  }
+}

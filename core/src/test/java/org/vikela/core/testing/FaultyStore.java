@@ -44,6 +44,14 @@ public final class FaultyStore implements Store {
     fullReported = full && reported;
   }
 
+  public boolean isFull() {
+    return full;
+  }
+
+  public boolean isCrashPending() {
+    return boundariesUntilCrash >= 0;
+  }
+
   public MemoryStore takeSnapshot() {
     return rows.takeSnapshot();
   }

@@ -31,7 +31,7 @@ final class Sweeper {
     }
     long nowMicros = kernel.getClock().getAgeMicros();
     CopyBuffer buffer = relay.buffer();
-    boolean holdsNotes = !buffer.getStreams().isEmpty() || relay.inbox().getHeldBackCount() > 0;
+
     buffer
         .listCopies(copy -> copy.getExpiryMicros() <= nowMicros && !buffer.isOwn(copy))
         .forEach(buffer::discardCopy);
@@ -39,7 +39,7 @@ final class Sweeper {
     relay.notices().getLog().dropExpired();
     boolean idle = kernel.getCommitNumber() <= previousCommitNumber;
     previousCommitNumber = kernel.getCommitNumber();
-    if (idle && (holdsNotes || relay.receipts().getLog().size() > 0)) {
+    if (idle) {
       kernel.getTransaction().requireCommit();
       previousCommitNumber++;
     }

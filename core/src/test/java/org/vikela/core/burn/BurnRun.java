@@ -1,0 +1,81 @@
+package org.vikela.core.burn;
+
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestNetwork;
+
+/** One seed's run: app calls and contacts, with or without random faults, then a progress check. */
+final class BurnRun {
+  private final World world;
+  private final TestNetwork network;
+  private final NoteWorkload notes;
+  private final FileWorkload files;
+  private final FileChecker fileChecker;
+  private final FaultInjector faults;
+  private final PromiseMonitor monitor;
+
+  BurnRun(long seed) {
+    world = new World(seed);
+    network = world.network;
+    notes = new NoteWorkload(world);
+    files = new FileWorkload(world);
+    fileChecker = new FileChecker(world, files.getTitles());
+    faults = new FaultInjector(world);
+    monitor = new PromiseMonitor(world, notes.getSubmissions(), fileChecker);
+    network.addObserver(monitor);
+  }
+
+  World getWorld() {
+    return world;
+  }
+
+  /** Most actions follow within milliseconds, so they fall inside the sessions of earlier ones. */
+  void runActions(int actionCount, boolean withFaults) {
+    for (int index = 0; index < actionCount; index++) {
+      switch (world.random.nextInt(withFaults ? 10 : 7)) {
+        case 0, 1 -> notes.sendRandomNote();
+        case 2 -> files.runRandomCall();
+        case 3, 4, 5 -> startContacts(1);
+        case 6 -> startContacts(world.random.nextInt(2, 5));
+        default -> faults.injectFault();
+      }
+      boolean idle = world.random.nextInt(4) == 0;
+      network.runFor(
+          idle
+              ? world.pickLogUniform(Micros.SECOND, Micros.DAY)
+              : world.random.nextLong(1, 150 * Micros.MILLISECOND));
+      faults.bootStoppedDevices(withFaults ? 0.4 : 1);
+    }
+  }
+
+  /** Returns a digest of every commit and frame of the run. */
+  byte[] verifyProgress() {
+    faults.stopFaults();
+    new ProgressCheck(world, notes, files, fileChecker).verifyProgress();
+    return monitor.finishTraceDigest();
+  }
+
+  /** Devices mostly meet their neighbors in index order, so that notes need carriers. */
+  private TestDevice pickPeer(TestDevice device) {
+    int index = device.getIndex() + (world.random.nextBoolean() ? 1 : -1);
+    boolean adjacent =
+        index >= 0 && index < network.getDevices().size() && world.random.nextInt(8) > 0;
+    return adjacent ? network.getDevice(index) : world.pickOtherDevice(device);
+  }
+
+  /** Links that open at one instant make handovers of notes and of custody overlap and cross. */
+  private void startContacts(int contactCount) {
+    TestDevice next = world.pickDevice();
+    for (int index = 0; index < contactCount; index++) {
+      TestDevice first = next;
+      TestDevice second = pickPeer(first);
+      network.getRadio().openLink(first, second);
+      network.getRadio().startContact(first, second);
+      long durationMicros = world.pickLogUniform(50 * Micros.MILLISECOND, Micros.MINUTE);
+      network
+          .getQueue()
+          .scheduleAfter(durationMicros, () -> network.getRadio().endContact(first, second));
+      next = second;
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package org.vikela.core.burn;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.testing.FaultyStore;
+import org.vikela.core.testing.TestRadio;
+
+/** {@code -Dburn.seeds=FIRST-LAST} selects the seeds; a failure names its seed. */
+class BurnTest {
+  private static final String DEFAULT_SEEDS = "1-100";
+  private static final int ACTION_COUNT = 150;
+  private static final int EXHAUSTIVE_ACTION_COUNT = 25;
+  private static final long EXHAUSTIVE_SEED = 3;
+
+  @Test
+  void promisesHoldUnderRandomFaults() {
+    long[] range =
+        Arrays.stream(System.getProperty("burn.seeds", DEFAULT_SEEDS).split("-", 2))
+            .mapToLong(Long::parseLong)
+            .toArray();
+    long lastSeed = range[range.length - 1];
+    Map<String, Long> eventCounts = new ConcurrentHashMap<>();
+    LongStream.rangeClosed(range[0], lastSeed)
+        .parallel()
+        .forEach(
+            seed ->
+                runSeed(seed).forEach((name, count) -> eventCounts.merge(name, count, Long::sum)));
+    System.out.println(
+        "burn seeds " + range[0] + "-" + lastSeed + ": " + new TreeMap<>(eventCounts));
+    if (lastSeed - range[0] >= 99) {
+      assertThat(eventCounts)
+          .containsKeys(
+              "inbox gap",
+              "note DELIVERED",
+              "note EXPIRED_UNCONFIRMED",
+              "note UNDELIVERABLE",
+              "copy GIVEN",
+              "tokens RECEIVED",
+              "disk swapped");
+    }
+  }
+
+  @Test
+  void promisesHoldWithCrashBeforeAndAfterEveryCommit() {
+    int deviceCount = new World(EXHAUSTIVE_SEED).network.getDevices().size();
+    int crashCount = 0;
+    for (int deviceIndex = 0; deviceIndex < deviceCount; deviceIndex++) {
+      boolean crashed = true;
+      for (int boundary = 0; crashed; boundary++) {
+        BurnRun run = new BurnRun(EXHAUSTIVE_SEED);
+        FaultyStore store = run.getWorld().network.getDevice(deviceIndex).getStore();
+        store.scheduleCrash(boundary);
+        crashed =
+            runScheduledFault(
+                run,
+                store::isCrashPending,
+                "device " + deviceIndex + ", commit boundary " + boundary);
+        crashCount += crashed ? 1 : 0;
+      }
+    }
+    assertThat(crashCount).isGreaterThan(50);
+  }
+
+  @Test
+  void promisesHoldWithCutAtEveryFrame() {
+    int frameIndex = 0;
+    for (boolean cut = true; cut; frameIndex++) {
+      BurnRun run = new BurnRun(EXHAUSTIVE_SEED);
+      TestRadio radio = run.getWorld().network.getRadio();
+      radio.scheduleCut(frameIndex);
+      cut = runScheduledFault(run, radio::isCutPending, "cut at frame " + frameIndex);
+    }
+    assertThat(frameIndex).isGreaterThan(50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void sameSeedGivesSameCommitsAndFrames(long seed) {
+    List<byte[]> digests = new ArrayList<>();
+    for (long runSeed : new long[] {seed, seed, -seed}) {
+      BurnRun run = new BurnRun(runSeed);
+      run.runActions(ACTION_COUNT, true);
+      digests.add(run.verifyProgress());
+    }
+    assertThat(digests.get(0)).isEqualTo(digests.get(1)).isNotEqualTo(digests.get(2));
+  }
+
+  private static Map<String, Long> runSeed(long seed) {
+    try {
+      BurnRun run = new BurnRun(seed);
+      run.runActions(ACTION_COUNT, true);
+      run.verifyProgress();
+      return run.getWorld().eventCounts;
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError("rerun with -Dburn.seeds=" + seed + ": " + e, e);
+    }
+  }
+
+  /** Returns whether the workload reached the scheduled fault. */
+  private static boolean runScheduledFault(
+      BurnRun run, Supplier<Boolean> isPending, String description) {
+    try {
+      run.runActions(EXHAUSTIVE_ACTION_COUNT, false);
+      boolean reached = !isPending.get();
+      run.verifyProgress();
+      return reached;
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError("seed " + EXHAUSTIVE_SEED + ", " + description + ": " + e, e);
+    }
+  }
+}

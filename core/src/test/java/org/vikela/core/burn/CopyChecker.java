@@ -1,0 +1,81 @@
+package org.vikela.core.burn;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import org.vikela.core.kernel.Fenced;
+import org.vikela.core.message.MessageInspector;
+import org.vikela.core.message.api.NoteEvent;
+import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.platform.AuditEvent;
+import org.vikela.core.platform.WriteBatch;
+import org.vikela.core.testing.TestDevice;
+
+/** Promise 4 for notes: counts the copies and tokens on every flash after every commit. */
+final class CopyChecker {
+  private final World world;
+  private final Map<TestDevice, Map<Long, Integer>> storedTokens = new HashMap<>();
+
+  CopyChecker(World world) {
+    this.world = world;
+  }
+
+  /** Also checks that the audit events, which a run's history relies on, describe the writes. */
+  void checkCommit(TestDevice device, WriteBatch batch, boolean diskSwapped) {
+    Map<Long, Integer> audited = new HashMap<>(storedTokens.getOrDefault(device, Map.of()));
+    boolean comparable = !diskSwapped;
+    for (AuditEvent event : batch.events()) {
+      if (event instanceof Fenced) {
+        audited.clear();
+        comparable = true;
+      } else if (event instanceof NoteEvent.CopyHeld held) {
+        boolean wasHeld = audited.put(held.messageId(), held.tokenCount()) != null;
+        boolean deleted = audited.remove(held.messageId(), 0);
+        world.countEvent((wasHeld && !deleted ? "tokens " : "copy ") + held.cause());
+      }
+    }
+    checkStore(device);
+    Map<Long, Integer> stored = storedTokens.getOrDefault(device, Map.of());
+    world.assertTrue(
+        !comparable || audited.equals(stored),
+        "audit events differ from the flash",
+        device,
+        audited,
+        stored);
+  }
+
+  void checkStore(TestDevice device) {
+    Map<Long, Integer> tokens = new HashMap<>();
+    MessageInspector.listCopies(device.getStore())
+        .forEach(copy -> tokens.put(copy.messageId(), copy.tokenCount()));
+    storedTokens.put(device, tokens);
+    device
+        .getStore()
+        .scan(
+            MessageTables.SEALED_NOTE,
+            (key, row) ->
+                world.assertTrue(
+                    tokens.getOrDefault(ByteBuffer.wrap(key).getLong(), 0) > 0,
+                    "a note is stored without a token",
+                    device));
+    tokens.keySet().forEach(this::checkCopyLimit);
+  }
+
+  boolean isHeld(TestDevice device, long messageId) {
+    return storedTokens.getOrDefault(device, Map.of()).containsKey(messageId);
+  }
+
+  private void checkCopyLimit(long messageId) {
+    int tokenCount = 0;
+    for (Map.Entry<TestDevice, Map<Long, Integer>> holder : storedTokens.entrySet()) {
+      if (!world.unloaded.contains(holder.getKey())) {
+        tokenCount += holder.getValue().getOrDefault(messageId, 0);
+      }
+    }
+    world.assertTrue(
+        tokenCount <= world.settings.urgentCopyLimit(),
+        "the copy limit is exceeded",
+        messageId,
+        tokenCount);
+  }
+}

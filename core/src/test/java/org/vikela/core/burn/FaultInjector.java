@@ -1,0 +1,123 @@
+package org.vikela.core.burn;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.vikela.core.identity.Roster;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.testing.TestAuthority;
+import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestNetwork;
+
+/** Starts random faults, each of which ends by itself. */
+final class FaultInjector {
+  private static final long MAX_FAULT_MICROS = 6 * Micros.HOUR;
+
+  private final World world;
+  private final TestNetwork network;
+  private final TestAuthority authority;
+  private final Map<TestDevice, List<MemoryStore>> snapshots = new HashMap<>();
+  private final List<Consumer<TestDevice>> faults = new ArrayList<>();
+
+  /** Each seed enables its own subset of faults, so that no kind masks another in every run. */
+  FaultInjector(World world) {
+    this.world = world;
+    network = world.network;
+    authority = new TestAuthority(network);
+    faults.add(device -> network.getRadio().scheduleCut(world.random.nextInt(16)));
+    addFault(4, device -> device.getStore().scheduleCrash(world.random.nextInt(6)));
+    addFault(1, TestDevice::crash);
+    addFault(1, this::pauseDevice);
+    addFault(1, this::fillDisk);
+    addFault(1, this::stepWallClock);
+    if (world.random.nextBoolean()) {
+      addFault(4, this::snapshotOrRollBack);
+      addFault(1, device -> restoreDisk(device, new MemoryStore()));
+      addFault(1, this::changeRoster);
+    }
+  }
+
+  void injectFault() {
+    world.pickFrom(faults).accept(world.pickDevice());
+  }
+
+  /** Boots each stopped device with {@code probability}. */
+  void bootStoppedDevices(double probability) {
+    for (TestDevice device : network.getDevices()) {
+      if (!device.isRunning() && (probability == 1 || world.random.nextDouble() < probability)) {
+        device.boot();
+      }
+    }
+  }
+
+  void stopFaults() {
+    network.getRadio().scheduleCut(-1);
+    network.getDevices().forEach(device -> device.getStore().scheduleCrash(-1));
+    bootStoppedDevices(1);
+    network.runFor(MAX_FAULT_MICROS + Micros.HOUR);
+  }
+
+  private void addFault(int weight, Consumer<TestDevice> fault) {
+    if (world.random.nextInt(4) > 0) {
+      faults.addAll(Collections.nCopies(weight, fault));
+    }
+  }
+
+  private void pauseDevice(TestDevice device) {
+    device.setPaused(true);
+    scheduleEnd(() -> device.setPaused(false));
+  }
+
+  private void fillDisk(TestDevice device) {
+    device.getStore().setFull(true, world.random.nextBoolean());
+    scheduleEnd(() -> device.getStore().setFull(false, false));
+  }
+
+  private void stepWallClock(TestDevice device) {
+    long stepMillis = world.random.nextLong(-30, 31) * Micros.DAY / Micros.MILLISECOND;
+    device.setWallMillis(world.random.nextInt(3) == 0 ? 0 : device.getWallMillis() + stepMillis);
+  }
+
+  private void snapshotOrRollBack(TestDevice device) {
+    List<MemoryStore> earlier = snapshots.computeIfAbsent(device, key -> new ArrayList<>());
+    if (earlier.isEmpty() || world.random.nextInt(3) == 0) {
+      earlier.add(device.getStore().takeSnapshot());
+    } else {
+      restoreDisk(device, world.pickFrom(earlier));
+    }
+  }
+
+  private void restoreDisk(TestDevice device, MemoryStore snapshot) {
+    recordDiskLoss(device);
+    device.restoreDisk(snapshot);
+  }
+
+  private void changeRoster(TestDevice device) {
+    if (world.random.nextBoolean()) {
+      recordDiskLoss(device);
+      world.replaced.add(device);
+      world.revoked.remove(device);
+      authority.replaceHandset(device);
+    } else if (world.revoked.isEmpty()) {
+      world.revoked.add(device);
+      Roster roster = authority.revokeDevice(device);
+      world.tryCall(
+          world.pickOtherDevice(device), services -> TestAuthority.importRoster(services, roster));
+    }
+  }
+
+  private void recordDiskLoss(TestDevice device) {
+    world.diskLossMicros.put(device, network.getNowMicros());
+    world.unloaded.add(device);
+  }
+
+  private void scheduleEnd(Runnable action) {
+    network
+        .getQueue()
+        .scheduleAfter(world.pickLogUniform(Micros.MILLISECOND, MAX_FAULT_MICROS), action);
+  }
+}

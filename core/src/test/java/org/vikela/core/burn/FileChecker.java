@@ -1,0 +1,140 @@
+package org.vikela.core.burn;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.vikela.core.burn.FileWorkload.Title;
+import org.vikela.core.file.FileInspector;
+import org.vikela.core.file.FileLibrary;
+import org.vikela.core.file.model.FileEvent;
+import org.vikela.core.file.model.FileId;
+import org.vikela.core.file.model.FileInfo;
+import org.vikela.core.file.model.FileState;
+import org.vikela.core.file.model.StoredFile;
+import org.vikela.core.kernel.RequestRejectedException;
+import org.vikela.core.platform.AuditEvent;
+import org.vikela.core.platform.WriteBatch;
+import org.vikela.core.testing.TestDevice;
+
+/** Promises 1, 2, 4 and 5 for files. */
+final class FileChecker {
+  private final World world;
+  private final List<Title> titles;
+  private final Map<TestDevice, Set<FileId>> wholeFiles = new HashMap<>();
+  private final Map<TestDevice, Map<FileId, FileState>> checkedStates = new HashMap<>();
+
+  FileChecker(World world, List<Title> titles) {
+    this.world = world;
+    this.titles = titles;
+  }
+
+  void onDiskSwapped(TestDevice device) {
+    wholeFiles.put(device, listWholeFiles(device));
+    checkedStates.remove(device);
+  }
+
+  void checkCommit(TestDevice device, WriteBatch batch) {
+    Set<FileId> whole = listWholeFiles(device);
+    Set<FileId> previous = Objects.requireNonNullElse(wholeFiles.put(device, whole), Set.of());
+    for (Title title : titles) {
+      if (previous.contains(title.id) && !whole.contains(title.id) && isLive(title)) {
+        checkEviction(device, title, batch);
+      }
+    }
+    for (AuditEvent event : batch.events()) {
+      if (event instanceof FileEvent.CustodyChanged changed) {
+        world.countEvent(changed.custody() ? "custody taken" : "custody released");
+      }
+    }
+  }
+
+  /** Reads each title whose state changed: the app gets the published bytes or a refusal. */
+  void checkContent(TestDevice device, FileLibrary files) {
+    Map<FileId, FileState> states = checkedStates.computeIfAbsent(device, key -> new HashMap<>());
+    for (Title title : titles) {
+      FileInfo info = files.findFile(title.id);
+      if (info == null || states.put(title.id, info.state()) == info.state()) {
+        continue;
+      }
+      world.countEvent("file " + info.state());
+      switch (info.state()) {
+        case COMPLETE, SAVED ->
+            world.assertTrue(
+                Arrays.equals(readFile(files, title), title.content),
+                "the content differs",
+                device,
+                title);
+        case UNKNOWN, AVAILABLE, PARTIAL ->
+            assertThatThrownBy(() -> files.readContent(title.id, 0, 1))
+                .isInstanceOf(RequestRejectedException.class);
+        case EXPIRED, WITHDRAWN, REPLACED ->
+            world.assertTrue(!isLive(title), "a live title has ended", device, title, info);
+      }
+    }
+  }
+
+  /** A title also ends when its publisher's key does. */
+  boolean isLive(Title title) {
+    return world.network.getNowMicros() < title.endMicros
+        && !world.revoked.contains(title.publisher)
+        && !world.replaced.contains(title.publisher);
+  }
+
+  boolean isWhole(TestDevice device, Title title) {
+    return !world.unloaded.contains(device)
+        && wholeFiles.getOrDefault(device, Set.of()).contains(title.id);
+  }
+
+  private void checkEviction(TestDevice device, Title title, WriteBatch batch) {
+    world.countEvent("file evicted");
+    List<TestDevice> devices = world.network.getDevices();
+    world.assertTrue(
+        !device.equals(title.publisher) || world.hasLostDiskSince(device, title.publishedMicros),
+        "the publisher dropped a saved file",
+        title);
+    world.assertTrue(
+        devices.stream()
+            .anyMatch(
+                other ->
+                    isWhole(other, title) || world.hasLostDiskSince(other, title.publishedMicros)),
+        "the last copy was dropped",
+        device,
+        title);
+    world.assertTrue(
+        batch.events().stream()
+            .anyMatch(
+                event ->
+                    event instanceof FileEvent.CopyLost lost
+                        && lost.id().equals(title.id)
+                        && lost.freeBytes() < lost.requiredBytes()),
+        "a copy was dropped although there was free space",
+        device,
+        title);
+  }
+
+  private static byte[] readFile(FileLibrary files, Title title) {
+    ByteBuffer content = ByteBuffer.allocate(title.content.length);
+    byte[] part;
+    do {
+      part =
+          Objects.requireNonNull(
+              files.readContent(title.id, content.position(), content.capacity()));
+      content.put(part);
+    } while (part.length > 0);
+    return content.array();
+  }
+
+  private static Set<FileId> listWholeFiles(TestDevice device) {
+    return FileInspector.listFiles(device.getStore()).stream()
+        .filter(StoredFile::complete)
+        .map(StoredFile::id)
+        .collect(Collectors.toSet());
+  }
+}

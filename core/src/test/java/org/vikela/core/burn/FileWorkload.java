@@ -1,0 +1,99 @@
+package org.vikela.core.burn;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.vikela.core.file.model.FileId;
+import org.vikela.core.file.model.PublishOptions;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.testing.TestDevice;
+
+/** Publishes, requests and withdraws files that together exceed one cache. */
+final class FileWorkload {
+  static final long CACHE_BYTES = 100_000;
+
+  private static final int MAX_FILE_BYTES = 60_000;
+
+  /** A title whose publication was confirmed. It is live until {@code endMicros}. */
+  static final class Title {
+    final FileId id;
+    final byte[] content;
+    final TestDevice publisher;
+    final long publishedMicros;
+    long endMicros;
+
+    Title(FileId id, byte[] content, TestDevice publisher, long publishedMicros, long ttlMicros) {
+      this.id = id;
+      this.content = content;
+      this.publisher = publisher;
+      this.publishedMicros = publishedMicros;
+      endMicros =
+          ttlMicros == PublishOptions.NO_EXPIRY ? Long.MAX_VALUE : publishedMicros + ttlMicros;
+    }
+
+    @Override
+    public String toString() {
+      return "title "
+          + id
+          + " of "
+          + publisher
+          + ", live from "
+          + publishedMicros
+          + " to "
+          + endMicros;
+    }
+  }
+
+  private final World world;
+  private final List<Title> titles = new ArrayList<>();
+
+  FileWorkload(World world) {
+    this.world = world;
+  }
+
+  List<Title> getTitles() {
+    return titles;
+  }
+
+  void runRandomCall() {
+    int choice = world.random.nextInt(12);
+    if (choice < 3 || titles.isEmpty()) {
+      publishFile(world.pickDevice());
+      return;
+    }
+    Title title = world.pickFrom(titles);
+    if (choice == 3) {
+      title.endMicros = Math.min(title.endMicros, world.network.getNowMicros());
+      world.tryCall(title.publisher, services -> services.files().withdrawFile(title.id));
+    } else {
+      requestFile(
+          world.pickDevice(),
+          title,
+          world.pickLogUniform(Micros.HOUR, NoteWorkload.MAX_TTL_MICROS));
+    }
+  }
+
+  void requestFile(TestDevice device, Title title, long ttlMicros) {
+    world.tryCall(device, services -> services.files().requestFile(title.id, ttlMicros));
+  }
+
+  private void publishFile(TestDevice publisher) {
+    byte[] content = new byte[world.random.nextInt(MAX_FILE_BYTES / 4, MAX_FILE_BYTES)];
+    world.random.nextBytes(content);
+    long ttlMicros =
+        world.random.nextInt(3) > 0
+            ? PublishOptions.NO_EXPIRY
+            : world.pickLogUniform(Micros.HOUR, NoteWorkload.MAX_TTL_MICROS);
+    PublishOptions options = new PublishOptions("form", ttlMicros, content.length, null);
+    long nowMicros = world.network.getNowMicros();
+    world
+        .tryCall(
+            publisher,
+            services -> {
+              long uploadId = services.files().beginPublish(options);
+              services.files().appendPublish(uploadId, content);
+              return services.files().finishPublish(uploadId);
+            })
+        .ifPresent(
+            info -> titles.add(new Title(info.id(), content, publisher, nowMicros, ttlMicros)));
+  }
+}

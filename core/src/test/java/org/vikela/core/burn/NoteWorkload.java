@@ -1,0 +1,63 @@
+package org.vikela.core.burn;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.OutboxEntry;
+import org.vikela.core.message.api.Priority;
+import org.vikela.core.testing.TestDevice;
+
+/** Sends notes of mixed sizes, priorities and lifetimes. A body starts with its serial. */
+final class NoteWorkload {
+  static final long MAX_TTL_MICROS = 4 * Micros.DAY;
+
+  private final World world;
+  private final List<Submission> submissions = new ArrayList<>();
+
+  NoteWorkload(World world) {
+    this.world = world;
+  }
+
+  List<Submission> getSubmissions() {
+    return submissions;
+  }
+
+  /** Most notes continue an existing stream, so that they can overtake each other. */
+  void sendRandomNote() {
+    long ttlMicros =
+        world.random.nextBoolean()
+            ? MAX_TTL_MICROS
+            : world.pickLogUniform(Micros.SECOND, MAX_TTL_MICROS);
+    if (submissions.isEmpty() || world.random.nextInt(4) == 0) {
+      TestDevice sender = world.pickDevice();
+      sendNote(sender, world.pickOtherDevice(sender), ttlMicros);
+    } else {
+      Submission earlier = world.pickFrom(submissions);
+      sendNote(earlier.sender, earlier.destination, ttlMicros);
+    }
+  }
+
+  Submission sendNote(TestDevice sender, TestDevice destination, long ttlMicros) {
+    int serial = submissions.size();
+    byte[] body =
+        new byte[(int) world.pickLogUniform(2L * Integer.BYTES, NoteRequest.MAX_BODY_BYTES)];
+    world.random.nextBytes(body);
+    ByteBuffer.wrap(body).putInt(serial);
+    Priority priority = world.random.nextInt(3) == 0 ? Priority.URGENT : Priority.ROUTINE;
+    NoteRequest request =
+        new NoteRequest(destination.getDeviceId(), body, priority, ttlMicros, "", "key-" + serial);
+    Submission submission =
+        new Submission(serial, sender, destination, request, world.network.getNowMicros());
+    submissions.add(submission);
+    Optional<OutboxEntry> answer =
+        world.tryCall(sender, services -> services.messages().send(request));
+    if (answer.isPresent() && submission.entry == null) {
+      submission.entry = answer.get();
+      submission.observedMicros = submission.submittedMicros;
+    }
+    return submission;
+  }
+}

@@ -1,0 +1,107 @@
+package org.vikela.core.burn;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.vikela.core.burn.FileWorkload.Title;
+import org.vikela.core.file.model.FileInfo;
+import org.vikela.core.file.model.RequestState;
+import org.vikela.core.kernel.DeviceSettings;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.MessageInspector;
+import org.vikela.core.message.api.OutboxState;
+import org.vikela.core.message.api.StoredCopy;
+import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestSettings;
+
+/** After the faults stop: what can be delivered is, everything else is reported, nothing stays. */
+record ProgressCheck(World world, NoteWorkload notes, FileWorkload files, FileChecker fileChecker) {
+  /** Covers the age that the drift margin withholds, and the sweep interval. */
+  private static final long SETTLE_MICROS = NoteWorkload.MAX_TTL_MICROS + Micros.DAY;
+
+  void verifyProgress() {
+    enlargeCaches();
+    List<Submission> live =
+        notes.getSubmissions().stream()
+            .filter(note -> note.hasState(OutboxState.SAVED) && isBetweenEnrolled(note))
+            .filter(note -> note.getExpiryMicros() > world.network.getNowMicros() + Micros.HOUR)
+            .toList();
+    meetAllPairs();
+    verifyRequestsComplete();
+    world.network.runFor(SETTLE_MICROS);
+    meetAllPairs();
+    for (Submission note : live) {
+      world.assertTrue(
+          note.hasState(OutboxState.DELIVERED) || note.hasState(OutboxState.UNDELIVERABLE),
+          "a live note was not confirmed after its sender met its destination",
+          note);
+    }
+    notes
+        .getSubmissions()
+        .forEach(
+            note ->
+                world.assertTrue(!note.hasState(OutboxState.SAVED), "a note has no outcome", note));
+    world.network.getDevices().forEach(this::verifyNothingPending);
+    verifyStreamsWork();
+  }
+
+  private void enlargeCaches() {
+    DeviceSettings settings = world.settings;
+    for (TestDevice device : world.network.getDevices()) {
+      device.setSettings(
+          TestSettings.create(settings.policies().routing(), settings.urgentCopyLimit()));
+      device.boot();
+    }
+  }
+
+  private void verifyRequestsComplete() {
+    TestDevice requester = world.pickFrom(world.listEnrolled());
+    List<Title> available =
+        files.getTitles().stream()
+            .filter(title -> fileChecker.isLive(title) && title.endMicros == Long.MAX_VALUE)
+            .filter(
+                title ->
+                    world.listEnrolled().stream()
+                        .anyMatch(holder -> fileChecker.isWhole(holder, title)))
+            .toList();
+    available.forEach(title -> files.requestFile(requester, title, Micros.DAY));
+    meetAllPairs();
+    for (Title title : available) {
+      world.assertTrue(
+          fileChecker.isWhole(requester, title), "a transfer is stuck", requester, title);
+    }
+  }
+
+  private void verifyNothingPending(TestDevice device) {
+    List<StoredCopy> copies = MessageInspector.listCopies(device.getStore());
+    world.assertTrue(copies.isEmpty(), "copies outlived every expiry", device, copies);
+    for (FileInfo info : device.read(services -> services.files().listFiles())) {
+      world.assertTrue(
+          info.requestState() != RequestState.OPEN, "a request has no outcome", device, info);
+    }
+  }
+
+  private void verifyStreamsWork() {
+    Set<List<TestDevice>> streams = new HashSet<>();
+    for (Submission note : List.copyOf(notes.getSubmissions())) {
+      if (isBetweenEnrolled(note) && streams.add(List.of(note.sender, note.destination))) {
+        Submission probe = notes.sendNote(note.sender, note.destination, Micros.DAY);
+        world.network.runSessions(note.sender, note.destination);
+        world.assertTrue(probe.hasState(OutboxState.DELIVERED), "a stream is stuck", probe);
+      }
+    }
+  }
+
+  private boolean isBetweenEnrolled(Submission note) {
+    return !world.revoked.contains(note.sender) && !world.revoked.contains(note.destination);
+  }
+
+  private void meetAllPairs() {
+    List<TestDevice> devices = world.listEnrolled();
+    for (int first = 0; first < devices.size(); first++) {
+      for (int second = 0; second < first; second++) {
+        world.network.runSessions(devices.get(first), devices.get(second));
+      }
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package org.vikela.core.burn;
+
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.OutboxEntry;
+import org.vikela.core.message.api.OutboxState;
+import org.vikela.core.testing.TestDevice;
+
+/** A note that an app tried to send, and what has been observed of it. */
+final class Submission {
+  final int serial;
+  final TestDevice sender;
+  final TestDevice destination;
+  final NoteRequest request;
+  final long submittedMicros;
+
+  /** The latest outbox entry that the sender's app saw, and when; null until it is saved. */
+  @Nullable OutboxEntry entry;
+
+  long observedMicros;
+  boolean shown;
+
+  /** Whether a disk fault removed the note from the sender's outbox. */
+  boolean erased;
+
+  Submission(
+      int serial,
+      TestDevice sender,
+      TestDevice destination,
+      NoteRequest request,
+      long submittedMicros) {
+    this.serial = serial;
+    this.sender = sender;
+    this.destination = destination;
+    this.request = request;
+    this.submittedMicros = submittedMicros;
+  }
+
+  long getExpiryMicros() {
+    return submittedMicros + request.ttlMicros();
+  }
+
+  boolean hasState(OutboxState state) {
+    return entry != null && !erased && entry.state() == state;
+  }
+
+  @Override
+  public String toString() {
+    return "note "
+        + serial
+        + " from "
+        + sender
+        + " at "
+        + submittedMicros
+        + " us, shown "
+        + shown
+        + ", "
+        + entry;
+  }
+}

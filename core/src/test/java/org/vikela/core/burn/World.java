@@ -1,0 +1,102 @@
+package org.vikela.core.burn;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.vikela.core.Services;
+import org.vikela.core.kernel.DeviceSettings;
+import org.vikela.core.kernel.Policies;
+import org.vikela.core.kernel.RequestRejectedException;
+import org.vikela.core.platform.StoreFullException;
+import org.vikela.core.testing.FaultyStore;
+import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestNetwork;
+import org.vikela.core.testing.TestSettings;
+
+/** One run's network and random source, and the ground truth about its faults. */
+final class World {
+  private static final List<Integer> COPY_LIMITS = List.of(2, 2, 3, 4, 6, 16);
+  private static final List<String> ROUTERS =
+      List.of(Policies.OWN, Policies.OWN, "spray-and-wait", "spray-and-focus", "prophet");
+
+  final SplittableRandom random;
+  final DeviceSettings settings;
+  final TestNetwork network;
+
+  /** The true time of each device's latest wipe, rollback or replacement. */
+  final Map<TestDevice, Long> diskLossMicros = new HashMap<>();
+
+  /** Devices whose disk was swapped and which have not loaded it yet. */
+  final Set<TestDevice> unloaded = new HashSet<>();
+
+  final Set<TestDevice> revoked = new HashSet<>();
+  final Set<TestDevice> replaced = new HashSet<>();
+
+  /** How often each kind of event occurred; shows that the seeds reach the cases they should. */
+  final Map<String, Long> eventCounts = new TreeMap<>();
+
+  World(long seed) {
+    random = new SplittableRandom(seed);
+    settings =
+        TestSettings.create(pickFrom(ROUTERS), pickFrom(COPY_LIMITS), FileWorkload.CACHE_BYTES);
+    network = new TestNetwork(random.nextLong(), random.nextInt(3, 9), settings);
+  }
+
+  <T> T pickFrom(List<T> options) {
+    return options.get(random.nextInt(options.size()));
+  }
+
+  TestDevice pickDevice() {
+    return pickFrom(network.getDevices());
+  }
+
+  TestDevice pickOtherDevice(TestDevice excluded) {
+    int deviceCount = network.getDevices().size();
+    return network.getDevice((excluded.getIndex() + random.nextInt(1, deviceCount)) % deviceCount);
+  }
+
+  /** Returns a value that is uniform on a logarithmic scale. */
+  long pickLogUniform(long minimum, long maximum) {
+    return (long)
+        Math.exp(random.nextDouble(Math.log((double) minimum), Math.log((double) maximum)));
+  }
+
+  List<TestDevice> listEnrolled() {
+    return network.getDevices().stream().filter(device -> !revoked.contains(device)).toList();
+  }
+
+  boolean hasLostDiskSince(TestDevice device, long startMicros) {
+    return diskLossMicros.getOrDefault(device, -1L) >= startMicros;
+  }
+
+  /** Returns the answer to an app's call, or nothing if the device is down, full or refuses. */
+  <T> Optional<T> tryCall(TestDevice device, Function<Services, T> action) {
+    try {
+      return device.isRunning() && !device.isPaused()
+          ? Optional.of(device.call(action))
+          : Optional.empty();
+    } catch (FaultyStore.CrashException | StoreFullException | RequestRejectedException e) {
+      countEvent("call failed with " + e.getClass().getSimpleName());
+      return Optional.empty();
+    }
+  }
+
+  void countEvent(String name) {
+    eventCounts.merge(name, 1L, Long::sum);
+  }
+
+  /** Fails the run unless {@code condition} holds; formats the message only then. */
+  void assertTrue(boolean condition, String violation, Object... subjects) {
+    if (!condition) {
+      throw new AssertionError(
+          violation + " at " + network.getNowMicros() + " us: " + Arrays.toString(subjects));
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package org.vikela.core.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.vikela.core.testing.TestApp.getState;
+import static org.vikela.core.testing.TestApp.getTokenCount;
+import static org.vikela.core.testing.TestApp.readTexts;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.vikela.core.kernel.Fenced;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.OutboxEntry;
+import org.vikela.core.message.api.OutboxState;
+import org.vikela.core.message.api.UndeliverableReason;
+import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.testing.TestApp;
+
+class FencingTest extends NoteFixture {
+  @Test
+  void restoredSenderRevivesNoTokenAndReusesNoSequence() {
+    long firstId = sendNote("first");
+    MemoryStore snapshot = sender.getStore().takeSnapshot();
+    sendNote("erased");
+    network.runSessions(sender, carrier);
+    restoreAndBoot(sender, snapshot);
+    assertThat(getTokenCount(sender, firstId)).isOne();
+    OutboxEntry next = TestApp.getOutboxEntry(sender, sendNote("next"));
+    assertThat(next.incarnation()).isGreaterThan(1);
+    assertThat(next.sequence()).isOne();
+    network.runSessions(carrier, destination, sender);
+    assertThat(readTexts(destination)).containsExactly("first", "erased", "next");
+    assertThat(getState(sender, firstId)).isEqualTo(OutboxState.DELIVERED);
+  }
+
+  @Test
+  void restoredCarrierDropsItsCopies() {
+    long messageId = sendNote("referral");
+    network.runSessions(sender, carrier);
+    MemoryStore snapshot = carrier.getStore().takeSnapshot();
+    network.runSessions(carrier, secondCarrier);
+    restoreAndBoot(carrier, snapshot);
+    assertThat(getTokenCount(carrier, messageId)).isZero();
+  }
+
+  @Test
+  void wipedDestinationShowsNothingTwiceAndSenderLearnsThroughCarriers() {
+    long messageId = sendNote("shown once");
+    network.runSessions(secondCarrier, sender, carrier, destination);
+    restoreAndBoot(destination, new MemoryStore());
+    restoreAndBoot(carrier, new MemoryStore());
+    network.runSessions(destination, secondCarrier, carrier, sender);
+    assertThat(readTexts(destination)).isEmpty();
+    assertThat(TestApp.getOutboxEntry(sender, messageId).reason())
+        .isEqualTo(UndeliverableReason.DESTINATION_RESET);
+    sendNote("sent again");
+    network.runSessions(sender, carrier, destination);
+    assertThat(readTexts(destination)).containsExactly("sent again");
+  }
+
+  @Test
+  void restoredDestinationDropsHeldBackNote() {
+    sendNoteWithoutSpareTokens("first", Micros.HOUR);
+    sendNote("second");
+    network.runSessions(sender, carrier, destination);
+    MemoryStore snapshot = destination.getStore().takeSnapshot();
+    network.runSessions(sender, destination);
+    restoreAndBoot(destination, snapshot);
+    network.runFor(Micros.DAY);
+    assertThat(readTexts(destination)).isEmpty();
+  }
+
+  @Test
+  void peerRevealsRollbackOfBothStoreAndCounter() {
+    MemoryStore snapshot = destination.getStore().takeSnapshot();
+    long counter = destination.getCounter().read();
+    sendNote("shown once");
+    network.runSessions(sender, carrier, destination, secondCarrier, sender);
+    network.runFor(Micros.HOUR);
+    destination.getCounter().write(counter);
+    restoreAndBoot(destination, snapshot);
+    List<Fenced> fencings = recordEvents(Fenced.class);
+    network.runSessions(secondCarrier, destination, sender);
+    assertThat(fencings).hasSize(1);
+    assertThat(readTexts(destination)).isEmpty();
+  }
+}

@@ -1,0 +1,106 @@
+package org.vikela.core.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.vikela.core.testing.TestApp.getState;
+import static org.vikela.core.testing.TestApp.readTexts;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.vikela.core.message.api.NoteContent;
+import org.vikela.core.message.api.OutboxState;
+import org.vikela.core.message.incarnation.Announcement;
+import org.vikela.core.message.note.NoteCipher;
+import org.vikela.core.message.note.NoteHeader;
+import org.vikela.core.message.note.ReceiptHash;
+import org.vikela.core.message.note.SealedNote;
+import org.vikela.core.testing.TestDevice;
+import org.vikela.core.wire.ByteWriter;
+
+class HostileCarrierTest extends NoteFixture {
+  private static final String TEXT = "patient has a fever of 39.5";
+
+  @Test
+  void carrierCannotReadNote() {
+    long messageId = sendNote(TEXT);
+    network.runSessions(sender, carrier);
+    byte[] stored = ScriptedPeer.readSealedNote(carrier, messageId);
+    assertThat(new String(stored, StandardCharsets.ISO_8859_1)).doesNotContain("fever");
+    assertThat(canOpen(carrier, stored)).isFalse();
+    assertThat(canOpen(destination, stored)).isTrue();
+  }
+
+  @Test
+  void noteAlteredAtAnyByteIsNotShownAndDoesNotBlockTheOriginal() {
+    byte[] original = ScriptedPeer.readSealedNote(sender, sendNote(TEXT));
+    for (int index = 0; index < original.length; index++) {
+      byte[] altered = original.clone();
+      altered[index] ^= 1;
+      new ScriptedPeer(network, carrier).addTransfer(altered, 0).runSession(destination);
+    }
+    assertThat(readTexts(destination)).isEmpty();
+    new ScriptedPeer(network, carrier)
+        .addTransfer(original, 0)
+        .addTransfer(original, 0)
+        .runSession(destination);
+    assertThat(readTexts(destination)).containsExactly(TEXT);
+  }
+
+  @Test
+  void carrierCannotSealNoteInSendersName() {
+    NoteHeader header =
+        SealedNote.decode(ScriptedPeer.readSealedNote(sender, sendNote(TEXT))).header();
+    byte[] content = new NoteContent("", new byte[1]).encode();
+    SealedNote forged =
+        createCipher(carrier).seal(header, destination.getIdentity().getMember(), content);
+    new ScriptedPeer(network, carrier).addTransfer(forged.bytes(), 0).runSession(destination);
+    assertThat(readTexts(destination)).isEmpty();
+  }
+
+  @Test
+  void carrierCannotForgeReceiptFromAnyPartOfNote() {
+    long messageId = sendNote(TEXT);
+    byte[] note = ScriptedPeer.readSealedNote(sender, messageId);
+    ScriptedPeer forger = new ScriptedPeer(network, carrier);
+    for (int offset = 0; offset < note.length; offset++) {
+      forger.addReceipt(
+          Arrays.copyOfRange(note, offset, offset + ReceiptHash.RECEIPT_BYTES), sender);
+    }
+    forger.runSession(sender);
+    assertThat(getState(sender, messageId)).isEqualTo(OutboxState.SAVED);
+    byte[] genuine = Objects.requireNonNull(openNote(destination, note)).receipt();
+    forger.addReceipt(genuine, sender).runSession(sender);
+    assertThat(getState(sender, messageId)).isEqualTo(OutboxState.DELIVERED);
+  }
+
+  @Test
+  void carrierCannotForgeAnnouncement() {
+    long messageId = sendNote(TEXT);
+    byte[] claim =
+        new ByteWriter().writeVarint(destination.getIndex()).writeVarint(7).toByteArray();
+    for (TestDevice signer : List.of(carrier, destination)) {
+      assertThat(getState(sender, messageId)).isEqualTo(OutboxState.SAVED);
+      byte[] signature = signer.getIdentity().keys().sign("vikela incarnation", claim);
+      new ScriptedPeer(network, carrier)
+          .addAnnouncement(new Announcement(destination.getIndex(), 7, signature))
+          .runSession(sender);
+    }
+    assertThat(getState(sender, messageId)).isEqualTo(OutboxState.UNDELIVERABLE);
+  }
+
+  private boolean canOpen(TestDevice device, byte[] note) {
+    return openNote(device, note) != null;
+  }
+
+  private NoteCipher.@Nullable Plaintext openNote(TestDevice device, byte[] note) {
+    return createCipher(device).open(SealedNote.decode(note), sender.getIdentity().getMember());
+  }
+
+  private static NoteCipher createCipher(TestDevice device) {
+    return device.read(
+        services -> new NoteCipher(services.membership(), services.kernel().getEntropy()));
+  }
+}

@@ -1,0 +1,85 @@
+package org.vikela.core.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.vikela.core.testing.TestApp.getTokenCount;
+import static org.vikela.core.testing.TestApp.readTexts;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.vikela.core.identity.SeededProgram;
+import org.vikela.core.message.api.UndeliverableReason;
+import org.vikela.core.platform.Frame;
+import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestAuthority;
+import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestNetwork;
+
+class RevocationTest extends NoteFixture {
+  private final TestAuthority authority = new TestAuthority(network);
+
+  @Test
+  void revocationSpreadsAndSenderReportsUndeliverable() {
+    long messageId = sendNote("referral");
+    network.runSessions(sender, carrier);
+    authority.revokeDevice(destination, secondCarrier);
+    network.runSessions(secondCarrier, carrier, sender);
+    assertThat(TestApp.getOutboxEntry(sender, messageId).reason())
+        .isEqualTo(UndeliverableReason.DESTINATION_REVOKED);
+    assertThat(countTokens(messageId)).isZero();
+    assertThatThrownBy(() -> sendNote("another")).hasMessageContaining("has been revoked");
+  }
+
+  @Test
+  void replacementReceivesOnlyNotesSealedForIt() {
+    long messageId = sendNote("for the lost handset");
+    authority.replaceHandset(destination);
+    network.runSessions(destination, carrier, sender);
+    assertThat(TestApp.getOutboxEntry(sender, messageId).reason())
+        .isEqualTo(UndeliverableReason.DESTINATION_REPLACED);
+    sendNote("for the new handset");
+    network.runSessions(sender, carrier, destination);
+    assertThat(readTexts(destination)).containsExactly("for the new handset");
+  }
+
+  @Test
+  void destinationRefusesNoteOfRevokedSender() {
+    byte[] note = ScriptedPeer.readSealedNote(sender, sendNote("from a stolen handset"));
+    authority.revokeDevice(sender, destination);
+    new ScriptedPeer(network, carrier).addTransfer(note, 0).runSession(destination);
+    assertThat(readTexts(destination)).isEmpty();
+  }
+
+  @Test
+  void newlyEnrolledDeviceSendsThroughCarrierWithOlderRoster() {
+    TestDevice newcomer = authority.enrollDevice(SETTINGS);
+    TestApp.sendNote(newcomer, destination, "hello");
+    network.runSessions(newcomer, carrier, destination);
+    assertThat(readTexts(destination)).containsExactly("hello");
+  }
+
+  @Test
+  void revokedPeerGetsNothing() {
+    authority.revokeDevice(carrier, sender);
+    assertNoSessionWith(carrier);
+  }
+
+  @Test
+  void unenrolledPeerGetsNothing() {
+    SeededProgram otherProgram =
+        new SeededProgram(
+            2, List.of(TestNetwork.createEnrolment(0), TestNetwork.createEnrolment(1)));
+    assertNoSessionWith(network.addDevice(otherProgram.getIdentity(1), SETTINGS, 2));
+  }
+
+  private void assertNoSessionWith(TestDevice peer) {
+    long messageId = sendNote("referral");
+    List<Frame> frames = recordFramesTo(peer);
+    network.runSessions(sender, peer, sender);
+    assertThat(frames)
+        .as("two hellos and an undecryptable confirmation at most")
+        .hasSizeBetween(1, 3);
+    assertThat(frames).allMatch(frame -> frame.bytes().length < 48);
+    assertThat(getTokenCount(sender, messageId)).isEqualTo(COPY_LIMIT - 1);
+  }
+}

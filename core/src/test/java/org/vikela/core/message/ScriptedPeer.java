@@ -1,0 +1,91 @@
+package org.vikela.core.message;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.vikela.core.message.incarnation.Announcement;
+import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.message.relay.Reply;
+import org.vikela.core.session.Channel;
+import org.vikela.core.session.Conversation;
+import org.vikela.core.session.Session;
+import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestNetwork;
+import org.vikela.core.wire.ByteWriter;
+
+/** An enrolled device whose message channel sends hand-built messages in the documented format. */
+final class ScriptedPeer {
+  private static final int START = 0;
+  private static final int OFFER = 1;
+  private static final int ANSWER = 2;
+  private static final int TRANSFER = 3;
+  private static final int RESULT = 4;
+  private static final int ANNOUNCEMENT = 6;
+  private static final int RUMORS = 9;
+
+  private final TestNetwork network;
+  private final TestDevice device;
+  private final List<ByteWriter> script = new ArrayList<>();
+  private int refusalCount;
+
+  ScriptedPeer(TestNetwork network, TestDevice device) {
+    this.network = network;
+    this.device = device;
+    script.add(new ByteWriter().writeByte(START).writeVarint(1));
+  }
+
+  static byte[] readSealedNote(TestDevice holder, long messageId) {
+    byte[] row =
+        holder.getStore().get(MessageTables.SEALED_NOTE, MessageTables.encodeKey(messageId));
+    return Objects.requireNonNull(row).clone();
+  }
+
+  ScriptedPeer addTransfer(byte[] sealedNote, int tokenCount) {
+    ByteWriter message = new ByteWriter().writeByte(TRANSFER).writeBoolean(false);
+    script.add(message.writeVarint(tokenCount * 4L + 1).writeVarint(0).writeBytes(sealedNote));
+    return this;
+  }
+
+  ScriptedPeer addReceipt(byte[] receipt, TestDevice target) {
+    ByteWriter message = new ByteWriter().writeByte(RUMORS).writeVarint(0).writeBytes(receipt);
+    script.add(message.writeVarint(target.getIndex()).writeByte(0));
+    return this;
+  }
+
+  ScriptedPeer addAnnouncement(Announcement announcement) {
+    script.add(announcement.write(new ByteWriter().writeByte(ANNOUNCEMENT)));
+    return this;
+  }
+
+  /** Accepts the offer of one note, then refuses its transfer {@code count} times. */
+  ScriptedPeer refuseTransfer(int count) {
+    refusalCount = count;
+    return this;
+  }
+
+  void runSession(TestDevice peer) {
+    device.call(
+        services -> {
+          services.sessions().register(Channel.MESSAGE, this::openConversation);
+          return services;
+        });
+    network.runSessions(device, peer);
+  }
+
+  private Conversation openConversation(Session session) {
+    script.forEach(message -> session.send(Channel.MESSAGE, message));
+    return message -> {
+      int type = message.readByte();
+      if (type == OFFER && refusalCount > 0) {
+        ByteWriter answer = new ByteWriter().writeByte(ANSWER);
+        Reply.ACCEPTED.write(answer);
+        session.send(Channel.MESSAGE, answer);
+      }
+      for (int count = 0; type == TRANSFER && count < refusalCount; count++) {
+        ByteWriter result = new ByteWriter().writeByte(RESULT).writeVarint(0).writeVarint(0);
+        Reply.REFUSED.write(result);
+        session.send(Channel.MESSAGE, result);
+      }
+    };
+  }
+}

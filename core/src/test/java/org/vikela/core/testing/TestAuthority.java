@@ -1,0 +1,58 @@
+package org.vikela.core.testing;
+
+import org.vikela.core.Services;
+import org.vikela.core.identity.Hashes;
+import org.vikela.core.identity.Identity;
+import org.vikela.core.identity.PrivateKeys;
+import org.vikela.core.identity.ProgramAuthority;
+import org.vikela.core.identity.Roster;
+import org.vikela.core.kernel.DeviceSettings;
+import org.vikela.core.wire.ByteWriter;
+
+/** Changes the roster of a {@link TestNetwork}. A change spreads from the device that is told. */
+public final class TestAuthority {
+  private final TestNetwork network;
+  private final ProgramAuthority authority;
+
+  public TestAuthority(TestNetwork network) {
+    this.network = network;
+    authority = network.getProgram().createAuthority();
+  }
+
+  public void revokeDevice(TestDevice device, TestDevice informed) {
+    Roster roster = revokeDevice(device);
+    informed.call(services -> importRoster(services, roster));
+  }
+
+  /** Returns the roster with the revocation, which no device has yet. */
+  public Roster revokeDevice(TestDevice device) {
+    authority.revoke(device.getDeviceId());
+    return authority.getRoster();
+  }
+
+  /** Returns the device's roster version after the import. */
+  public static int importRoster(Services services, Roster roster) {
+    services.membership().importRoster(roster);
+    return services.membership().getVersion();
+  }
+
+  /** Gives {@code device}'s address to a new handset, and boots it. */
+  public void replaceHandset(TestDevice device) {
+    PrivateKeys keys = createKeys();
+    authority.replace(device.getIdentity().getMember().enrolment(), keys.getPublicKeys());
+    device.replaceHandset(new Identity(authority.getRoster(), device.getIndex(), keys));
+    device.boot();
+  }
+
+  public TestDevice enrollDevice(DeviceSettings settings) {
+    int index = network.getDevices().size();
+    PrivateKeys keys = createKeys();
+    authority.enroll(TestNetwork.createEnrolment(index), keys.getPublicKeys());
+    return network.addDevice(new Identity(authority.getRoster(), index, keys), settings, index);
+  }
+
+  private PrivateKeys createKeys() {
+    byte[] version = new ByteWriter().writeInt(authority.getRoster().getVersion()).toByteArray();
+    return new PrivateKeys(Hashes.computeSha256(version));
+  }
+}

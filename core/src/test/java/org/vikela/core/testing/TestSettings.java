@@ -1,0 +1,23 @@
+package org.vikela.core.testing;
+
+import java.util.Map;
+import org.vikela.core.kernel.DeviceSettings;
+import org.vikela.core.kernel.Policies;
+import org.vikela.core.platform.RadioProfile;
+
+/** Device settings that differ from the defaults in a few values. */
+public final class TestSettings {
+  /** A router whose token split does not depend on the history of meetings. */
+  public static final String SPRAY_AND_WAIT = "spray-and-wait";
+
+  private TestSettings() {}
+
+  public static DeviceSettings create(String routing, int copyLimit) {
+    return create(routing, copyLimit, DeviceSettings.DEFAULT.cacheBytes());
+  }
+
+  public static DeviceSettings create(String routing, int copyLimit, long cacheBytes) {
+    Policies policies = new Policies(routing, Policies.OWN, Policies.OWN, Policies.OWN, Map.of());
+    return new DeviceSettings(RadioProfile.DEFAULT, copyLimit, copyLimit, cacheBytes, 1, policies);
+  }
+}

@@ -74,14 +74,14 @@ public final class Scheduler {
    *     devices are in may still be running
    */
   public CompletableFuture<Void> start(List<DeviceState> savedStates, long startMicros) {
-    resumeMicros =
-        savedStates.stream().mapToLong(DeviceState::timeMicros).reduce(startMicros, Math::max);
+    resumeMicros = startMicros;
     scenario.faults().forEach(this::recordFault);
     Map<Integer, DeviceState> states = new TreeMap<>();
     itineraries.forEach((device, itinerary) -> states.put(device, itinerary.getCheckpoint()));
     savedStates.forEach(state -> states.put(state.device(), state));
-    itineraries.values().forEach(itinerary -> itinerary.skipVisitsBefore(resumeMicros));
-    states.values().forEach(state -> continueDevice(state.suspendUntil(resumeMicros)));
+    states.forEach(
+        (device, state) -> getItinerary(device).skipVisitsBefore(findResumeMicros(state)));
+    states.values().forEach(state -> continueDevice(state.suspendUntil(findResumeMicros(state))));
     if (itineraries.isEmpty()) {
       host.completion().complete(null);
     }
@@ -105,14 +105,6 @@ public final class Scheduler {
     if (getItinerary(stay.device()).endVisit(stay)) {
       continueDevice(state);
     }
-  }
-
-  /**
-   * Continues a lent device from the state in which it was lent, out of range until {@code
-   * untilMicros}; ignored if the device has returned.
-   */
-  public void reclaimDevice(Stay stay, long untilMicros) {
-    returnDevice(stay, getItinerary(stay.device()).getCheckpoint().suspendUntil(untilMicros));
   }
 
   /** Steps a local device at {@code timeMicros}, or as soon after as it can run, wherever it is. */
@@ -151,6 +143,11 @@ public final class Scheduler {
         .mapToDouble(state -> (double) state.timeMicros() / scenario.durationMicros())
         .average()
         .orElse(1);
+  }
+
+  /** Devices are not in step, so one that was ahead at the checkpoint does not hold the others. */
+  private long findResumeMicros(DeviceState state) {
+    return Math.max(resumeMicros, Math.max(state.timeMicros(), state.process().busyUntilMicros()));
   }
 
   private void planVisits() {
@@ -211,7 +208,7 @@ public final class Scheduler {
   }
 
   private void handleBlocked(Stay stay) {
-    if (stay.startMicros() < resumeMicros) {
+    if (stay.startMicros() < resumeMicros || (remote.isLocal(stay.device()) && hasPassed(stay))) {
       skipStay(stay);
     } else if (!remote.isLocal(stay.device())) {
       remote.reportBlocked(stay);

@@ -1,0 +1,116 @@
+package org.vikela.cli.run;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import org.vikela.core.message.api.MessageIds;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.Priority;
+import org.vikela.replay.cluster.demo.DemoVillage;
+import org.vikela.replay.cluster.demo.NoteTracker;
+import org.vikela.replay.cluster.launcher.ClusterFile;
+import org.vikela.scenario.Micros;
+
+/** What the demo prints: links, commands to try, and the journey of one referral. */
+final class DemoConsole {
+  private static final String REFERRAL =
+      "Child, 3 years, fever for 2 days, not drinking. Referring to you.";
+  private static final String EXAMPLE_NOTE = "Malaria tests are running low.";
+  private static final String INTRODUCTION =
+      """
+
+      The village is running at %1$s times real time. No worker ever meets the clinic.
+
+        Live view       %2$s
+        Worker's app    %3$s
+        Clinic's app    %4$s
+
+      Send a note of your own from an app, or from another terminal:
+
+        curl %5$s/v1/messages -H 'Authorization: Bearer %6$s' \
+      -H 'Content-Type: application/json' \
+      -d '{"destination":"%8$s","priority":"urgent","body_base64":"%9$s"}'
+
+        ./vikela send --cluster %10$s --device %7$s --to %8$s --urgent --wait '%11$s'
+        ./vikela inbox --cluster %10$s --device %8$s
+        ./vikela outbox --cluster %10$s --device %7$s
+
+      A first referral, in virtual time:
+      """;
+
+  private final PrintWriter output;
+  private final ClusterFile.DeviceEntry sender;
+  private final ClusterFile.DeviceEntry destination;
+  private final NoteTracker tracker;
+  private final Set<NoteTracker.Step> printedSteps = new HashSet<>();
+  private boolean reported;
+
+  DemoConsole(PrintWriter output, ClusterFile processes, NoteTracker tracker) {
+    this.output = output;
+    this.tracker = tracker;
+    sender = processes.getDevice(DemoVillage.SENDER_ID);
+    destination = processes.getDevice(DemoVillage.DESTINATION_ID);
+  }
+
+  void printIntroduction(String liveViewUrl, Path outputDirectory, String speed) {
+    output.print(
+        INTRODUCTION.formatted(
+            speed,
+            liveViewUrl,
+            sender.formatAppUrl(),
+            destination.formatAppUrl(),
+            sender.url(),
+            sender.token(),
+            DemoVillage.SENDER_ID,
+            DemoVillage.DESTINATION_ID,
+            Base64.getEncoder().encodeToString(EXAMPLE_NOTE.getBytes(StandardCharsets.UTF_8)),
+            outputDirectory,
+            EXAMPLE_NOTE));
+    output.flush();
+  }
+
+  /** Sends the referral through the sender's HTTP API, and returns its message id. */
+  long sendReferral() throws IOException {
+    NoteRequest note =
+        new NoteRequest(
+            DemoVillage.DESTINATION_ID,
+            REFERRAL.getBytes(StandardCharsets.UTF_8),
+            Priority.URGENT,
+            Micros.PER_DAY,
+            "text/plain",
+            null);
+    return Objects.requireNonNull(
+        MessageIds.parse(sender.createClient().sendMessage(note).path("message_id").asText()));
+  }
+
+  /** Returns whether the sender has seen the note's outcome. */
+  boolean printNewSteps(long messageId) {
+    if (!reported) {
+      tracker.listJourneys().stream()
+          .filter(journey -> journey.messageId() == messageId)
+          .forEach(this::printJourney);
+    }
+    return reported;
+  }
+
+  private void printJourney(NoteTracker.Journey journey) {
+    for (NoteTracker.Step step : journey.steps()) {
+      if (printedSteps.add(step)) {
+        Duration time = Duration.ofSeconds(step.timeMicros() / Micros.PER_SECOND);
+        output.printf(
+            "  %02d:%02d:%02d  %s%n",
+            time.toHours(), time.toMinutesPart(), time.toSecondsPart(), step.text());
+      }
+    }
+    reported = !journey.outcomes().isEmpty();
+    if (reported) {
+      output.printf("%nThe receipt is back. Ctrl-C stops the village.%n");
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package org.vikela.replay.cluster.config;
+
+import java.nio.file.Path;
+import org.vikela.replay.settings.RunSettings;
+
+/**
+ * What the launcher tells each of its processes about the run.
+ *
+ * @param fingerprint a digest of everything that must be equal on all machines
+ */
+public record ClusterConfig(
+    String scenarioDirectory,
+    String outputDirectory,
+    RunSettings settings,
+    Topology topology,
+    Timing timing,
+    int devicesPerProcess,
+    String fingerprint) {
+  public RunLayout getLayout() {
+    return new RunLayout(Path.of(outputDirectory));
+  }
+}

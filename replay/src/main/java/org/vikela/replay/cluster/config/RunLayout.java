@@ -1,0 +1,42 @@
+package org.vikela.replay.cluster.config;
+
+import java.nio.file.Path;
+import org.vikela.history.HistoryFormat;
+
+/** The files of a cluster inside one machine's output directory. */
+public record RunLayout(Path outputDirectory) {
+  public Path getClusterFile() {
+    return outputDirectory.resolve("cluster.json");
+  }
+
+  public Path getHistoryDirectory() {
+    return HistoryFormat.resolveDirectory(outputDirectory);
+  }
+
+  public Path getDevicesDirectory() {
+    return outputDirectory.resolve("devices");
+  }
+
+  /** Named by index, because a device id may be any text. */
+  public Path getDataDirectory(int device) {
+    return getDevicesDirectory().resolve(Integer.toString(device));
+  }
+
+  /** Returns the directory of everything that is neither a device's flash nor a result. */
+  public Path getStateDirectory() {
+    return outputDirectory.resolve("cluster-state");
+  }
+
+  /** Returns a file of {@code device} that a disk fault does not affect. */
+  public Path getPlatformFile(int device, String extension) {
+    return getStateDirectory().resolve("device-" + device + "." + extension);
+  }
+
+  public Path getCheckpointFile(int replayer) {
+    return getStateDirectory().resolve("replayer-" + replayer + ".checkpoint");
+  }
+
+  public Path getTemporaryDirectory() {
+    return getStateDirectory().resolve("tmp");
+  }
+}

@@ -1,0 +1,135 @@
+package org.vikela.replay.cluster.host;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.IntFunction;
+import org.vikela.history.HistoryWriter;
+import org.vikela.node.server.ApiServer;
+import org.vikela.node.server.DeviceEndpoint;
+import org.vikela.node.store.DataDirectory;
+import org.vikela.replay.cluster.config.ClusterConfig;
+import org.vikela.replay.cluster.config.RunLayout;
+import org.vikela.replay.cluster.protocol.Control;
+import org.vikela.replay.cluster.protocol.LauncherChannel;
+import org.vikela.replay.cluster.protocol.Message;
+import org.vikela.replay.cluster.recording.SharedHistory;
+import org.vikela.replay.cluster.transport.Threads;
+import org.vikela.replay.handset.HandsetFactory;
+
+/** The main class of a device host process. */
+public final class DeviceHost {
+  /** Steps mostly wait for fsync, so there are more threads than cores. */
+  private static final int MAX_WORKER_COUNT = 16;
+
+  private static final int HISTORY_SYNC_MILLIS = 250;
+
+  private final Control.RunHost assignment;
+  private final RunLayout layout;
+  private final ExecutorService workers;
+  private final SharedHistory history;
+  private final HandsetFactory factory;
+  private final ReplayerClient client;
+  private final ApiServer server;
+
+  private DeviceHost(Control.RunHost assignment) throws IOException {
+    this.assignment = assignment;
+    layout = assignment.config().getLayout();
+    workers = Executors.newFixedThreadPool(Math.min(assignment.devices().size(), MAX_WORKER_COUNT));
+    history = new SharedHistory(HistoryWriter.open(layout.getHistoryDirectory(), "host"));
+    factory =
+        new HandsetFactory(
+            assignment.roster(), assignment.fileSizes(), assignment.config().settings());
+    client =
+        new ReplayerClient(
+            new Message.HostHello(
+                assignment.replayer(), assignment.host(), ProcessHandle.current().pid()),
+            workers);
+    server = startServer(new DataDirectory(layout.getDataDirectory(assignment.devices().get(0))));
+  }
+
+  /** Runs the devices that the launcher assigns on standard input, until it says to stop. */
+  public static void main(String[] arguments) throws IOException {
+    LauncherChannel launcher = LauncherChannel.open();
+    new DeviceHost(launcher.awaitAssignment(Control.RunHost.class)).serveDevices(launcher);
+    Runtime.getRuntime().halt(0);
+  }
+
+  /** Listens on the previous port if it is free, so that clients keep their URLs. */
+  private static ApiServer startServer(DataDirectory firstDirectory) throws IOException {
+    InetAddress loopback = InetAddress.getByName(InetAddress.getLoopbackAddress().getHostAddress());
+    int previousPort = firstDirectory.readUrl().map(URI::getPort).orElse(0);
+    try {
+      return ApiServer.start(new InetSocketAddress(loopback, previousPort));
+    } catch (IOException e) {
+      return ApiServer.start(new InetSocketAddress(loopback, 0));
+    }
+  }
+
+  private void serveDevices(LauncherChannel launcher) throws IOException {
+    ClusterConfig config = assignment.config();
+    List<Control.Endpoint> endpoints = mapDevices(this::openDevice);
+    Message.createTransport(config)
+        .maintainConnection(
+            () -> launcher.resolveReplayer(config.topology(), assignment.replayer()),
+            () -> true,
+            client);
+    Threads.startDaemon("history", this::syncHistoryPeriodically);
+    launcher.sendReport(new Control.Listening(server.getPort(), endpoints));
+    launcher.awaitStop();
+    mapDevices(
+        index -> {
+          client.getDevice(index).close();
+          return index;
+        });
+    if (!history.syncRecords()) {
+      throw new IOException("cannot write to " + layout.getHistoryDirectory());
+    }
+  }
+
+  private <T> List<T> mapDevices(IntFunction<T> action) {
+    List<CompletableFuture<T>> results =
+        assignment.devices().stream()
+            .map(index -> CompletableFuture.supplyAsync(() -> action.apply(index), workers))
+            .toList();
+    return results.stream().map(CompletableFuture::join).toList();
+  }
+
+  private Control.Endpoint openDevice(int index) {
+    try {
+      DiskStorage storage = new DiskStorage(index, layout, history);
+      CallQueue calls =
+          new CallQueue(
+              ticket -> client.requestStep(index, ticket),
+              assignment.config().timing().failureTimeoutMillis());
+      HostedDevice device = new HostedDevice(factory.createHandset(index, storage), storage, calls);
+      DataDirectory directory = new DataDirectory(layout.getDataDirectory(index));
+      String token = directory.getOrCreateToken();
+      DeviceEndpoint endpoint =
+          assignment.devices().size() == 1
+              ? server.addRootDevice(token, device)
+              : server.addDevice(index, token, device);
+      if (!directory.readUrl().equals(Optional.of(endpoint.url()))) {
+        directory.writeUrl(endpoint.url());
+      }
+      client.addDevice(index, device, endpoint);
+      return new Control.Endpoint(index, endpoint.url().toString(), token);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void syncHistoryPeriodically() {
+    while (true) {
+      Threads.sleepMillis(HISTORY_SYNC_MILLIS);
+      history.syncRecords();
+    }
+  }
+}

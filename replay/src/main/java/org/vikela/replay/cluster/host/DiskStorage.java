@@ -1,0 +1,191 @@
+package org.vikela.replay.cluster.host;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.platform.CommitCounter;
+import org.vikela.core.platform.StoreFullException;
+import org.vikela.core.platform.Table;
+import org.vikela.core.platform.WriteBatch;
+import org.vikela.core.wire.ByteWriter;
+import org.vikela.history.HistoryFormat;
+import org.vikela.history.HistoryRecord;
+import org.vikela.node.store.DataDirectory;
+import org.vikela.node.store.DirectoryLock;
+import org.vikela.node.store.DurableFiles;
+import org.vikela.node.store.FileCommitCounter;
+import org.vikela.node.store.SqliteStore;
+import org.vikela.replay.cluster.config.RunLayout;
+import org.vikela.replay.cluster.recording.SharedHistory;
+import org.vikela.replay.handset.HandsetStorage;
+import org.vikela.replay.handset.StateTables;
+import org.vikela.scenario.Micros;
+
+/**
+ * A device's SQLite store. A commit's history is in the same transaction, in the {@link RunRow},
+ * and stays there until the process's history part is synced. Opening the store writes those
+ * records to the part again, so no kill or power loss separates a commit from its history.
+ */
+final class DiskStorage implements HandsetStorage, AutoCloseable {
+  /** Keeps the row within one SQLite page. */
+  private static final int MAX_UNSYNCED_BYTES = 3_000;
+
+  private static final long STATE_SAMPLE_MICROS = 12 * Micros.PER_HOUR;
+
+  private final int device;
+  private final RunLayout layout;
+  private final DataDirectory directory;
+  private final DirectoryLock lock;
+  private final FileCommitCounter counter;
+  private final SharedHistory history;
+  private SqliteStore store;
+  private RunRow row;
+  private long historyPosition;
+  private long timeMicros;
+  private long stateBytes;
+  private long nextSampleMicros;
+
+  DiskStorage(int device, RunLayout layout, SharedHistory history) throws IOException {
+    this.device = device;
+    this.layout = layout;
+    this.history = history;
+    directory = new DataDirectory(layout.getDataDirectory(device));
+    lock = directory.acquireLock();
+    counter = FileCommitCounter.openWriteBack(layout.getPlatformFile(device, "counter"));
+    store = directory.openStore();
+    RunRow stored = RunRow.decode(store.get(RunRow.TABLE, RunRow.KEY));
+    Path cursorFile = layout.getPlatformFile(device, "cursor");
+    RunRow latest =
+        stored.mergePosition(
+            RunRow.decode(Files.exists(cursorFile) ? Files.readAllBytes(cursorFile) : null));
+    row = new RunRow(latest.cursor(), latest.timeMicros(), stored.unsyncedRecords());
+    timeMicros = row.timeMicros();
+    historyPosition = history.appendRecords(HistoryFormat.RECORDS.decodeAll(row.unsyncedRecords()));
+  }
+
+  /** Returns the time of the latest request, or after a restart that of the latest commit. */
+  long getTimeMicros() {
+    return timeMicros;
+  }
+
+  void setTimeMicros(long requestMicros) {
+    timeMicros = requestMicros;
+  }
+
+  @Override
+  public void commit(List<WriteBatch.Write> writes, List<HistoryRecord> records, Cursor cursor) {
+    ByteWriter unsynced = new ByteWriter();
+    boolean synced =
+        history.isSynced(historyPosition)
+            || (row.unsyncedRecords().length > MAX_UNSYNCED_BYTES && history.syncRecords());
+    if (!synced) {
+      unsynced.writeRaw(row.unsyncedRecords());
+    }
+    unsynced.writeRaw(HistoryFormat.RECORDS.encodeAll(records));
+    RunRow next = new RunRow(cursor, timeMicros, unsynced.toByteArray());
+    List<WriteBatch.Write> allWrites = new ArrayList<>(writes);
+    allWrites.add(new WriteBatch.Write(RunRow.TABLE, RunRow.KEY, next.encode()));
+    store.commit(new WriteBatch(allWrites, List.of()));
+    row = next;
+    if (!records.isEmpty()) {
+      historyPosition = history.appendRecords(records);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(Table table, byte[] key) {
+    return store.get(table, key);
+  }
+
+  @Override
+  public void scan(Table table, BiConsumer<byte[], byte[]> visitor) {
+    store.scan(table, visitor);
+  }
+
+  @Override
+  public Cursor readCursor() {
+    return row.cursor();
+  }
+
+  @Override
+  public CommitCounter getCounter() {
+    return counter;
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return store.getFreeBytes();
+  }
+
+  @Override
+  public long getStateBytes() {
+    if (timeMicros >= nextSampleMicros) {
+      nextSampleMicros = timeMicros + STATE_SAMPLE_MICROS;
+      stateBytes = 0;
+      int firstTableId = 0;
+      for (int tableId = 0; tableId <= RunRow.TABLE.id(); tableId++) {
+        if (tableId == RunRow.TABLE.id() || !StateTables.isState(tableId)) {
+          stateBytes += firstTableId < tableId ? store.measureBytes(firstTableId, tableId - 1) : 0;
+          firstTableId = tableId + 1;
+        }
+      }
+    }
+    return stateBytes;
+  }
+
+  @Override
+  public void takeSnapshot(int snapshotId) {
+    // A snapshot appears atomically, and exists only if this operation is being repeated.
+    if (!Files.exists(getSnapshotDirectory(snapshotId))) {
+      store.takeSnapshot(getSnapshotDirectory(snapshotId));
+    }
+  }
+
+  @Override
+  public void restoreSnapshot(int snapshotId) {
+    // Restoring moves the snapshot, so a repeated operation finds none.
+    if (Files.exists(getSnapshotDirectory(snapshotId))) {
+      replaceStore(getSnapshotDirectory(snapshotId));
+    }
+  }
+
+  @Override
+  public void wipe() {
+    replaceStore(null);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (lock;
+        counter) {
+      store.close();
+    }
+  }
+
+  private Path getSnapshotDirectory(int snapshotId) {
+    return layout.getPlatformFile(device, "snapshot-" + snapshotId);
+  }
+
+  private void replaceStore(@Nullable Path snapshot) {
+    if (!history.syncRecords()) {
+      throw new StoreFullException("the history cannot be written");
+    }
+    try {
+      DurableFiles.writeAtomically(layout.getPlatformFile(device, "cursor"), row.encode());
+      store.close();
+      if (snapshot == null) {
+        directory.deleteStore();
+      } else {
+        directory.restoreStore(snapshot);
+      }
+      store = directory.openStore();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package org.vikela.replay.cluster.host;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.vikela.core.Services;
+import org.vikela.core.platform.StoreFullException;
+import org.vikela.node.host.DeviceAccess;
+import org.vikela.node.host.DeviceUnavailableException;
+import org.vikela.replay.cluster.protocol.LauncherChannel;
+import org.vikela.replay.handset.Handset;
+import org.vikela.replay.handset.HandsetReply;
+import org.vikela.replay.handset.HandsetRequest;
+import org.vikela.scenario.Micros;
+
+/** One device of a host. Its monitor serializes the replayer's steps and the API's queries. */
+final class HostedDevice implements DeviceAccess {
+  private static final long FULL_DISK_RETRY_MICROS = 60 * Micros.PER_SECOND;
+
+  private final Handset handset;
+  private final DiskStorage storage;
+  private final CallQueue calls;
+  private boolean closed;
+
+  HostedDevice(Handset handset, DiskStorage storage, CallQueue calls) {
+    this.handset = handset;
+    this.storage = storage;
+    this.calls = calls;
+  }
+
+  CallQueue getCalls() {
+    return calls;
+  }
+
+  /**
+   * Runs {@code request}, unless that would move the device's time backwards, or continue links
+   * that died with an earlier process.
+   *
+   * @param isCurrent whether the request's connection is still the one to the replayer
+   */
+  synchronized HandsetReply handleRequest(
+      HandsetRequest request, long counterFloor, BooleanSupplier isCurrent) {
+    if (closed
+        || !isCurrent.getAsBoolean()
+        || request.timeMicros() < storage.getTimeMicros()
+        || !(handset.isRunning() || request.reboot())) {
+      return new HandsetReply.Unavailable(
+          Math.max(request.timeMicros(), storage.getTimeMicros()) + 1);
+    }
+    storage.setTimeMicros(request.timeMicros());
+    if (request.reboot() && counterFloor > 0) {
+      storage.getCounter().write(counterFloor);
+    }
+    try {
+      return handset.handleRequest(
+          request, () -> calls.takeDueCalls(request.timeMicros()).forEach(Runnable::run));
+    } catch (StoreFullException e) {
+      // The device survives a full disk, but the record of a scenario operation cannot be omitted.
+      return new HandsetReply.Unavailable(request.timeMicros() + FULL_DISK_RETRY_MICROS);
+    }
+  }
+
+  @Override
+  public <T> T call(Function<Services, T> action) {
+    return calls.awaitCall(() -> callDevice(action));
+  }
+
+  @Override
+  public <T> T query(Function<Services, T> action) {
+    synchronized (this) {
+      if (closed) {
+        throw new DeviceUnavailableException("the run has ended");
+      }
+      if (handset.isRunning()) {
+        return callDevice(action);
+      }
+    }
+    return call(action);
+  }
+
+  synchronized void close() {
+    closed = true;
+    try {
+      storage.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** After an I/O failure the outcome of a commit is unknown, and only a restart finds it out. */
+  private <T> T callDevice(Function<Services, T> action) {
+    try {
+      return handset.callDevice(action);
+    } catch (UncheckedIOException e) {
+      LauncherChannel.haltProcess(e);
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package org.vikela.replay.cluster.host;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.vikela.node.server.DeviceEndpoint;
+import org.vikela.replay.cluster.protocol.Message;
+import org.vikela.replay.cluster.transport.Connection;
+import org.vikela.replay.handset.HandsetReply;
+import org.vikela.replay.handset.HandsetRequest;
+
+/** Serves the home replayer's requests, those for different devices in parallel. */
+final class ReplayerClient implements Connection.Listener<Message> {
+  private record Entry(HostedDevice device, DeviceEndpoint endpoint) {}
+
+  private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
+  private final Message.HostHello hello;
+  private final Executor workers;
+  private volatile @Nullable Connection<Message> current;
+  private volatile long counterFloor;
+
+  ReplayerClient(Message.HostHello hello, Executor workers) {
+    this.hello = hello;
+    this.workers = workers;
+  }
+
+  void addDevice(int index, HostedDevice device, DeviceEndpoint endpoint) {
+    entries.put(index, new Entry(device, endpoint));
+  }
+
+  HostedDevice getDevice(int index) {
+    return getEntry(index).device();
+  }
+
+  void requestStep(int device, long ticket) {
+    Connection<Message> connection = current;
+    if (connection != null) {
+      connection.send(new Message.CallsQueued(device, ticket));
+    }
+  }
+
+  @Override
+  public void onOpened(Connection<Message> connection) {
+    connection.send(hello);
+  }
+
+  @Override
+  public void onMessage(Connection<Message> connection, Message message) {
+    if (message instanceof Message.Step step) {
+      startStep(connection, step);
+    } else if (message instanceof Message.CallsScheduled scheduled) {
+      getDevice(scheduled.device())
+          .getCalls()
+          .scheduleCalls(scheduled.ticket(), scheduled.timeMicros());
+    } else if (message instanceof Message.HostWelcome welcome) {
+      connection.watchProcess(welcome.pid());
+      counterFloor = welcome.counterFloor();
+      current = connection;
+    }
+  }
+
+  @Override
+  public void onClosed(Connection<Message> connection, IOException cause) {
+    current = null;
+  }
+
+  private Entry getEntry(int index) {
+    return Objects.requireNonNull(entries.get(index), "the device belongs to another host");
+  }
+
+  private void startStep(Connection<Message> connection, Message.Step step) {
+    HandsetReply[] replies = new HandsetReply[step.requests().size()];
+    AtomicInteger remainingCount = new AtomicInteger(replies.length);
+    for (int index = 0; index < replies.length; index++) {
+      int replyIndex = index;
+      workers.execute(
+          () -> {
+            replies[replyIndex] = handleRequest(connection, step.requests().get(replyIndex));
+            if (remainingCount.decrementAndGet() == 0) {
+              connection.send(new Message.StepReply(step.id(), Arrays.asList(replies)));
+            }
+          });
+    }
+  }
+
+  private HandsetReply handleRequest(Connection<Message> connection, HandsetRequest request) {
+    Entry entry = getEntry(request.device());
+    HandsetReply reply =
+        entry.device().handleRequest(request, counterFloor, () -> connection.equals(current));
+    if (reply instanceof HandsetReply.Stepped stepped && stepped.output().commitCount() > 0) {
+      entry.endpoint().notifyChanged();
+    }
+    return reply;
+  }
+}

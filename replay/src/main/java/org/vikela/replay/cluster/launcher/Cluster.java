@@ -1,0 +1,180 @@
+package org.vikela.replay.cluster.launcher;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.vikela.replay.cluster.config.ClusterConfig;
+import org.vikela.replay.cluster.config.Placement;
+import org.vikela.replay.cluster.config.RunLayout;
+import org.vikela.replay.cluster.config.Topology;
+import org.vikela.replay.cluster.protocol.Control;
+import org.vikela.replay.cluster.transport.Threads;
+import org.vikela.scenario.DeviceSpec;
+import org.vikela.scenario.Scenario;
+
+/**
+ * The replayers and device hosts of one machine. It takes no part in the run's traffic. One thread
+ * calls {@link #start} and then {@link #awaitEnd}, which keep {@code cluster.json} current.
+ */
+public final class Cluster implements AutoCloseable {
+  private static final int POLL_MILLIS = 50;
+
+  /** A process that is paused for this long while it delays the end of the run is restarted. */
+  private static final int PAUSE_LIMIT_MILLIS = 30_000;
+
+  private final ClusterConfig config;
+  private final List<DeviceSpec> roster;
+  private final List<ChildProcess> replayers = new ArrayList<>();
+  private final List<ChildProcess> children = new ArrayList<>();
+  private ClusterFile writtenFile = new ClusterFile(Map.of(), List.of());
+  private long reportedMicros;
+  private long reportedNanos;
+
+  public Cluster(ClusterConfig config, Scenario scenario) {
+    this.config = config;
+    roster = scenario.devices();
+    Topology topology = config.topology();
+    Placement placement = topology.placeDevices(roster);
+    for (int offset = 0; offset < topology.replayersPerMachine(); offset++) {
+      int replayer = topology.getFirstReplayer() + offset;
+      replayers.add(
+          new ChildProcess(
+              "replayer " + replayer,
+              JvmCommand.createReplayerCommand(config.getLayout()),
+              () -> new Control.RunReplayer(config, replayer, getPresentMicros())));
+      addHosts(replayer, placement.packDevices(replayer, config.devicesPerProcess()), scenario);
+    }
+    children.addAll(0, replayers);
+  }
+
+  /** Starts every process, and returns when all of them are listening. */
+  public ClusterFile start() throws IOException {
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+    Semaphore startPermits = new Semaphore(2 * Runtime.getRuntime().availableProcessors());
+    children.forEach(child -> child.start(startPermits));
+    waitUntil(
+        () -> children.stream().allMatch(child -> child.getListening().isPresent()), Stream::empty);
+    publishAddresses();
+    return describeProcesses();
+  }
+
+  /** Stops every process at the end of the scenario, or when the polled condition holds. */
+  public void awaitEnd(BooleanSupplier isStopRequested) throws IOException {
+    waitUntil(
+        () -> {
+          publishAddresses();
+          updatePresent();
+          return isStopRequested.getAsBoolean()
+              || replayers.stream().allMatch(ChildProcess::isFinished);
+        },
+        () ->
+            replayers.stream().anyMatch(ChildProcess::isFinished)
+                ? replayers.stream()
+                : Stream.empty());
+    children.forEach(child -> child.sendCommand(new Control.Stop()));
+    waitUntil(() -> children.stream().allMatch(ChildProcess::hasEnded), children::stream);
+  }
+
+  public int getHostCount() {
+    return children.size() - replayers.size();
+  }
+
+  /** Returns the share of the scenario that this machine's devices have run, from 0 to 1. */
+  public double getProgress() {
+    return replayers.stream()
+        .mapToDouble(child -> child.getProgress().fraction())
+        .average()
+        .orElse(0);
+  }
+
+  /** Returns the virtual time of a paced run; it also advances while every replayer is down. */
+  public synchronized long getPresentMicros() {
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - reportedNanos);
+    return reportedMicros == 0
+        ? 0
+        : reportedMicros + config.timing().toVirtualMicros((double) elapsedMillis);
+  }
+
+  /** Kills every process that is still running, and waits until they are gone. */
+  @Override
+  public void close() {
+    children.stream().map(ChildProcess::terminate).toList().forEach(CompletableFuture::join);
+  }
+
+  private void addHosts(int replayer, List<List<Integer>> devicesByHost, Scenario scenario) {
+    for (int host = 0; host < devicesByHost.size(); host++) {
+      List<Integer> devices = devicesByHost.get(host);
+      Control assignment =
+          new Control.RunHost(config, replayer, host, devices, roster, scenario.fileSizes());
+      children.add(
+          new ChildProcess(
+              "the process of device " + roster.get(devices.get(0)).id(),
+              JvmCommand.createHostCommand(config.getLayout(), devices.size(), roster.size()),
+              () -> assignment));
+    }
+  }
+
+  private synchronized void updatePresent() {
+    for (ChildProcess replayer : replayers) {
+      if (replayer.getProgress().presentMicros() > reportedMicros) {
+        reportedMicros = replayer.getProgress().presentMicros();
+        reportedNanos = System.nanoTime();
+      }
+    }
+  }
+
+  private void waitUntil(
+      BooleanSupplier condition, Supplier<Stream<ChildProcess>> restartedIfPaused)
+      throws IOException {
+    for (long waitedMillis = POLL_MILLIS; !condition.getAsBoolean(); waitedMillis += POLL_MILLIS) {
+      for (ChildProcess child : children) {
+        child.throwIfFailed();
+      }
+      if (waitedMillis % PAUSE_LIMIT_MILLIS == 0) {
+        restartedIfPaused.get().forEach(ChildProcess::killIfPaused);
+      }
+      Threads.sleepMillis(POLL_MILLIS);
+    }
+  }
+
+  private void publishAddresses() {
+    Control ports =
+        new Control.ReplayerPorts(
+            replayers.stream().map(child -> child.getListening().orElseThrow().port()).toList());
+    children.forEach(child -> child.sendCommand(ports));
+    ClusterFile current = describeProcesses();
+    try {
+      if (!current.equals(writtenFile)) {
+        current.write(config.getLayout().getClusterFile());
+        writtenFile = current;
+      }
+    } catch (IOException e) {
+      // A full disk must not end the run; the next poll tries again.
+    }
+  }
+
+  private ClusterFile describeProcesses() {
+    Map<String, ClusterFile.DeviceEntry> devices = new LinkedHashMap<>();
+    RunLayout layout = config.getLayout();
+    for (ChildProcess child : children) {
+      for (Control.Endpoint endpoint : child.getListening().orElseThrow().endpoints()) {
+        String directory = layout.getDataDirectory(endpoint.device()).toString();
+        devices.put(
+            roster.get(endpoint.device()).id(),
+            new ClusterFile.DeviceEntry(
+                child.getPid(), endpoint.url(), endpoint.token(), directory));
+      }
+    }
+    return new ClusterFile(
+        devices,
+        replayers.stream().map(child -> new ClusterFile.ReplayerEntry(child.getPid())).toList());
+  }
+}

@@ -1,0 +1,69 @@
+package org.vikela.replay.cluster.launcher;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.vikela.replay.cluster.config.RunLayout;
+import org.vikela.replay.cluster.host.DeviceHost;
+import org.vikela.replay.cluster.replayer.Replayer;
+
+/** The command lines of child processes. */
+final class JvmCommand {
+  private static final int DEVICE_HEAP_MEGABYTES = 64;
+  private static final int HEAP_MEGABYTES_PER_FURTHER_DEVICE = 16;
+
+  /** A roster entry takes about 1 KB of heap; one of this size fits in a single device's heap. */
+  private static final int INCLUDED_ROSTER_SIZE = 3_000;
+
+  private static final int ROSTER_ENTRIES_PER_MEGABYTE = 1_000;
+  private static final int MIN_YOUNG_MEGABYTES = 8;
+  private static final int MAX_YOUNG_MEGABYTES = 128;
+
+  private JvmCommand() {}
+
+  static ProcessBuilder createReplayerCommand(RunLayout layout) {
+    return createCommand(
+        Replayer.class,
+        layout,
+        "-XX:MaxRAMPercentage=50",
+        "-Xms256m",
+        "-Xmn" + MAX_YOUNG_MEGABYTES + "m");
+  }
+
+  static ProcessBuilder createHostCommand(RunLayout layout, int deviceCount, int rosterSize) {
+    int heapMegabytes =
+        DEVICE_HEAP_MEGABYTES
+            + (deviceCount - 1) * HEAP_MEGABYTES_PER_FURTHER_DEVICE
+            + Math.max(0, rosterSize - INCLUDED_ROSTER_SIZE) / ROSTER_ENTRIES_PER_MEGABYTE;
+    int youngMegabytes = Math.min(MAX_YOUNG_MEGABYTES, MIN_YOUNG_MEGABYTES + deviceCount / 2);
+    return createCommand(
+        DeviceHost.class,
+        layout,
+        "-Xmx" + heapMegabytes + "m",
+        "-Xms" + 2 * youngMegabytes + "m",
+        "-Xmn" + youngMegabytes + "m");
+  }
+
+  private static ProcessBuilder createCommand(
+      Class<?> mainClass, RunLayout layout, String... heapOptions) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    Collections.addAll(command, heapOptions);
+    Collections.addAll(
+        command,
+        "-XX:+UseSerialGC",
+        "-XX:+ExitOnOutOfMemoryError",
+        "-XX:CICompilerCount=2",
+        "-XX:-UsePerfData",
+        // A killed JVM leaves its copy of the SQLite library behind.
+        "-Djava.io.tmpdir=" + layout.getTemporaryDirectory(),
+        "-Djdk.nio.maxCachedBufferSize=262144",
+        mainClass.getName());
+    ProcessBuilder builder =
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
+    return builder;
+  }
+}

@@ -1,0 +1,40 @@
+package org.vikela.replay.cluster.protocol;
+
+import java.util.List;
+import java.util.Map;
+import org.vikela.replay.cluster.config.ClusterConfig;
+import org.vikela.scenario.DeviceSpec;
+
+/** A message between the launcher and a child, on the child's standard input or output. */
+public sealed interface Control {
+  /** A replayer's first command; {@code presentMicros} is the launcher's paced clock. */
+  record RunReplayer(ClusterConfig config, int replayer, long presentMicros) implements Control {}
+
+  /** A device host's first command. It is complete, so a host parses no scenario. */
+  record RunHost(
+      ClusterConfig config,
+      int replayer,
+      int host,
+      List<Integer> devices,
+      List<DeviceSpec> roster,
+      Map<String, Long> fileSizes)
+      implements Control {}
+
+  /** The ports of this machine's replayers. The first is sent when every child is listening. */
+  record ReplayerPorts(List<Integer> ports) implements Control {}
+
+  /** Tells a child to close its files and exit. */
+  record Stop() implements Control {}
+
+  /** A child has started: a replayer listens on {@code port}, a host serves {@code endpoints}. */
+  record Listening(int port, List<Endpoint> endpoints) implements Control {}
+
+  /** A replayer's paced clock, and the mean share of the scenario that its devices have run. */
+  record Progress(long presentMicros, double fraction) implements Control {}
+
+  /** A replayer's devices have reached the end, and no reachable peer needs it. */
+  record Finished() implements Control {}
+
+  /** The HTTP API of a device. */
+  record Endpoint(int device, String url, String token) {}
+}

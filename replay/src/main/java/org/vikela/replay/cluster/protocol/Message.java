@@ -1,0 +1,81 @@
+package org.vikela.replay.cluster.protocol;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.vikela.replay.cluster.config.ClusterConfig;
+import org.vikela.replay.cluster.transport.Authenticator;
+import org.vikela.replay.cluster.transport.Transport;
+import org.vikela.replay.handset.HandsetReply;
+import org.vikela.replay.handset.HandsetRequest;
+import org.vikela.replay.plan.Stay;
+import org.vikela.replay.state.DeviceState;
+import org.vikela.replay.state.Handover;
+
+/** A message on a replayer's TCP connections. Each connection begins with a hello. */
+public sealed interface Message {
+  /** Returns the transport of a process of the run, which reports each kind of rejection once. */
+  static Transport<Message> createTransport(ClusterConfig config) {
+    Set<String> reported = ConcurrentHashMap.newKeySet();
+    return new Transport<>(
+        Message.class,
+        new Authenticator(config.topology().hosts().secret(), config.fingerprint()),
+        config.timing().failureTimeoutMillis(),
+        reason -> {
+          if (reported.add(reason)) {
+            System.err.println("vikela: rejected a connection: " + reason);
+          }
+        });
+  }
+
+  /** Requests for distinct devices: from an arbiter to their home, or from there to their host. */
+  record Step(long id, List<HandsetRequest> requests) implements Message {}
+
+  /** The replies to the {@link Step} with this {@code id}, in its order. */
+  record StepReply(long id, List<HandsetReply> replies) implements Message {}
+
+  /** A device host's first message; {@code host} counts the hosts of {@code replayer}. */
+  record HostHello(int replayer, int host, long pid) implements Message {}
+
+  /** The answer to {@link HostHello}. A {@code counterFloor} above 0 fences an empty store. */
+  record HostWelcome(long pid, long counterFloor) implements Message {}
+
+  /** A host asks for a step of {@code device}, which has HTTP calls up to {@code ticket} queued. */
+  record CallsQueued(int device, long ticket) implements Message {}
+
+  /** The calls up to {@code ticket} run in the first step at or after {@code timeMicros}. */
+  record CallsScheduled(int device, long ticket, long timeMicros) implements Message {}
+
+  /**
+   * A replayer's first message; a device host ignores it.
+   *
+   * @param running whether the sender's part of the run has ever started
+   * @param presentMicros the sender's paced clock, or else the time of its slowest device
+   * @param sharedMicros by replayer, the latest step in an encounter shared with the sender
+   */
+  record PeerHello(
+      int replayer, long pid, boolean running, long presentMicros, Map<Integer, Long> sharedMicros)
+      implements Message {}
+
+  /** A home hands a device to the arbiter of the encounter that {@code stay} belongs to. */
+  record Lend(Stay stay, Handover handover) implements Message {}
+
+  /** An arbiter hands a device back. */
+  record Return(Stay stay, DeviceState state) implements Message {}
+
+  /** An arbiter is waiting for {@code stay}; the home answers only if it will never lend it. */
+  record Await(Stay stay) implements Message {}
+
+  /** The device has passed {@code stay}, and the encounter goes on without it. */
+  record Skip(Stay stay) implements Message {}
+
+  /** A home asks the arbiter to step a lent device, for HTTP calls or after a restart. */
+  record Wake(Stay stay, long timeMicros) implements Message {}
+
+  /** The sender's paced clock; a receiver that is behind adopts it. */
+  record Clock(long presentMicros) implements Message {}
+
+  /** All of the sender's devices have reached the end of the scenario. */
+  record Done() implements Message {}
+}

@@ -1,0 +1,98 @@
+package org.vikela.replay.cluster.replayer;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.vikela.replay.cluster.protocol.Message;
+import org.vikela.replay.handset.HandsetDriver;
+import org.vikela.replay.handset.HandsetReply;
+import org.vikela.replay.handset.HandsetRequest;
+import org.vikela.replay.plan.Stay;
+import org.vikela.replay.scheduler.Scheduler;
+import org.vikela.replay.state.DeviceState;
+
+/**
+ * One peer's devices in the encounters that this replayer arbitrates. A loan is valid only on the
+ * connection that carried it. Used on the peer thread only.
+ */
+final class Borrowings {
+  private final Map<Integer, Stay> staysByDevice = new HashMap<>();
+  private final Set<Stay> revokedStays = new HashSet<>();
+  private final Set<Stay> awaitedStays = new HashSet<>();
+  private final ProcessLink link;
+  private final Scheduler scheduler;
+  private final long durationMicros;
+
+  Borrowings(ProcessLink link, Scheduler scheduler, long durationMicros) {
+    this.link = link;
+    this.scheduler = scheduler;
+    this.durationMicros = durationMicros;
+  }
+
+  void admitDevice(Message.Lend lend) {
+    Stay stay = lend.stay();
+    awaitedStays.remove(stay);
+    if (revokedStays.contains(stay)) {
+      link.sendMessage(new Message.Return(stay, lend.handover().state()));
+    } else {
+      staysByDevice.put(stay.device(), stay);
+      scheduler.admitDevice(stay, lend.handover());
+    }
+  }
+
+  void returnDevice(Stay stay, DeviceState state) {
+    awaitedStays.remove(stay);
+    if (!revokedStays.remove(stay) && staysByDevice.remove(stay.device(), stay)) {
+      link.sendMessage(new Message.Return(stay, state));
+    }
+  }
+
+  void awaitStay(Stay stay) {
+    awaitedStays.add(stay);
+    if (link.isUnreachable()) {
+      skipStay(stay);
+    } else {
+      link.sendMessage(new Message.Await(stay));
+    }
+  }
+
+  void skipStay(Stay stay) {
+    if (awaitedStays.remove(stay)) {
+      scheduler.skipStay(stay);
+    }
+  }
+
+  /** Asks a new connection for the awaited stays, or skips them if the peer is unreachable. */
+  void retryAwaited() {
+    List.copyOf(awaitedStays).forEach(this::awaitStay);
+  }
+
+  /** Puts every borrowed device out of range for the rest of its stay. */
+  void revokeLoans() {
+    revokedStays.addAll(staysByDevice.values());
+    staysByDevice.clear();
+  }
+
+  CompletableFuture<List<HandsetReply>> stepHandsets(List<HandsetRequest> requests) {
+    Set<Integer> revokedDevices = new HashSet<>();
+    for (HandsetRequest request : requests) {
+      Stay stay = staysByDevice.get(request.device());
+      if (stay == null
+          || request.timeMicros() < stay.startMicros()
+          || request.timeMicros() > stay.endMicros()) {
+        revokedDevices.add(request.device());
+      }
+    }
+    HandsetDriver valid = link::stepHandsets;
+    HandsetDriver revoked =
+        part ->
+            CompletableFuture.completedFuture(
+                Collections.nCopies(part.size(), new HandsetReply.Unavailable(durationMicros)));
+    return new RoutingDriver(device -> revokedDevices.contains(device) ? revoked : valid)
+        .stepHandsets(requests);
+  }
+}

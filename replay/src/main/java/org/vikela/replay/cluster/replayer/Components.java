@@ -1,0 +1,69 @@
+package org.vikela.replay.cluster.replayer;
+
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.vikela.history.HistoryRecord;
+import org.vikela.history.HistoryWriter;
+import org.vikela.replay.cluster.config.ClusterConfig;
+import org.vikela.replay.cluster.config.Placement;
+import org.vikela.replay.cluster.protocol.LauncherChannel;
+import org.vikela.replay.cluster.recording.SharedHistory;
+import org.vikela.replay.engine.EnginePorts;
+import org.vikela.replay.plan.Encounters;
+import org.vikela.replay.scheduler.Scheduler;
+import org.vikela.scenario.Scenario;
+import org.vikela.scenario.ScenarioSource;
+
+/** The parts of a replayer process. */
+record Components(
+    ClusterConfig config,
+    LauncherChannel launcher,
+    PaceClock clock,
+    SharedHistory history,
+    LocalDevices devices,
+    Peers peers,
+    Scheduler scheduler) {
+  private static final int MAX_ENGINE_THREADS = 8;
+
+  /**
+   * Loads the slice of {@code replayer} and plans it.
+   *
+   * @param initialGraceMillis how long steps and loans wait for the first connection to a process
+   */
+  static Components create(
+      ClusterConfig config,
+      LauncherChannel launcher,
+      ScenarioSource source,
+      int replayer,
+      int initialGraceMillis) {
+    Placement placement = config.topology().placeDevices(source.getHeader().devices());
+    Scenario slice = source.loadSlice(device -> placement.getReplayer(device) == replayer);
+    PaceClock clock = new PaceClock(config.timing());
+    Supplier<ProcessLink> links = () -> new ProcessLink(config.timing(), clock, initialGraceMillis);
+    SharedHistory history =
+        new SharedHistory(HistoryWriter.open(config.getLayout().getHistoryDirectory(), "replayer"));
+    Consumer<HistoryRecord> recorder = record -> history.appendRecords(List.of(record));
+    LocalDevices devices = new LocalDevices(config.settings(), recorder);
+    placement
+        .packDevices(replayer, config.devicesPerProcess())
+        .forEach(packed -> devices.addHost(links.get(), packed));
+    Peers peers = new Peers(replayer, placement, devices);
+    EnginePorts ports =
+        new EnginePorts(
+            new RoutingDriver(peers::getDriver), createEngineThreads(config), clock, recorder);
+    Scheduler scheduler = new Scheduler(slice, config.settings(), ports, peers);
+    for (int neighbor : peers.findNeighbors(Encounters.listEncounters(slice))) {
+      peers.addPeer(neighbor, new Peer(links.get(), scheduler, devices, slice.durationMicros()));
+    }
+    return new Components(config, launcher, clock, history, devices, peers, scheduler);
+  }
+
+  private static Executor createEngineThreads(ClusterConfig config) {
+    int coreCount =
+        Runtime.getRuntime().availableProcessors() / config.topology().replayersPerMachine();
+    return Executors.newWorkStealingPool(Math.max(1, Math.min(MAX_ENGINE_THREADS, coreCount)));
+  }
+}

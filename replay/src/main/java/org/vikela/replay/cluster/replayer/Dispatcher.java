@@ -1,0 +1,128 @@
+package org.vikela.replay.cluster.replayer;
+
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.vikela.replay.cluster.protocol.Message;
+import org.vikela.replay.cluster.transport.Connection;
+
+/**
+ * Routes the events of a replayer's connections. Those of hosts are handled on their reader
+ * threads, and those of peers on the peer thread, which starts after the scheduler.
+ */
+final class Dispatcher implements Connection.Listener<Message> {
+  private final Map<Connection<Message>, Message> hellos = new ConcurrentHashMap<>();
+  private final Components components;
+  private final RunStatus status;
+
+  Dispatcher(Components components, RunStatus status) {
+    this.components = components;
+    this.status = status;
+  }
+
+  @Override
+  public void onOpened(Connection<Message> connection) {
+    components.launcher().awaitMachineReady();
+    connection.send(status.createHello());
+  }
+
+  @Override
+  public void onMessage(Connection<Message> connection, Message message) {
+    Message hello = hellos.computeIfAbsent(connection, key -> message);
+    if (hello instanceof Message.HostHello host) {
+      handleHostMessage(connection, host, message);
+    } else if (hello instanceof Message.PeerHello peer) {
+      handlePeerMessage(connection, peer, message);
+    }
+  }
+
+  @Override
+  public void onClosed(Connection<Message> connection, IOException cause) {
+    Message hello = hellos.remove(connection);
+    boolean timedOut = cause instanceof SocketTimeoutException;
+    if (hello instanceof Message.HostHello host) {
+      synchronized (this) {
+        if (components.devices().getHostLink(host.host()).isCurrent(connection)) {
+          dropHost(host.host(), timedOut);
+        }
+      }
+    } else if (hello instanceof Message.PeerHello peerHello) {
+      components
+          .peers()
+          .runWithPeer(
+              peerHello.replayer(),
+              peer -> {
+                if (peer.getLink().isCurrent(connection)) {
+                  peer.dropConnection(timedOut);
+                }
+              });
+    }
+  }
+
+  private void handleHostMessage(
+      Connection<Message> connection, Message.HostHello hello, Message message) {
+    ProcessLink link = components.devices().getHostLink(hello.host());
+    if (message instanceof Message.StepReply reply) {
+      link.completeStep(reply);
+    } else if (message instanceof Message.CallsQueued queued) {
+      long presentMicros = components.clock().getPresentMicros();
+      connection.send(new Message.CallsScheduled(queued.device(), queued.ticket(), presentMicros));
+      components.scheduler().wakeDevice(queued.device(), presentMicros);
+    } else if (message instanceof Message.HostHello) {
+      connection.watchProcess(hello.pid());
+      connection.send(
+          new Message.HostWelcome(ProcessHandle.current().pid(), status.awaitCounterFloor()));
+      synchronized (this) {
+        if (link.isConnected()) {
+          dropHost(hello.host(), false);
+        }
+        link.attachConnection(connection);
+      }
+    }
+  }
+
+  /** Wakes the devices, so that their radios stop now and they reboot when the host returns. */
+  private void dropHost(int host, boolean timedOut) {
+    components.devices().getHostLink(host).dropConnection(timedOut);
+    for (int device : components.devices().getHostDevices(host)) {
+      components.scheduler().wakeDevice(device, components.clock().getPresentMicros());
+    }
+  }
+
+  private void handlePeerMessage(
+      Connection<Message> connection, Message.PeerHello hello, Message message) {
+    if (message instanceof Message.Clock clock) {
+      components.clock().advanceTo(clock.presentMicros());
+    } else if (message instanceof Message.PeerHello) {
+      attachPeer(connection, hello);
+    } else {
+      components
+          .peers()
+          .runWithPeer(
+              hello.replayer(),
+              peer -> {
+                if (peer.getLink().isCurrent(connection)) {
+                  peer.handleMessage(connection, message);
+                }
+              });
+    }
+  }
+
+  private void attachPeer(Connection<Message> connection, Message.PeerHello hello) {
+    if (components.config().topology().isLocal(hello.replayer())) {
+      connection.watchProcess(hello.pid());
+    }
+    status.recordHello(hello);
+    components
+        .peers()
+        .runWithPeer(
+            hello.replayer(),
+            peer -> {
+              peer.attachConnection(connection);
+              if (status.isDone()) {
+                connection.send(new Message.Done());
+              }
+            });
+  }
+}

@@ -1,0 +1,82 @@
+package org.vikela.replay.cluster.replayer;
+
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
+import org.vikela.replay.cluster.config.Timing;
+import org.vikela.replay.cluster.transport.Threads;
+import org.vikela.replay.engine.Pacer;
+
+/** Virtual time that follows the wall clock. It jumps forward on request, and never back. */
+final class PaceClock implements Pacer {
+  private static final double NANOS_PER_MILLI = 1e6;
+
+  private record Waiter(long timeMicros, Runnable callback) {}
+
+  private final Timing timing;
+  private final PriorityQueue<Waiter> waiters =
+      new PriorityQueue<>(Comparator.comparingLong(Waiter::timeMicros));
+  private volatile long startNanos;
+  private volatile boolean started;
+  private volatile long offsetMicros;
+
+  PaceClock(Timing timing) {
+    this.timing = timing;
+  }
+
+  void start() {
+    startNanos = System.nanoTime();
+    started = true;
+    Threads.startDaemon(
+        "pacer",
+        () -> {
+          while (true) {
+            takeDueWaiter().callback().run();
+          }
+        });
+  }
+
+  /** Returns 0 in a run that is not paced, where each device has its own present. */
+  long getPresentMicros() {
+    return offsetMicros
+        + (started
+            ? timing.toVirtualMicros((System.nanoTime() - startNanos) / NANOS_PER_MILLI)
+            : 0);
+  }
+
+  synchronized void advanceTo(long presentMicros) {
+    if (timing.isPaced()) {
+      offsetMicros += Math.max(0, presentMicros - getPresentMicros());
+      notifyAll();
+    }
+  }
+
+  @Override
+  public long getLimitMicros() {
+    return timing.isPaced() ? getPresentMicros() : Long.MAX_VALUE;
+  }
+
+  @Override
+  public synchronized void runWhenReached(long timeMicros, Runnable callback) {
+    waiters.add(new Waiter(timeMicros, callback));
+    if (waiters.element().timeMicros() == timeMicros) {
+      notifyAll();
+    }
+  }
+
+  private synchronized Waiter takeDueWaiter() {
+    try {
+      while (waiters.isEmpty() || waiters.element().timeMicros() > getLimitMicros()) {
+        if (waiters.isEmpty()) {
+          wait();
+        } else {
+          double wallMicros = (waiters.element().timeMicros() - getLimitMicros()) / timing.speed();
+          TimeUnit.MICROSECONDS.timedWait(this, (long) Math.ceil(wallMicros));
+        }
+      }
+      return waiters.remove();
+    } catch (InterruptedException e) {
+      throw new IllegalStateException("the pacer thread was interrupted", e);
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package org.vikela.replay.cluster.replayer;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.vikela.replay.cluster.protocol.Message;
+import org.vikela.replay.cluster.transport.Connection;
+import org.vikela.replay.handset.HandsetReply;
+import org.vikela.replay.handset.HandsetRequest;
+import org.vikela.replay.scheduler.Scheduler;
+
+/** Another replayer with which this one shares an encounter. Only the peer thread changes it. */
+final class Peer {
+  private final ProcessLink link;
+  private final Scheduler scheduler;
+  private final Loans loans;
+  private final Borrowings borrowings;
+  private volatile long sharedMicros;
+  private volatile boolean done;
+
+  Peer(ProcessLink link, Scheduler scheduler, LocalDevices devices, long durationMicros) {
+    this.link = link;
+    this.scheduler = scheduler;
+    loans = new Loans(link, scheduler, devices);
+    borrowings = new Borrowings(link, scheduler, durationMicros);
+  }
+
+  ProcessLink getLink() {
+    return link;
+  }
+
+  Loans getLoans() {
+    return loans;
+  }
+
+  Borrowings getBorrowings() {
+    return borrowings;
+  }
+
+  /** Returns the time of the latest step that either side asked of the other. */
+  long getSharedMicros() {
+    return sharedMicros;
+  }
+
+  void raiseSharedMicros(long timeMicros) {
+    sharedMicros = Math.max(sharedMicros, timeMicros);
+  }
+
+  /** Returns whether the peer may still need this replayer as an arbiter. */
+  boolean isActive() {
+    return !done && !link.isUnreachable();
+  }
+
+  void attachConnection(Connection<Message> connection) {
+    dropConnection(false);
+    done = false;
+    link.attachConnection(connection);
+    retryWaiting();
+  }
+
+  void dropConnection(boolean timedOut) {
+    if (link.isConnected()) {
+      link.dropConnection(timedOut);
+      borrowings.revokeLoans();
+      loans.reclaimDevices();
+      retryWaiting();
+    }
+  }
+
+  void countTick() {
+    link.countTick();
+    if (link.isUnreachable()) {
+      retryWaiting();
+    }
+  }
+
+  CompletableFuture<List<HandsetReply>> stepHandsets(List<HandsetRequest> requests) {
+    requests.forEach(request -> raiseSharedMicros(request.timeMicros()));
+    return borrowings.stepHandsets(requests);
+  }
+
+  void handleMessage(Connection<Message> connection, Message message) {
+    if (message instanceof Message.Step step) {
+      step.requests().forEach(request -> raiseSharedMicros(request.timeMicros()));
+      loans.forwardStep(connection, step);
+    } else if (message instanceof Message.StepReply reply) {
+      link.completeStep(reply);
+    } else if (message instanceof Message.Lend lend) {
+      borrowings.admitDevice(lend);
+    } else if (message instanceof Message.Return returned) {
+      loans.acceptReturn(returned);
+    } else if (message instanceof Message.Await await) {
+      loans.answerAwait(await.stay());
+    } else if (message instanceof Message.Skip skip) {
+      borrowings.skipStay(skip.stay());
+    } else if (message instanceof Message.Wake wake) {
+      scheduler.wakeParticipant(wake.stay(), wake.timeMicros());
+    } else if (message instanceof Message.Done) {
+      done = true;
+    }
+  }
+
+  private void retryWaiting() {
+    loans.retryUnsent();
+    borrowings.retryAwaited();
+  }
+}

@@ -1,0 +1,122 @@
+package org.vikela.replay.cluster.replayer;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import org.vikela.replay.cluster.config.Placement;
+import org.vikela.replay.cluster.protocol.Message;
+import org.vikela.replay.cluster.transport.Threads;
+import org.vikela.replay.handset.HandsetDriver;
+import org.vikela.replay.plan.Encounter;
+import org.vikela.replay.plan.Stay;
+import org.vikela.replay.scheduler.RemotePort;
+import org.vikela.replay.state.DeviceState;
+import org.vikela.replay.state.Handover;
+
+/** The scheduler's view of the other replayers. It moves every call to the peer thread. */
+final class Peers implements RemotePort {
+  private final int replayer;
+  private final Placement placement;
+  private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+  private final Map<Integer, Peer> peersByReplayer = new ConcurrentHashMap<>();
+  private final Map<Integer, HandsetDriver> driversByReplayer = new ConcurrentHashMap<>();
+
+  Peers(int replayer, Placement placement, HandsetDriver localDriver) {
+    this.replayer = replayer;
+    this.placement = placement;
+    driversByReplayer.put(replayer, localDriver);
+  }
+
+  /** Returns the replayers that lend devices to this one, or borrow from it. */
+  Set<Integer> findNeighbors(Collection<Encounter> encounters) {
+    Set<Integer> neighbors = new TreeSet<>();
+    for (Encounter encounter : encounters) {
+      int arbiter = placement.getReplayer(encounter.findArbiterDevice());
+      for (Stay stay : encounter.stays()) {
+        int home = placement.getReplayer(stay.device());
+        if ((home == replayer) != (arbiter == replayer)) {
+          neighbors.add(home == replayer ? arbiter : home);
+        }
+      }
+    }
+    return neighbors;
+  }
+
+  void addPeer(int index, Peer peer) {
+    peersByReplayer.put(index, peer);
+    driversByReplayer.put(
+        index,
+        requests ->
+            CompletableFuture.completedFuture(requests)
+                .thenComposeAsync(peer::stepHandsets, tasks::add));
+  }
+
+  Map<Integer, Peer> getPeersByReplayer() {
+    return peersByReplayer;
+  }
+
+  /** Runs the tasks that were queued before the scheduler started, and all later ones. */
+  void startPeerThread() {
+    Threads.startDaemon(
+        "peers",
+        () -> {
+          try {
+            while (true) {
+              tasks.take().run();
+            }
+          } catch (InterruptedException e) {
+            throw new IllegalStateException("the peer thread was interrupted", e);
+          }
+        });
+  }
+
+  void runWithPeer(int index, Consumer<Peer> action) {
+    Peer peer = Objects.requireNonNull(peersByReplayer.get(index), "a peer has different contacts");
+    tasks.add(() -> action.accept(peer));
+  }
+
+  void runWithEachPeer(Consumer<Peer> action) {
+    tasks.add(() -> peersByReplayer.values().forEach(action));
+  }
+
+  HandsetDriver getDriver(int device) {
+    return Objects.requireNonNull(driversByReplayer.get(placement.getReplayer(device)));
+  }
+
+  @Override
+  public boolean isLocal(int device) {
+    return placement.getReplayer(device) == replayer;
+  }
+
+  @Override
+  public void lendDevice(int arbiterDevice, Stay stay, Handover handover) {
+    runWithHome(arbiterDevice, peer -> peer.getLoans().lendDevice(stay, handover));
+  }
+
+  @Override
+  public void returnDevice(Stay stay, DeviceState state) {
+    runWithHome(stay.device(), peer -> peer.getBorrowings().returnDevice(stay, state));
+  }
+
+  @Override
+  public void forwardWake(int arbiterDevice, Stay stay, long timeMicros) {
+    runWithHome(
+        arbiterDevice, peer -> peer.getLink().sendMessage(new Message.Wake(stay, timeMicros)));
+  }
+
+  @Override
+  public void reportBlocked(Stay stay) {
+    runWithHome(stay.device(), peer -> peer.getBorrowings().awaitStay(stay));
+  }
+
+  private void runWithHome(int device, Consumer<Peer> action) {
+    runWithPeer(placement.getReplayer(device), action);
+  }
+}

@@ -1,0 +1,139 @@
+package org.vikela.replay.cluster.replayer;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.vikela.replay.cluster.config.Timing;
+import org.vikela.replay.cluster.protocol.Message;
+import org.vikela.replay.cluster.transport.Connection;
+import org.vikela.replay.handset.HandsetReply;
+import org.vikela.replay.handset.HandsetRequest;
+import org.vikela.scenario.Micros;
+
+/**
+ * The successive connections to one other process, and the steps in flight on the current one.
+ * Between connections the process is first awaited for a grace period, during which steps are held,
+ * and then unreachable. Thread-safe; futures complete outside the monitor.
+ */
+final class ProcessLink {
+  /** Grace periods are counted in ticks, so that a pause of this process does not consume them. */
+  static final int TICK_MILLIS = 100;
+
+  private static final long UNPACED_RETRY_MICROS = 600 * Micros.PER_SECOND;
+
+  private record PendingStep(
+      List<HandsetRequest> requests, CompletableFuture<List<HandsetReply>> replies) {}
+
+  private final Timing timing;
+  private final PaceClock clock;
+  private final Map<Long, PendingStep> pendingSteps = new LinkedHashMap<>();
+  private @Nullable Connection<Message> connection;
+  private int graceMillis;
+  private long lastStepId;
+
+  ProcessLink(Timing timing, PaceClock clock, int initialGraceMillis) {
+    this.timing = timing;
+    this.clock = clock;
+    graceMillis = initialGraceMillis;
+  }
+
+  synchronized boolean isConnected() {
+    return connection != null;
+  }
+
+  synchronized boolean isUnreachable() {
+    return connection == null && graceMillis <= 0;
+  }
+
+  synchronized boolean isCurrent(Connection<Message> candidate) {
+    return candidate.equals(connection);
+  }
+
+  /** Makes {@code opened} current, after {@link #dropConnection}, and sends the held steps. */
+  synchronized void attachConnection(Connection<Message> opened) {
+    connection = opened;
+    pendingSteps.forEach((id, step) -> opened.send(new Message.Step(id, step.requests())));
+  }
+
+  /**
+   * Closes the current connection, if any, and fails its steps. An unpaced run then waits for the
+   * process to restart, since it would otherwise miss hours in each second.
+   *
+   * @param timedOut whether the failure timeout has passed already
+   */
+  void dropConnection(boolean timedOut) {
+    List<PendingStep> failed;
+    synchronized (this) {
+      if (connection == null) {
+        return;
+      }
+      connection.close();
+      connection = null;
+      graceMillis = timedOut || timing.isPaced() ? 0 : timing.failureTimeoutMillis();
+      failed = takePendingSteps();
+    }
+    failed.forEach(step -> failStep(step, Micros.PER_SECOND));
+  }
+
+  /** Counts one tick of the grace period, and fails the held steps at its end. */
+  void countTick() {
+    List<PendingStep> failed;
+    synchronized (this) {
+      graceMillis = Math.max(0, graceMillis - TICK_MILLIS);
+      failed = isUnreachable() ? takePendingSteps() : List.of();
+    }
+    failed.forEach(step -> failStep(step, UNPACED_RETRY_MICROS));
+  }
+
+  /** Returns whether there was a connection to send {@code message} on. */
+  synchronized boolean sendMessage(Message message) {
+    if (connection != null) {
+      connection.send(message);
+    }
+    return connection != null;
+  }
+
+  CompletableFuture<List<HandsetReply>> stepHandsets(List<HandsetRequest> requests) {
+    PendingStep step = new PendingStep(requests, new CompletableFuture<>());
+    synchronized (this) {
+      if (!isUnreachable()) {
+        pendingSteps.put(++lastStepId, step);
+        sendMessage(new Message.Step(lastStepId, requests));
+        return step.replies();
+      }
+    }
+    failStep(step, UNPACED_RETRY_MICROS);
+    return step.replies();
+  }
+
+  void completeStep(Message.StepReply reply) {
+    PendingStep step;
+    synchronized (this) {
+      step = pendingSteps.remove(reply.id());
+    }
+    if (step != null) {
+      step.replies().complete(reply.replies());
+    }
+  }
+
+  private List<PendingStep> takePendingSteps() {
+    List<PendingStep> steps = List.copyOf(pendingSteps.values());
+    pendingSteps.clear();
+    return steps;
+  }
+
+  private void failStep(PendingStep step, long unpacedDelayMicros) {
+    long delayMicros =
+        timing.isPaced() ? timing.toVirtualMicros(TICK_MILLIS) + 1 : unpacedDelayMicros;
+    List<HandsetReply> replies = new ArrayList<>();
+    for (HandsetRequest request : step.requests()) {
+      replies.add(
+          new HandsetReply.Unavailable(
+              Math.max(request.timeMicros(), clock.getPresentMicros()) + delayMicros));
+    }
+    step.replies().complete(replies);
+  }
+}

@@ -1,0 +1,121 @@
+package org.vikela.replay.cluster.replayer;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.vikela.replay.cluster.config.ClusterConfig;
+import org.vikela.replay.cluster.config.Topology;
+import org.vikela.replay.cluster.protocol.Control;
+import org.vikela.replay.cluster.protocol.LauncherChannel;
+import org.vikela.replay.cluster.protocol.Message;
+import org.vikela.replay.cluster.transport.Threads;
+import org.vikela.replay.cluster.transport.Transport;
+import org.vikela.scenario.ScenarioSource;
+import org.vikela.scenario.io.ScenarioReader;
+
+/** The main class of a replayer process. */
+public final class Replayer {
+  private static final int CHECKPOINT_TICKS = 10;
+
+  /** In a new run, the first connections compete with every other process's start-up. */
+  private static final int FIRST_CONNECTION_MILLIS = 60_000;
+
+  private final int index;
+  private final Components components;
+  private final RunStatus status;
+
+  private Replayer(Control.RunReplayer assignment, LauncherChannel launcher) throws IOException {
+    ClusterConfig config = assignment.config();
+    index = assignment.replayer();
+    Optional<Checkpoint> saved = Checkpoint.read(config.getLayout().getCheckpointFile(index));
+    ScenarioSource source = ScenarioReader.open(Path.of(config.scenarioDirectory()));
+    int graceMillis =
+        saved.isPresent() ? config.timing().failureTimeoutMillis() : FIRST_CONNECTION_MILLIS;
+    components = Components.create(config, launcher, source, index, graceMillis);
+    components.clock().advanceTo(assignment.presentMicros());
+    status =
+        new RunStatus(components, index, source.getHeader().durationMicros(), saved.orElse(null));
+  }
+
+  /** Runs the replayer that the launcher assigns on standard input, until it says to stop. */
+  public static void main(String[] arguments) throws IOException {
+    LauncherChannel launcher = LauncherChannel.open();
+    Replayer replayer = new Replayer(launcher.awaitAssignment(Control.RunReplayer.class), launcher);
+    Threads.startDaemon("stop", replayer::exitOnStop);
+    launcher.sendReport(new Control.Listening(replayer.openConnections(), List.of()));
+    launcher.awaitMachineReady();
+    replayer.runScenario();
+  }
+
+  /** Listens, and dials the neighbors with a lower index. Returns the listening port. */
+  private int openConnections() throws IOException {
+    Topology topology = components.config().topology();
+    Transport<Message> transport = Message.createTransport(components.config());
+    Dispatcher dispatcher = new Dispatcher(components, status);
+    InetSocketAddress address =
+        topology.isLoopbackOnly()
+            ? new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)
+            : new InetSocketAddress(topology.resolveAddress(index).getPort());
+    int port = transport.acceptConnections(address, dispatcher).getLocalPort();
+    for (int neighbor : components.peers().getPeersByReplayer().keySet()) {
+      if (neighbor < index) {
+        transport.maintainConnection(
+            () -> components.launcher().resolveReplayer(topology, neighbor),
+            () -> true,
+            dispatcher);
+      }
+    }
+    return port;
+  }
+
+  private void runScenario() throws IOException {
+    CompletableFuture<Void> completion = status.startDevices();
+    components.peers().startPeerThread();
+    Threads.startDaemon("ticks", this::countTicks);
+    for (long tick = 1; !completion.isDone(); tick++) {
+      Threads.sleepMillis(ProcessLink.TICK_MILLIS);
+      if (tick % CHECKPOINT_TICKS == 0) {
+        status.saveCheckpoint();
+      }
+    }
+    completion.join();
+    status.announceDone();
+    while (!status.saveCheckpoint()) {
+      Threads.sleepMillis((long) CHECKPOINT_TICKS * ProcessLink.TICK_MILLIS);
+    }
+    while (components.peers().getPeersByReplayer().values().stream().anyMatch(Peer::isActive)) {
+      Threads.sleepMillis(ProcessLink.TICK_MILLIS);
+    }
+    components.launcher().sendReport(new Control.Finished());
+    exitOnStop();
+  }
+
+  private void countTicks() {
+    while (true) {
+      Threads.sleepMillis(ProcessLink.TICK_MILLIS);
+      long presentMicros = components.clock().getPresentMicros();
+      components.devices().countTick();
+      components.peers().runWithEachPeer(Peer::countTick);
+      if (presentMicros > 0) {
+        components
+            .peers()
+            .runWithEachPeer(peer -> peer.getLink().sendMessage(new Message.Clock(presentMicros)));
+      }
+      components
+          .launcher()
+          .sendReport(new Control.Progress(presentMicros, components.scheduler().getProgress()));
+    }
+  }
+
+  private void exitOnStop() {
+    components.launcher().awaitStop();
+    while (!components.history().syncRecords()) {
+      Threads.sleepMillis(ProcessLink.TICK_MILLIS);
+    }
+    Runtime.getRuntime().halt(0);
+  }
+}

@@ -1,0 +1,44 @@
+package org.vikela.replay.cluster.replayer;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.vikela.replay.handset.HandsetDriver;
+import org.vikela.replay.handset.HandsetReply;
+import org.vikela.replay.handset.HandsetRequest;
+
+/** Divides a batch of requests by the process that runs each device, and merges the replies. */
+record RoutingDriver(IntFunction<HandsetDriver> driverByDevice) implements HandsetDriver {
+  @Override
+  public CompletableFuture<List<HandsetReply>> stepHandsets(List<HandsetRequest> requests) {
+    if (requests.size() == 1) {
+      return driverByDevice.apply(requests.get(0).device()).stepHandsets(requests);
+    }
+    Map<HandsetDriver, List<Integer>> indexesByDriver = new LinkedHashMap<>();
+    for (int index = 0; index < requests.size(); index++) {
+      indexesByDriver
+          .computeIfAbsent(
+              driverByDevice.apply(requests.get(index).device()), key -> new ArrayList<>())
+          .add(index);
+    }
+    HandsetReply[] replies = new HandsetReply[requests.size()];
+    List<CompletableFuture<?>> parts = new ArrayList<>();
+    indexesByDriver.forEach(
+        (driver, indexes) ->
+            parts.add(
+                driver
+                    .stepHandsets(indexes.stream().map(requests::get).toList())
+                    .thenAccept(
+                        part -> {
+                          for (int index = 0; index < part.size(); index++) {
+                            replies[indexes.get(index)] = part.get(index);
+                          }
+                        })));
+    return CompletableFuture.allOf(parts.toArray(new CompletableFuture<?>[0]))
+        .thenApply(completed -> Arrays.asList(replies));
+  }
+}

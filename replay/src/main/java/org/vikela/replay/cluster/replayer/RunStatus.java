@@ -1,0 +1,162 @@
+package org.vikela.replay.cluster.replayer;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.vikela.replay.cluster.config.Timing;
+import org.vikela.replay.cluster.protocol.Message;
+import org.vikela.replay.cluster.transport.Threads;
+import org.vikela.replay.scheduler.Scheduler;
+import org.vikela.scenario.Micros;
+
+/** Decides at what time this replayer enters the run, and keeps its checkpoint. Thread-safe. */
+final class RunStatus {
+  /** Long enough for every live peer to dial a restarted replayer. */
+  private static final int REJOIN_WAIT_MILLIS = 1_000;
+
+  private static final int POLL_MILLIS = 10;
+
+  private final Components components;
+  private final int replayer;
+  private final long durationMicros;
+  private final Map<Integer, Message.PeerHello> firstHellos = new ConcurrentHashMap<>();
+  private final CompletableFuture<Long> counterFloor = new CompletableFuture<>();
+  private volatile @Nullable Checkpoint checkpoint;
+  private volatile boolean done;
+
+  RunStatus(Components components, int replayer, long durationMicros, @Nullable Checkpoint saved) {
+    this.components = components;
+    this.replayer = replayer;
+    this.durationMicros = durationMicros;
+    checkpoint = saved;
+  }
+
+  Message.PeerHello createHello() {
+    Checkpoint current = checkpoint;
+    long presentMicros =
+        Math.max(
+            components.clock().getPresentMicros(), current == null ? 0 : current.presentMicros());
+    return new Message.PeerHello(
+        replayer,
+        ProcessHandle.current().pid(),
+        current != null,
+        presentMicros,
+        listSharedMicros());
+  }
+
+  void recordHello(Message.PeerHello hello) {
+    firstHellos.putIfAbsent(hello.replayer(), hello);
+    components.clock().advanceTo(hello.presentMicros());
+  }
+
+  /** Blocks until the scheduler has started. */
+  long awaitCounterFloor() {
+    return counterFloor.join();
+  }
+
+  boolean isDone() {
+    return done;
+  }
+
+  /** Waits for the peers, then starts the devices at the run's present time. */
+  CompletableFuture<Void> startDevices() throws IOException {
+    awaitPeers();
+    Checkpoint saved = checkpoint;
+    long startMicros = Math.min(durationMicros, findStartMicros(saved));
+    Checkpoint start =
+        saved != null
+            ? saved
+            : Checkpoint.createEmpty(components.devices().getDevices(), startMicros);
+    if (saved == null) {
+      start.write(components.config().getLayout().getCheckpointFile(replayer));
+    } else {
+      saved.states().forEach(components.devices()::beginOutage);
+    }
+    checkpoint = start;
+    components.clock().advanceTo(startMicros);
+    components.clock().start();
+    CompletableFuture<Void> completion = components.scheduler().start(start.states(), startMicros);
+    counterFloor.complete(start.counterFloor());
+    return completion;
+  }
+
+  /** Returns false if the disk refused; the previous checkpoint then stays valid. */
+  boolean saveCheckpoint() {
+    Scheduler scheduler = components.scheduler();
+    Checkpoint next =
+        new Checkpoint(
+            Math.max(components.clock().getPresentMicros(), scheduler.getMinTimeMicros()),
+            awaitCounterFloor(),
+            scheduler.listCheckpoints().stream().map(components.devices()::recoverState).toList(),
+            listSharedMicros());
+    checkpoint = next;
+    if (!components.history().syncRecords()) {
+      return false;
+    }
+    try {
+      next.write(components.config().getLayout().getCheckpointFile(replayer));
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  void announceDone() {
+    done = true;
+    components.peers().runWithEachPeer(peer -> peer.getLink().sendMessage(new Message.Done()));
+  }
+
+  private Map<Integer, Long> listSharedMicros() {
+    Checkpoint current = checkpoint;
+    Map<Integer, Long> times = new HashMap<>(current == null ? Map.of() : current.sharedMicros());
+    components
+        .peers()
+        .getPeersByReplayer()
+        .forEach((index, peer) -> times.merge(index, peer.getSharedMicros(), Math::max));
+    return times;
+  }
+
+  /** With no checkpoint, only a peer can tell a new run from one that has lost this disk. */
+  private void awaitPeers() throws IOException {
+    Set<Integer> neighbors = components.peers().getPeersByReplayer().keySet();
+    int remainingMillis = checkpoint != null ? REJOIN_WAIT_MILLIS : Timing.START_TIMEOUT_MILLIS;
+    for (;
+        remainingMillis > 0 && firstHellos.size() < neighbors.size();
+        remainingMillis -= POLL_MILLIS) {
+      if (listRunningPeers().findAny().isPresent()) {
+        remainingMillis =
+            Math.min(remainingMillis, components.config().timing().failureTimeoutMillis());
+      }
+      Threads.sleepMillis(POLL_MILLIS);
+    }
+    if (checkpoint == null && firstHellos.isEmpty() && !neighbors.isEmpty()) {
+      throw new IOException("replayer " + replayer + " cannot reach any of replayers " + neighbors);
+    }
+  }
+
+  private long findStartMicros(@Nullable Checkpoint saved) {
+    if (saved == null && listRunningPeers().findAny().isEmpty()) {
+      return 0;
+    }
+    long peerMicros =
+        listRunningPeers().mapToLong(Message.PeerHello::presentMicros).min().orElse(0);
+    long ownMicros =
+        saved != null
+            ? saved.presentMicros()
+            : listRunningPeers()
+                .mapToLong(
+                    hello -> hello.sharedMicros().getOrDefault(replayer, 0L) + Micros.PER_SECOND)
+                .max()
+                .orElse(0);
+    return Math.max(Math.max(peerMicros, ownMicros), components.clock().getPresentMicros());
+  }
+
+  private Stream<Message.PeerHello> listRunningPeers() {
+    return firstHellos.values().stream().filter(Message.PeerHello::running);
+  }
+}

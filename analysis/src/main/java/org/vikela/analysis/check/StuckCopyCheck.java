@@ -12,12 +12,16 @@ import org.vikela.analysis.scan.Labels;
 import org.vikela.analysis.scan.NoteTrace.Holding;
 import org.vikela.analysis.scan.OutboxNote;
 import org.vikela.analysis.scan.StreamKey;
+import org.vikela.scenario.Micros;
 
 /**
  * Checks that no carrier keeps an expired note and that no destination holds one back after all of
  * its predecessors expired. It needs the whole run: any holder's downtime delays a note's age.
  */
 final class StuckCopyCheck {
+  /** No promise says when a carrier frees an expired copy; one this old counts as leaked. */
+  private static final long CARRIER_CLEANUP_MICROS = Micros.PER_DAY;
+
   private final CheckedHistory checked;
 
   StuckCopyCheck(CheckedHistory checked) {
@@ -36,7 +40,7 @@ final class StuckCopyCheck {
               Math::max);
       if (deadlineMicros < checked.getRun().durationMicros()
           && checked.getCopyCounts(note.getSaved().messageId()).finalCount() > 0) {
-        checkNote(note, deadlineMicros, streamDeadlineMicros);
+        checkNote(note, deadlineMicros + CARRIER_CLEANUP_MICROS, streamDeadlineMicros);
       }
     }
   }

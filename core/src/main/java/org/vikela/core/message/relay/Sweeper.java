@@ -32,14 +32,14 @@ final class Sweeper {
     long nowMicros = kernel.getClock().getAgeMicros();
     CopyBuffer buffer = relay.buffer();
 
-    buffer
-        .listCopies(copy -> copy.getExpiryMicros() <= nowMicros && !buffer.isOwn(copy))
-        .forEach(buffer::discardCopy);
+    List<Copy> expired =
+        buffer.listCopies(copy -> copy.getExpiryMicros() <= nowMicros && !buffer.isOwn(copy));
+    expired.forEach(buffer::discardCopy);
     relay.receipts().getLog().dropExpired();
     relay.notices().getLog().dropExpired();
     boolean idle = kernel.getCommitNumber() <= previousCommitNumber;
     previousCommitNumber = kernel.getCommitNumber();
-    if (idle) {
+    if (idle || !expired.isEmpty()) {
       kernel.getTransaction().requireCommit();
       previousCommitNumber++;
     }

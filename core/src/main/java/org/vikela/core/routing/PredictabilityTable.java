@@ -65,6 +65,12 @@ final class PredictabilityTable {
     return peerValues;
   }
 
+  int computeCost(int destination) {
+    double predictability = destination < values.length ? values[destination] : 0;
+    return (int)
+        Math.min(Routing.MAX_REACH_COST, -Reach.COST_PER_LOG_UNIT * StrictMath.log(predictability));
+  }
+
   private void save() {
     kernel.getTransaction().writeDeferred(TABLE, KEY, encode());
   }

@@ -1,5 +1,6 @@
 package org.vikela.core.routing;
 
+import java.util.function.IntUnaryOperator;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
@@ -29,6 +30,11 @@ final class ProphetRouter implements Router {
   public AdvertHandler meetPeer(Member peer, ByteWriter advert) {
     float[] ownValues = table.publish(advert);
     return peerAdvert -> new Route(ownValues, table.recordMeeting(peer.index(), peerAdvert));
+  }
+
+  @Override
+  public IntUnaryOperator getReachCosts() {
+    return table::computeCost;
   }
 
   private final class Route implements PeerRoute {

@@ -2,33 +2,25 @@ package org.vikela.core.routing;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.vikela.core.identity.Member;
-import org.vikela.core.identity.Membership;
 
 /** Compares two devices by the adverts that they exchanged, so that both ends judge alike. */
 final class ReachRoute implements PeerRoute {
-  /** The cost from any member of a village to a given one, where nothing better is known. */
-  private static final int WITHIN_VILLAGE_COST = 96;
+  /** The split was fitted to costs up to this; both ends' costs are lowered together to meet it. */
+  private static final int MAX_FITTED_COST = 160;
 
-  /** One end of the session. */
-  record End(Member member, Advert advert, float logContactRate) {
-    End(Member member, Advert advert) {
-      this(member, advert, (float) StrictMath.log(advert.contactsPerDay()));
-    }
-  }
+  private static final double TYPICAL_CONTACTS_PER_DAY = 5;
 
   /** What the routes of one device share. */
-  record Context(Membership membership, TokenSplit split, TargetDemand demand) {}
+  record Context(TokenSplit split, TargetDemand demand) {}
 
-  private record Costs(int ownKey, int own, int peer) {}
+  private record Comparison(int ownKey, TokenSplit.Side own, TokenSplit.Side peer) {}
 
   private final Context context;
-  private final End own;
-  private final End peer;
-  private final Map<Integer, Costs> costsByDestination = new HashMap<>();
+  private final AdvertisedReach own;
+  private final AdvertisedReach peer;
+  private final Map<Integer, Comparison> comparisons = new HashMap<>();
 
-  ReachRoute(Context context, End own, End peer) {
+  ReachRoute(Context context, AdvertisedReach own, AdvertisedReach peer) {
     this.context = context;
     this.own = own;
     this.peer = peer;
@@ -36,72 +28,50 @@ final class ReachRoute implements PeerRoute {
 
   @Override
   public boolean shouldOffer(RoutedNote note) {
-    context.demand().recordDemand(getCosts(note.getDestination()).ownKey());
+    Comparison comparison = getComparison(note.getDestination());
+    context.demand().recordDemand(comparison.ownKey());
     // The more tokens the peer holds, the fewer it gets, so its least possible count decides.
-    return chooseTokenCount(note, note.getSender() == peer.member().index() ? 1 : 0) > 0;
+    int leastCount = note.getSender() == peer.member().index() ? 1 : 0;
+    return context.split().countTokensToGive(note, comparison.own(), comparison.peer(), leastCount)
+        > 0;
   }
 
   @Override
   public int chooseTokenCount(RoutedNote note, int peerTokenCount) {
-    Costs costs = getCosts(note.getDestination());
+    Comparison comparison = getComparison(note.getDestination());
     return context
         .split()
-        .countTokensToGive(
-            describe(own, costs.own(), note, note.getTokenCount()),
-            describe(peer, costs.peer(), note, peerTokenCount));
+        .countTokensToGive(note, comparison.own(), comparison.peer(), peerTokenCount);
   }
 
   @Override
   public boolean isCloserTo(int destination) {
-    Costs costs = getCosts(destination);
-    return costs.peer() < costs.own();
+    Comparison comparison = getComparison(destination);
+    return comparison.peer().logReach() > comparison.own().logReach();
   }
 
-  private static TokenSplit.Side describe(End end, int cost, RoutedNote note, int tokenCount) {
+  private Comparison getComparison(int destination) {
+    return comparisons.computeIfAbsent(destination, this::compareEnds);
+  }
+
+  private Comparison compareEnds(int destination) {
+    int ownKey = own.chooseKey(destination);
+    int ownCost = own.computeCost(ownKey);
+    int peerCost = peer.computeCost(peer.chooseKey(destination));
+    int excess = Math.max(0, Math.min(ownCost, peerCost) - MAX_FITTED_COST);
+    return new Comparison(
+        ownKey,
+        describeSide(own, ownCost - excess, destination),
+        describeSide(peer, peerCost - excess, destination));
+  }
+
+  private static TokenSplit.Side describeSide(AdvertisedReach end, int cost, int destination) {
+    float logContactRate =
+        (float) StrictMath.log(end.advert().contactsPerDay() / TYPICAL_CONTACTS_PER_DAY);
     return new TokenSplit.Side(
+        end.member().index(),
         -cost / Reach.COST_PER_LOG_UNIT,
-        end.logContactRate(),
-        note.getSender() == end.member().index(),
-        tokenCount);
-  }
-
-  private Costs getCosts(int destination) {
-    return costsByDestination.computeIfAbsent(destination, this::computeCosts);
-  }
-
-  private Costs computeCosts(int destinationIndex) {
-    Member destination = context.membership().findMember(destinationIndex);
-    int ownKey = chooseKey(own, destination);
-    return new Costs(
-        ownKey, computeCost(own, ownKey), computeCost(peer, chooseKey(peer, destination)));
-  }
-
-  /** Returns the most specific target that {@code end} has a route to. */
-  private int chooseKey(End end, @Nullable Member destination) {
-    if (destination == null) {
-      return Targets.BACKBONE_KEY;
-    }
-    int deviceKey = Targets.getDeviceKey(destination);
-    if (end.advert().getMeanCost(deviceKey) < Reach.MAX_COST) {
-      return deviceKey;
-    }
-    if (destination.villageIndex() == end.member().villageIndex()) {
-      return Targets.getLocalKey(destination, context.membership().getBaseRoster());
-    }
-    int villageKey = Targets.getVillageKey(destination);
-    return end.advert().getMeanCost(villageKey) < Reach.MAX_COST
-        ? villageKey
-        : Targets.BACKBONE_KEY;
-  }
-
-  private static int computeCost(End end, int key) {
-    int cost = end.advert().getPresentCost(key);
-    if (key == Targets.BACKBONE_KEY) {
-      return cost + Reach.MAX_COST + WITHIN_VILLAGE_COST;
-    }
-    if (Targets.isLocalKey(key)) {
-      return Math.min(cost, WITHIN_VILLAGE_COST);
-    }
-    return Targets.isVillageKey(key) ? cost + WITHIN_VILLAGE_COST : cost;
+        logContactRate,
+        end.isInVillageOf(destination));
   }
 }

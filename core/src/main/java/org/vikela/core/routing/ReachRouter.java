@@ -2,6 +2,7 @@ package org.vikela.core.routing;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
@@ -35,21 +36,14 @@ final class ReachRouter implements Router {
     radioPlan = sessions.getRadioPlan();
     history = new MeetingHistory(kernel.getTransaction());
     busyDetector = new BusyDestinationDetector(kernel.getTransaction());
-    routeContext =
-        new ReachRoute.Context(
-            membership, new TokenSplit(kernel.getPolicies()), new TargetDemand());
+    routeContext = new ReachRoute.Context(new TokenSplit(kernel), new TargetDemand());
     timeOfDay = kernel.getPolicies().isEnabled(RoutingParameters.TIME_OF_DAY);
   }
 
   @Override
   public AdvertHandler meetPeer(Member peer, ByteWriter advert) {
     long nowMicros = kernel.getClock().getHabitMicros();
-    Solution current = getSolution(nowMicros);
-    List<Integer> demandedKeys =
-        timeOfDay ? routeContext.demand().listKeys() : Collections.emptyList();
-    Advert ownAdvert =
-        AdvertBuilder.addForecasts(
-            current.summary(), current.table(), demandedKeys, PeerHabit.toHourOfDay(nowMicros));
+    Advert ownAdvert = createAdvert(nowMicros);
     ownAdvert.write(advert);
     return message -> {
       Advert peerAdvert = Advert.read(message);
@@ -62,8 +56,8 @@ final class ReachRouter implements Router {
       }
       return new ReachRoute(
           routeContext,
-          new ReachRoute.End(membership.getSelf(), ownAdvert),
-          new ReachRoute.End(peer, peerAdvert));
+          new AdvertisedReach(membership, membership.getSelf(), ownAdvert),
+          new AdvertisedReach(membership, peer, peerAdvert));
     };
   }
 
@@ -73,6 +67,21 @@ final class ReachRouter implements Router {
     if (member != null && isForeign(member)) {
       busyDetector.recordForeignSender(sender, kernel.getClock().getHabitMicros());
     }
+  }
+
+  @Override
+  public IntUnaryOperator getReachCosts() {
+    Advert advert = createAdvert(kernel.getClock().getHabitMicros());
+    AdvertisedReach reach = new AdvertisedReach(membership, membership.getSelf(), advert);
+    return destination -> reach.computeCost(reach.chooseKey(destination));
+  }
+
+  private Advert createAdvert(long nowMicros) {
+    Solution current = getSolution(nowMicros);
+    List<Integer> demandedKeys =
+        timeOfDay ? routeContext.demand().listKeys() : Collections.emptyList();
+    return AdvertBuilder.addForecasts(
+        current.summary(), current.table(), demandedKeys, PeerHabit.toHourOfDay(nowMicros));
   }
 
   private boolean isForeign(Member member) {

@@ -1,5 +1,6 @@
 package org.vikela.core.routing;
 
+import java.util.function.IntUnaryOperator;
 import org.vikela.core.identity.Member;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -18,4 +19,9 @@ interface Router {
 
   /** Reports that a note from {@code sender} has reached this device as its destination. */
   default void onNoteReceived(int sender) {}
+
+  /** See {@link Routing#getReachCosts}. A router that learns nothing gives one cost for all. */
+  default IntUnaryOperator getReachCosts() {
+    return destination -> Routing.MAX_REACH_COST;
+  }
 }

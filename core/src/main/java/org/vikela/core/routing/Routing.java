@@ -3,6 +3,7 @@ package org.vikela.core.routing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Parameter;
@@ -25,6 +26,9 @@ public final class Routing {
   public static final List<String> POLICY_NAMES =
       List.of(Policies.OWN, DIRECT, SPRAY_AND_WAIT, SPRAY_AND_FOCUS, PROPHET, EPIDEMIC);
   public static final List<Parameter> PARAMETERS = RoutingParameters.ALL;
+
+  /** The cost of a destination that the device has no route to. */
+  public static final int MAX_REACH_COST = 1_023;
 
   private final Router router;
   private final Map<Session, PeerRoute> routes = new HashMap<>();
@@ -69,6 +73,14 @@ public final class Routing {
   /** Reports that a note from {@code sender} has reached this device as its destination. */
   public void onNoteReceived(int sender) {
     router.onNoteReceived(sender);
+  }
+
+  /**
+   * Returns this device's present cost of reaching each roster index, from 0 to {@link
+   * #MAX_REACH_COST}. Costs of different devices compare, and 32 more is worse by a factor of e.
+   */
+  public IntUnaryOperator getReachCosts() {
+    return router.getReachCosts();
   }
 
   private Conversation openConversation(Session session) {

@@ -1,0 +1,48 @@
+package org.vikela.core.routing;
+
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
+
+/** Reads the cost of a destination from one device's advert. */
+record AdvertisedReach(Membership membership, Member member, Advert advert) {
+  /** The cost from any member of a village to a given one, where nothing better is known. */
+  private static final int WITHIN_VILLAGE_COST = 96;
+
+  /**
+   * Returns the most specific target of {@code destinationIndex} that the device has a route to.
+   */
+  int chooseKey(int destinationIndex) {
+    Member destination = membership.findMember(destinationIndex);
+    if (destination == null) {
+      return Targets.BACKBONE_KEY;
+    }
+    int deviceKey = Targets.getDeviceKey(destination);
+    if (advert.getMeanCost(deviceKey) < Reach.MAX_COST) {
+      return deviceKey;
+    }
+    if (destination.villageIndex() == member.villageIndex()) {
+      return Targets.getLocalKey(destination, membership.getBaseRoster());
+    }
+    int villageKey = Targets.getVillageKey(destination);
+    return advert.getMeanCost(villageKey) < Reach.MAX_COST ? villageKey : Targets.BACKBONE_KEY;
+  }
+
+  /**
+   * Returns the cost of a destination whose key is {@code key}; any route beats the default one.
+   */
+  int computeCost(int key) {
+    int cost = advert.getPresentCost(key);
+    if (key == Targets.BACKBONE_KEY) {
+      return cost + Reach.MAX_COST + WITHIN_VILLAGE_COST;
+    }
+    if (Targets.isLocalKey(key)) {
+      return Math.min(cost, WITHIN_VILLAGE_COST);
+    }
+    return Targets.isVillageKey(key) ? cost + WITHIN_VILLAGE_COST : cost;
+  }
+
+  boolean isInVillageOf(int destinationIndex) {
+    Member destination = membership.findMember(destinationIndex);
+    return destination != null && destination.villageIndex() == member.villageIndex();
+  }
+}

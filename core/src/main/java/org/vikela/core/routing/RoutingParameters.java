@@ -19,7 +19,7 @@ final class RoutingParameters {
 
   /** How strongly spare tokens prefer the device that meets more peers. */
   static final Parameter CONTACT_RATE_WEIGHT =
-      new Parameter("router.contact_rate_weight", 0.5, 0, 4);
+      new Parameter("router.contact_rate_weight", 1.1, 0, 4);
 
   static final Parameter PROPHET_ENCOUNTER = new Parameter("prophet.encounter", 0.1, 0, 1);
   static final Parameter PROPHET_BETA = new Parameter("prophet.beta", 0.9, 0, 1);

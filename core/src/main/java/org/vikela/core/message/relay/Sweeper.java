@@ -1,8 +1,10 @@
 package org.vikela.core.message.relay;
 
+import java.util.List;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Timers;
+import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
 
 /** Frees the flash of expired copies and rumors, and bounds the age that a crash can lose. */

@@ -6,7 +6,7 @@ import org.vikela.replay.state.DeviceState;
 import org.vikela.replay.state.Handover;
 
 /** The port of a replayer that is the home of every device, and so never sends anything. */
-final class SingleReplayer implements RemotePort {
+public final class SingleReplayer implements RemotePort {
   @Override
   public boolean isLocal(int device) {
     return true;

@@ -1,0 +1,95 @@
+package org.vikela.replay.settings;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.vikela.core.kernel.DeviceSettings;
+import org.vikela.core.platform.RadioProfile;
+import org.vikela.replay.testing.ScriptedRun;
+import org.vikela.scenario.Scenario;
+import org.vikela.scenario.ScenarioHeader;
+
+class RunSettingsTest {
+  private static final ScenarioHeader HEADER =
+      new ScenarioHeader(1, 0, ScriptedRun.createDevices(10));
+
+  @Test
+  void defaultsAreThoseOfTheDevice() {
+    RunSettings settings = RunSettings.resolve(HEADER, Map.of(), 1);
+
+    assertThat(settings.device()).isEqualTo(DeviceSettings.DEFAULT);
+    assertThat(settings.values())
+        .containsEntry("radio.listen_mw", "150")
+        .containsEntry("flash.commit_s", "0.02")
+        .containsEntry("clock.wander_ppm", "2");
+  }
+
+  @Test
+  void overrideReplacesTheScenarioWhichReplacesTheProfile() {
+    Map<String, String> scenarioValues =
+        Map.of("radio.profile", "wifi-direct", "radio.wake_mj", "100", "radio.link_setup_s", "3");
+    ScenarioHeader header = new ScenarioHeader(1, 0, List.of(), scenarioValues, Map.of());
+
+    RunSettings settings = RunSettings.resolve(header, Map.of("radio.link_setup_s", "4"), 1);
+
+    assertThat(settings.radio().power())
+        .isEqualTo(new RadioProfile.Power(0.003, 0.35, 0.5, 0.9, 0.1));
+    assertThat(settings.radio().link())
+        .isEqualTo(new RadioProfile.Link(4_000_000, 0, 0.35, 8, 2_000_000));
+    assertThat(settings.radio().channel().broadcastNeedsLink()).isTrue();
+    assertThat(RunSettings.resolve(HEADER, settings.values(), 1).radio())
+        .isEqualTo(settings.radio());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "radio.listen_w, 1, is an unknown setting",
+    "routing, fastest, must be one of",
+    "radio.profile, lora, must be one of",
+    "copy_limit.urgent, 1, must be from 2",
+    "copy_limit.urgent, 2.5, must be an integer",
+    "radio.broadcast_loss, NaN, must be a number",
+    "energy.budget_j, 1e999, must be from 0"
+  })
+  void invalidOverrideIsRejectedByKey(String key, String value, String expectedProblem) {
+    assertThatThrownBy(() -> RunSettings.resolve(HEADER, Map.of(key, value), 1))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageStartingWith("--set: " + key + " " + expectedProblem);
+  }
+
+  @Test
+  void invalidScenarioSettingIsRejectedWithItsLine() {
+    ScenarioHeader header =
+        new ScenarioHeader(
+            1, 0, List.of(), Map.of("colour", "1"), Map.of("colour", "scenario.toml:3"));
+
+    assertThatThrownBy(() -> RunSettings.resolve(header, Map.of(), 1))
+        .hasMessageStartingWith("scenario.toml:3: colour is an unknown setting");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 10000, 1", "1000, 9999, 2", "1000000000000, 1000000000, 32"})
+  void defaultFileScaleIsTheSmallestPowerOfTwoThatFits(
+      long catalogBytes, long availableBytes, int expected) {
+    Scenario scenario =
+        new Scenario(
+            HEADER,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            Map.of("video", catalogBytes),
+            List.of(),
+            List.of());
+
+    assertThat(
+            DefaultFileScale.compute(
+                scenario, RunSettings.resolve(HEADER, Map.of(), 1), availableBytes))
+        .isEqualTo(expected);
+  }
+}

@@ -1,0 +1,259 @@
+package org.vikela.replay.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.vikela.core.platform.DeviceOutput;
+import org.vikela.core.platform.Frame;
+import org.vikela.core.platform.RadioCommand;
+import org.vikela.core.platform.RadioEvent;
+import org.vikela.core.platform.Reading;
+import org.vikela.core.platform.WakeCycle;
+import org.vikela.history.HistoryRecord;
+import org.vikela.replay.engine.EnginePorts;
+import org.vikela.replay.engine.Pacer;
+import org.vikela.replay.handset.HandsetReply;
+import org.vikela.replay.handset.HandsetRequest;
+import org.vikela.replay.scheduler.Scheduler;
+import org.vikela.replay.settings.RunSettings;
+import org.vikela.replay.simulation.SingleReplayer;
+import org.vikela.scenario.Attendance;
+import org.vikela.scenario.Contact;
+import org.vikela.scenario.DeviceSpec;
+import org.vikela.scenario.Fault;
+import org.vikela.scenario.FaultKind;
+import org.vikela.scenario.Gathering;
+import org.vikela.scenario.Micros;
+import org.vikela.scenario.Scenario;
+import org.vikela.scenario.ScenarioHeader;
+
+/**
+ * Runs the scheduler and radio model on one thread, with devices that issue commands at given times
+ * and record what they get. Clocks are exact and nothing is lost unless a test says otherwise.
+ */
+public final class ScriptedRun {
+  public static final int DEVICE_COUNT = 60;
+
+  /** An event, and the true time of the step that handled it. */
+  public record Received<T>(long timeMicros, T event) {
+    public double getSeconds() {
+      return Micros.toSeconds(timeMicros);
+    }
+  }
+
+  private record Action(int device, long timeMicros, Function<Reading, RadioCommand> command) {}
+
+  private final long durationMicros;
+  private final Map<String, String> settings =
+      new HashMap<>(Map.of("clock.wander_ppm", "0", "radio.broadcast_loss", "0"));
+  private final List<Contact> contacts = new ArrayList<>();
+  private final List<Attendance> attendances = new ArrayList<>();
+  private final List<Fault> faults = new ArrayList<>();
+  private final List<Action> actions = new ArrayList<>();
+  private final List<HandsetRequest> requests = new ArrayList<>();
+  private final List<Integer> batchSizes = new ArrayList<>();
+  private final List<HistoryRecord> history = new ArrayList<>();
+  private Function<HandsetRequest, Optional<HandsetReply>> interceptor =
+      request -> Optional.empty();
+  private int commitsPerAction;
+
+  public ScriptedRun(double durationSeconds) {
+    durationMicros = Micros.fromSeconds(durationSeconds);
+  }
+
+  /** Returns {@code frameCount} payload frames that each take {@code airBytes} of airtime. */
+  public static List<Frame> createFrames(int frameCount, int airBytes) {
+    return IntStream.range(0, frameCount)
+        .mapToObj(index -> new Frame(new byte[] {(byte) index}, airBytes - 1, airBytes))
+        .toList();
+  }
+
+  public void setValue(String key, Object value) {
+    settings.put(key, value.toString());
+  }
+
+  public void setCommitsPerAction(int commitCount) {
+    commitsPerAction = commitCount;
+  }
+
+  public void setInterceptor(Function<HandsetRequest, Optional<HandsetReply>> next) {
+    interceptor = next;
+  }
+
+  public void addContact(double startSeconds, double endSeconds, int deviceA, int deviceB) {
+    addContact(
+        new Contact(
+            Micros.fromSeconds(startSeconds), Micros.fromSeconds(endSeconds), deviceA, deviceB));
+  }
+
+  public void addContact(Contact contact) {
+    contacts.add(contact);
+  }
+
+  /** Adds devices to the run's one gathering; call this in order of {@code startSeconds}. */
+  public void addAttendees(
+      double startSeconds, double endSeconds, int firstDevice, int deviceCount) {
+    for (int device = firstDevice; device < firstDevice + deviceCount; device++) {
+      attendances.add(
+          new Attendance(
+              Micros.fromSeconds(startSeconds), Micros.fromSeconds(endSeconds), device, "square"));
+    }
+  }
+
+  public void addFault(
+      double seconds, int device, FaultKind kind, double durationSeconds, double value) {
+    faults.add(
+        new Fault(
+            faults.size(),
+            Micros.fromSeconds(seconds),
+            device,
+            kind,
+            Micros.fromSeconds(durationSeconds),
+            Micros.fromSeconds(value)));
+  }
+
+  public void addCommand(double seconds, int device, RadioCommand command) {
+    actions.add(new Action(device, Micros.fromSeconds(seconds), reading -> command));
+  }
+
+  /** Sets one endless cycle whose first window opens at {@code seconds}, with no repeat filter. */
+  public void addCycle(
+      double seconds, int device, double intervalSeconds, double listenSeconds, int beaconCount) {
+    addSchedule(
+        seconds,
+        device,
+        0,
+        nowMicros ->
+            List.of(
+                new WakeCycle(
+                    nowMicros,
+                    Long.MAX_VALUE,
+                    intervalSeconds * Micros.PER_SECOND,
+                    Micros.fromSeconds(listenSeconds),
+                    new WakeCycle.BeaconTrain(beaconCount, 0, 1_000))));
+  }
+
+  public void addListening(double seconds, int device) {
+    addCycle(seconds, device, 1, 1, 0);
+  }
+
+  /** Sets the cycles that {@code cycles} builds from the device's monotonic time. */
+  public void addSchedule(
+      double seconds, int device, long filterMicros, Function<Long, List<WakeCycle>> cycles) {
+    actions.add(
+        new Action(
+            device,
+            Micros.fromSeconds(seconds),
+            reading ->
+                new RadioCommand.SetSchedule(
+                    cycles.apply(reading.monotonicMicros()), filterMicros)));
+  }
+
+  public void runScenario() {
+    ScenarioHeader header = new ScenarioHeader(durationMicros, 0, createDevices(DEVICE_COUNT));
+    Contact.sortAndMerge(contacts);
+    Scenario scenario =
+        new Scenario(
+            header, contacts, listGatherings(), List.of(), List.of(), Map.of(), List.of(), faults);
+    Deque<Runnable> tasks = new ArrayDeque<>();
+    EnginePorts ports =
+        new EnginePorts(this::stepHandsets, tasks::add, Pacer.UNLIMITED, history::add);
+    CompletableFuture<Void> completion =
+        new Scheduler(
+                scenario, RunSettings.resolve(header, settings, 1), ports, new SingleReplayer())
+            .start(List.of(), 0);
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+    assertThat(completion).isDone();
+    completion.join();
+  }
+
+  public static List<DeviceSpec> createDevices(int deviceCount) {
+    return IntStream.range(0, deviceCount)
+        .mapToObj(
+            index ->
+                new DeviceSpec("device-" + index, "village", "worker", 0, 0, OptionalLong.empty()))
+        .toList();
+  }
+
+  public List<HandsetRequest> listRequests(int device) {
+    return requests.stream().filter(request -> request.device() == device).toList();
+  }
+
+  public List<Integer> listBatchSizes() {
+    return batchSizes;
+  }
+
+  public <T extends RadioEvent> List<Received<T>> listEvents(int device, Class<T> type) {
+    List<Received<T>> received = new ArrayList<>();
+    for (HandsetRequest request : listRequests(device)) {
+      request.events().stream()
+          .filter(type::isInstance)
+          .forEach(event -> received.add(new Received<>(request.timeMicros(), type.cast(event))));
+    }
+    return received;
+  }
+
+  public List<Double> listEventSeconds(int device, Class<? extends RadioEvent> type) {
+    return listEvents(device, type).stream().map(Received::getSeconds).toList();
+  }
+
+  public <T extends HistoryRecord> List<T> listRecords(Class<T> type) {
+    return history.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  public HistoryRecord.DeviceTotals getTotals(int device) {
+    return listRecords(HistoryRecord.DeviceTotals.class).stream()
+        .filter(totals -> totals.device() == device && totals.timeMicros() == durationMicros)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private List<Gathering> listGatherings() {
+    if (attendances.isEmpty()) {
+      return List.of();
+    }
+    long endMicros = attendances.stream().mapToLong(Attendance::endMicros).max().orElseThrow();
+    return List.of(
+        new Gathering("square", attendances.get(0).startMicros(), endMicros, attendances));
+  }
+
+  private CompletableFuture<List<HandsetReply>> stepHandsets(List<HandsetRequest> batch) {
+    requests.addAll(batch);
+    batchSizes.add(batch.size());
+    return CompletableFuture.completedFuture(
+        batch.stream()
+            .map(request -> interceptor.apply(request).orElseGet(() -> runActions(request)))
+            .toList());
+  }
+
+  private HandsetReply runActions(HandsetRequest request) {
+    List<RadioCommand> commands = new ArrayList<>();
+    long nextTimerMicros = Long.MAX_VALUE;
+    for (Iterator<Action> iterator = actions.iterator(); iterator.hasNext(); ) {
+      Action action = iterator.next();
+      long delayMicros = action.timeMicros() - request.timeMicros();
+      if (action.device() == request.device() && delayMicros <= 0) {
+        commands.add(action.command().apply(request.reading()));
+        iterator.remove();
+      } else if (action.device() == request.device()) {
+        nextTimerMicros =
+            Math.min(nextTimerMicros, request.reading().monotonicMicros() + delayMicros);
+      }
+    }
+    return new HandsetReply.Stepped(
+        new DeviceOutput(commands, nextTimerMicros, commands.size() * commitsPerAction), 0);
+  }
+}

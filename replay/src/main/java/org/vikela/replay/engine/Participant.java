@@ -73,7 +73,7 @@ final class Participant {
   void beginStay(long warmupMicros) {
     updatePower();
     scheduleWorkloadItem();
-    if (warmupMicros >= stay.startMicros()) {
+    if (warmupMicros > 0 && warmupMicros >= stay.startMicros()) {
       scheduleWithinStay(warmupMicros, this::recordTotals);
     }
     scheduleCommands();

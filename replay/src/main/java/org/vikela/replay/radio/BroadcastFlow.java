@@ -120,7 +120,7 @@ final class BroadcastFlow extends Flow {
       }
     }
     receiver.chargeAirtime(context.profile().power().receiveWatts(), airMicros);
-    if (!received.isEmpty() && !receiver.ledger.isEmpty()) {
+    if (!received.isEmpty() && !receiver.settleLedger().isEmpty()) {
       receiver.beaconReceiver.addKnownAddress(sender.address);
       receiver.deliverEvent(
           context.getArrivalMicros(), new RadioEvent.BroadcastReceived(sender.address, received));

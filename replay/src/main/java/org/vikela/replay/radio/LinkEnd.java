@@ -151,7 +151,7 @@ final class LinkEnd extends Flow {
 
   @Override
   void handleFrame(Frame frame, Batch batch, boolean lastInBatch) {
-    if (sender.ledger.isEmpty() || getPeer().sender.ledger.isEmpty()) {
+    if (sender.settleLedger().isEmpty() || getPeer().sender.settleLedger().isEmpty()) {
       cutLink();
       return;
     }

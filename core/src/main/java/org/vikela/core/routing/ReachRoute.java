@@ -8,6 +8,9 @@ final class ReachRoute implements PeerRoute {
   /** The split was fitted to costs up to this; both ends' costs are lowered together to meet it. */
   private static final int MAX_FITTED_COST = 160;
 
+  /** Larger differences are mostly a lack of history, and would stop a note from spreading. */
+  private static final int MAX_COST_DIFFERENCE = 44;
+
   private static final double TYPICAL_CONTACTS_PER_DAY = 5;
 
   /** What the routes of one device share. */
@@ -58,11 +61,15 @@ final class ReachRoute implements PeerRoute {
     int ownKey = own.chooseKey(destination);
     int ownCost = own.computeCost(ownKey);
     int peerCost = peer.computeCost(peer.chooseKey(destination));
-    int excess = Math.max(0, Math.min(ownCost, peerCost) - MAX_FITTED_COST);
+    int leastCost = Math.min(ownCost, peerCost);
     return new Comparison(
         ownKey,
-        describeSide(own, ownCost - excess, destination),
-        describeSide(peer, peerCost - excess, destination));
+        describeSide(own, limitCost(ownCost, leastCost), destination),
+        describeSide(peer, limitCost(peerCost, leastCost), destination));
+  }
+
+  private static int limitCost(int cost, int leastCost) {
+    return Math.min(leastCost, MAX_FITTED_COST) + Math.min(cost - leastCost, MAX_COST_DIFFERENCE);
   }
 
   private static TokenSplit.Side describeSide(AdvertisedReach end, int cost, int destination) {

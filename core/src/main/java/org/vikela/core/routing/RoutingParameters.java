@@ -23,7 +23,7 @@ final class RoutingParameters {
 
   static final Parameter PROPHET_ENCOUNTER = new Parameter("prophet.encounter", 0.1, 0, 1);
   static final Parameter PROPHET_BETA = new Parameter("prophet.beta", 0.9, 0, 1);
-  static final Parameter PROPHET_GAMMA = new Parameter("prophet.hourly_gamma", 0.995, 0, 1);
+  static final Parameter PROPHET_GAMMA = new Parameter("prophet.hourly_gamma", 0.999, 0, 1);
 
   /** A peer is a better carrier if its predictability is higher by this factor. */
   static final Parameter PROPHET_MARGIN = new Parameter("prophet.margin", 1, 0, 100);

@@ -1,87 +1,139 @@
 package org.vikela.core.discovery;
 
-import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.discovery.schedule.FixedSchedule;
+import org.vikela.core.discovery.schedule.RadioCosts;
+import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Parameter;
 import org.vikela.core.kernel.Policies;
 import org.vikela.core.kernel.Timers;
-import org.vikela.core.platform.RadioCommand;
-import org.vikela.core.platform.RadioProfile;
-import org.vikela.core.platform.WakeCycle;
+import org.vikela.core.platform.RadioEvent;
+import org.vikela.core.session.Channel;
+import org.vikela.core.session.Conversation;
+import org.vikela.core.session.Neighbor;
+import org.vikela.core.session.Neighborhood;
 import org.vikela.core.session.RadioPlan;
+import org.vikela.core.session.Session;
 import org.vikela.core.session.Sessions;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.MalformedDataException;
 
 /** Sets the radio's schedule, and divides the energy budget. */
 public final class Discovery {
-  public static final List<String> POLICY_NAMES = List.of(Policies.OWN, "periodic");
-  private static final Parameter POWER = new Parameter("listening.periodic_mw", 18, 0.1, 1_000);
-  public static final List<Parameter> PARAMETERS = List.of(POWER);
+  private static final String PERIODIC = "periodic";
+  private static final String LINEAR = "linear";
+  private static final String ALWAYS_ON = "always-on";
 
-  private static final double RESERVED_WATTS = 0.014;
+  public static final List<String> POLICY_NAMES =
+      List.of(Policies.OWN, PERIODIC, LINEAR, ALWAYS_ON);
+  public static final List<Parameter> PARAMETERS = ListeningParameters.ALL;
+
+  /** Clock offsets drift, so an older beacon is not used for synchronization. */
+  private static final long MAX_BEACON_AGE_MICROS = 2 * Micros.MINUTE;
 
   private final Kernel kernel;
+  private final Neighborhood neighborhood;
   private final RadioPlan radioPlan;
   private final EnergyController energy;
-  private final Timers.Timer timer;
-  private double listeningWatts;
+  private final ListeningPolicy policy;
+  private final ContactDetector contacts = new ContactDetector();
+  private final Timers.Timer planTimer;
 
   public Discovery(Kernel kernel, Membership membership, Sessions sessions) {
     this.kernel = kernel;
     radioPlan = sessions.getRadioPlan();
-    energy = new EnergyController(kernel.getClock(), kernel.getSettings().radio());
-    timer = kernel.getTimers().createTimer(this::updateSchedule);
-    timer.scheduleAfter(0);
+    RadioCosts costs = new RadioCosts(kernel.getSettings().radio());
+    energy = new EnergyController(kernel.getClock(), costs);
+    policy =
+        switch (kernel.getPolicies().listening()) {
+          case PERIODIC -> new PeriodicPolicy(kernel, costs, energy);
+          case LINEAR -> new LinearPolicy(kernel, costs, energy);
+          case ALWAYS_ON -> createAlwaysOnPolicy(kernel, costs);
+          default -> new RendezvousPolicy(kernel, membership, energy);
+        };
+    planTimer = kernel.getTimers().createTimer(this::updatePlan);
+    neighborhood = sessions.getNeighborhood();
+    neighborhood.addListener(neighbor -> recordSighting(neighbor.member()));
+    sessions.register(Channel.DISCOVERY, this::openConversation);
+    updatePlan();
   }
 
-  /** Returns the joules that {@code use} may spend now without starving a more valuable use. */
+  /**
+   * Returns the joules, at least 0, that {@code use} may spend now without starving a more valuable
+   * use. Takes constant time.
+   */
   public double getSpareJoules(EnergyUse use) {
-    return energy.getSpareJoules(use, RESERVED_WATTS);
+    return energy.getSpareJoules(use);
   }
 
-  /** Tells the listening policy whether the device holds an urgent note. */
-  public void setCarryingUrgent(boolean carrying) {}
+  /** Tells the listening policy whether the device holds an urgent note; the next plan uses it. */
+  public void setCarryingUrgent(boolean carrying) {
+    policy.setCarryingUrgent(carrying);
+  }
 
   /** Returns the predicted contacts and the state of the slot clock. Changes no state. */
   public ListeningStatus getStatus() {
-    return new ListeningStatus(
-        kernel.getPolicies().listening(),
-        ListeningStatus.Synchronization.UNSYNCHRONIZED,
-        0,
-        listeningWatts,
-        Collections.nCopies(24, 0.0),
-        List.of());
+    return policy.getStatus(kernel.getPolicies().listening(), energy.getPlannedWatts());
   }
 
-  private void updateSchedule() {
-    timer.scheduleAfter(Micros.HOUR);
-    double affordableMilliwatts = Math.max(1, Math.floor(energy.getAffordableWatts() * 1e3));
-    double watts = Math.min(kernel.getPolicies().getValue(POWER), affordableMilliwatts) / 1e3;
-    if (watts == listeningWatts) {
-      return;
+  /** This baseline bounds capture from above. It ignores the budget, which a run must raise. */
+  private static ListeningPolicy createAlwaysOnPolicy(Kernel kernel, RadioCosts costs) {
+    long startMicros =
+        kernel.getClock().getMonotonicMicros() - kernel.getRandom().nextLong(Micros.SECOND);
+    FixedSchedule schedule = FixedSchedule.createContinuous(costs, startMicros);
+    return () -> new ListeningPolicy.Plan(schedule.cycles(), schedule.watts(), Micros.HOUR, 0, 0);
+  }
+
+  private void updatePlan() {
+    ListeningPolicy.Plan plan = policy.createPlan();
+    radioPlan.setSchedule(RadioCosts.createSchedule(plan.cycles()));
+    planTimer.scheduleAt(energy.reservePlan(plan));
+  }
+
+  private void recordSighting(Member peer) {
+    if (contacts.recordSighting(peer.index(), kernel.getClock().getMonotonicMicros())) {
+      policy.recordContact();
     }
-    listeningWatts = watts;
-    RadioProfile.Power power = kernel.getSettings().radio().power();
-    long beaconMicros = kernel.getSettings().radio().channel().beaconMicros();
-    double wakeJoules = power.wakeJoules() + 3 * beaconMicros * power.transmitWatts() / 1e6;
-    long wakesPerWindow = Math.max(1, Math.round(power.listenWatts() / watts));
-    long intervalMicros =
-        (long) (1e6 * wakeJoules / (watts - power.listenWatts() / (2 * wakesPerWindow)));
-    long start =
-        kernel.getClock().getMonotonicMicros() + kernel.getRandom().nextLong(intervalMicros);
-    WakeCycle.BeaconTrain train = new WakeCycle.BeaconTrain(3, 0, beaconMicros);
-    radioPlan.setSchedule(
-        new RadioCommand.SetSchedule(
-            List.of(
-                new WakeCycle(start, Long.MAX_VALUE, (double) intervalMicros, 0, train),
-                new WakeCycle(
-                    start,
-                    Long.MAX_VALUE,
-                    (double) (intervalMicros * wakesPerWindow),
-                    intervalMicros / 2 + 4 * beaconMicros,
-                    WakeCycle.BeaconTrain.NONE)),
-            Micros.MINUTE));
+  }
+
+  private Conversation openConversation(Session session) {
+    Member peer = session.getPeer();
+    recordSighting(peer);
+    ByteWriter report = new ByteWriter();
+    policy.writeReport(report, peer, findRecentBeacon(peer));
+    if (report.size() > 0) {
+      session.send(Channel.DISCOVERY, report);
+    }
+    return new Conversation() {
+      private boolean reportReceived;
+
+      @Override
+      public void onMessage(ByteReader message) {
+        if (reportReceived) {
+          throw new MalformedDataException("a session carries at most one discovery report");
+        }
+        reportReceived = true;
+        policy.mergeReport(message, peer, findRecentBeacon(peer));
+      }
+
+      @Override
+      public void onClosed(boolean acknowledged) {
+        updatePlan();
+      }
+    };
+  }
+
+  private RadioEvent.@Nullable BeaconHeard findRecentBeacon(Member peer) {
+    Neighbor neighbor = neighborhood.findNeighbor(peer.index());
+    return neighbor != null
+            && kernel.getClock().getMonotonicMicros() - neighbor.beacon().receiverMicros()
+                <= MAX_BEACON_AGE_MICROS
+        ? neighbor.beacon()
+        : null;
   }
 }

@@ -19,6 +19,8 @@ public record ListeningStatus(
     double listeningWatts,
     List<Double> hourlyContacts,
     List<LikelyContact> likelyContacts) {
+  static final int FORECAST_HOURS = 24;
+
   /** How well the device's slot clock agrees with those of its peers. */
   public enum Synchronization {
     /** No clock has been exchanged since boot, or the policy has no slot clock. */

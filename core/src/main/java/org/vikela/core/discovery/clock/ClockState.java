@@ -1,0 +1,65 @@
+package org.vikela.core.discovery.clock;
+
+import org.vikela.core.discovery.numeric.Estimates;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+
+/**
+ * A slot clock at one instant, as it is sent to a peer and stored.
+ *
+ * @param originMillis the slot time at which the timescale was founded, which also identifies it; 0
+ *     for a device that belongs to none
+ * @param verified false from a boot until a peer has confirmed or corrected the slot time
+ * @param stalenessMicros the time for which the clock has, in effect, run without correction
+ */
+record ClockState(
+    long slotMicros,
+    long originMillis,
+    boolean verified,
+    double stalenessMicros,
+    ClockRate.Estimate rate,
+    RootElection.View election) {
+  private static final int TIME_BYTES = 6;
+
+  static ClockState read(ByteReader reader) {
+    return new ClockState(
+        reader.readFixed(TIME_BYTES) * Micros.MILLISECOND,
+        reader.readFixed(TIME_BYTES),
+        reader.readBoolean(),
+        Estimates.readMagnitude(reader),
+        ClockRate.Estimate.read(reader),
+        RootElection.View.read(reader));
+  }
+
+  void write(ByteWriter writer) {
+    writer.writeFixed((slotMicros + Micros.MILLISECOND / 2) / Micros.MILLISECOND, TIME_BYTES);
+    writer.writeFixed(originMillis, TIME_BYTES).writeBoolean(verified);
+    Estimates.writeMagnitude(writer, stalenessMicros);
+    rate.write(writer);
+    election.write(writer);
+  }
+
+  /** Returns whether a device with {@code other} should adopt this clock if the two disagree. */
+  boolean hasPrecedenceOver(ClockState other) {
+    if (verified != other.verified) {
+      return verified;
+    }
+    if (originMillis == other.originMillis) {
+      int order = election.compareProximity(other.election);
+      order = order != 0 ? order : Double.compare(other.stalenessMicros, stalenessMicros);
+      return verified && order != 0 ? order > 0 : slotMicros > other.slotMicros;
+    }
+    return getAgeMicros() > other.getAgeMicros();
+  }
+
+  /** Returns this state {@code elapsedMicros} later. */
+  ClockState advanceTime(long elapsedMicros) {
+    return new ClockState(
+        slotMicros + elapsedMicros, originMillis, verified, stalenessMicros, rate, election);
+  }
+
+  private long getAgeMicros() {
+    return originMillis == 0 ? Long.MIN_VALUE : slotMicros - originMillis * Micros.MILLISECOND;
+  }
+}

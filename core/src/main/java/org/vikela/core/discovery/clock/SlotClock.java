@@ -1,0 +1,140 @@
+package org.vikela.core.discovery.clock;
+
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.discovery.schedule.SlotPhase;
+import org.vikela.core.kernel.Micros;
+
+/**
+ * The clock that places the shared windows. It affects energy and discovery, never a promise.
+ *
+ * <p>Two devices that meet with no history found a timescale. Where timescales meet, the older one
+ * replaces the younger, so a new or wiped device cannot move a network's windows. Within a
+ * timescale, peers take a weighted mean of their slot times.
+ */
+final class SlotClock {
+  /** Clocks that differ by more than this are not averaged: one replaces the other. */
+  static final long MAX_AVERAGED_MICROS = 4 * Micros.SECOND;
+
+  private static final double MIN_STALENESS_MICROS = 15.0 * Micros.MINUTE;
+  private static final double STALENESS_EXPONENT = 1.6;
+
+  /** The extra weight of the clock that is nearer to the root. The root's own clock has none. */
+  private static final double ROOT_ODDS = 3;
+
+  private final ClockRate rate = new ClockRate();
+  private final RootElection election;
+  private final ClockOptions options;
+  private long monotonicMicros;
+  private long slotMicros;
+  private long originMillis;
+  private boolean verified;
+  private double stalenessMicros;
+  private long lastMergeMicros;
+
+  /** Starts from the wall clock, so that devices with accurate ones share windows at once. */
+  SlotClock(ClockOptions options, long monotonicMicros, long wallMicros) {
+    this.options = options;
+    this.monotonicMicros = monotonicMicros;
+    election = new RootElection();
+    slotMicros = wallMicros;
+    lastMergeMicros = monotonicMicros;
+  }
+
+  /** Resumes from a state that, by the wall clock, was saved {@code elapsedMicros} ago. */
+  void restoreState(ClockState saved, long elapsedMicros) {
+    rate.restoreEstimate(saved.rate());
+    election.restoreView(saved.election());
+    slotMicros = saved.slotMicros();
+    originMillis = saved.originMillis();
+    stalenessMicros = saved.stalenessMicros();
+    monotonicMicros -= elapsedMicros;
+    advanceTo(monotonicMicros + elapsedMicros);
+  }
+
+  void advanceTo(long nowMicros) {
+    long elapsedMicros = nowMicros - monotonicMicros;
+    slotMicros = getPhase(nowMicros).slotMicros();
+    monotonicMicros = nowMicros;
+    stalenessMicros += elapsedMicros * rate.getStalenessFactor();
+    rate.advanceTime(elapsedMicros);
+    election.advanceTime(elapsedMicros);
+  }
+
+  SlotPhase getPhase(long nowMicros) {
+    return new SlotPhase(monotonicMicros, slotMicros, rate.getRate()).advanceTo(nowMicros);
+  }
+
+  boolean isVerified() {
+    return verified;
+  }
+
+  double getStalenessMicros(long atMicros) {
+    return stalenessMicros + (atMicros - monotonicMicros) * rate.getStalenessFactor();
+  }
+
+  ClockState getState(int activity) {
+    return new ClockState(
+        slotMicros,
+        originMillis,
+        verified,
+        stalenessMicros,
+        rate.getEstimate(),
+        election.getView(activity));
+  }
+
+  /** Merges the state that {@code peer} has at the time of the last {@link #advanceTo}. */
+  void mergeState(ClockState peer, SkewEstimator.@Nullable Skew skew, int activity) {
+    ClockState own = getState(activity);
+    if (skew != null && options.rawSkew()) {
+      rate.applySkew(peer.rate(), skew);
+    }
+    boolean peerPrevails = peer.hasPrecedenceOver(own);
+    boolean sameTimescale = originMillis != 0 && originMillis == peer.originMillis();
+    if (sameTimescale && Math.abs(peer.slotMicros() - slotMicros) <= MAX_AVERAGED_MICROS) {
+      averagePhase(peer, computePeerWeight(own, peer));
+    } else {
+      replacePhase(peerPrevails ? peer : own);
+    }
+    if (sameTimescale && verified && options.phaseFeedback()) {
+      rate.applyCorrection(
+          slotMicros - own.slotMicros(), monotonicMicros - lastMergeMicros, peer.rate());
+    }
+    election.mergeView(own.election(), peer.election(), peerPrevails, slotMicros);
+    verified = true;
+    lastMergeMicros = monotonicMicros;
+  }
+
+  private double computePeerWeight(ClockState own, ClockState peer) {
+    if (own.verified() != peer.verified()) {
+      return peer.verified() ? 1 : 0;
+    }
+    double ratio =
+        (own.stalenessMicros() + MIN_STALENESS_MICROS)
+            / (peer.stalenessMicros() + MIN_STALENESS_MICROS);
+    double odds = StrictMath.pow(ratio, STALENESS_EXPONENT);
+    if (options.root() && !own.election().root() && !peer.election().root()) {
+      odds *=
+          StrictMath.pow(
+              ROOT_ODDS, Integer.signum(peer.election().compareProximity(own.election())));
+    }
+    return odds / (1 + odds);
+  }
+
+  private void averagePhase(ClockState peer, double weight) {
+    slotMicros += Math.round(weight * (peer.slotMicros() - slotMicros));
+    stalenessMicros =
+        StrictMath.hypot((1 - weight) * stalenessMicros, weight * peer.stalenessMicros());
+  }
+
+  private void replacePhase(ClockState winner) {
+    slotMicros = winner.slotMicros();
+    if (winner.verified()) {
+      originMillis = winner.originMillis();
+      stalenessMicros = winner.stalenessMicros();
+    } else {
+      // Rounding makes both ends name the timescale alike; otherwise their next session does.
+      originMillis = slotMicros / Micros.SECOND * (Micros.SECOND / Micros.MILLISECOND) + 1;
+      stalenessMicros = 0;
+    }
+  }
+}

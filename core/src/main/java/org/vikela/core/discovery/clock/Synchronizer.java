@@ -1,0 +1,216 @@
+package org.vikela.core.discovery.clock;
+
+import java.util.OptionalInt;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.discovery.numeric.Estimates;
+import org.vikela.core.discovery.schedule.SlotPhase;
+import org.vikela.core.kernel.DeviceClock;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.platform.RadioEvent;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+
+/** Exchanges clock reports with peers, and tracks how far the slot clock can be trusted. */
+public final class Synchronizer {
+  /** A beacon's offset is refused if it implies that the report took longer than this. */
+  private static final long MAX_TRANSIT_MICROS = 5 * Micros.SECOND;
+
+  private static final long MAX_TIMESTAMP_ERROR_MICROS = 100 * Micros.MILLISECOND;
+
+  /** Timescales closer than this share their windows in practice. */
+  private static final long MAX_ALIGNED_MICROS = 200 * Micros.MILLISECOND;
+
+  /** A wall clock that advanced by more than this across a reboot is assumed to be wrong. */
+  private static final long MAX_DOWNTIME_MICROS = 14 * Micros.DAY;
+
+  /** Prior probabilities that the slot clock is far from that of every peer. */
+  private static final double VERIFIED_LOSS_PRIOR = 0.0003;
+
+  private static final double RESTORED_LOSS_PRIOR = 0.2;
+  private static final long FORMER_DECAY_MICROS = 12 * Micros.HOUR;
+  private static final int MAX_ACTIVITY = 255;
+
+  private final DeviceClock clock;
+  private final ClockOptions options;
+  private final SlotClock slotClock;
+  private final SkewEstimator skews = new SkewEstimator();
+  private final int bootId;
+  private ClockAgreement agreement = ClockAgreement.INITIAL;
+  private double lossPrior = 1;
+  private int activity;
+
+  /** Local time minus slot time; it absorbs changes of timescale. */
+  private long localOffsetMicros;
+
+  /** The younger timescale of the last meeting of two, as of that meeting. */
+  private @Nullable SlotPhase formerPhase;
+
+  private long formerOriginMillis;
+
+  public Synchronizer(DeviceClock clock, SplittableRandom random, ClockOptions options) {
+    this.clock = clock;
+    this.options = options;
+    slotClock = new SlotClock(options, clock.getMonotonicMicros(), getWallMicros());
+    bootId = random.nextInt(1 << (ClockReport.BOOT_ID_BYTES * Byte.SIZE));
+  }
+
+  public SlotPhase getPhase() {
+    return slotClock.getPhase(clock.getMonotonicMicros());
+  }
+
+  /** Returns the phase of a replaced timescale that some peers may still follow. */
+  public SlotPhase getFormerPhase() {
+    return formerPhase == null ? getPhase() : formerPhase.advanceTo(clock.getMonotonicMicros());
+  }
+
+  /** Returns the share of peers that are expected to follow {@link #getFormerPhase}. */
+  public double getFormerShare(long aheadMicros) {
+    if (formerPhase == null) {
+      return 0;
+    }
+    long ageMicros = clock.getMonotonicMicros() + aheadMicros - formerPhase.monotonicMicros();
+    return Estimates.computeDecay(ageMicros, FORMER_DECAY_MICROS) / 2;
+  }
+
+  /** Returns a time for daily habits, which wall clock steps and new timescales do not move. */
+  public long getLocalMicros() {
+    return getPhase().slotMicros() + localOffsetMicros;
+  }
+
+  /** Returns whether a peer has confirmed or corrected the slot clock since boot. */
+  public boolean isVerified() {
+    return slotClock.isVerified();
+  }
+
+  /** Returns the probability that no peer shares the windows, before silence is considered. */
+  public double getLossPrior() {
+    return lossPrior;
+  }
+
+  /** Returns the share of recent meetings nearby in which the windows were far apart. */
+  public double getUnalignedShare() {
+    return agreement.unalignedShare();
+  }
+
+  /** Returns the mean difference from a peer's clock if none is met for {@code aheadMicros}. */
+  public double predictErrorMicros(long aheadMicros) {
+    return agreement.predictErrorMicros(
+        slotClock.getStalenessMicros(clock.getMonotonicMicros() + aheadMicros));
+  }
+
+  public void setContactsPerDay(double contactsPerDay) {
+    activity = (int) Math.min(MAX_ACTIVITY, contactsPerDay);
+  }
+
+  /** Writes the report for a peer whose recent {@code beacon} this device may have heard. */
+  public void writeReport(ByteWriter writer, RadioEvent.@Nullable BeaconHeard beacon) {
+    new ClockReport(
+            bootId,
+            (int) clock.getMonotonicMicros(),
+            captureState(),
+            agreement,
+            measureOffset(beacon))
+        .write(writer);
+  }
+
+  /** Reads a peer's report, and merges it if either device heard a recent beacon of the other. */
+  public void mergeReport(
+      ByteReader reader, int peerIndex, RadioEvent.@Nullable BeaconHeard beacon) {
+    ClockReport report = ClockReport.read(reader);
+    OptionalInt heard = measureOffset(beacon);
+    if (heard.isPresent() && isPlausible(report, heard.getAsInt())) {
+      mergeClock(report, peerIndex, heard.getAsInt());
+    } else if (report.offsetMicros().isPresent()
+        && isPlausible(report, -report.offsetMicros().getAsInt())) {
+      mergeClock(report, peerIndex, -report.offsetMicros().getAsInt());
+    }
+  }
+
+  public void saveState(ByteWriter writer) {
+    captureState().write(writer.writeLong(getWallMicros()).writeLong(localOffsetMicros));
+    agreement.write(writer);
+  }
+
+  /** Resumes after a boot. The wall clock bridges the downtime until a peer verifies the result. */
+  public void restoreState(ByteReader reader) {
+    long elapsedMicros = getWallMicros() - reader.readLong();
+    localOffsetMicros = reader.readLong();
+    ClockState saved = ClockState.read(reader);
+    agreement = ClockAgreement.read(reader);
+    boolean plausible = elapsedMicros >= 0 && elapsedMicros <= MAX_DOWNTIME_MICROS;
+    slotClock.restoreState(saved, plausible ? elapsedMicros : 0);
+    lossPrior = plausible && saved.originMillis() != 0 ? RESTORED_LOSS_PRIOR : 1;
+  }
+
+  private ClockState captureState() {
+    slotClock.advanceTo(clock.getMonotonicMicros());
+    return slotClock.getState(activity);
+  }
+
+  private long getWallMicros() {
+    return Math.max(0, clock.getReading().wallMillis()) * Micros.MILLISECOND;
+  }
+
+  private static OptionalInt measureOffset(RadioEvent.@Nullable BeaconHeard beacon) {
+    return beacon == null
+        ? OptionalInt.empty()
+        : OptionalInt.of((int) (beacon.senderMicros() - beacon.receiverMicros()));
+  }
+
+  private int computeTransitMicros(ClockReport report, int offsetMicros) {
+    return (int) clock.getMonotonicMicros() + offsetMicros - report.monotonicMicros();
+  }
+
+  /** Beacons are not authenticated and may precede a reboot; the report has neither defect. */
+  private boolean isPlausible(ClockReport report, int offsetMicros) {
+    int transitMicros = computeTransitMicros(report, offsetMicros);
+    return transitMicros >= -MAX_TIMESTAMP_ERROR_MICROS && transitMicros <= MAX_TRANSIT_MICROS;
+  }
+
+  private void mergeClock(ClockReport report, int peerIndex, int offsetMicros) {
+    ClockState own = captureState();
+    ClockState peer = report.state().advanceTime(computeTransitMicros(report, offsetMicros));
+    slotClock.mergeState(
+        peer,
+        skews.measureSkew(peerIndex, report.bootId(), clock.getMonotonicMicros(), offsetMicros),
+        activity);
+    long stepMicros = getPhase().slotMicros() - own.slotMicros();
+    if (own.originMillis() != peer.originMillis() || own.originMillis() == 0) {
+      localOffsetMicros -= stepMicros;
+    }
+    if (own.verified() && peer.verified()) {
+      agreement = agreement.averageWith(report.agreement());
+      recordMeeting(own, peer, stepMicros);
+    } else if (peer.verified()) {
+      agreement = report.agreement();
+    } else if (captureState().originMillis() != own.originMillis()) {
+      agreement = ClockAgreement.INITIAL;
+    }
+    lossPrior = VERIFIED_LOSS_PRIOR;
+  }
+
+  private void recordMeeting(ClockState own, ClockState peer, long stepMicros) {
+    long differenceMicros = peer.slotMicros() - own.slotMicros();
+    long toleranceMicros =
+        own.originMillis() == peer.originMillis()
+            ? SlotClock.MAX_AVERAGED_MICROS
+            : MAX_ALIGNED_MICROS;
+    if (Math.abs(differenceMicros) <= toleranceMicros) {
+      agreement =
+          agreement.addAlignedMeeting(
+              differenceMicros, (own.stalenessMicros() + peer.stalenessMicros()) / 2);
+    } else {
+      ClockState replaced = stepMicros == 0 ? peer : own;
+      // A peer on the former timescale was expected, and is no reason to search for others.
+      if (stepMicros != 0 || replaced.originMillis() != formerOriginMillis) {
+        agreement = agreement.addUnalignedMeeting();
+      }
+      if (options.formerWindow()) {
+        formerPhase =
+            new SlotPhase(clock.getMonotonicMicros(), replaced.slotMicros(), getPhase().rate());
+        formerOriginMillis = replaced.originMillis();
+      }
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package org.vikela.core.discovery.schedule;
+
+import java.util.List;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.platform.RadioCommand;
+import org.vikela.core.platform.RadioProfile;
+import org.vikela.core.platform.WakeCycle;
+
+/** The discovery costs and time scales that follow from a {@link RadioProfile}. */
+public record RadioCosts(RadioProfile radio) {
+  /** The shortest contact that a schedule is designed to catch. */
+  static final double SHORTEST_CONTACT_SECONDS = 20;
+
+  /** Half of the ten minutes after which a silent radio counts as exhausted. */
+  static final double MAX_SLEEP_SECONDS = 300;
+
+  private static final double MIN_SESSION_SECONDS = 1;
+  private static final double MIN_SLOT_SECONDS = 5;
+  private static final double TARGET_TRAIN_LOSS = 0.002;
+  private static final int MAX_TRAIN_LENGTH = 8;
+  private static final long REPEAT_FILTER_MICROS = Micros.MINUTE;
+
+  static double toSeconds(long micros) {
+    return (double) micros / Micros.SECOND;
+  }
+
+  static long toMicros(double seconds) {
+    return Math.round(seconds * Micros.SECOND);
+  }
+
+  /** Returns the command that runs {@code cycles}. */
+  public static RadioCommand.SetSchedule createSchedule(List<WakeCycle> cycles) {
+    return new RadioCommand.SetSchedule(cycles, REPEAT_FILTER_MICROS);
+  }
+
+  /** Returns the part of a contact that must remain after discovery for a session to be useful. */
+  double getSessionSeconds() {
+    return toSeconds(radio.link().setupMicros()) + MIN_SESSION_SECONDS;
+  }
+
+  /** Returns the longest interval between shared windows that catches the shortest contact. */
+  double getSlotSeconds() {
+    return Math.max(MIN_SLOT_SECONDS, SHORTEST_CONTACT_SECONDS - getSessionSeconds());
+  }
+
+  /** Returns the mean power that would spend one budget in one period, sleep included. */
+  public double getBudgetWatts() {
+    return radio.budget().joules() / toSeconds(radio.budget().periodMicros());
+  }
+
+  /** Returns the shortest back-to-back train of which a listener almost always hears a beacon. */
+  WakeCycle.BeaconTrain createTrain() {
+    int count = 1;
+    while (count < MAX_TRAIN_LENGTH
+        && StrictMath.pow(radio.channel().broadcastLoss(), count) > TARGET_TRAIN_LOSS) {
+      count++;
+    }
+    return new WakeCycle.BeaconTrain(count, 0, radio.channel().beaconMicros());
+  }
+
+  /** Returns the energy of waking, listening and sending {@code beaconCount} beacons. */
+  double computeWakeJoules(double listenSeconds, int beaconCount) {
+    RadioProfile.Power power = radio.power();
+    return power.wakeJoules()
+        + listenSeconds * power.listenWatts()
+        + beaconCount * toSeconds(radio.channel().beaconMicros()) * power.transmitWatts();
+  }
+}

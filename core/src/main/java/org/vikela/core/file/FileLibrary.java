@@ -2,68 +2,97 @@ package org.vikela.core.file;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.cache.CachePolicies;
 import org.vikela.core.discovery.Discovery;
+import org.vikela.core.file.local.FileSettings;
+import org.vikela.core.file.local.LibraryView;
+import org.vikela.core.file.local.LocalFiles;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileInfo;
 import org.vikela.core.file.model.LibraryStatus;
 import org.vikela.core.file.model.PublishOptions;
+import org.vikela.core.file.model.RequestState;
+import org.vikela.core.file.transfer.BlockExchange;
+import org.vikela.core.file.transfer.FileProtocol;
+import org.vikela.core.file.transfer.UnicastGate;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Parameter;
-import org.vikela.core.kernel.Policies;
-import org.vikela.core.kernel.RequestRejectedException;
+import org.vikela.core.session.Channel;
 import org.vikela.core.session.Sessions;
 
-/** The app's interface to files. A refused call throws {@link RequestRejectedException}. */
+/** The app's interface to files. A refused call throws a {@code RequestRejectedException}. */
 public final class FileLibrary {
-  public static final List<String> POLICY_NAMES = List.of(Policies.OWN);
-  public static final List<Parameter> PARAMETERS = List.of();
+  public static final List<String> POLICY_NAMES = CachePolicies.NAMES;
+  public static final List<Parameter> PARAMETERS = FileSettings.listParameters();
   public static final long DEFAULT_REQUEST_TTL_MICROS = 7 * Micros.DAY;
 
-  public FileLibrary(
-      Kernel kernel, Membership membership, Sessions sessions, Discovery discovery) {}
+  private final LocalFiles files;
+  private final LibraryView view;
+  private final FileProtocol protocol;
+  private final BlockExchange blockExchange;
+
+  public FileLibrary(Kernel kernel, Membership membership, Sessions sessions, Discovery discovery) {
+    files = new LocalFiles(kernel, membership);
+    view = new LibraryView(files);
+    protocol = new FileProtocol(files, sessions, discovery);
+    blockExchange = new BlockExchange(files);
+    sessions.register(Channel.FILE, protocol);
+  }
 
   /** Starts an upload and returns its id. A restart discards unfinished uploads. */
   public long beginPublish(PublishOptions options) {
-    throw createRefusal();
+    return files.getPublisher().beginUpload(options);
   }
 
   /** Appends stored bytes; keep each call to a few megabytes. After a refusal, abort the upload. */
   public void appendPublish(long uploadId, byte[] bytes) {
-    throw createRefusal();
+    files.getPublisher().appendBytes(uploadId, bytes);
   }
 
   /** Signs and saves the title. After a refusal, abort the upload. */
   public FileInfo finishPublish(long uploadId) {
-    throw createRefusal();
+    FileId id = files.getPublisher().finishUpload(uploadId);
+    files.settleRequest(id);
+    protocol.announceChange();
+    return view.getFile(id);
   }
 
   /** Deletes what an upload has stored; does nothing for an unknown {@code uploadId}. */
-  public void abortPublish(long uploadId) {}
+  public void abortPublish(long uploadId) {
+    files.getPublisher().abortUpload(uploadId);
+  }
 
   /** Ends this device's publication of a title. */
   public FileInfo withdrawFile(FileId id) {
-    throw createRefusal();
+    files.getPublisher().withdrawTitle(id);
+    protocol.announceChange();
+    return view.getFile(id);
   }
 
   /** Returns the catalog, and the titles that were requested by hash. */
   public List<FileInfo> listFiles() {
-    return List.of();
+    return view.listFiles();
   }
 
   public @Nullable FileInfo findFile(FileId id) {
-    return null;
+    return view.findFile(id);
   }
 
   /** Opens a request, or extends the open one. The catalog entry may arrive later. */
   public FileInfo requestFile(FileId id, long ttlMicros) {
-    throw createRefusal();
+    files.openRequest(id, ttlMicros);
+    if (files.getRequests().isOpen(id)) {
+      protocol.announceChange();
+    }
+    return view.getFile(id);
   }
 
   /** Cancels the open request, if there is one. */
   public FileInfo cancelRequest(FileId id) {
-    throw createRefusal();
+    files.getRequests().endRequest(id, RequestState.CANCELLED);
+    return view.getFile(id);
   }
 
   /**
@@ -73,15 +102,20 @@ public final class FileLibrary {
    * @return null if the chunk is corrupt; the file is then partial until it is repaired
    */
   public byte @Nullable [] readContent(FileId id, long offset, int maxLength) {
-    throw createRefusal();
+    return view.readContent(id, offset, maxLength);
   }
 
   public LibraryStatus getStatus() {
-    return new LibraryStatus(0, 0, 0, 0, 0, 0);
+    return view.getStatus();
   }
 
-  private static RequestRejectedException createRefusal() {
-    return new RequestRejectedException(
-        RequestRejectedException.Reason.NO_SPACE, "this device has no file store");
+  /** Returns the interface for sending and receiving files by broadcast. */
+  public BlockExchange getBlockExchange() {
+    return blockExchange;
+  }
+
+  /** Replaces the rule that limits file traffic in sessions. */
+  public void setUnicastGate(UnicastGate gate) {
+    protocol.setGate(gate);
   }
 }

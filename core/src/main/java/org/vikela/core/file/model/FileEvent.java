@@ -31,7 +31,7 @@ public sealed interface FileEvent extends AuditEvent {
   /**
    * A whole copy is no longer whole.
    *
-   * @param freeBytes the space that files could still use just before the loss
+   * @param freeBytes for an eviction, the space that files could still use; otherwise 0
    * @param requiredBytes for an eviction, the size of the write that did not fit; otherwise 0
    */
   record CopyLost(FileId id, LossReason reason, long freeBytes, long requiredBytes)

@@ -1,0 +1,82 @@
+package org.vikela.core.cache;
+
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+
+/** The learned tables of one device. They are arrays by slot, 32 bytes a title in all. */
+public final class CacheKnowledge {
+  private static final int GROWTH_SLOTS = 64;
+
+  private final DemandTable demand;
+  private final CustodyEvidence evidence;
+  private final ReplicaTable replicas = new ReplicaTable();
+  private final int memberIndex;
+  private final int villageSize;
+  private final long cacheBytes;
+  private int capacity;
+  private long catalogBytes;
+
+  public CacheKnowledge(Kernel kernel, Membership membership) {
+    MinuteClock clock = new MinuteClock(kernel.getClock());
+    demand = new DemandTable(clock, kernel.getPolicies());
+    evidence = new CustodyEvidence(clock);
+    Member self = membership.getSelf();
+    memberIndex = self.index();
+    villageSize =
+        (int)
+            membership.getBaseRoster().getMembers().stream()
+                .filter(member -> member.villageIndex() == self.villageIndex())
+                .count();
+    cacheBytes = kernel.getSettings().cacheBytes();
+  }
+
+  public DemandTable getDemand() {
+    return demand;
+  }
+
+  public CustodyEvidence getEvidence() {
+    return evidence;
+  }
+
+  public ReplicaTable getReplicas() {
+    return replicas;
+  }
+
+  /** Makes room for a new title. It must precede any other use of {@code slot}. */
+  public void addTitle(int slot, long sizeBytes) {
+    catalogBytes += sizeBytes;
+    if (slot >= capacity) {
+      capacity = slot + GROWTH_SLOTS;
+      demand.growTo(capacity);
+      evidence.growTo(capacity);
+      replicas.growTo(capacity);
+    }
+  }
+
+  /** Writes what is worth keeping about one title across a restart. */
+  public void writeSlot(int slot, ByteWriter writer) {
+    demand.writeSlot(slot, writer);
+    writer.writeByte(evidence.getVillageAgeHours(slot)).writeBoolean(replicas.isConfined(slot));
+  }
+
+  public void readSlot(int slot, ByteReader reader) {
+    demand.readSlot(slot, reader);
+    evidence.restoreInVillage(slot, reader.readByte());
+    replicas.setConfined(slot, reader.readBoolean());
+  }
+
+  double getOwnRank(long titleKey) {
+    return Placement.getRank(titleKey, memberIndex);
+  }
+
+  int getVillageSize() {
+    return villageSize;
+  }
+
+  boolean canCacheWholeCatalog() {
+    return catalogBytes <= cacheBytes;
+  }
+}

@@ -1,0 +1,169 @@
+package org.vikela.core.cache;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.kernel.Parameter;
+import org.vikela.core.kernel.Policies;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+
+/**
+ * The open requests that a device has heard of, and how popular and recently used each title is.
+ */
+public final class DemandTable {
+  private static final Parameter LIFETIME_HOURS = new Parameter("caching.demand_hours", 48, 1, 240);
+  private static final Parameter RELAY_COUNT = new Parameter("caching.relayed_demands", 12, 0, 64);
+  static final List<Parameter> PARAMETERS = List.of(LIFETIME_HOURS, RELAY_COUNT);
+
+  /** In the choice of what to relay, one level of urgency outweighs this much age. */
+  private static final int HOURS_PER_URGENCY = 8;
+
+  private static final int TAGS_FORGOTTEN_DAILY = 2;
+
+  /**
+   * The latest news of a request for one title.
+   *
+   * @param local whether it came from this device's village; only such news is relayed
+   * @param firstHand whether this device met the requester
+   */
+  record OpenDemand(int requesterTag, int urgency, int minute, boolean local, boolean firstHand) {}
+
+  private final MinuteClock clock;
+  private final int lifetimeMinutes;
+  private final int relayCount;
+  private final Map<Integer, OpenDemand> openDemands = new TreeMap<>();
+  private long[] requesterMasks = new long[0];
+  private int[] referenceMinutes = new int[0];
+  private int[] appUseMinutes = new int[0];
+
+  DemandTable(MinuteClock clock, Policies policies) {
+    this.clock = clock;
+    lifetimeMinutes = (int) (policies.getValue(LIFETIME_HOURS) * MinuteClock.HOUR);
+    relayCount = (int) policies.getValue(RELAY_COUNT);
+  }
+
+  /** Records {@code demand}, which a peer sent; {@code local} if the peer is of this village. */
+  public void recordDemand(Demand demand, boolean local) {
+    countRequester(demand);
+    int minute = clock.toMinute(demand.ageHours());
+    OpenDemand known = findOpenDemand(demand.slot());
+    if (known == null || known.minute() < minute) {
+      boolean firstHand =
+          demand.ageHours() == 0
+              || (known != null
+                  && known.firstHand()
+                  && known.requesterTag() == demand.requesterTag());
+      openDemands.put(
+          demand.slot(),
+          new OpenDemand(demand.requesterTag(), demand.urgency(), minute, local, firstHand));
+    }
+  }
+
+  /** Adds the requester of {@code demand} to its title's popularity. */
+  public void countRequester(Demand demand) {
+    int slot = demand.slot();
+    requesterMasks[slot] |= 1L << demand.requesterTag();
+    referenceMinutes[slot] = Math.max(referenceMinutes[slot], clock.toMinute(demand.ageHours()));
+  }
+
+  /** Forgets the requests of the peer for the titles in {@code heldSlots}, which it now has. */
+  public void removeSatisfied(int peerIndex, BitSet heldSlots, IntToLongFunction keyBySlot) {
+    openDemands
+        .entrySet()
+        .removeIf(
+            entry ->
+                heldSlots.get(entry.getKey())
+                    && entry.getValue().requesterTag()
+                        == Demand.computeTag(keyBySlot.applyAsLong(entry.getKey()), peerIndex));
+  }
+
+  /** Returns the freshest and most urgent requests of other members of the village. */
+  public List<Demand> listRelayed() {
+    openDemands.values().removeIf(this::isExpired);
+    List<Demand> demands = new ArrayList<>();
+    openDemands.forEach(
+        (slot, open) -> {
+          if (open.local()) {
+            demands.add(
+                new Demand(
+                    slot, open.requesterTag(), open.urgency(), clock.toAgeHours(open.minute())));
+          }
+        });
+    demands.sort(
+        Comparator.comparingInt(
+            demand -> demand.ageHours() - HOURS_PER_URGENCY * demand.urgency()));
+    return demands.subList(0, Math.min(relayCount, demands.size()));
+  }
+
+  /** Records that the title was stored. */
+  public void recordReference(int slot) {
+    referenceMinutes[slot] = clock.getMinute();
+  }
+
+  /** Records that this device's app received or read the title. */
+  public void recordAppUse(int slot) {
+    recordReference(slot);
+    appUseMinutes[slot] = clock.getMinute();
+  }
+
+  /** Forgets a 32nd of the requesters; a daily call makes popularity cover about a month. */
+  public void decayPopularity() {
+    int firstTag = clock.getMinute() / MinuteClock.DAY * TAGS_FORGOTTEN_DAILY;
+    long keptTags = ~Long.rotateLeft((1L << TAGS_FORGOTTEN_DAILY) - 1, firstTag);
+    for (int slot = 0; slot < requesterMasks.length; slot++) {
+      requesterMasks[slot] &= keptTags;
+    }
+  }
+
+  /** Returns how many distinct requesters of the title were heard of; saturates at 64. */
+  public int getRequesterCount(int slot) {
+    return Long.bitCount(requesterMasks[slot]);
+  }
+
+  /** Returns whether another device is believed to be waiting for the title. */
+  public boolean hasOpenDemand(int slot) {
+    return findOpenDemand(slot) != null;
+  }
+
+  @Nullable OpenDemand findOpenDemand(int slot) {
+    OpenDemand demand = openDemands.get(slot);
+    return demand == null || isExpired(demand) ? null : demand;
+  }
+
+  int getMinutesSinceReference(int slot) {
+    return clock.getMinute() - referenceMinutes[slot];
+  }
+
+  int getMinutesSinceAppUse(int slot) {
+    return clock.getMinute() - appUseMinutes[slot];
+  }
+
+  void growTo(int capacity) {
+    requesterMasks = Arrays.copyOf(requesterMasks, capacity);
+    referenceMinutes = MinuteClock.growTimes(referenceMinutes, capacity);
+    appUseMinutes = MinuteClock.growTimes(appUseMinutes, capacity);
+  }
+
+  void writeSlot(int slot, ByteWriter writer) {
+    writer.writeLong(requesterMasks[slot]);
+    writer.writeByte(clock.toAgeHours(referenceMinutes[slot]));
+    writer.writeByte(clock.toAgeHours(appUseMinutes[slot]));
+  }
+
+  void readSlot(int slot, ByteReader reader) {
+    requesterMasks[slot] = reader.readLong();
+    referenceMinutes[slot] = clock.toMinute(reader.readByte());
+    appUseMinutes[slot] = clock.toMinute(reader.readByte());
+  }
+
+  private boolean isExpired(OpenDemand demand) {
+    return clock.getMinute() - demand.minute() > lifetimeMinutes;
+  }
+}

@@ -1,0 +1,67 @@
+package org.vikela.core.cache;
+
+import java.util.Arrays;
+import java.util.BitSet;
+
+/** Where a device has seen each title, as moving averages over its last twenty or so sessions. */
+public final class ReplicaTable {
+  private static final float SESSION_WEIGHT = 0.05f;
+
+  private final BitSet confinedSlots = new BitSet();
+  private float[] holderShares = new float[0];
+  private float[] foreignSupplyShares = new float[0];
+  private float foreignShare;
+
+  ReplicaTable() {}
+
+  /** Records a session with a member of this village. */
+  public void recordLocalPeer(BitSet heldSlots, BitSet peerConfinedSlots) {
+    recordPeer(heldSlots);
+    confinedSlots.and(peerConfinedSlots);
+  }
+
+  /** Records a session with a peer whose village has custodians of {@code villageSlots}. */
+  public void recordForeignPeer(BitSet heldSlots, BitSet villageSlots) {
+    recordPeer(heldSlots);
+    foreignShare += SESSION_WEIGHT;
+    villageSlots.stream().forEach(slot -> foreignSupplyShares[slot] += SESSION_WEIGHT);
+    confinedSlots.andNot(villageSlots);
+  }
+
+  /** Marks a title that was published in this village and has no known custodian outside it. */
+  public void setConfined(int slot, boolean confined) {
+    confinedSlots.set(slot, confined);
+  }
+
+  public boolean isConfined(int slot) {
+    return confinedSlots.get(slot);
+  }
+
+  public BitSet listConfined() {
+    return (BitSet) confinedSlots.clone();
+  }
+
+  /** Returns the share of recent peers that held the title. */
+  double getHolderShare(int slot) {
+    return holderShares[slot];
+  }
+
+  /** Returns the share of recent peers that came from another village that lacks the title. */
+  double getForeignLackShare(int slot) {
+    return Math.max(0, foreignShare - foreignSupplyShares[slot]);
+  }
+
+  void growTo(int capacity) {
+    holderShares = Arrays.copyOf(holderShares, capacity);
+    foreignSupplyShares = Arrays.copyOf(foreignSupplyShares, capacity);
+  }
+
+  private void recordPeer(BitSet heldSlots) {
+    foreignShare *= 1 - SESSION_WEIGHT;
+    for (int slot = 0; slot < holderShares.length; slot++) {
+      holderShares[slot] *= 1 - SESSION_WEIGHT;
+      foreignSupplyShares[slot] *= 1 - SESSION_WEIGHT;
+    }
+    heldSlots.stream().forEach(slot -> holderShares[slot] += SESSION_WEIGHT);
+  }
+}

@@ -1,0 +1,46 @@
+package org.vikela.core.file.catalog;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.vikela.core.identity.PublicKeys;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+
+/**
+ * Consecutive entries of one log, within one aligned run of {@link #MAX_ENTRIES}. It is both a
+ * stored row and a message, and fits a broadcast frame.
+ *
+ * @param signature the publisher's signature of the chain hash after the last entry
+ */
+record LogPage(LogId log, int firstSequence, List<LogEntry> entries, byte[] signature) {
+  static final int MAX_ENTRIES = 64;
+
+  private static final int MAX_SEQUENCE = 1 << 30;
+
+  static LogPage read(ByteReader reader, long baseMicros) {
+    LogId log = LogId.read(reader);
+    int firstSequence = reader.readBounded(MAX_SEQUENCE);
+    List<LogEntry> entries = new ArrayList<>();
+    int entryCount = reader.readBounded(MAX_ENTRIES - firstSequence % MAX_ENTRIES);
+    while (entries.size() < entryCount) {
+      entries.add(LogEntry.read(reader, baseMicros));
+    }
+    return new LogPage(log, firstSequence, entries, reader.readRaw(PublicKeys.SIGNATURE_BYTES));
+  }
+
+  byte[] encode(long baseMicros) {
+    ByteWriter writer = log.write(new ByteWriter());
+    writer.writeVarint(firstSequence).writeVarint(entries.size());
+    entries.forEach(entry -> entry.write(writer, baseMicros));
+    return writer.writeRaw(signature).toByteArray();
+  }
+
+  int getEndSequence() {
+    return firstSequence + entries.size();
+  }
+
+  LogPage sliceFrom(int sequence) {
+    return new LogPage(
+        log, sequence, entries.subList(sequence - firstSequence, entries.size()), signature);
+  }
+}

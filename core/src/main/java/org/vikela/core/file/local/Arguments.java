@@ -1,0 +1,84 @@
+package org.vikela.core.file.local;
+
+import org.vikela.core.file.model.FileId;
+import org.vikela.core.file.model.PublishOptions;
+import org.vikela.core.file.storage.Upload;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.RequestRejectedException;
+import org.vikela.core.kernel.RequestRejectedException.Reason;
+
+/** Checks the arguments of an app's calls; each refusal names the field. */
+final class Arguments {
+  private Arguments() {}
+
+  static void validateOptions(PublishOptions options) {
+    String name = options.name();
+    if (name.isEmpty() || name.length() > PublishOptions.MAX_NAME_LENGTH) {
+      throw new RequestRejectedException(
+          Reason.INVALID,
+          "name must have 1 to "
+              + PublishOptions.MAX_NAME_LENGTH
+              + " characters, got "
+              + name.length());
+    }
+    if (name.chars().anyMatch(Character::isISOControl)) {
+      throw new RequestRejectedException(
+          Reason.INVALID, "name must not contain control characters");
+    }
+    if (options.ttlMicros() != PublishOptions.NO_EXPIRY) {
+      validateTtl(options.ttlMicros());
+    }
+    long sizeBytes = options.sizeBytes();
+    if (sizeBytes != PublishOptions.UNKNOWN_SIZE
+        && (sizeBytes < 1 || sizeBytes > PublishOptions.MAX_SIZE_BYTES)) {
+      throw new RequestRejectedException(
+          sizeBytes < 1 ? Reason.INVALID : Reason.TOO_LARGE,
+          "size_bytes must be from 1 to " + PublishOptions.MAX_SIZE_BYTES + ", got " + sizeBytes);
+    }
+  }
+
+  static void validateTtl(long ttlMicros) {
+    if (ttlMicros < 1 || ttlMicros > PublishOptions.MAX_TTL_MICROS) {
+      throw new RequestRejectedException(
+          Reason.INVALID,
+          "ttl_s must be positive and at most "
+              + PublishOptions.MAX_TTL_MICROS / Micros.SECOND
+              + ", got "
+              + ttlMicros / Micros.SECOND);
+    }
+  }
+
+  static void validateUploadedLength(Upload upload) {
+    if (upload.getUploadedBytes() == 0) {
+      throw new RequestRejectedException(Reason.INVALID, "the content is empty");
+    }
+    if (upload.getOptions().sizeBytes() != PublishOptions.UNKNOWN_SIZE
+        && upload.getUploadedBytes() != upload.getMaxContentBytes()) {
+      throw new RequestRejectedException(
+          Reason.INVALID,
+          "expected "
+              + upload.getMaxContentBytes()
+              + " bytes of content, got "
+              + upload.getUploadedBytes());
+    }
+  }
+
+  static void validateRange(long offset, int maxLength, long contentBytes) {
+    if (offset < 0 || offset > contentBytes || maxLength < 1) {
+      throw new RequestRejectedException(
+          Reason.INVALID,
+          "offset "
+              + offset
+              + " and length "
+              + maxLength
+              + " are no range of "
+              + contentBytes
+              + " bytes");
+    }
+  }
+
+  static RequestRejectedException createNotFound(FileId id) {
+    return new RequestRejectedException(
+        Reason.NOT_FOUND, "sha256 " + id + " is not in this device's catalog");
+  }
+}

@@ -1,0 +1,193 @@
+package org.vikela.core.file.local;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.vikela.core.cache.Demand;
+import org.vikela.core.file.catalog.Title;
+import org.vikela.core.file.model.FileEvent;
+import org.vikela.core.file.model.FileId;
+import org.vikela.core.file.model.RequestState;
+import org.vikela.core.kernel.DeviceClock;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.RequestRejectedException;
+import org.vikela.core.kernel.Timers;
+import org.vikela.core.kernel.Transaction;
+import org.vikela.core.platform.Table;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+
+/** The app's requests. Each ends exactly once, in the commit that stores its final state. */
+public final class Requests {
+  static final int MAX_OPEN_COUNT = 1_024;
+
+  private static final int MAX_ENDED_COUNT = 8_192;
+  private static final int MAX_ANNOUNCED_COUNT = 32;
+  private static final Table TABLE = new Table(36, "file_request");
+
+  /** Times are values of the age clock. */
+  private record Request(RequestState state, long openedMicros, long expiryMicros) {}
+
+  private final FileStore store;
+  private final Transaction transaction;
+  private final DeviceClock clock;
+  private final Timers.Timer expiryTimer;
+  private final Map<FileId, Request> openRequests = new LinkedHashMap<>();
+  private final Map<FileId, Request> endedRequests = new LinkedHashMap<>();
+  private final Runnable byteAuditor = this::auditReceivedBytes;
+  private long unauditedBytes;
+
+  Requests(FileStore store) {
+    this.store = store;
+    Kernel kernel = store.kernel();
+    transaction = kernel.getTransaction();
+    clock = kernel.getClock();
+    expiryTimer = kernel.getTimers().createTimer(this::expireRequests);
+    transaction.getCommitted().scan(TABLE, this::loadRequest);
+    if (kernel.isFencedAtBoot()) {
+      openRequests.forEach(this::auditOpening);
+    }
+    scheduleExpiry();
+  }
+
+  public boolean isOpen(FileId id) {
+    return !openRequests.isEmpty() && openRequests.containsKey(id);
+  }
+
+  public Set<FileId> getOpenIds() {
+    return Collections.unmodifiableSet(openRequests.keySet());
+  }
+
+  /** Returns the oldest open requests for titles in the catalog, as news for a peer. */
+  public List<Demand> listDemands() {
+    List<Demand> demands = new ArrayList<>();
+    openRequests.forEach(
+        (id, request) -> {
+          Title title = store.catalog().findTitle(id);
+          if (title != null && demands.size() < MAX_ANNOUNCED_COUNT) {
+            double elapsedShare =
+                (clock.getAgeMicros() - request.openedMicros())
+                    / (double) (request.expiryMicros() - request.openedMicros());
+            demands.add(
+                Demand.createOwn(
+                    title.getSlot(), title.getKey(), store.getOwnIndex(), elapsedShare));
+          }
+        });
+    return demands;
+  }
+
+  /** Ends the open request for {@code id}, and returns whether there was one. */
+  public boolean endRequest(FileId id, RequestState state) {
+    Request request = openRequests.remove(id);
+    if (request == null) {
+      return false;
+    }
+    if (endedRequests.size() >= MAX_ENDED_COUNT) {
+      deleteOldestEnded();
+    }
+    saveRequest(id, new Request(state, request.openedMicros(), request.expiryMicros()));
+    transaction.audit(new FileEvent.RequestEnded(id, state));
+    return true;
+  }
+
+  Set<FileId> getEndedIds() {
+    return Collections.unmodifiableSet(endedRequests.keySet());
+  }
+
+  RequestState getState(FileId id) {
+    Request request = openRequests.getOrDefault(id, endedRequests.get(id));
+    return request == null ? RequestState.NONE : request.state();
+  }
+
+  /** Opens a request, or gives the open one the later of the two expiries. */
+  void openRequest(FileId id, long ttlMicros) {
+    Request previous = openRequests.get(id);
+    if (previous == null && openRequests.size() >= MAX_OPEN_COUNT) {
+      throw new RequestRejectedException(
+          RequestRejectedException.Reason.NO_SPACE,
+          "the limit of " + MAX_OPEN_COUNT + " open requests is reached; cancel one first");
+    }
+    long nowMicros = clock.getAgeMicros();
+    Request request =
+        previous == null
+            ? new Request(RequestState.OPEN, nowMicros, nowMicros + ttlMicros)
+            : new Request(
+                RequestState.OPEN,
+                previous.openedMicros(),
+                Math.max(previous.expiryMicros(), nowMicros + ttlMicros));
+    endedRequests.remove(id);
+    saveRequest(id, request);
+    auditOpening(id, request);
+  }
+
+  void countReceivedBytes(FileId id, long byteCount) {
+    if (isOpen(id)) {
+      unauditedBytes += byteCount;
+      transaction.runBeforeNextCommit(byteAuditor);
+    }
+  }
+
+  private void auditReceivedBytes() {
+    transaction.audit(new FileEvent.RequestedBytesReceived(unauditedBytes));
+    unauditedBytes = 0;
+  }
+
+  private void auditOpening(FileId id, Request request) {
+    transaction.audit(
+        new FileEvent.RequestOpened(
+            id, Math.max(0, request.expiryMicros() - clock.getAgeMicros())));
+  }
+
+  private void loadRequest(byte[] key, byte[] row) {
+    ByteReader reader = new ByteReader(row);
+    indexRequest(
+        FileId.fromBytes(key),
+        new Request(
+            RequestState.valueOf(reader.readString()), reader.readVarint(), reader.readVarint()));
+  }
+
+  private void saveRequest(FileId id, Request request) {
+    ByteWriter row = new ByteWriter().writeString(request.state().name());
+    row.writeVarint(request.openedMicros()).writeVarint(request.expiryMicros());
+    transaction.put(TABLE, id.toBytes(), row.toByteArray());
+    indexRequest(id, request);
+    scheduleExpiry();
+  }
+
+  private void indexRequest(FileId id, Request request) {
+    (request.state() == RequestState.OPEN ? openRequests : endedRequests).put(id, request);
+  }
+
+  private void deleteOldestEnded() {
+    FileId oldest =
+        Collections.min(
+                endedRequests.entrySet(),
+                Comparator.comparingLong(entry -> entry.getValue().openedMicros()))
+            .getKey();
+    endedRequests.remove(oldest);
+    transaction.delete(TABLE, oldest.toBytes());
+  }
+
+  private void expireRequests() {
+    new LinkedHashMap<>(openRequests)
+        .forEach(
+            (id, request) -> {
+              if (request.expiryMicros() <= clock.getAgeMicros()) {
+                endRequest(id, RequestState.EXPIRED);
+              }
+            });
+    scheduleExpiry();
+  }
+
+  private void scheduleExpiry() {
+    expiryTimer.scheduleAtAge(
+        openRequests.values().stream()
+            .mapToLong(Request::expiryMicros)
+            .min()
+            .orElse(Long.MAX_VALUE));
+  }
+}

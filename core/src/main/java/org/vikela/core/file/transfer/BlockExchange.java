@@ -1,0 +1,190 @@
+package org.vikela.core.file.transfer;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.discovery.EnergyUse;
+import org.vikela.core.file.catalog.Catalog;
+import org.vikela.core.file.catalog.Title;
+import org.vikela.core.file.content.Block;
+import org.vikela.core.file.content.FileLayout;
+import org.vikela.core.file.content.Manifest;
+import org.vikela.core.file.local.Download;
+import org.vikela.core.file.local.FileStore;
+import org.vikela.core.file.local.LocalFiles;
+import org.vikela.core.file.model.FileId;
+import org.vikela.core.file.model.FileInterest;
+import org.vikela.core.file.storage.ContentWriter;
+import org.vikela.core.file.storage.Copy;
+import org.vikela.core.platform.Frame;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+
+/**
+ * Files for a broadcast scheduler. Titles are named by key, the first 64 bits of their id. Nothing
+ * that is imported needs a trusted sender: a listing is verified by its signature, a manifest by
+ * the listing, and each block by the manifest, so a receiver needs them in that order. Malformed
+ * input throws a {@code MalformedDataException} and leaves the state consistent.
+ */
+public final class BlockExchange {
+  private final LocalFiles files;
+  private final FileStore store;
+  private final Catalog catalog;
+  private final ChunkCursor cursor;
+
+  public BlockExchange(LocalFiles files) {
+    this.files = files;
+    store = files.getStore();
+    catalog = store.catalog();
+    cursor = new ChunkCursor(store.reader());
+  }
+
+  /**
+   * Returns up to {@code limit} titles that this device would download and has room for, the most
+   * valuable first. Evaluates every title of the catalog.
+   */
+  public List<FileInterest> listInterests(int limit) {
+    List<FileInterest> interests = new ArrayList<>();
+    for (FileId id : files.getRequests().getOpenIds()) {
+      if (catalog.findTitle(id) == null && interests.size() < limit) {
+        interests.add(new FileInterest(id.word0(), 0, EnergyUse.REQUESTED_FILES, false, 1, false));
+      }
+    }
+    files.getCustody().reviewCopies();
+    BitSet allSlots = new BitSet();
+    allSlots.set(0, catalog.getTitles().size());
+    for (Download download : files.getPlanner().planDownloads(allSlots, new BitSet())) {
+      if (interests.size() < limit && files.getSpace().canFit(download, 0)) {
+        interests.add(files.getPlanner().describeDownload(download));
+      }
+    }
+    return interests;
+  }
+
+  /** Returns null unless the title is in the catalog, is worth downloading and fits. */
+  public @Nullable FileInterest findInterest(long key) {
+    Download download = planDownload(key);
+    return download != null && files.getSpace().canFit(download, 0)
+        ? files.getPlanner().describeDownload(download)
+        : null;
+  }
+
+  /** Returns the keys of the whole copies. */
+  public long[] listWholeKeys() {
+    return store.copies().getAll().stream()
+        .filter(Copy::isWhole)
+        .mapToLong(copy -> copy.getTitle().getKey())
+        .toArray();
+  }
+
+  public boolean isWhole(long key) {
+    Title title = catalog.findTitle(key);
+    return title != null && store.copies().isWhole(title);
+  }
+
+  /** Returns whether the title is from this village and has no known custodian outside it. */
+  public boolean isConfined(long key) {
+    Title title = catalog.findTitle(key);
+    return title != null && store.knowledge().getReplicas().isConfined(title.getSlot());
+  }
+
+  /** Returns the size and block count of a title in the catalog. */
+  public @Nullable FileLayout findLayout(long key) {
+    Title title = catalog.findTitle(key);
+    return title == null ? null : title.getLayout();
+  }
+
+  /** Returns a new set, which is empty if the title is not in the catalog. */
+  public BitSet listMissingBlocks(long key) {
+    Title title = catalog.findTitle(key);
+    return title == null ? new BitSet() : store.copies().listMissingBlocks(title);
+  }
+
+  /** Returns the catalog pages that prove the title, in order; each fits a broadcast frame. */
+  public List<byte[]> exportListing(long key) {
+    Title title = catalog.findTitle(key);
+    return title == null
+        ? List.of()
+        : catalog.getLogs().exportPages(title.getMainListing().log(), 0);
+  }
+
+  /** Imports one page of {@link #exportListing}; a known page costs no signature verification. */
+  public void importListing(byte[] page) {
+    catalog.getLogs().importPage(new ByteReader(page), false);
+  }
+
+  public boolean hasManifest(long key) {
+    Title title = catalog.findTitle(key);
+    return title != null && store.copies().hasManifest(title);
+  }
+
+  /** Returns the manifest, 16 bytes for each chunk, or null if this device has none. */
+  public byte @Nullable [] exportManifest(long key) {
+    Title title = catalog.findTitle(key);
+    Manifest manifest = title == null ? null : store.reader().readManifest(title);
+    return manifest == null ? null : manifest.bytes();
+  }
+
+  /** Stores {@code manifest} if it verifies and the title is worth downloading. */
+  public void importManifest(long key, byte[] manifest) {
+    Download download = planDownload(key);
+    if (download != null) {
+      files.getWriter().storeManifest(download.title(), new Manifest(manifest));
+    }
+  }
+
+  /**
+   * Returns a verified block, with its index and proof, and the padding and payload to charge for
+   * it; at least 900 bytes of a broadcast frame remain. Reading in order verifies each chunk once.
+   *
+   * @return null if the block's chunk is missing or corrupt
+   */
+  public @Nullable Frame readBlock(long key, int blockIndex) {
+    Title title = catalog.findTitle(key);
+    if (title == null
+        || !title.isLive()
+        || blockIndex < 0
+        || blockIndex >= title.getLayout().getBlockCount()) {
+      return null;
+    }
+    Block block = cursor.readBlock(title, blockIndex);
+    int nominalBytes = title.getLayout().getNominalBytes(blockIndex, blockIndex + 1);
+    return block == null
+        ? null
+        : new Frame(
+            block.write(new ByteWriter()).toByteArray(),
+            nominalBytes - block.data().length,
+            nominalBytes);
+  }
+
+  /**
+   * Verifies and stores the bytes of frames from {@link #readBlock}, in any order, and returns how
+   * many were new. Trailing bytes, such as an erasure code's padding, are ignored. Most calls cause
+   * no commit.
+   */
+  public int acceptBlocks(long key, List<byte[]> encodedBlocks) {
+    Download download = planDownload(key);
+    if (download == null) {
+      return 0;
+    }
+    int storedCount = 0;
+    for (byte[] encoded : encodedBlocks) {
+      Block block = Block.read(new ByteReader(encoded), download.title().getLayout());
+      ContentWriter.Result result =
+          files
+              .getWriter()
+              .storeBlock(
+                  download.title(),
+                  block,
+                  bytes -> files.getSpace().allocateBytes(download, bytes));
+      storedCount += result == ContentWriter.Result.STORED ? 1 : 0;
+    }
+    return storedCount;
+  }
+
+  private @Nullable Download planDownload(long key) {
+    Title title = catalog.findTitle(key);
+    return title == null ? null : files.getPlanner().planDownload(title, false);
+  }
+}

@@ -1,0 +1,73 @@
+package org.vikela.core.file.transfer;
+
+import java.util.List;
+import org.vikela.core.discovery.Discovery;
+import org.vikela.core.file.local.LocalFiles;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.session.Conversation;
+import org.vikela.core.session.Neighbor;
+import org.vikela.core.session.Protocol;
+import org.vikela.core.session.Session;
+import org.vikela.core.session.Sessions;
+
+/** Opens the file conversation of each session, and asks for new sessions when there is news. */
+public final class FileProtocol implements Protocol {
+  /** With more neighbors than this, news waits for the sessions that happen anyway. */
+  private static final int MAX_NOTIFIED_NEIGHBORS = 8;
+
+  private static final long NEIGHBOR_WINDOW_MICROS = 2 * Micros.MINUTE;
+
+  private final LocalFiles files;
+  private final Sessions sessions;
+  private final TransferContext context;
+  private long appChangeCount;
+
+  public FileProtocol(LocalFiles files, Sessions sessions, Discovery discovery) {
+    this.files = files;
+    this.sessions = sessions;
+    context = new TransferContext(files, sessions, discovery);
+  }
+
+  public void setGate(UnicastGate gate) {
+    context.setGate(gate);
+  }
+
+  /** Tells the neighbors in range that the app has published, withdrawn or requested a title. */
+  public void announceChange() {
+    appChangeCount++;
+    listNotifiedNeighbors().forEach(sessions::reopen);
+  }
+
+  @Override
+  public Conversation open(Session session) {
+    long changeCountAtOpen = getChangeCount();
+    return new FileConversation(
+        context,
+        session,
+        completedCount -> onSessionClosed(session, changeCountAtOpen, completedCount));
+  }
+
+  /** The peer missed what happened outside its session; other neighbors missed what it brought. */
+  private void onSessionClosed(Session session, long changeCountAtOpen, int completedCount) {
+    files.getMaintenance().runDueTasks();
+    long changeCount = getChangeCount() - changeCountAtOpen;
+    if (changeCount == 0) {
+      return;
+    }
+    for (Neighbor neighbor : listNotifiedNeighbors()) {
+      boolean isPeer = neighbor.member().index() == session.getPeer().index();
+      if (isPeer ? changeCount > completedCount : completedCount > 0) {
+        sessions.reopenWhenHeard(neighbor);
+      }
+    }
+  }
+
+  private long getChangeCount() {
+    return appChangeCount + files.getCompletedCopyCount();
+  }
+
+  private List<Neighbor> listNotifiedNeighbors() {
+    List<Neighbor> neighbors = sessions.getNeighborhood().listHeardWithin(NEIGHBOR_WINDOW_MICROS);
+    return neighbors.size() <= MAX_NOTIFIED_NEIGHBORS ? neighbors : List.of();
+  }
+}

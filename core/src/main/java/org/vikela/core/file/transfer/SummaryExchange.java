@@ -1,0 +1,132 @@
+package org.vikela.core.file.transfer;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.vikela.core.cache.CustodyEvidence;
+import org.vikela.core.cache.Demand;
+import org.vikela.core.cache.DemandTable;
+import org.vikela.core.cache.ReplicaTable;
+import org.vikela.core.file.catalog.TitleIndex;
+import org.vikela.core.file.local.Download;
+import org.vikela.core.file.local.FileStore;
+import org.vikela.core.file.local.LocalFiles;
+import org.vikela.core.identity.Member;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+
+/** Exchanges holdings, demand, evidence of custodians and custody itself with one peer. */
+final class SummaryExchange {
+  private static final int EVIDENCE_STEP_HOURS = 4;
+
+  private final LocalFiles files;
+  private final FileStore store;
+  private final CustodyEvidence evidence;
+  private final FileChannel channel;
+  private final TitleIndex index;
+  private final int peerIndex;
+  private final boolean sameVillage;
+
+  SummaryExchange(LocalFiles files, FileChannel channel, TitleIndex index) {
+    this.files = files;
+    this.channel = channel;
+    this.index = index;
+    store = files.getStore();
+    evidence = store.knowledge().getEvidence();
+    Member peer = channel.getSession().getPeer();
+    peerIndex = peer.index();
+    sameVillage = peer.villageIndex() == store.membership().getSelf().villageIndex();
+  }
+
+  void sendSummary() {
+    files.getCustody().reviewCopies();
+    List<Demand> demands = files.getRequests().listDemands();
+    demands.addAll(store.knowledge().getDemand().listRelayed());
+    FileSummary summary =
+        new FileSummary(
+            // Two damaged copies can repair each other.
+            store
+                .copies()
+                .listSlots(copy -> copy.isWhole() || (copy.isPinned() && copy.hasManifest())),
+            sameVillage ? evidence.listFreshInVillage() : evidence.listKnownInVillage(),
+            sameVillage ? files.getCustody().listTransferable() : new BitSet(),
+            store.knowledge().getReplicas().listConfined(),
+            demands);
+    channel.sendControl(summary.write(MessageType.SUMMARY.createMessage(), index));
+  }
+
+  /** Learns from the peer's summary, answers it, and returns what to download from the peer. */
+  List<Download> onSummary(ByteReader message) {
+    FileSummary summary = FileSummary.read(message, index);
+    DemandTable demand = store.knowledge().getDemand();
+    summary.demands().forEach(news -> demand.recordDemand(news, sameVillage));
+    demand.removeSatisfied(
+        peerIndex, summary.held(), slot -> store.catalog().getTitle(slot).getKey());
+    return sameVillage ? onLocalSummary(summary) : onForeignSummary(summary);
+  }
+
+  void onEvidence(ByteReader message) {
+    while (message.hasRemaining()) {
+      int ageHours = message.readByte();
+      for (int slot : index.readSlots(message).stream().toArray()) {
+        if (sameVillage) {
+          evidence.recordInVillage(slot, ageHours);
+        } else {
+          evidence.recordAnywhere(slot, ageHours);
+        }
+      }
+    }
+  }
+
+  void onCustody(ByteReader message) {
+    if (sameVillage) {
+      files.getCustody().releaseToPeer(peerIndex, index.readSlots(message));
+    }
+  }
+
+  private List<Download> onLocalSummary(FileSummary summary) {
+    BitSet staleAtPeer = evidence.listRelayedInVillage();
+    staleAtPeer.andNot(summary.inVillage());
+    sendEvidence(staleAtPeer);
+    evidence.recordFreshInVillage(summary.inVillage());
+    files.getCustody().releaseToPeer(peerIndex, summary.custody());
+    BitSet takenSlots = files.getCustody().takeFromPeer(peerIndex, summary.custody());
+    if (!takenSlots.isEmpty()) {
+      channel.sendControl(index.writeSlots(MessageType.CUSTODY.createMessage(), takenSlots));
+    }
+    ReplicaTable replicas = store.knowledge().getReplicas();
+    // The peer's silence about a title that it cannot name says nothing.
+    replicas.listConfined().stream()
+        .filter(slot -> !index.containsSlot(slot))
+        .forEach(summary.confined()::set);
+    replicas.recordLocalPeer(summary.held(), summary.confined());
+    return files.getPlanner().planDownloads(summary.held(), new BitSet());
+  }
+
+  private List<Download> onForeignSummary(FileSummary summary) {
+    BitSet unprotectedAtPeer = evidence.listKnownAnywhere();
+    unprotectedAtPeer.and(summary.held());
+    unprotectedAtPeer.andNot(summary.inVillage());
+    sendEvidence(unprotectedAtPeer);
+    store.knowledge().getReplicas().recordForeignPeer(summary.held(), summary.inVillage());
+    summary.confined().andNot(evidence.listKnownInVillage());
+    return files.getPlanner().planDownloads(summary.held(), summary.confined());
+  }
+
+  /** Sends the titles grouped by the age of their evidence, rounded up. */
+  private void sendEvidence(BitSet slots) {
+    Map<Integer, BitSet> slotsByAge = new TreeMap<>();
+    for (int slot : slots.stream().toArray()) {
+      int ageHours =
+          sameVillage ? evidence.getVillageAgeHours(slot) : evidence.getAnywhereAgeHours(slot);
+      int roundedHours = ageHours + Math.floorMod(-ageHours, EVIDENCE_STEP_HOURS);
+      slotsByAge.computeIfAbsent(roundedHours, hours -> new BitSet()).set(slot);
+    }
+    if (!slotsByAge.isEmpty()) {
+      ByteWriter message = MessageType.EVIDENCE.createMessage();
+      slotsByAge.forEach((ageHours, group) -> index.writeSlots(message.writeByte(ageHours), group));
+      channel.sendControl(message);
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package org.vikela.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.vikela.core.kernel.DeviceClock;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Policies;
+import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.platform.StoreFullException;
+import org.vikela.core.platform.Table;
+import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestNetwork;
+
+class DeviceTest {
+  private static final Table TABLE = new Table(100, "test");
+  private static final byte[] KEY = {1};
+
+  private final TestNetwork network = new TestNetwork(2);
+  private final TestDevice device = network.getDevice(0);
+
+  @Test
+  void failedActionCommitsNothingEvenWithLaterCommits() {
+    assertThatThrownBy(
+            () ->
+                device.call(
+                    services -> {
+                      services.kernel().getTransaction().put(TABLE, KEY, KEY);
+                      throw new IllegalStateException("interrupted");
+                    }))
+        .hasMessage("interrupted");
+
+    commit();
+
+    assertThat(device.getStore().get(TABLE, KEY)).isNull();
+  }
+
+  @Test
+  void deferredWriteWaitsForTheNextCommit() {
+    device.read(
+        services -> {
+          services.kernel().getTransaction().writeDeferred(TABLE, KEY, KEY);
+          return services;
+        });
+    assertThat(device.getStore().get(TABLE, KEY)).isNull();
+
+    commit();
+
+    assertThat(device.getStore().get(TABLE, KEY)).isEqualTo(KEY);
+  }
+
+  @Test
+  void rebootKeepsTheIncarnationAndEachRestoreRaisesIt() {
+    commit();
+    MemoryStore snapshot = device.getStore().takeSnapshot();
+    commit();
+    device.boot();
+    List<Long> incarnations = new ArrayList<>(List.of(getKernel().getIncarnation()));
+
+    for (MemoryStore disk : List.of(snapshot, snapshot, new MemoryStore())) {
+      device.restoreDisk(disk.takeSnapshot());
+      device.boot();
+      incarnations.add(getKernel().getIncarnation());
+    }
+
+    assertThat(incarnations).startsWith(1L).isSorted().doesNotHaveDuplicates();
+  }
+
+  @Test
+  void restoredDeviceAnswersNothingUntilItsFenceIsDurable() {
+    commit();
+    device.restoreDisk(new MemoryStore());
+    device.getStore().setFull(true, true);
+    device.boot();
+
+    assertThatThrownBy(this::getKernel).isInstanceOf(StoreFullException.class);
+
+    device.getStore().setFull(false, true);
+    assertThat(getKernel().getIncarnation()).isGreaterThan(1);
+  }
+
+  @Test
+  void ageClockSkipsDowntimeAndHabitClockBridgesIt() {
+    device.setWallMillis(0);
+    network.runFor(Micros.HOUR);
+    commit();
+    device.crash();
+    network.runFor(Micros.DAY);
+    device.boot();
+
+    DeviceClock clock = getKernel().getClock();
+
+    assertThat(clock.getAgeMicros()).isBetween(59 * Micros.MINUTE, Micros.HOUR);
+    assertThat(clock.getHabitMicros()).isCloseTo(25 * Micros.HOUR, within(Micros.MINUTE));
+  }
+
+  @Test
+  void unknownPolicyOrParameterIsNamed() {
+    String own = Policies.OWN;
+    assertThatThrownBy(() -> PolicyCatalog.validate(new Policies("flood", own, own, own, Map.of())))
+        .hasMessageContainingAll("routing", "flood", "spray-and-wait");
+    assertThatThrownBy(
+            () ->
+                PolicyCatalog.validate(
+                    new Policies(own, own, own, own, Map.of("prophet.beta", 2.0))))
+        .hasMessageContainingAll("prophet.beta", "2.0");
+  }
+
+  private Kernel getKernel() {
+    return device.read(Services::kernel);
+  }
+
+  private void commit() {
+    TestApp.sendNote(device, network.getDevice(1), "text");
+  }
+}

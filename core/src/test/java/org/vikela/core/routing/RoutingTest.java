@@ -1,0 +1,92 @@
+package org.vikela.core.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.Services;
+import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Policies;
+import org.vikela.core.message.api.Priority;
+import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestNetwork;
+import org.vikela.core.testing.TestSettings;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+
+class RoutingTest {
+  @ParameterizedTest
+  @CsvSource({"direct,15,0", "spray-and-wait,8,7", "spray-and-focus,8,7", "prophet,15,0"})
+  void baselineDividesTokensWithStranger(String routing, int expectedKept, int expectedGiven) {
+    TestNetwork network = new TestNetwork(1, 3, TestSettings.create(routing, 16));
+    TestDevice sender = network.getDevice(0);
+    TestDevice stranger = network.getDevice(1);
+    long messageId = TestApp.sendNote(sender, network.getDevice(2), "referral");
+
+    network.runSessions(sender, stranger);
+
+    assertThat(TestApp.getTokenCount(sender, messageId)).isEqualTo(expectedKept);
+    assertThat(TestApp.getTokenCount(stranger, messageId)).isEqualTo(expectedGiven);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {Policies.OWN, "spray-and-focus"})
+  void lastTokenMovesToTheLearnedCourierAndStaysAfterReboots(String routing) {
+    TestNetwork network = new TestNetwork(1, 4, TestSettings.create(routing, 3));
+    TestDevice sender = network.getDevice(0);
+    TestDevice neighbor = network.getDevice(1);
+    TestDevice courier = network.getDevice(2);
+    TestDevice clinic = network.getDevice(3);
+    for (int day = 0; day < 6; day++) {
+      TestApp.sendNote(sender, clinic, "report");
+      network.runSessions(sender, neighbor, courier, clinic);
+      network.runFor(Micros.DAY);
+    }
+    network.getDevices().forEach(TestDevice::boot);
+    long messageId = TestApp.sendNote(sender, clinic, "referral");
+
+    network.runSessions(sender, neighbor, courier, neighbor);
+
+    assertThat(network.getDevices())
+        .extracting(device -> TestApp.getTokenCount(device, messageId))
+        .containsExactly(1, 0, 1, 0);
+  }
+
+  @Test
+  void noteSpreadsWithNoHistory() {
+    TestNetwork network = new TestNetwork(6);
+    long messageId =
+        TestApp.sendNote(network.getDevice(0), network.getDevice(5), "referral", Priority.URGENT);
+
+    network.runSessions(network.getDevice(0), network.getDevice(1));
+
+    assertThat(TestApp.getTokenCount(network.getDevice(1), messageId)).isBetween(10, 20);
+  }
+
+  @Test
+  void advertKeepsOnlyTheNearestOfManyVillages() {
+    Membership membership = new TestNetwork(1).getDevice(0).read(Services::membership);
+    int firstKey = Targets.getVillageKey(membership.getSelf());
+    int[] keys = IntStream.range(firstKey, firstKey + 1_320).toArray();
+    float[][] reachByHour = new float[Reach.HOURS_PER_DAY][keys.length];
+    for (float[] row : reachByHour) {
+      Arrays.fill(row, 0.01f);
+      row[1_000] = 0.5f;
+    }
+    ByteWriter encoded = new ByteWriter();
+
+    new AdvertBuilder(membership)
+        .summarize(new ReachTable(keys, reachByHour, 5), false)
+        .write(encoded);
+
+    assertThat(encoded.size()).isLessThan(200);
+    assertThat(Advert.read(new ByteReader(encoded.toByteArray())).getMeanCost(keys[1_000]))
+        .isEqualTo(22);
+  }
+}

@@ -1,0 +1,45 @@
+package org.vikela.core.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.vikela.core.identity.Hashes;
+import org.vikela.core.wire.MalformedDataException;
+
+class FrameCipherTest {
+  private static final byte[] SESSION_KEY = Hashes.computeSha256(new byte[0]);
+  private static final byte[] PLAINTEXT = {1, 2, 3};
+
+  private final FrameCipher sender = new FrameCipher(SESSION_KEY, true);
+  private final FrameCipher receiver = new FrameCipher(SESSION_KEY, true);
+
+  @Test
+  void repeatedFrameIsRejected() {
+    byte[] frame = sender.encrypt(PLAINTEXT);
+
+    assertThat(receiver.decrypt(frame)).isEqualTo(PLAINTEXT);
+    assertRejected(frame);
+  }
+
+  @Test
+  void frameAfterDroppedFrameIsRejected() {
+    sender.encrypt(PLAINTEXT);
+
+    assertRejected(sender.encrypt(PLAINTEXT));
+  }
+
+  @Test
+  void reflectedFrameIsRejected() {
+    assertRejected(new FrameCipher(SESSION_KEY, false).encrypt(PLAINTEXT));
+  }
+
+  @Test
+  void frameShorterThanItsTagIsRejected() {
+    assertRejected(PLAINTEXT);
+  }
+
+  private void assertRejected(byte[] frame) {
+    assertThatThrownBy(() -> receiver.decrypt(frame)).isInstanceOf(MalformedDataException.class);
+  }
+}

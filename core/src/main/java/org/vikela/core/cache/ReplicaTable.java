@@ -3,7 +3,10 @@ package org.vikela.core.cache;
 import java.util.Arrays;
 import java.util.BitSet;
 
-/** Where a device has seen each title, as moving averages over its last twenty or so sessions. */
+/**
+ * Where a device has seen each title, as moving averages over its last twenty or so sessions.
+ * Sessions in a crowd do not count, as they say little about whom it will meet next.
+ */
 public final class ReplicaTable {
   private static final float SESSION_WEIGHT = 0.05f;
 
@@ -15,16 +18,20 @@ public final class ReplicaTable {
   ReplicaTable() {}
 
   /** Records a session with a member of this village. */
-  public void recordLocalPeer(BitSet heldSlots, BitSet peerConfinedSlots) {
-    recordPeer(heldSlots);
+  public void recordLocalPeer(BitSet heldSlots, BitSet peerConfinedSlots, boolean inCrowd) {
+    if (!inCrowd) {
+      recordPeer(heldSlots);
+    }
     confinedSlots.and(peerConfinedSlots);
   }
 
   /** Records a session with a peer whose village has custodians of {@code villageSlots}. */
-  public void recordForeignPeer(BitSet heldSlots, BitSet villageSlots) {
-    recordPeer(heldSlots);
-    foreignShare += SESSION_WEIGHT;
-    villageSlots.stream().forEach(slot -> foreignSupplyShares[slot] += SESSION_WEIGHT);
+  public void recordForeignPeer(BitSet heldSlots, BitSet villageSlots, boolean inCrowd) {
+    if (!inCrowd) {
+      recordPeer(heldSlots);
+      foreignShare += SESSION_WEIGHT;
+      villageSlots.stream().forEach(slot -> foreignSupplyShares[slot] += SESSION_WEIGHT);
+    }
     confinedSlots.andNot(villageSlots);
   }
 

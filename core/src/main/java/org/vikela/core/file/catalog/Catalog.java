@@ -4,7 +4,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -21,7 +22,7 @@ public final class Catalog {
   private final PublisherLogs logs;
   private final Timers.Timer expiryTimer;
   private final List<Title> titles = new ArrayList<>();
-  private final Map<Long, Title> titlesByKey = new TreeMap<>();
+  private final NavigableMap<Long, Title> titlesByKey = new TreeMap<>();
   private Consumer<Title> listener = title -> {};
   private @Nullable TitleIndex index;
   private long nextExpiryMicros = Long.MAX_VALUE;
@@ -58,6 +59,11 @@ public final class Catalog {
   public @Nullable Title findTitle(FileId id) {
     Title title = findTitle(id.word0());
     return title != null && title.getId().equals(id) ? title : null;
+  }
+
+  public OptionalLong findCeilingKey(long key) {
+    Long ceiling = titlesByKey.ceilingKey(key);
+    return ceiling == null ? OptionalLong.empty() : OptionalLong.of(ceiling);
   }
 
   /** Returns the current titles in key order, which devices with equal logs agree on. */

@@ -6,7 +6,7 @@ import org.vikela.core.discovery.EnergyUse;
  * A title that a device would download.
  *
  * @param key the first 64 bits of the title's id
- * @param missingBytes nominal; 0 for a request whose catalog entry has not arrived
+ * @param missingBytes the nominal size of the blocks that the device lacks
  * @param use {@code REQUESTED_FILES} if the device's own app is waiting for it
  * @param absentFromVillage whether the device knows of no custodian in its village. One copy then
  *     serves the whole village, so a scheduler counts this once for each village.

@@ -3,8 +3,9 @@ package org.vikela.core.file.transfer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.file.catalog.Catalog;
 import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.content.Block;
@@ -13,7 +14,6 @@ import org.vikela.core.file.content.Manifest;
 import org.vikela.core.file.local.Download;
 import org.vikela.core.file.local.FileStore;
 import org.vikela.core.file.local.LocalFiles;
-import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileInterest;
 import org.vikela.core.file.storage.ContentWriter;
 import org.vikela.core.file.storage.Copy;
@@ -42,19 +42,18 @@ public final class BlockExchange {
 
   /**
    * Returns up to {@code limit} titles that this device would download and has room for, the most
-   * valuable first. Evaluates every title of the catalog.
+   * valuable first. It considers open requests and the titles that pass {@code keyFilter}.
    */
-  public List<FileInterest> listInterests(int limit) {
-    List<FileInterest> interests = new ArrayList<>();
-    for (FileId id : files.getRequests().getOpenIds()) {
-      if (catalog.findTitle(id) == null && interests.size() < limit) {
-        interests.add(new FileInterest(id.word0(), 0, EnergyUse.REQUESTED_FILES, false, 1, false));
-      }
-    }
+  public List<FileInterest> listInterests(int limit, LongPredicate keyFilter) {
     files.getCustody().reviewCopies();
-    BitSet allSlots = new BitSet();
-    allSlots.set(0, catalog.getTitles().size());
-    for (Download download : files.getPlanner().planDownloads(allSlots, new BitSet())) {
+    BitSet slots = new BitSet();
+    for (Title title : catalog.getTitles()) {
+      slots.set(
+          title.getSlot(),
+          keyFilter.test(title.getKey()) || files.getRequests().isOpen(title.getId()));
+    }
+    List<FileInterest> interests = new ArrayList<>();
+    for (Download download : files.getPlanner().planDownloads(slots, new BitSet())) {
       if (interests.size() < limit && files.getSpace().canFit(download, 0)) {
         interests.add(files.getPlanner().describeDownload(download));
       }
@@ -68,6 +67,11 @@ public final class BlockExchange {
     return download != null && files.getSpace().canFit(download, 0)
         ? files.getPlanner().describeDownload(download)
         : null;
+  }
+
+  /** Returns the least key in the catalog, in signed order, that is at least {@code key}. */
+  public OptionalLong findCeilingKey(long key) {
+    return catalog.findCeilingKey(key);
   }
 
   /** Returns the keys of the whole copies. */

@@ -129,7 +129,7 @@ final class FileConversation implements Conversation {
   }
 
   private SummaryExchange startSummaries() {
-    summaries = new SummaryExchange(context.getFiles(), channel, index);
+    summaries = new SummaryExchange(context, channel, index);
     summaries.sendSummary();
     return summaries;
   }

@@ -27,9 +27,11 @@ final class SummaryExchange {
   private final TitleIndex index;
   private final int peerIndex;
   private final boolean sameVillage;
+  private final boolean inCrowd;
 
-  SummaryExchange(LocalFiles files, FileChannel channel, TitleIndex index) {
-    this.files = files;
+  SummaryExchange(TransferContext context, FileChannel channel, TitleIndex index) {
+    files = context.getFiles();
+    inCrowd = context.isInCrowd();
     this.channel = channel;
     this.index = index;
     store = files.getStore();
@@ -100,7 +102,7 @@ final class SummaryExchange {
     replicas.listConfined().stream()
         .filter(slot -> !index.containsSlot(slot))
         .forEach(summary.confined()::set);
-    replicas.recordLocalPeer(summary.held(), summary.confined());
+    replicas.recordLocalPeer(summary.held(), summary.confined(), inCrowd);
     return files.getPlanner().planDownloads(summary.held(), new BitSet());
   }
 
@@ -109,7 +111,7 @@ final class SummaryExchange {
     unprotectedAtPeer.and(summary.held());
     unprotectedAtPeer.andNot(summary.inVillage());
     sendEvidence(unprotectedAtPeer);
-    store.knowledge().getReplicas().recordForeignPeer(summary.held(), summary.inVillage());
+    store.knowledge().getReplicas().recordForeignPeer(summary.held(), summary.inVillage(), inCrowd);
     summary.confined().andNot(evidence.listKnownInVillage());
     return files.getPlanner().planDownloads(summary.held(), summary.confined());
   }

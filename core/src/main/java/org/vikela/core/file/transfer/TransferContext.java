@@ -51,6 +51,10 @@ final class TransferContext {
     this.linkSlow = linkSlow;
   }
 
+  boolean isInCrowd() {
+    return sessions.getRadioPlan().isOverridden();
+  }
+
   int getSessionCount() {
     return Math.max(1, sessions.getOpenSessions().size());
   }

@@ -14,6 +14,7 @@ import static org.vikela.analysis.HistoryBuilder.toMicros;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -158,6 +159,17 @@ class RunAnalysisTest {
             "<td>routing</td><td>direct</td><td>prophet</td>",
             "<td>50.00% (oracle 75.00%)</td>".repeat(2),
             "<polyline");
+  }
+
+  @Test
+  void tabulatesTheScalarsOfSeveralSummaries() throws IOException {
+    Path first = Files.createDirectory(directory.resolve("=first"));
+    Path second = Files.createDirectory(directory.resolve("second"));
+    Files.writeString(first.resolve("summary.json"), "{\"a\": -0.0001, \"b\": null, \"c\": [1]}");
+    Files.writeString(second.resolve("summary.json"), "{\"a\": 20, \"d\": {\"e\": true}}");
+
+    assertThat(ComparisonTable.write(List.of(first, second), directory))
+        .hasContent("run,a,b,d.e\n'=first,-0.0001,,\nsecond,20,,true");
   }
 
   private static JsonNode readMergeableFigures(Path output) {

@@ -2,6 +2,7 @@ package org.vikela.analysis.output;
 
 import static org.vikela.history.HistoryRecord.NEVER;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.vikela.analysis.check.CheckedHistory;
@@ -121,6 +123,23 @@ public final class CsvFiles {
                 Long.toString(note.getSaved().sequence()),
                 formatTime(note.getSavedMicros()),
                 formatTime(note.getErasedMicros())));
+  }
+
+  /** Writes objects of scalars, with one column for each key that any of them has. */
+  public void writeObjects(String fileName, List<? extends JsonNode> rows) {
+    List<String> keys =
+        rows.stream().flatMap(JsonNode::propertyStream).map(Map.Entry::getKey).distinct().toList();
+    writeTable(
+        fileName,
+        String.join(",", keys),
+        rows,
+        row -> keys.stream().map(row::path).map(CsvFiles::formatScalar).toList());
+  }
+
+  private static String formatScalar(JsonNode value) {
+    return value.isNumber()
+        ? value.decimalValue().stripTrailingZeros().toPlainString()
+        : escapeText(value.asText(""));
   }
 
   private static List<String> formatLateNote(LateNote late, RunHistory history) {

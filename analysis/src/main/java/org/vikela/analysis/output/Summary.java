@@ -60,7 +60,8 @@ public final class Summary {
     Json.putNumber(summary, "wall_s", merged.wallSeconds());
     long digest =
         streamDevices()
-            .mapToLong(device -> HashCommon.murmurHash3(device.commitDigest() + device.getDevice()))
+            .mapToLong(
+                device -> HashCommon.murmurHash3((long) device.commitDigest() + device.getDevice()))
             .sum();
     summary.put("commit_digest", HexFormat.of().toHexDigits(digest));
   }

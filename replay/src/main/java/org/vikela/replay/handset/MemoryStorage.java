@@ -1,5 +1,6 @@
 package org.vikela.replay.handset;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,13 +20,15 @@ public final class MemoryStorage implements HandsetStorage {
   private record Snapshot(MemoryStore rows, long stateBytes) {}
 
   private final Consumer<HistoryRecord> history;
+  private final ValueInterner interner;
   private final CommitCounter counter = new MemoryCounter();
   private final Map<Integer, Snapshot> snapshots = new HashMap<>();
   private MemoryStore rows = new MemoryStore();
   private Cursor cursor = Cursor.INITIAL;
   private long stateBytes;
 
-  public MemoryStorage(Consumer<HistoryRecord> history) {
+  public MemoryStorage(Consumer<HistoryRecord> history, ValueInterner interner) {
+    this.interner = interner;
     this.history = history;
   }
 
@@ -41,14 +44,16 @@ public final class MemoryStorage implements HandsetStorage {
 
   @Override
   public void commit(List<WriteBatch.Write> writes, List<HistoryRecord> records, Cursor next) {
+    List<WriteBatch.Write> sharedWrites = new ArrayList<>(writes.size());
     for (WriteBatch.Write write : writes) {
+      sharedWrites.add(internWrite(write));
       if (StateTables.isState(write.table().id())) {
         stateBytes +=
             measureRow(write.key(), write.value())
                 - measureRow(write.key(), rows.get(write.table(), write.key()));
       }
     }
-    rows.commit(new WriteBatch(writes, List.of()));
+    rows.commit(new WriteBatch(sharedWrites, List.of()));
     records.forEach(history);
     cursor = next;
   }
@@ -89,6 +94,13 @@ public final class MemoryStorage implements HandsetStorage {
   public void wipe() {
     rows = new MemoryStore();
     stateBytes = 0;
+  }
+
+  private WriteBatch.Write internWrite(WriteBatch.Write write) {
+    byte[] value = write.value();
+    return value != null && StateTables.isReplicated(write.table().id())
+        ? new WriteBatch.Write(write.table(), write.key(), interner.internValue(value))
+        : write;
   }
 
   private static int measureRow(byte[] key, byte @Nullable [] value) {

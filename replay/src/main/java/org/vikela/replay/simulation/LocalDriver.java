@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.vikela.core.platform.RadioEvent;
 import org.vikela.replay.handset.Handset;
 import org.vikela.replay.handset.HandsetDriver;
 import org.vikela.replay.handset.HandsetReply;
@@ -15,8 +16,13 @@ import org.vikela.scenario.Micros;
  * Steps handsets in this process: on the calling thread, helped by others when a batch is large.
  */
 final class LocalDriver implements HandsetDriver {
-  /** Waking a thread costs about as much as this many typical steps. */
-  private static final int STEPS_PER_THREAD = 4;
+  /**
+   * A helper thread is woken for each this much estimated work; waking it takes about half that.
+   */
+  private static final int WORK_PER_THREAD_MICROS = 100;
+
+  private static final int FRAME_STEP_MICROS = 100;
+  private static final int OTHER_STEP_MICROS = 10;
 
   private final List<Handset> handsets;
   private final Executor executor;
@@ -31,13 +37,23 @@ final class LocalDriver implements HandsetDriver {
   @Override
   public CompletableFuture<List<HandsetReply>> stepHandsets(List<HandsetRequest> requests) {
     Batch batch = new Batch(requests);
-    for (int helper = 1;
-        helper < Math.min(threadCount, requests.size() / STEPS_PER_THREAD);
-        helper++) {
+    int workMicros = 0;
+    for (HandsetRequest request : requests) {
+      workMicros += estimateWorkMicros(request);
+    }
+    int helperCount = Math.min(threadCount, workMicros / WORK_PER_THREAD_MICROS) - 1;
+    for (int helper = 0; helper < helperCount; helper++) {
       executor.execute(batch::runUnclaimedSteps);
     }
     batch.runUnclaimedSteps();
     return batch.completion;
+  }
+
+  private static int estimateWorkMicros(HandsetRequest request) {
+    List<RadioEvent> events = request.events();
+    return !events.isEmpty() && events.get(0) instanceof RadioEvent.FramesReceived
+        ? FRAME_STEP_MICROS
+        : OTHER_STEP_MICROS;
   }
 
   private final class Batch {

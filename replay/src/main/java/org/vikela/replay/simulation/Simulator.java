@@ -16,6 +16,7 @@ import org.vikela.replay.engine.Pacer;
 import org.vikela.replay.handset.Handset;
 import org.vikela.replay.handset.HandsetFactory;
 import org.vikela.replay.handset.MemoryStorage;
+import org.vikela.replay.handset.ValueInterner;
 import org.vikela.replay.scheduler.Scheduler;
 import org.vikela.replay.settings.RunSettings;
 import org.vikela.scenario.Scenario;
@@ -46,9 +47,10 @@ public final class Simulator {
   public void runScenario(Consumer<HistoryRecord> history, DoubleConsumer progress)
       throws InterruptedException, ExecutionException {
     HandsetFactory factory = new HandsetFactory(scenario.devices(), scenario.fileSizes(), settings);
+    ValueInterner interner = new ValueInterner();
     List<Handset> handsets =
         IntStream.range(0, scenario.devices().size())
-            .mapToObj(device -> factory.createHandset(device, new MemoryStorage(history)))
+            .mapToObj(device -> factory.createHandset(device, new MemoryStorage(history, interner)))
             .toList();
     ForkJoinPool pool =
         new ForkJoinPool(threadCount, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);

@@ -21,7 +21,7 @@ class HandsetTest {
       new ScenarioHeader(Micros.PER_DAY, 0, ScriptedRun.createDevices(2));
   private final HandsetFactory factory =
       new HandsetFactory(header.devices(), Map.of(), RunSettings.resolve(header, Map.of(), 1));
-  private final MemoryStorage storage = new MemoryStorage(history::add);
+  private final MemoryStorage storage = new MemoryStorage(history::add, new ValueInterner());
   private Handset handset = factory.createHandset(0, storage);
   private long timeMicros;
 

@@ -1,6 +1,7 @@
 package org.vikela.core.message;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.identity.Membership;
@@ -11,6 +12,7 @@ import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.QueueStatistics;
+import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.exchange.MessageProtocol;
 import org.vikela.core.message.gossip.Rumor;
@@ -26,11 +28,12 @@ public final class Messages {
   public static final List<Parameter> PARAMETERS =
       List.of(
           OutboxLog.OVERDUE_SECONDS,
-          Receipts.URGENT_FANOUT,
-          Receipts.ROUTINE_FANOUT,
+          Receipts.URGENT_TOKENS,
+          Receipts.ROUTINE_TOKENS,
           Receipts.CUMULATIVE_PURGE,
           MessageProtocol.URGENCY_HINTS);
 
+  private final MessageProtocol protocol;
   private final Relay relay;
   private final OutboxLog outboxLog;
 
@@ -40,8 +43,7 @@ public final class Messages {
       Sessions sessions,
       Discovery discovery,
       Routing routing) {
-    MessageProtocol protocol =
-        new MessageProtocol(kernel, membership, sessions, discovery, routing);
+    protocol = new MessageProtocol(kernel, membership, sessions, discovery, routing);
     sessions.register(Channel.MESSAGE, protocol);
     relay = protocol.getRelay();
     outboxLog = relay.outbox().getLog();
@@ -74,6 +76,16 @@ public final class Messages {
   /** Returns up to {@code limit} entries with an index above {@code afterIndex}, oldest first. */
   public List<InboxEntry> readInbox(long afterIndex, int limit) {
     return relay.inbox().getLog().readEntries(afterIndex, limit);
+  }
+
+  /** Returns the copies and receipts, for the device's other features. An app does not use it. */
+  public Relay getRelay() {
+    return relay;
+  }
+
+  /** Calls {@code listener} for each copy that is new here, gains tokens or becomes urgent. */
+  public void setCopyListener(Consumer<Copy> listener) {
+    protocol.setCopyListener(listener);
   }
 
   /** Returns the queue sizes in constant time. */

@@ -5,6 +5,7 @@ import java.util.List;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 
 /** Publishes, requests and withdraws files that together exceed one cache. */
@@ -83,17 +84,10 @@ final class FileWorkload {
         world.random.nextInt(3) > 0
             ? PublishOptions.NO_EXPIRY
             : world.pickLogUniform(Micros.HOUR, NoteWorkload.MAX_TTL_MICROS);
-    PublishOptions options = new PublishOptions("form", ttlMicros, content.length, null);
+
     long nowMicros = world.network.getNowMicros();
     world
-        .tryCall(
-            publisher,
-            services -> {
-              long uploadId = services.files().beginPublish(options);
-              services.files().appendPublish(uploadId, content);
-              return services.files().finishPublish(uploadId);
-            })
-        .ifPresent(
-            info -> titles.add(new Title(info.id(), content, publisher, nowMicros, ttlMicros)));
+        .tryCall(publisher, services -> TestApp.publishFile(services, content, ttlMicros))
+        .ifPresent(id -> titles.add(new Title(id, content, publisher, nowMicros, ttlMicros)));
   }
 }

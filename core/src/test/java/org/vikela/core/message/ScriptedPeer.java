@@ -42,13 +42,15 @@ final class ScriptedPeer {
 
   ScriptedPeer addTransfer(byte[] sealedNote, int tokenCount) {
     ByteWriter message = new ByteWriter().writeByte(TRANSFER).writeBoolean(false);
-    script.add(message.writeVarint(tokenCount * 4L + 1).writeVarint(0).writeBytes(sealedNote));
+    message.writeVarint(tokenCount * 4L + 1).writeVarint(0).writeVarint(sealedNote.length - 32);
+    message.writeRaw(sealedNote, 0, 16).writeFixed(0xffff, Short.BYTES);
+    script.add(message.writeRaw(sealedNote, 16, sealedNote.length - 16));
     return this;
   }
 
   ScriptedPeer addReceipt(byte[] receipt, TestDevice target) {
     ByteWriter message = new ByteWriter().writeByte(RUMORS).writeVarint(0).writeBytes(receipt);
-    script.add(message.writeVarint(target.getIndex()).writeByte(0));
+    script.add(message.writeVarint(target.getIndex()).writeByte(0).writeByte(0));
     return this;
   }
 

@@ -3,6 +3,9 @@ package org.vikela.core.testing;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import org.vikela.core.Services;
+import org.vikela.core.file.model.FileId;
+import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.message.MessageInspector;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.NoteRequest;
@@ -12,7 +15,7 @@ import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.api.QueueStatistics;
 import org.vikela.core.message.api.StoredCopy;
 
-/** The message calls of an app, with text bodies. */
+/** The calls of an app; notes have text bodies. */
 public final class TestApp {
   public static final String GAP = "(gap)";
 
@@ -62,6 +65,14 @@ public final class TestApp {
 
   public static QueueStatistics getStatistics(TestDevice device) {
     return device.read(services -> services.messages().getStatistics());
+  }
+
+  /** Publishes {@code content} within one call, and returns its id. */
+  public static FileId publishFile(Services services, byte[] content, long ttlMicros) {
+    long uploadId =
+        services.files().beginPublish(new PublishOptions("form", ttlMicros, content.length, null));
+    services.files().appendPublish(uploadId, content);
+    return services.files().finishPublish(uploadId).id();
   }
 
   /** Returns the tokens of a note on {@code device}'s flash. */

@@ -178,7 +178,7 @@ public final class TestDevice {
     return getDeviceId();
   }
 
-  long getMonotonicMicros() {
+  public long getMonotonicMicros() {
     return clockOriginMicros + (long) (queue.getNowMicros() * clockRate);
   }
 

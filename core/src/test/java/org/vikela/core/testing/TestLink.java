@@ -34,11 +34,12 @@ final class TestLink {
     int side = ends.indexOf(sender);
     for (Frame frame : send.frames()) {
       network.notifyObservers(observer -> observer.onFrameSent(sender, ends.get(1 - side), frame));
+      byte[] bytes = network.getRadio().getFrameFilter().filterFrame(sender, frame.bytes());
       long airMicros =
           1 + frame.getAirBytes() * Micros.SECOND / RadioProfile.DEFAULT.link().bytesPerSecond();
       busyUntilMicros[side] = queue.getNowMicros() + getBacklogMicros(side) + airMicros;
       queue.scheduleAfter(
-          getBacklogMicros(side) + TestRadio.LATENCY_MICROS, () -> deliverFrame(1 - side, frame));
+          getBacklogMicros(side) + TestRadio.LATENCY_MICROS, () -> deliverFrame(1 - side, bytes));
     }
     if (send.reportCompletion()) {
       scheduleEvent(side, getBacklogMicros(side), new RadioEvent.SendCompleted(id));
@@ -64,11 +65,11 @@ final class TestLink {
     queue.scheduleAfter(0, () -> network.getRadio().removeLink(id));
   }
 
-  private void deliverFrame(int side, Frame frame) {
+  private void deliverFrame(int side, byte[] frame) {
     if (open[side] && network.getRadio().countFrameAndCheckCut()) {
       cut(null);
     } else if (open[side]) {
-      ends.get(side).deliverEvent(new RadioEvent.FramesReceived(id, List.of(frame.bytes())));
+      ends.get(side).deliverEvent(new RadioEvent.FramesReceived(id, List.of(frame)));
     }
   }
 

@@ -26,6 +26,7 @@ public final class TestRadio {
   private final Map<Set<TestDevice>, Long> contactIds = new HashMap<>();
   private final Map<TestDevice, byte[]> beacons = new HashMap<>();
   private final Map<TestDevice, RadioCommand.SetSchedule> schedules = new HashMap<>();
+  private FrameFilter frameFilter = (sender, frame) -> frame;
   private long nextId;
   private int framesUntilCut = -1;
 
@@ -76,6 +77,18 @@ public final class TestRadio {
 
   public RadioCommand.@Nullable SetSchedule findSchedule(TestDevice device) {
     return schedules.get(device);
+  }
+
+  public void setFrameFilter(FrameFilter frameFilter) {
+    this.frameFilter = frameFilter;
+  }
+
+  public byte[] getBeacon(TestDevice device) {
+    return beacons.getOrDefault(device, new byte[0]);
+  }
+
+  FrameFilter getFrameFilter() {
+    return frameFilter;
   }
 
   boolean countFrameAndCheckCut() {

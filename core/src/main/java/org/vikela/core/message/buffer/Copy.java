@@ -18,6 +18,7 @@ public final class Copy implements RoutedNote {
   private final long createdMicros;
   private final int lifetimeSeconds;
   private final int sizeBytes;
+  private final boolean sentUrgent;
   private StreamId stream;
   private long priorityStartMicros;
   private boolean urgent;
@@ -32,7 +33,8 @@ public final class Copy implements RoutedNote {
     sequence = header.sequence();
     lifetimeSeconds = header.getLifetimeSeconds();
     sizeBytes = note.bytes().length;
-    urgent = header.priority() == Priority.URGENT;
+    sentUrgent = header.priority() == Priority.URGENT;
+    urgent = sentUrgent;
     this.createdMicros = createdMicros;
     priorityStartMicros = createdMicros;
   }
@@ -48,6 +50,7 @@ public final class Copy implements RoutedNote {
     sizeBytes = reader.readBounded(Integer.MAX_VALUE);
     createdMicros = reader.readLong();
     priorityStartMicros = createdMicros + reader.readVarint();
+    sentUrgent = reader.readBoolean();
     urgent = reader.readBoolean();
     tokenCount = reader.readBounded(Integer.MAX_VALUE);
   }
@@ -55,7 +58,9 @@ public final class Copy implements RoutedNote {
   byte[] encodeRow() {
     ByteWriter row = stream.write(new ByteWriter().writeLong(hashSuffix)).writeVarint(sequence);
     row.writeVarint(lifetimeSeconds).writeVarint(sizeBytes).writeLong(createdMicros);
-    row.writeVarint(priorityStartMicros - createdMicros).writeBoolean(urgent);
+    row.writeVarint(priorityStartMicros - createdMicros)
+        .writeBoolean(sentUrgent)
+        .writeBoolean(urgent);
     return row.writeVarint(tokenCount).toByteArray();
   }
 
@@ -82,6 +87,10 @@ public final class Copy implements RoutedNote {
 
   public long getExpiryMicros() {
     return createdMicros + lifetimeSeconds * Micros.SECOND;
+  }
+
+  public boolean wasSentUrgent() {
+    return sentUrgent;
   }
 
   public int getSizeBytes() {

@@ -2,6 +2,7 @@ package org.vikela.core.message.exchange;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.identity.Membership;
@@ -28,6 +29,7 @@ public final class MessageProtocol implements Protocol, RelayListener {
   private final Map<Session, PeerExchange> exchanges = new LinkedHashMap<>();
   private final Reconnector reconnector;
   private final ExchangeContext context;
+  private Consumer<Copy> copyListener = copy -> {};
 
   /** Loads the device's notes. */
   public MessageProtocol(
@@ -46,6 +48,10 @@ public final class MessageProtocol implements Protocol, RelayListener {
             routing,
             relay,
             new NoteIntake(kernel, membership, relay));
+  }
+
+  public void setCopyListener(Consumer<Copy> listener) {
+    copyListener = listener;
   }
 
   public Relay getRelay() {
@@ -68,6 +74,7 @@ public final class MessageProtocol implements Protocol, RelayListener {
           }
         });
     reconnector.onCopyAvailable(copy, sourceIndex);
+    copyListener.accept(copy);
   }
 
   @Override

@@ -47,6 +47,10 @@ final class Reconnector {
   }
 
   void addTarget(int deviceIndex, boolean urgent) {
+    // While the crowd policy overrides the schedule, it chooses the partners.
+    if (sessions.getRadioPlan().isOverridden()) {
+      return;
+    }
     targets.merge(deviceIndex, urgent, Boolean::logicalOr);
     if (!timer.isScheduled()) {
       timer.scheduleAfter(0);

@@ -37,7 +37,6 @@ final class RumorExchange {
     this.topicCode = topicCode;
     log = topic.getLog();
     peerIndex = session.getPeer().index();
-    nextSerial = log.getWatermark(peerIndex);
   }
 
   void sendPage() {
@@ -53,7 +52,11 @@ final class RumorExchange {
             rumor -> topic.shouldForward(rumor, session.getPeer(), route));
     if (!unansweredPage.isEmpty()) {
       ByteWriter offer = createMessage(MessageType.RUMOR_OFFER);
-      unansweredPage.forEach(rumor -> offer.writeInt(IdIndex.getPrefix(rumor.getId())));
+      unansweredPage.forEach(
+          rumor ->
+              offer
+                  .writeInt(IdIndex.getPrefix(rumor.getId()))
+                  .writeByte(rumor.getPeerTokenCount()));
       session.send(Channel.MESSAGE, offer);
     }
   }
@@ -61,7 +64,14 @@ final class RumorExchange {
   void onOffer(ByteReader message) {
     BitSet missing = new BitSet();
     for (int index = 0; index < OfferSender.MAX_PAGE_SIZE && message.hasRemaining(); index++) {
-      missing.set(index, log.findByPrefix(message.readInt()) == null);
+      Rumor known = log.findByPrefix(message.readInt());
+      int tokenCount = message.readBounded(Rumor.MAX_TOKENS);
+      if (known == null) {
+        missing.set(index);
+      } else {
+        known.markKnownBy(peerIndex);
+        known.addTokens(tokenCount);
+      }
     }
     session.send(
         Channel.MESSAGE, createMessage(MessageType.RUMOR_REQUEST).writeRaw(missing.toByteArray()));
@@ -82,6 +92,7 @@ final class RumorExchange {
       missing.stream().forEach(index -> unansweredPage.get(index).writeForPeer(rumors));
       session.send(Channel.MESSAGE, rumors);
     }
+    unansweredPage.forEach(rumor -> rumor.addTokens(-rumor.getPeerTokenCount()));
     answered.addAll(unansweredPage);
     unansweredPage.clear();
   }
@@ -96,15 +107,9 @@ final class RumorExchange {
     }
   }
 
-  /** Records what the peer now has. After a cut, the next session offers it all again. */
+  /** Records what the peer now has. After a cut, a target is offered its rumors again. */
   void onCompleted() {
-    for (Rumor rumor : answered) {
-      rumor.markKnownBy(peerIndex);
-      rumor.countForward();
-    }
-    if (unansweredPage.isEmpty()) {
-      log.setWatermark(peerIndex, nextSerial);
-    }
+    answered.forEach(rumor -> rumor.markKnownBy(peerIndex));
   }
 
   private ByteWriter createMessage(MessageType type) {

@@ -1,7 +1,6 @@
 package org.vikela.core.message.exchange;
 
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.wire.ByteReader;
@@ -32,7 +31,7 @@ record Transfer(
   static Transfer of(Copy copy, SealedNote note, int tokenCount, boolean withNote) {
     boolean inherited =
         copy.getPriorityStartMicros() != copy.getCreatedMicros()
-            || (copy.isUrgent() && note.header().priority() != Priority.URGENT);
+            || copy.isUrgent() != copy.wasSentUrgent();
     return new Transfer(
         copy.getMessageId(),
         withNote ? note : null,
@@ -41,7 +40,7 @@ record Transfer(
         inherited && tokenCount > 0 ? copy.getPriorityStartMicros() : NOT_INHERITED);
   }
 
-  static Transfer read(ByteReader reader, ExchangeContext context) {
+  static Transfer read(ByteReader reader, ExchangeContext context, NoteDeltaCodec codec) {
     long flags = reader.readVarint();
     int tokenCount = (int) Math.min(Integer.MAX_VALUE, flags >>> TOKEN_SHIFT);
     long inheritedMicros =
@@ -50,11 +49,11 @@ record Transfer(
       return new Transfer(reader.readLong(), null, 0, tokenCount, inheritedMicros);
     }
     long createdMicros = context.readStartMicros(reader);
-    SealedNote note = SealedNote.decode(reader.readBytes());
+    SealedNote note = codec.readNote(reader);
     return new Transfer(note.getMessageId(), note, createdMicros, tokenCount, inheritedMicros);
   }
 
-  void write(ByteWriter writer, ExchangeContext context) {
+  void write(ByteWriter writer, ExchangeContext context, NoteDeltaCodec codec) {
     boolean inherited = inheritedMicros != NOT_INHERITED;
     int flags = (inherited ? INHERITED_FLAG : 0) | (note != null ? NOTE_FLAG : 0);
     writer.writeVarint(((long) tokenCount << TOKEN_SHIFT) | flags);
@@ -65,7 +64,7 @@ record Transfer(
       writer.writeLong(messageId);
     } else {
       context.writeAge(writer, createdMicros);
-      writer.writeBytes(note.bytes());
+      codec.writeNote(writer, note);
     }
   }
 

@@ -53,11 +53,12 @@ final class TransferReceiver {
   void onTransfer(ByteReader message) {
     boolean resultNeeded = message.readBoolean();
     ByteWriter result = MessageType.RESULT.createMessage().writeVarint(receivedCount++);
+    NoteDeltaCodec codec = new NoteDeltaCodec();
     for (int index = 0; message.hasRemaining(); index++) {
       if (index == OfferSender.MAX_PAGE_SIZE) {
         throw new MalformedDataException("a message has more than " + index + " transfers");
       }
-      Reply reply = receive(Transfer.read(message, context));
+      Reply reply = receive(Transfer.read(message, context, codec));
       if (reply.kind() != Reply.Kind.ACCEPTED) {
         reply.write(result.writeVarint(index));
         resultNeeded = true;

@@ -140,9 +140,10 @@ final class TransferSender {
     unconfirmedBytes += noteBytes;
     ByteWriter message = new ByteWriter(capacity).writeByte(MessageType.TRANSFER.ordinal());
     message.writeBoolean(unconfirmedBytes >= BATCH_BYTES);
+    NoteDeltaCodec codec = new NoteDeltaCodec();
     int payloadBytes = 0;
     for (Handover handover : handovers) {
-      handover.transfer().write(message, context);
+      handover.transfer().write(message, context, codec);
       payloadBytes += handover.transfer().getPayloadBytes();
     }
     session.send(Channel.MESSAGE, message, payloadBytes, 0);
@@ -171,12 +172,14 @@ final class TransferSender {
   private void purgeIfFinished(Copy copy, Reply reply) {
     int peerIndex = session.getPeer().index();
     if (reply.receipt().length > 0) {
-      Rumor receipt = new Rumor(reply.receipt(), copy.getSender(), copy.isUrgent());
+      Rumor receipt = new Rumor(reply.receipt(), copy.getSender(), copy.wasSentUrgent());
       receipt.markKnownBy(peerIndex);
       if (reply.kind() == Reply.Kind.RETURNED_RECEIPT) {
         receipt.markArrived();
       }
-      if (receipt.getId() == copy.getMessageId()) {
+      if (copy.getDestination() == peerIndex) {
+        context.relay().receipts().acceptFromDestination(receipt);
+      } else if (receipt.getId() == copy.getMessageId()) {
         context.relay().receipts().accept(receipt);
       }
     } else if (reply.kind() == Reply.Kind.NOT_NEEDED

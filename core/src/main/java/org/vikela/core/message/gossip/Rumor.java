@@ -5,10 +5,13 @@ import org.vikela.core.message.note.ReceiptHash;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
-/** A fact on its way to a target device. Its id is the start of the SHA-256 of its content. */
+/**
+ * A fact on its way to a target device. Its id is the start of the SHA-256 of its content. Tokens
+ * limit how many devices push it at once; they bound traffic only, so they are not durable.
+ */
 public final class Rumor {
-  /** The source of a rumor that this device started. */
   public static final int NO_PEER = -1;
+  public static final int MAX_TOKENS = Byte.MAX_VALUE;
 
   /** Ends a rumor's travel whatever the router says. */
   private static final int MAX_HOPS = 15;
@@ -22,7 +25,7 @@ public final class Rumor {
   private final byte[] content;
   private final int target;
   private byte flags;
-  private byte forwardCount;
+  private byte tokenCount;
   private int informedPeer = NO_PEER;
 
   /** When this device learned the rumor, in minutes on its age clock. */
@@ -31,32 +34,34 @@ public final class Rumor {
   /** Whether the rumor is the last one of its stored row. */
   boolean lastInRow;
 
-  /** Starts a rumor on this device. */
+  /** Starts a rumor, with no token, on this device. */
   public Rumor(byte[] content, int target, boolean urgent) {
-    this(content, target, urgent ? URGENT_FLAG : 0);
+    this(content, target, urgent ? URGENT_FLAG : 0, 0);
   }
 
-  private Rumor(byte[] content, int target, int flags) {
+  private Rumor(byte[] content, int target, int flags, int tokenCount) {
     id = ReceiptHash.compute(content).messageId();
     this.content = content;
     this.target = target;
     this.flags = (byte) flags;
+    this.tokenCount = (byte) tokenCount;
   }
 
   public static Rumor read(ByteReader reader) {
     return new Rumor(
         reader.readRaw(reader.readBounded(MAX_CONTENT_BYTES)),
         reader.readBounded(Member.MAX_VERSION),
-        reader.readBounded(((MAX_HOPS + 1) << HOP_SHIFT) - 1));
+        reader.readBounded(((MAX_HOPS + 1) << HOP_SHIFT) - 1),
+        reader.readBounded(MAX_TOKENS));
   }
 
   /** Writes the rumor as the next device holds it. */
   public void writeForPeer(ByteWriter writer) {
-    write(writer, hasHopsLeft() ? 1 : 0);
+    write(writer, hasHopsLeft() ? 1 : 0, getPeerTokenCount());
   }
 
-  void write(ByteWriter writer, int addedHops) {
-    writer.writeBytes(content).writeVarint(target).writeByte(flags + (addedHops << HOP_SHIFT));
+  void writeForStore(ByteWriter writer) {
+    write(writer, 0, tokenCount);
   }
 
   public long getId() {
@@ -83,6 +88,7 @@ public final class Rumor {
 
   public void markArrived() {
     flags = (byte) (flags | ARRIVED_FLAG);
+    tokenCount = 0;
   }
 
   /** Records that {@code peerIndex} has the rumor; only the latest such peer is kept. */
@@ -93,13 +99,14 @@ public final class Rumor {
     }
   }
 
-  /** Returns how many peers have answered an offer of the rumor since start-up. */
-  public int getForwardCount() {
-    return forwardCount;
+  /** Returns the tokens that a closer peer gets: half, rounded up, so that the last one moves. */
+  public int getPeerTokenCount() {
+    return (tokenCount + 1) / 2;
   }
 
-  public void countForward() {
-    forwardCount = (byte) Math.min(Byte.MAX_VALUE, forwardCount + 1);
+  /** Adds {@code delta} tokens, unless the rumor has arrived. */
+  public void addTokens(int delta) {
+    tokenCount = (byte) (hasArrived() ? 0 : Math.min(MAX_TOKENS, tokenCount + delta));
   }
 
   boolean isKnownBy(int peerIndex) {
@@ -108,5 +115,10 @@ public final class Rumor {
 
   boolean hasHopsLeft() {
     return flags >> HOP_SHIFT < MAX_HOPS;
+  }
+
+  private void write(ByteWriter writer, int addedHops, int writtenTokenCount) {
+    writer.writeBytes(content).writeVarint(target);
+    writer.writeByte(flags + (addedHops << HOP_SHIFT)).writeByte(writtenTokenCount);
   }
 }

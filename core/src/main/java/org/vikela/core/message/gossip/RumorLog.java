@@ -1,9 +1,8 @@
 package org.vikela.core.message.gossip;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Kernel;
@@ -15,9 +14,8 @@ import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
 /**
- * The rumors of one topic, numbered in order of arrival and dropped oldest first. A watermark for
- * each recent peer limits offers to what arrived since the last meeting. Rumors cause no commit:
- * each commit stores those since the previous one as a single row.
+ * The rumors of one topic, numbered in order of arrival and dropped oldest first. Rumors cause no
+ * commit: each commit stores those since the previous one as a single row.
  */
 public final class RumorLog {
   private static final long RETENTION_MINUTES = 7 * Micros.DAY / Micros.MINUTE;
@@ -25,14 +23,11 @@ public final class RumorLog {
   /** After this long, a rumor is offered to its target only. */
   private static final long FORWARDING_MINUTES = 3 * Micros.DAY / Micros.MINUTE;
 
-  private static final int MAX_WATERMARKS = 256;
-
   private final Kernel kernel;
   private final Table table;
   private final int capacity;
   private final List<Rumor> rumors = new ArrayList<>();
   private final IdIndex<Rumor> rumorsById = new IdIndex<>(Rumor::getId);
-  private final Map<Integer, Long> watermarks = new LinkedHashMap<>();
   private final Runnable rowWriter = this::writeRow;
   private long firstSerial;
   private long storedEndSerial;
@@ -43,6 +38,11 @@ public final class RumorLog {
     this.capacity = capacity;
     kernel.getTransaction().getCommitted().scan(table, this::loadRow);
     firstSerial = storedEndSerial - rumors.size();
+  }
+
+  /** Returns a view of the rumors, oldest first. */
+  public List<Rumor> getRumors() {
+    return Collections.unmodifiableList(rumors);
   }
 
   public int size() {
@@ -114,19 +114,6 @@ public final class RumorLog {
     return firstSerial + index;
   }
 
-  /** Returns the serial below which {@code peerIndex} has been offered what it needs. */
-  public long getWatermark(int peerIndex) {
-    return watermarks.getOrDefault(peerIndex, 0L);
-  }
-
-  public void setWatermark(int peerIndex, long serial) {
-    watermarks.remove(peerIndex);
-    watermarks.put(peerIndex, serial);
-    if (watermarks.size() > MAX_WATERMARKS) {
-      watermarks.remove(watermarks.keySet().iterator().next());
-    }
-  }
-
   private void index(Rumor rumor) {
     // A row outlives its first rumors, so after a reboot it can repeat one that was learned again.
     if (find(rumor.getId()) != null) {
@@ -157,7 +144,7 @@ public final class RumorLog {
       return;
     }
     ByteWriter row = new ByteWriter().writeVarint(getNowMinutes());
-    rumors.subList(startIndex, rumors.size()).forEach(rumor -> rumor.write(row, 0));
+    rumors.subList(startIndex, rumors.size()).forEach(rumor -> rumor.writeForStore(row));
     rumors.get(rumors.size() - 1).lastInRow = true;
     storedEndSerial = getEndSerial();
     kernel.getTransaction().put(table, MessageTables.encodeKey(storedEndSerial), row.toByteArray());

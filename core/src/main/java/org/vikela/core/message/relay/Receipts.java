@@ -19,15 +19,15 @@ import org.vikela.core.routing.PeerRoute;
 
 /**
  * Receipts purge copies and tell senders. They reach a carrier as the answer to its offer, and are
- * pushed only toward the sender, to a few peers for each holder (journal/receipts.md).
+ * pushed only toward the sender, with a few tokens (journal/receipts.md).
  */
 public final class Receipts implements Topic {
-  /** How many peers closer to the sender a holder offers the receipt of an urgent note to. */
-  public static final Parameter URGENT_FANOUT =
-      new Parameter("message.urgent_receipt_fanout", 8, 0, 100);
+  /** The tokens of a receipt at the destination, and at each carrier that got it there. */
+  public static final Parameter URGENT_TOKENS =
+      new Parameter("message.urgent_receipt_tokens", 8, 0, 100);
 
-  public static final Parameter ROUTINE_FANOUT =
-      new Parameter("message.routine_receipt_fanout", 2, 0, 100);
+  public static final Parameter ROUTINE_TOKENS =
+      new Parameter("message.routine_receipt_tokens", 2, 0, 100);
 
   /** Whether a receipt also purges the relayed predecessors of its note. */
   public static final Parameter CUMULATIVE_PURGE =
@@ -40,8 +40,8 @@ public final class Receipts implements Topic {
   private final CopyBuffer buffer;
   private final Outbox outbox;
   private final RelayListener listener;
-  private final int urgentFanout;
-  private final int routineFanout;
+  private final int urgentTokenCount;
+  private final int routineTokenCount;
   private final boolean cumulativePurge;
 
   Receipts(Kernel kernel, int selfIndex, CopyBuffer buffer, Outbox outbox, RelayListener listener) {
@@ -50,8 +50,8 @@ public final class Receipts implements Topic {
     this.buffer = buffer;
     this.outbox = outbox;
     this.listener = listener;
-    urgentFanout = (int) kernel.getPolicies().getValue(URGENT_FANOUT);
-    routineFanout = (int) kernel.getPolicies().getValue(ROUTINE_FANOUT);
+    urgentTokenCount = (int) kernel.getPolicies().getValue(URGENT_TOKENS);
+    routineTokenCount = (int) kernel.getPolicies().getValue(ROUTINE_TOKENS);
     cumulativePurge = kernel.getPolicies().isEnabled(CUMULATIVE_PURGE);
   }
 
@@ -62,9 +62,7 @@ public final class Receipts implements Topic {
 
   @Override
   public boolean shouldForward(Rumor receipt, Member peer, PeerRoute route) {
-    return !receipt.hasArrived()
-        && receipt.getForwardCount() < (receipt.isUrgent() ? urgentFanout : routineFanout)
-        && route.isCloserTo(receipt.getTarget());
+    return receipt.getPeerTokenCount() > 0 && route.isCloserTo(receipt.getTarget());
   }
 
   @Override
@@ -84,6 +82,12 @@ public final class Receipts implements Topic {
     }
   }
 
+  /** Accepts a receipt at its origin, where it gets the tokens that take it to the sender. */
+  public void acceptFromDestination(Rumor receipt) {
+    receipt.addTokens(receipt.isUrgent() ? urgentTokenCount : routineTokenCount);
+    accept(receipt);
+  }
+
   /** Returns the known receipt of the note with {@code hash}. */
   public @Nullable Rumor findReceipt(ReceiptHash hash) {
     Rumor receipt = log.find(hash.messageId());
@@ -91,7 +95,8 @@ public final class Receipts implements Topic {
   }
 
   void issue(NoteHeader header, byte[] receipt) {
-    accept(new Rumor(receipt, header.stream().sender(), header.priority() == Priority.URGENT));
+    acceptFromDestination(
+        new Rumor(receipt, header.stream().sender(), header.priority() == Priority.URGENT));
   }
 
   /** The inbox is ordered, so it needs no predecessor of a delivered note either. */

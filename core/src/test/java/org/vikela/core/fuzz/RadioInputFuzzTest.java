@@ -1,0 +1,71 @@
+package org.vikela.core.fuzz;
+
+import com.code_intelligence.jazzer.api.FuzzedDataProvider;
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import java.util.List;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Policies;
+import org.vikela.core.platform.RadioEvent;
+import org.vikela.core.session.PlaintextFilter;
+
+/** Replays the stored inputs; with {@code JAZZER_FUZZ=1}, fuzzes the one selected method. */
+class RadioInputFuzzTest {
+  private static final List<String> ROUTERS = List.of(Policies.OWN, "prophet");
+
+  @FuzzTest
+  void survivesMessagesFromEnrolledPeer(FuzzedDataProvider data) {
+    FuzzFixture fixture = openLink(data);
+    MessageEdits edits = new MessageEdits(data);
+    fixture
+        .network
+        .getRadio()
+        .setFrameFilter(
+            new PlaintextFilter(fixture.hostile, fixture.victim, edits::editSessionPlaintext));
+    fixture.assertVictimUnharmed();
+  }
+
+  @FuzzTest
+  void survivesAlteredFrames(FuzzedDataProvider data) {
+    FuzzFixture fixture = openLink(data);
+    boolean withKeys = data.consumeBoolean();
+    MessageEdits edits = new MessageEdits(data);
+    fixture
+        .network
+        .getRadio()
+        .setFrameFilter(
+            withKeys
+                ? new PlaintextFilter(fixture.hostile, fixture.victim, edits::editFrame)
+                : (sender, frame) -> edits.editFrame(frame));
+    fixture.assertVictimUnharmed();
+  }
+
+  @FuzzTest
+  void survivesBeaconsAndBroadcasts(FuzzedDataProvider data) {
+    FuzzFixture fixture = new FuzzFixture(Policies.OWN);
+    byte[] broadcast = data.consumeBytes(data.consumeInt(0, Byte.MAX_VALUE));
+    long senderMicros = data.consumeLong();
+    MessageEdits edits = new MessageEdits(data);
+    byte[] beacon = fixture.network.getRadio().getBeacon(fixture.hostile);
+    int address = fixture.hostile.getIndex();
+    for (int index = 0; index < 8; index++) {
+      long nowMicros = fixture.victim.getMonotonicMicros();
+      fixture.victim.deliverEvent(
+          new RadioEvent.BeaconHeard(
+              address, edits.editFrame(beacon), senderMicros * index, nowMicros));
+      fixture.victim.deliverEvent(
+          new RadioEvent.BroadcastReceived(address, edits.editMessage(broadcast)));
+      fixture.network.runFor(index * Micros.HOUR);
+    }
+    fixture.assertVictimUnharmed();
+  }
+
+  private static FuzzFixture openLink(FuzzedDataProvider data) {
+    FuzzFixture fixture = new FuzzFixture(data.pickValue(ROUTERS));
+    if (data.consumeBoolean()) {
+      fixture.network.getRadio().openLink(fixture.victim, fixture.hostile);
+    } else {
+      fixture.network.getRadio().openLink(fixture.hostile, fixture.victim);
+    }
+    return fixture;
+  }
+}

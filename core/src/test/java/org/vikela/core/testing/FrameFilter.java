@@ -1,0 +1,7 @@
+package org.vikela.core.testing;
+
+/** Rewrites unicast frames in the order in which they are sent. */
+@FunctionalInterface
+public interface FrameFilter {
+  byte[] filterFrame(TestDevice sender, byte[] frame);
+}

@@ -1,0 +1,65 @@
+package org.vikela.cli.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.vikela.node.client.DeviceClient;
+import org.vikela.replay.cluster.launcher.ClusterFile;
+
+/** The demo, used by following what it prints. */
+class DemoIT {
+  @TempDir Path directory;
+
+  @Test
+  void printedCurlCommandSendsNoteAcrossCarrier() throws IOException {
+    try (ClusterProcess demo = new ClusterProcess(directory, "demo --speed 120")) {
+      demo.createPoller().until(() -> demo.readLog().contains("saved an urgent note"));
+      Path outputDirectory = Path.of(findText(demo, "--cluster (\\S+)"));
+      ClusterFile cluster = ClusterFile.read(outputDirectory.resolve("cluster.json"));
+
+      Process curl = new ProcessBuilder("sh", "-c", findText(demo, "(curl .*)")).start();
+      String reply = new String(curl.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      String messageId = new ObjectMapper().readTree(reply).required("message_id").asText();
+
+      DeviceClient sender = cluster.getDevice("worker-1").createClient();
+      demo.createPoller()
+          .until(
+              () -> sender.getJson("/v1/messages/" + messageId).path("state").asText(),
+              "delivered"::equals);
+      assertThat(
+              cluster
+                  .getDevice("clinic")
+                  .createClient()
+                  .getJson("/v1/inbox")
+                  .findValuesAsText("message_id"))
+          .contains(messageId);
+      demo.createPoller().until(() -> demo.readLog().contains("sees the state: delivered"));
+      assertThat(demo.readLog()).containsPattern("courier-. took a copy");
+      JsonNode view =
+          new DeviceClient(URI.create(findText(demo, "Live view +(\\S+)")), "none")
+              .getJson("/state");
+      assertThat(view.path("devices").size()).isEqualTo(24);
+      assertThat(view.findValuesAsText("text")).contains("clinic shows it in the inbox");
+
+      demo.stopLauncher("TERM");
+      assertThat(outputDirectory).doesNotExist();
+    }
+  }
+
+  private static String findText(ClusterProcess demo, String pattern) {
+    return Pattern.compile(pattern)
+        .matcher(demo.readLog())
+        .results()
+        .findFirst()
+        .orElseThrow()
+        .group(1);
+  }
+}

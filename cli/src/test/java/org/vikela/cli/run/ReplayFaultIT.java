@@ -1,0 +1,115 @@
+package org.vikela.cli.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.Priority;
+import org.vikela.replay.cluster.launcher.ClusterFile;
+import org.vikela.scenario.Micros;
+
+/** A paced cluster, seen through its HTTP API, while its processes and disks fail. */
+class ReplayFaultIT {
+  private static final int LONG_DURATION_SECONDS = 100_000;
+
+  @TempDir Path directory;
+  private final List<String> sentIds = new ArrayList<>();
+
+  @Test
+  void notesArriveOnceAndInOrderThroughKillsAndPauses() throws IOException {
+    ClusterProcess.writeCarrierScenario(directory.resolve("line"), LONG_DURATION_SECONDS);
+    String command = "replay line --output run --speed 200 --replayers 2";
+    try (ClusterProcess run = new ClusterProcess(directory, command)) {
+      ClusterFile original = run.awaitClusterFile();
+      sendNote(run, "sender");
+      run.killDevice("sender");
+      sendNote(run, "sender");
+      assertThat(run.awaitClusterFile().getDevice("sender").url())
+          .isEqualTo(original.getDevice("sender").url());
+      for (ClusterFile.ReplayerEntry replayer : original.replayers()) {
+        ClusterProcess.sendSignal("KILL", replayer.pid());
+        sendNote(run, "sender");
+        awaitInbox(run);
+      }
+
+      long pausedPid = run.awaitClusterFile().getDevice("sender").pid();
+      ClusterProcess.sendSignal("STOP", pausedPid);
+      for (int round = 0; round < 2; round++) {
+        sendNote(run, "carrier");
+        awaitInbox(run);
+      }
+      ClusterProcess.sendSignal("CONT", pausedPid);
+      sendNote(run, "sender");
+      run.stopLauncher("KILL");
+    }
+    try (ClusterProcess other = new ClusterProcess(directory, command + " --seed 2")) {
+      other.awaitExit(2);
+    }
+    try (ClusterProcess run = new ClusterProcess(directory, command)) {
+      sendNote(run, "sender");
+      awaitInbox(run);
+      awaitOutboxState(run, "delivered");
+      run.stopLauncher("TERM");
+    }
+    ClusterProcess.runCommand(directory, "check run --allow-incomplete");
+  }
+
+  @Test
+  void machineWithEmptyDisksRejoinsWithNewIncarnations() throws IOException {
+    ClusterProcess.writeCarrierScenario(directory.resolve("line"), LONG_DURATION_SECONDS);
+    ClusterProcess.writeHostsFile(directory.resolve("hosts"));
+    String command = "replay line --speed 200 --devices-per-process 2 --hosts hosts --host-index ";
+    try (ClusterProcess town = new ClusterProcess(directory, command + "1 --output town")) {
+      long oldIncarnation;
+      try (ClusterProcess hamlet = new ClusterProcess(directory, command + "0 --output lost")) {
+        oldIncarnation = sendNote(hamlet, "sender").path("incarnation").asLong();
+        awaitInbox(town);
+      }
+      try (ClusterProcess hamlet = new ClusterProcess(directory, command + "0 --output empty")) {
+        assertThat(sendNote(hamlet, "sender").path("incarnation").asLong())
+            .isGreaterThan(oldIncarnation);
+        awaitInbox(town);
+        awaitOutboxState(hamlet, "delivered");
+      }
+    }
+  }
+
+  private JsonNode sendNote(ClusterProcess run, String sender) {
+    NoteRequest note =
+        new NoteRequest(
+            "clinic",
+            new byte[100],
+            Priority.URGENT,
+            Micros.PER_DAY,
+            "text/plain",
+            "key-" + sentIds.size());
+    JsonNode reply =
+        run.createPoller().until(() -> run.createClient(sender).sendMessage(note), saved -> true);
+    sentIds.add(reply.path("message_id").asText());
+    return reply;
+  }
+
+  private void awaitInbox(ClusterProcess run) {
+    List<String> shownIds =
+        run.createPoller()
+            .until(
+                () ->
+                    run.createClient("clinic").getJson("/v1/inbox").findValuesAsText("message_id"),
+                ids -> ids.size() >= sentIds.size());
+    assertThat(shownIds).isEqualTo(sentIds);
+  }
+
+  private void awaitOutboxState(ClusterProcess run, String expected) {
+    String path = "/v1/messages/" + sentIds.get(sentIds.size() - 1);
+    run.createPoller()
+        .until(
+            () -> run.createClient("sender").getJson(path).path("state").asText(),
+            expected::equals);
+  }
+}

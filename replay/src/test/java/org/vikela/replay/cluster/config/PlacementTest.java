@@ -1,0 +1,40 @@
+package org.vikela.replay.cluster.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.vikela.scenario.DeviceSpec;
+
+class PlacementTest {
+  private static final List<DeviceSpec> DEVICES =
+      "abbbbbbbbbbbbbbccddddda"
+          .chars()
+          .mapToObj(
+              village -> new DeviceSpec("id", "village-" + village, "", 0, 0, OptionalLong.empty()))
+          .toList();
+
+  @Test
+  void everyReplayerGetsDevicesAndEveryDeviceOneHost() {
+    for (int count = 1; count <= DEVICES.size(); count++) {
+      Placement placement = new Placement(DEVICES, count, 1);
+      List<Integer> packed = new ArrayList<>();
+      for (int replayer = 0; replayer < count; replayer++) {
+        List<List<Integer>> hosts = placement.packDevices(replayer, 4);
+        assertThat(hosts).isNotEmpty().allSatisfy(host -> assertThat(host).hasSizeBetween(1, 4));
+        hosts.forEach(packed::addAll);
+      }
+      assertThat(packed).doesNotHaveDuplicates().hasSameSizeAs(DEVICES);
+    }
+  }
+
+  @Test
+  void villagesStayWhole() {
+    Placement placement = new Placement(DEVICES, 2, 2);
+    assertThat(placement.packDevices(0, 100)).containsExactly(List.of(0, 22));
+    assertThat(placement.packDevices(2, 100)).containsExactly(List.of(15, 16));
+    assertThat(placement.getMachine(15)).isEqualTo(1);
+  }
+}

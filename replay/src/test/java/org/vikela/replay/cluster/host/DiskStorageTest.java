@@ -1,0 +1,87 @@
+package org.vikela.replay.cluster.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.vikela.core.platform.Table;
+import org.vikela.core.platform.WriteBatch;
+import org.vikela.history.HistoryReader;
+import org.vikela.history.HistoryRecord;
+import org.vikela.history.HistoryWriter;
+import org.vikela.replay.cluster.config.RunLayout;
+import org.vikela.replay.cluster.recording.SharedHistory;
+import org.vikela.replay.handset.HandsetStorage;
+
+class DiskStorageTest {
+  private static final Table TABLE = new Table(10, "test");
+  private static final byte[] KEY = {1};
+
+  @TempDir Path directory;
+
+  @Test
+  void historyOfCommitsJustBeforeKillIsRecovered() throws IOException {
+    try (DiskStorage storage = openStorage(openHistory())) {
+      commitValue(storage, 1);
+      commitValue(storage, 2);
+    }
+    assertThat(readHistory()).isEmpty();
+
+    SharedHistory history = openHistory();
+    try (DiskStorage storage = openStorage(history)) {
+      assertThat(history.syncRecords()).isTrue();
+      assertThat(readHistory()).containsExactly(createRecord(1), createRecord(2));
+      assertThat(storage.getTimeMicros()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void cursorTimeAndHistorySurviveRollbackThenKill() throws IOException {
+    try (DiskStorage storage = openStorage(openHistory())) {
+      commitValue(storage, 1);
+      storage.takeSnapshot(7);
+      commitValue(storage, 2);
+      storage.restoreSnapshot(7);
+    }
+    try (DiskStorage storage = openStorage(openHistory())) {
+      storage.restoreSnapshot(7);
+      assertThat(storage.get(TABLE, KEY)).containsExactly(1);
+      assertThat(storage.readCursor()).isEqualTo(new HandsetStorage.Cursor(2, 2));
+      assertThat(storage.getTimeMicros()).isEqualTo(2);
+      assertThat(readHistory()).contains(createRecord(2));
+    }
+  }
+
+  private static void commitValue(DiskStorage storage, int value) {
+    storage.setTimeMicros(value);
+    storage.commit(
+        List.of(new WriteBatch.Write(TABLE, KEY, new byte[] {(byte) value})),
+        List.of(createRecord(value)),
+        new HandsetStorage.Cursor(value, value));
+  }
+
+  private static HistoryRecord createRecord(int value) {
+    return new HistoryRecord.RequestSubmitted(0, value, value, 0, 0, "");
+  }
+
+  private DiskStorage openStorage(SharedHistory history) throws IOException {
+    RunLayout layout = new RunLayout(directory);
+    Files.createDirectories(layout.getStateDirectory());
+    return new DiskStorage(0, layout, history);
+  }
+
+  private SharedHistory openHistory() {
+    return new SharedHistory(HistoryWriter.open(directory, "test"));
+  }
+
+  private List<HistoryRecord> readHistory() {
+    List<HistoryRecord> records = new ArrayList<>();
+    HistoryReader.listParts(directory).forEach(part -> HistoryReader.readPart(part, records::add));
+    return records;
+  }
+}

@@ -1,0 +1,55 @@
+package org.vikela.replay.cluster.replayer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.vikela.core.platform.DeviceOutput;
+import org.vikela.core.platform.Reading;
+import org.vikela.history.HistoryRecord;
+import org.vikela.replay.energy.ChargePeriod;
+import org.vikela.replay.handset.HandsetReply;
+import org.vikela.replay.handset.HandsetRequest;
+import org.vikela.replay.settings.RunSettings;
+import org.vikela.replay.state.DeviceState;
+import org.vikela.scenario.Micros;
+import org.vikela.scenario.ScenarioHeader;
+
+class StepLogTest {
+  private static final RunSettings SETTINGS =
+      RunSettings.resolve(new ScenarioHeader(Micros.PER_DAY, 0, List.of()), Map.of(), 1);
+
+  private final StepLog log = new StepLog();
+
+  @Test
+  void recoveredStateKeepsTheEnergyAndTimeOfTheLatestStep() {
+    log.recordRequest(
+        createRequest(500, ChargePeriod.findPeriod(SETTINGS, 0, 0).budgetJoules() - 700));
+
+    DeviceState recovered = log.recoverState(DeviceState.createInitial(0), SETTINGS);
+
+    assertThat(recovered.ledger().spentJoules()).isCloseTo(700, within(1e-6));
+    assertThat(recovered.process().busyUntilMicros()).isGreaterThan(500);
+    assertThat(recovered.process().booted()).isFalse();
+  }
+
+  @Test
+  void consecutiveFailedStepsAreOneCrashInTheHistory() {
+    List<HistoryRecord> history = new ArrayList<>();
+    HandsetReply stepped = new HandsetReply.Stepped(new DeviceOutput(List.of(), 0, 0), 0);
+    log.recordReply(createRequest(10, 0), new HandsetReply.Unavailable(20), history::add);
+    log.recordReply(createRequest(20, 0), new HandsetReply.Unavailable(35), history::add);
+    log.recordReply(createRequest(35, 0), stepped, history::add);
+    log.recordReply(createRequest(40, 0), stepped, history::add);
+
+    assertThat(history).containsExactly(new HistoryRecord.FaultInjected(0, 10, "crash", 25, 0));
+  }
+
+  private static HandsetRequest createRequest(long timeMicros, double remainingJoules) {
+    return new HandsetRequest(
+        0, timeMicros, new Reading(0, 0, remainingJoules, 1), false, false, List.of(), List.of());
+  }
+}

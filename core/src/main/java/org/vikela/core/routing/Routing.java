@@ -31,6 +31,7 @@ public final class Routing {
   public static final int MAX_REACH_COST = 1_023;
 
   private final Router router;
+  private final int policyIndex;
   private final Map<Session, PeerRoute> routes = new HashMap<>();
   private final boolean copyLimitIgnored;
   private final boolean priorityInherited;
@@ -48,6 +49,7 @@ public final class Routing {
               new ProphetRouter(kernel, membership, ProphetRouter.Rule.SPRAY_THEN_FOCUS);
           default -> new ReachRouter(kernel, membership, sessions);
         };
+    policyIndex = POLICY_NAMES.indexOf(policies.routing());
     copyLimitIgnored = policies.routing().equals(EPIDEMIC);
     priorityInherited =
         policies.routing().equals(Policies.OWN)
@@ -84,13 +86,16 @@ public final class Routing {
   }
 
   private Conversation openConversation(Session session) {
-    ByteWriter advert = new ByteWriter();
+    ByteWriter advert = new ByteWriter().writeByte(policyIndex);
     Router.AdvertHandler handler = router.meetPeer(session.getPeer(), advert);
     session.send(Channel.ROUTING, advert);
     return new Conversation() {
       @Override
       public void onMessage(ByteReader message) {
-        routes.computeIfAbsent(session, key -> handler.onAdvert(message));
+        // The advert of another policy cannot be compared with this one.
+        boolean samePolicy = message.readByte() == policyIndex;
+        routes.computeIfAbsent(
+            session, key -> samePolicy ? handler.onAdvert(message) : FixedRouter.SPRAY_AND_WAIT);
       }
 
       @Override

@@ -4,6 +4,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.platform.Frame;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
@@ -18,6 +19,10 @@ final class BeaconCodec {
     writer.writeVarint(membership.getSelf().index());
     for (BeaconSection section : BeaconSection.values()) {
       writer.writeBytes(sections.getOrDefault(section, new byte[0]));
+    }
+    if (writer.size() > Frame.MAX_BEACON_BYTES) {
+      throw new IllegalStateException(
+          "a beacon of " + writer.size() + " bytes exceeds " + Frame.MAX_BEACON_BYTES);
     }
     return writer.toByteArray();
   }

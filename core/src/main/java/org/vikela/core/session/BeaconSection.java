@@ -1,9 +1,7 @@
 package org.vikela.core.session;
 
-/** The parts of a beacon, in wire order. Each has at most {@link #MAX_BYTES}. */
+/** The parts of a beacon, in wire order. Together they have room for 180 bytes. */
 public enum BeaconSection {
   DISCOVERY,
-  CROWD;
-
-  public static final int MAX_BYTES = 90;
+  CROWD
 }

@@ -45,15 +45,7 @@ public final class RadioPlan {
   }
 
   public void setBeaconSection(BeaconSection section, byte[] content) {
-    if (content.length > BeaconSection.MAX_BYTES) {
-      throw new IllegalStateException(
-          "beacon section "
-              + section
-              + " has "
-              + content.length
-              + " bytes, over the limit of "
-              + BeaconSection.MAX_BYTES);
-    }
+
     beaconChanged |= !Arrays.equals(sections.put(section, content), content);
   }
 

@@ -62,12 +62,10 @@ public final class PublisherLogs {
 
   /**
    * Stores the new entries of a page. It ignores a page that does not continue the stored prefix,
-   * or that is not signed by a handset with the right to publish.
-   *
-   * @param fromEnrolledPeer whether an authenticated peer relays the page. Only then are the
-   *     entries of a revoked or replaced handset accepted, so that its titles outlive it.
+   * or that is not signed by a handset with the right to publish. A revoked or replaced handset
+   * counts, so that its titles outlive it; only an enrolled peer can relay a page.
    */
-  public void importPage(ByteReader encoded, boolean fromEnrolledPeer) {
+  public void importPage(ByteReader encoded) {
     LogPage received = LogPage.read(encoded, kernel.getClock().getAgeMicros());
     LogId log = received.log();
     int knownCount = getEntryCount(log);
@@ -75,8 +73,7 @@ public final class PublisherLogs {
     if (received.firstSequence() > knownCount
         || received.getEndSequence() <= knownCount
         || signer == null
-        || !signer.enrolment().publisher()
-        || !(fromEnrolledPeer || isInService(signer))) {
+        || !signer.enrolment().publisher()) {
       return;
     }
     LogPage page = received.sliceFrom(knownCount);
@@ -105,10 +102,6 @@ public final class PublisherLogs {
     byte[] signature = membership.getPrivateKeys().sign(PURPOSE, head.chainHash());
     savePage(new LogPage(log, head.entryCount() - 1, List.of(entry), signature), head);
     kernel.getTransaction().requireCommit();
-  }
-
-  private boolean isInService(Member handset) {
-    return !handset.revoked() && handset.equals(membership.findMember(handset.index()));
   }
 
   private LogHead computeHead(LogId log, List<LogEntry> newEntries) {

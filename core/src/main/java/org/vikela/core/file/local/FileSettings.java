@@ -9,7 +9,7 @@ import org.vikela.core.kernel.Parameter;
 public final class FileSettings {
   /** The flash that files leave free for notes. */
   static final Parameter FLASH_RESERVE_BYTES =
-      new Parameter("caching.flash_reserve_bytes", 128e6, 0, 1e12);
+      new Parameter("caching.flash_reserve_bytes", 128e6, 0, 1e15);
 
   /**
    * Whether a publisher keeps its copy under {@code lru} and {@code lfu}; off, they lose titles.

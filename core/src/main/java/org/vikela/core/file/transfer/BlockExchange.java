@@ -23,9 +23,9 @@ import org.vikela.core.wire.ByteWriter;
 
 /**
  * Files for a broadcast scheduler. Titles are named by key, the first 64 bits of their id. Nothing
- * that is imported needs a trusted sender: a listing is verified by its signature, a manifest by
- * the listing, and each block by the manifest, so a receiver needs them in that order. Malformed
- * input throws a {@code MalformedDataException} and leaves the state consistent.
+ * that is imported needs a trusted sender: a manifest is verified by the catalog, and each block by
+ * the manifest. Malformed input throws a {@code MalformedDataException} and leaves the state
+ * consistent.
  */
 public final class BlockExchange {
   private final LocalFiles files;
@@ -103,19 +103,6 @@ public final class BlockExchange {
   public BitSet listMissingBlocks(long key) {
     Title title = catalog.findTitle(key);
     return title == null ? new BitSet() : store.copies().listMissingBlocks(title);
-  }
-
-  /** Returns the catalog pages that prove the title, in order; each fits a broadcast frame. */
-  public List<byte[]> exportListing(long key) {
-    Title title = catalog.findTitle(key);
-    return title == null
-        ? List.of()
-        : catalog.getLogs().exportPages(title.getMainListing().log(), 0);
-  }
-
-  /** Imports one page of {@link #exportListing}; a known page costs no signature verification. */
-  public void importListing(byte[] page) {
-    catalog.getLogs().importPage(new ByteReader(page), false);
   }
 
   public boolean hasManifest(long key) {

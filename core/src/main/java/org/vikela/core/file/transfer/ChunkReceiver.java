@@ -1,6 +1,7 @@
 package org.vikela.core.file.transfer;
 
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import org.vikela.core.file.catalog.Title;
@@ -26,6 +27,9 @@ final class ChunkReceiver {
   /** A link is slow if a chunk takes longer than this, since a cut then loses too much. */
   private static final long SLOW_CHUNK_MICROS = 8 * Micros.SECOND;
 
+  /** After this many corrupt pieces from one peer, the rest wait for another session. */
+  private static final int MAX_REFETCHES = 4;
+
   private final TransferContext context;
   private final LocalFiles files;
   private final DeviceClock clock;
@@ -37,6 +41,7 @@ final class ChunkReceiver {
   private final long startMicros;
   private long receivedBytes;
   private int completedCount;
+  private int refetchCount;
 
   ChunkReceiver(
       TransferContext context, FileChannel channel, TitleIndex index, List<Download> downloads) {
@@ -103,15 +108,17 @@ final class ChunkReceiver {
         .getEvidence()
         .recordAnywhere(fetch.title().getSlot(), message.readByte());
     outstanding.remove();
+    measureLink();
     fillPipeline();
     if (outstanding.isEmpty()) {
-      finishTransfer();
+      queue.releaseClaims();
     }
   }
 
   void onClosed() {
     if (isWaiting()) {
-      finishTransfer();
+      queue.releaseClaims();
+      measureLink();
     }
   }
 
@@ -121,11 +128,28 @@ final class ChunkReceiver {
     pending.fetch().blocks().clear(firstBlock, endBlock);
     receivedBytes += title.getLayout().getNominalBytes(firstBlock, endBlock);
     if (result == ContentWriter.Result.CORRUPT) {
-      queue.retryDownload(pending.download());
+      refetchBlocks(pending, firstBlock, endBlock);
     } else if (result == ContentWriter.Result.STORED && files.getStore().copies().isWhole(title)) {
       completedCount++;
     }
     fillPipeline();
+  }
+
+  private void refetchBlocks(FetchQueue.Pending pending, int firstBlock, int endBlock) {
+    if (refetchCount++ < MAX_REFETCHES) {
+      BitSet blocks = new BitSet();
+      blocks.set(firstBlock, endBlock);
+      Fetch failed = pending.fetch();
+      sendFetch(
+          new FetchQueue.Pending(
+              pending.download(),
+              new Fetch(failed.title(), failed.use(), false, failed.singleBlocks(), blocks)));
+    }
+  }
+
+  private void sendFetch(FetchQueue.Pending pending) {
+    outstanding.add(pending);
+    channel.sendControl(pending.fetch().encode(index));
   }
 
   private boolean allocateBytes(long requiredBytes) {
@@ -137,25 +161,29 @@ final class ChunkReceiver {
     for (FetchQueue.Pending pending : outstanding) {
       outstandingBytes += getRemainingBytes(pending.fetch());
     }
-    if (outstandingBytes >= pipelineBytes) {
+    double targetBytes = context.isLinkSlow() ? FileLayout.CHUNK_BYTES / 2.0 : pipelineBytes;
+    if (outstandingBytes >= targetBytes) {
       return;
     }
     // Each frame of fetches costs the peer a step, so the pipeline is refilled to twice its size.
-    while (outstandingBytes < 2 * pipelineBytes && outstanding.size() < Fetch.MAX_OUTSTANDING) {
+    while (outstandingBytes < 2 * targetBytes
+        && outstanding.size() < Fetch.MAX_OUTSTANDING - MAX_REFETCHES) {
       FetchQueue.Pending next = queue.pollFetch(outstandingBytes);
       if (next == null) {
         return;
       }
-      outstanding.add(next);
+
       outstandingBytes += getRemainingBytes(next.fetch());
-      channel.sendControl(next.fetch().encode(index));
+      sendFetch(next);
     }
   }
 
-  private void finishTransfer() {
-    queue.releaseClaims();
+  /** A link that was cut before its first chunk counts as slow too. */
+  private void measureLink() {
     double slowChunkCount = (clock.getMonotonicMicros() - startMicros) / (double) SLOW_CHUNK_MICROS;
-    if (slowChunkCount >= 1 || receivedBytes >= FileLayout.CHUNK_BYTES) {
+    if (isWaiting() && receivedBytes == 0) {
+      context.setLinkSlow(true);
+    } else if (slowChunkCount >= 1 || receivedBytes >= FileLayout.CHUNK_BYTES) {
       context.setLinkSlow(receivedBytes < slowChunkCount * FileLayout.CHUNK_BYTES);
     }
   }

@@ -28,8 +28,6 @@ final class FetchQueue {
   private final Session session;
   private final Deque<Download> downloads;
   private final BitSet claimedSlots = new BitSet();
-  private final BitSet retriedSlots = new BitSet();
-  private final BitSet manifestSlots = new BitSet();
 
   /** The blocks of the first download that no fetch has named, or null if it has not started. */
   private @Nullable BitSet unfetchedBlocks;
@@ -53,21 +51,16 @@ final class FetchQueue {
         BitSet remaining =
             unfetchedBlocks != null ? unfetchedBlocks : startDownload(download, outstandingBytes);
         if (remaining != null) {
-          long chunkCount = Math.min(MAX_FETCH_CHUNKS, affordableBytes / FileLayout.CHUNK_BYTES);
+          long chunkCount =
+              context.isLinkSlow()
+                  ? 1
+                  : Math.min(MAX_FETCH_CHUNKS, affordableBytes / FileLayout.CHUNK_BYTES);
           return createFetch(download, remaining, (int) Math.max(1, chunkCount));
         }
       }
       dropFirstDownload();
     }
     return null;
-  }
-
-  /** Queues {@code download} again after corrupt content, once in a session. */
-  void retryDownload(Download download) {
-    if (!retriedSlots.get(download.title().getSlot())) {
-      retriedSlots.set(download.title().getSlot());
-      downloads.add(download);
-    }
   }
 
   /** Drops the downloads of class {@code refusedUse} and below, which the peer cannot afford. */
@@ -95,7 +88,7 @@ final class FetchQueue {
 
   private @Nullable BitSet startDownload(Download download, long outstandingBytes) {
     int slot = download.title().getSlot();
-    if ((context.getDownloadingSlots().get(slot) && !claimedSlots.get(slot))
+    if (context.getDownloadingSlots().get(slot)
         || !files.getSpace().canFit(download, outstandingBytes)
         || !context
             .getGate()
@@ -108,6 +101,8 @@ final class FetchQueue {
   }
 
   private Pending createFetch(Download download, BitSet remaining, int chunkCount) {
+    Title title = download.title();
+    boolean withManifest = unfetchedBlocks == null && !files.getStore().copies().hasManifest(title);
     int firstChunk = FileLayout.getChunkIndex(Math.max(0, remaining.nextSetBit(0)));
     BitSet blocks = remaining.get(0, FileLayout.getFirstBlock(firstChunk + chunkCount));
     remaining.andNot(blocks);
@@ -115,10 +110,7 @@ final class FetchQueue {
     if (remaining.isEmpty()) {
       dropFirstDownload();
     }
-    Title title = download.title();
-    boolean withManifest =
-        !files.getStore().copies().hasManifest(title) && !manifestSlots.get(title.getSlot());
-    manifestSlots.set(title.getSlot());
+
     return new Pending(
         download,
         new Fetch(title, download.valuation().use(), withManifest, context.isLinkSlow(), blocks));

@@ -50,7 +50,7 @@ final class FileConversation implements Conversation {
       case DIGEST -> onDigest(message.readLong());
       case BUCKETS -> catalogSync.onBuckets(message);
       case HEADS -> catalogSync.onHeads(message);
-      case PAGE -> catalog.getLogs().importPage(message, true);
+      case PAGE -> catalog.getLogs().importPage(message);
       case PULL -> {
         catalogSync.onPull(message);
         sendDigest();

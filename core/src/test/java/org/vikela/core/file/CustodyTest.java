@@ -1,0 +1,207 @@
+package org.vikela.core.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.vikela.core.file.FileFixture.CHUNK_BYTES;
+import static org.vikela.core.file.FileFixture.assertContent;
+import static org.vikela.core.file.FileFixture.callFiles;
+import static org.vikela.core.file.FileFixture.createSettings;
+import static org.vikela.core.file.FileFixture.getInfo;
+import static org.vikela.core.file.FileFixture.getState;
+import static org.vikela.core.file.FileFixture.requestFile;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.vikela.core.cache.Placement;
+import org.vikela.core.file.FileFixture.TestFile;
+import org.vikela.core.file.model.FileEvent;
+import org.vikela.core.file.model.FileState;
+import org.vikela.core.file.model.StoredFile;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestNetwork;
+
+class CustodyTest {
+  private static final long CACHE_BYTES = 10 * CHUNK_BYTES;
+
+  private final FileFixture fixture = new FileFixture(6, createSettings(CACHE_BYTES));
+  private final TestNetwork network = fixture.network;
+  private final TestDevice publisher = fixture.getDevice(0);
+  private final TestDevice neighbor = fixture.getDevice(1);
+  private final TestDevice videoPublisher = fixture.getDevice(2);
+  private final List<TestDevice> otherVillage = network.getDevices().subList(3, 6);
+
+  /** Each member of the other village imports the title without knowing of the others. */
+  private TestFile createThreeCustodians() {
+    TestFile file = fixture.publishFile(publisher, 1_000);
+    otherVillage.forEach(device -> network.runSessions(publisher, device));
+    assertThat(listCustodians(file)).hasSize(3);
+    return file;
+  }
+
+  private List<TestDevice> listCustodians(TestFile file) {
+    return otherVillage.stream()
+        .filter(
+            device ->
+                FileInspector.listFiles(device.getStore())
+                    .contains(new StoredFile(file.id(), true, true)))
+        .toList();
+  }
+
+  private void runCrossedSessions() {
+    for (int index = 0; index < otherVillage.size(); index++) {
+      network
+          .getRadio()
+          .openLink(otherVillage.get(index), otherVillage.get((index + 1) % otherVillage.size()));
+    }
+    network.runUntilLinksClose();
+  }
+
+  /** Requests a title that fits only if the neighbor evicts everything else. */
+  private TestFile requestFullSizeVideo() {
+    TestFile video = fixture.publishFile(videoPublisher, CACHE_BYTES);
+    requestFile(neighbor, video);
+    network.runSessions(neighbor, videoPublisher);
+    return video;
+  }
+
+  @Test
+  void crossedHandoversCutAtAnyFrameLeaveACustodianAndConvergeToOne() {
+    boolean cutHappened = true;
+    for (int frameCount = 0; cutHappened; frameCount++) {
+      TestFile file = createThreeCustodians();
+      network.getRadio().scheduleCut(frameCount);
+      runCrossedSessions();
+      cutHappened = !network.getRadio().isCutPending();
+      network.getRadio().scheduleCut(-1);
+      assertThat(listCustodians(file)).isNotEmpty();
+
+      runCrossedSessions();
+
+      assertThat(listCustodians(file)).hasSize(1);
+      assertThat(getInfo(publisher, file).custody()).isTrue();
+    }
+  }
+
+  @Test
+  void giverKeepsCustodyUntilTheTakerHasCommitted() {
+    for (int boundaryIndex : List.of(0, 1, -1)) {
+      TestFile file = fixture.publishFile(publisher, 1_000);
+      List<TestDevice> byRank =
+          otherVillage.stream()
+              .sorted(
+                  Comparator.comparingDouble(
+                      device -> Placement.getRank(file.id().word0(), device.getIndex())))
+              .toList();
+      TestDevice taker = byRank.get(0);
+      TestDevice giver = byRank.get(1);
+      network.runSessions(publisher, giver, taker);
+
+      taker.getStore().scheduleCrash(boundaryIndex);
+      network.runSessions(giver, taker);
+      taker.boot();
+
+      assertThat(getInfo(giver, file).custody()).isEqualTo(boundaryIndex >= 0);
+      assertThat(getInfo(taker, file).custody()).isEqualTo(boundaryIndex != 0);
+      callFiles(publisher, files -> files.withdrawFile(file.id()));
+    }
+  }
+
+  @Test
+  void staleCustodyOnAnOldDiskDoesNotReleaseTheCurrentCustodian() {
+    TestFile file = createThreeCustodians();
+    Map<TestDevice, MemoryStore> snapshots = new LinkedHashMap<>();
+    otherVillage.forEach(device -> snapshots.put(device, device.getStore().takeSnapshot()));
+    runCrossedSessions();
+    TestDevice custodian = listCustodians(file).get(0);
+
+    snapshots.remove(custodian);
+    snapshots.forEach(TestDevice::restoreDisk);
+    snapshots.keySet().forEach(TestDevice::boot);
+    runCrossedSessions();
+    assertThat(listCustodians(file)).contains(custodian);
+    runCrossedSessions();
+
+    assertThat(listCustodians(file)).containsExactly(custodian);
+  }
+
+  @Test
+  void copyWithAKnownCustodianIsEvictedOnlyWhenNothingElseFits() {
+    TestFile form = fixture.publishFile(publisher, CHUNK_BYTES);
+    network.runSessions(publisher, neighbor);
+
+    assertContent(neighbor, requestFullSizeVideo());
+
+    assertThat(fixture.listEvents(neighbor, FileEvent.CopyLost.class))
+        .containsExactly(
+            new FileEvent.CopyLost(form.id(), FileEvent.LossReason.EVICTED, 0, CHUNK_BYTES));
+  }
+
+  @Test
+  void holderTakesCustodyAfterAWeekWithoutEvidence() {
+    TestFile form = fixture.publishFile(publisher, CHUNK_BYTES);
+    network.runSessions(publisher, neighbor);
+    assertThat(getInfo(neighbor, form).custody()).isFalse();
+
+    network.runFor(7 * Micros.DAY);
+    requestFullSizeVideo();
+
+    assertThat(getInfo(neighbor, form).custody()).isTrue();
+  }
+
+  @Test
+  void copyBeyondTheCustodyQuotaIsKeptWithoutEvidence() {
+    TestFile large = fixture.publishFile(publisher, 8 * CHUNK_BYTES);
+    network.runSessions(publisher, neighbor);
+
+    network.runFor(7 * Micros.DAY);
+    requestFullSizeVideo();
+
+    assertContent(neighbor, large);
+  }
+
+  @Test
+  void evidenceFromBeforeARestartPermitsNoEviction() {
+    TestFile form = fixture.publishFile(publisher, CHUNK_BYTES);
+    network.runFor(2 * Micros.DAY);
+    network.runSessions(publisher, neighbor);
+    requestFile(neighbor, form);
+    neighbor.crash();
+    network.runFor(30 * Micros.DAY);
+
+    neighbor.boot();
+    requestFullSizeVideo();
+
+    assertContent(neighbor, form);
+  }
+
+  @Test
+  void relayingDoesNotKeepEvidenceAlive() {
+    TestFile form = fixture.publishFile(publisher, CHUNK_BYTES);
+    network.runSessions(publisher, neighbor);
+
+    for (int hourCount = 0; hourCount < 7 * 24; hourCount++) {
+      network.runFor(Micros.HOUR);
+      network.runSessions(neighbor, videoPublisher);
+    }
+
+    assertThat(List.of(neighbor, videoPublisher))
+        .anyMatch(device -> getInfo(device, form).custody());
+  }
+
+  @Test
+  void wipedPublisherDownloadsItsTitleAgain() {
+    TestFile form = fixture.publishFile(publisher, CHUNK_BYTES);
+    network.runSessions(publisher, neighbor);
+
+    publisher.restoreDisk(new MemoryStore());
+    publisher.boot();
+    network.runSessions(publisher, neighbor);
+
+    assertThat(getState(publisher, form)).isEqualTo(FileState.SAVED);
+    assertContent(publisher, form);
+  }
+}

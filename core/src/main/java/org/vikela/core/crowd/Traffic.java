@@ -1,0 +1,141 @@
+package org.vikela.core.crowd;
+
+import java.util.List;
+import org.vikela.core.crowd.beacon.Assignment;
+import org.vikela.core.crowd.beacon.CrowdHeader;
+import org.vikela.core.crowd.beacon.Interest;
+import org.vikela.core.crowd.beacon.SectionBuilder;
+import org.vikela.core.crowd.beacon.Status;
+import org.vikela.core.crowd.notes.NoteAdvertiser;
+import org.vikela.core.crowd.notes.PartnerSelector;
+import org.vikela.core.crowd.notes.UrgentDelivery;
+import org.vikela.core.crowd.planner.AssignmentLog;
+import org.vikela.core.crowd.planner.RoundPlanner;
+import org.vikela.core.crowd.presence.CrowdContext;
+import org.vikela.core.crowd.presence.DialQueue;
+import org.vikela.core.crowd.presence.Directory;
+import org.vikela.core.crowd.presence.RoundClock;
+import org.vikela.core.crowd.presence.WakePlan;
+import org.vikela.core.crowd.transfer.AssignmentRunner;
+import org.vikela.core.crowd.transfer.BroadcastReceiver;
+import org.vikela.core.crowd.transfer.DownloadPolicy;
+import org.vikela.core.crowd.transfer.FileAdvertiser;
+import org.vikela.core.crowd.transfer.ReceiptBroadcast;
+import org.vikela.core.crowd.transfer.TitleCatalog;
+import org.vikela.core.identity.Member;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.buffer.Copy;
+import org.vikela.core.message.buffer.CopyBuffer;
+
+/** The notes and files of one device in one crowd. */
+final class Traffic {
+  private final Crowd.Features features;
+  private final CrowdContext context;
+  private final Directory directory;
+  private final CopyBuffer buffer;
+  private final UrgentDelivery urgentDelivery;
+  private final PartnerSelector partners;
+  private final DownloadPolicy downloads;
+  private final ReceiptBroadcast receipts;
+  private final BroadcastReceiver receiver;
+  private final AssignmentRunner runner;
+  private final AssignmentLog log = new AssignmentLog();
+  private final RoundPlanner planner;
+  private boolean lowEnergyReported;
+
+  Traffic(
+      CrowdContext context,
+      Crowd.Features features,
+      Directory directory,
+      WakePlan wakePlan,
+      DialQueue dialQueue) {
+    this.context = context;
+    this.features = features;
+    this.directory = directory;
+    buffer = features.messages().getRelay().buffer();
+    TitleCatalog catalog =
+        new TitleCatalog(features.files().getBlockExchange(), context.getRadio());
+    urgentDelivery = new UrgentDelivery(context, directory, dialQueue);
+    partners = new PartnerSelector(context, directory, buffer, features.routing());
+    downloads = new DownloadPolicy(context, catalog);
+    receipts = new ReceiptBroadcast(features.messages().getRelay());
+    receiver = new BroadcastReceiver(context, wakePlan, downloads, receipts);
+    runner = new AssignmentRunner(context, directory, downloads, receipts);
+    planner = new RoundPlanner(context, directory, catalog, log);
+    buffer.listCopies(Copy::isUrgent).forEach(urgentDelivery::onCopyAvailable);
+  }
+
+  RoundPlanner getPlanner() {
+    return planner;
+  }
+
+  BroadcastReceiver getReceiver() {
+    return receiver;
+  }
+
+  AssignmentRunner getRunner() {
+    return runner;
+  }
+
+  UrgentDelivery getUrgentDelivery() {
+    return urgentDelivery;
+  }
+
+  void onCopyAvailable(Copy copy) {
+    urgentDelivery.onCopyAvailable(copy);
+    partners.onCopyAvailable(copy);
+  }
+
+  void onSessionCompleted(Member peer) {
+    urgentDelivery.onSessionCompleted(peer.index());
+    partners.onSessionCompleted(peer);
+  }
+
+  /** Starts the round whose window opened at {@code windowMicros}. */
+  void runRound(List<Assignment> assignments, long windowMicros) {
+    long baseMicros = windowMicros + RoundClock.getTransferDelayMicros(context.getRadio());
+    for (Assignment assignment : assignments) {
+      log.recordAssignment(assignment, windowMicros);
+      long startMicros = baseMicros + assignment.offsetSeconds() * Micros.SECOND;
+      if (assignment.listParticipants().contains(context.getOwnIndex())) {
+        runner.onAssignment(assignment, startMicros);
+      } else {
+        receiver.onAssignment(assignment, startMicros);
+      }
+    }
+    partners.runRound();
+  }
+
+  /** Returns whether the crowd has to learn something before this device's next regular beacon. */
+  boolean hasNews() {
+    return runner.isBusy()
+        || urgentDelivery.hasPages()
+        || (context.budget().isLow() && !lowEnergyReported);
+  }
+
+  /** Describes this device. It reads the whole directory, copy buffer and catalog. */
+  SectionBuilder createSection(CrowdHeader header, int intervalRounds, boolean newcomer) {
+    SectionBuilder section = new SectionBuilder();
+    urgentDelivery.writePages(section);
+    NoteAdvertiser.writeReach(section, buffer, features.routing().getReachCosts());
+    NoteAdvertiser.writeReceived(section, features.messages());
+    FileAdvertiser.writeLists(
+        section, directory.getAttendees(), downloads, context.kernel().getRandom());
+    partners.invalidateRanking();
+    lowEnergyReported = context.budget().isLow();
+    int backlogSeconds = runner.updateBacklogSeconds();
+    int[] spareJoules =
+        Interest.USES.stream().mapToInt(use -> (int) downloads.getSpareJoules(use)).toArray();
+    section.setControl(
+        header,
+        new Status(
+            intervalRounds,
+            newcomer,
+            lowEnergyReported,
+            runner.isBusy(),
+            backlogSeconds,
+            receipts.getUnheardCount(),
+            spareJoules));
+    return section;
+  }
+}

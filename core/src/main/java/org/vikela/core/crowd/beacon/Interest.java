@@ -1,0 +1,50 @@
+package org.vikela.core.crowd.beacon;
+
+import java.util.List;
+import org.vikela.core.discovery.EnergyUse;
+
+/**
+ * A title that a device would receive, and the first run of segments that it lacks.
+ *
+ * @param weight the value of the whole copy, from 0 to {@link #MAX_WEIGHT}
+ * @param unicastOnly whether the device lacks the energy to receive it at the broadcast rate
+ */
+public record Interest(
+    int titleTag,
+    EnergyUse use,
+    int weight,
+    boolean unicastOnly,
+    int firstSegment,
+    int segmentCount) {
+  /** The energy classes of files, from the most to the least valuable. */
+  public static final List<EnergyUse> USES =
+      List.of(EnergyUse.REQUESTED_FILES, EnergyUse.CUSTODY, EnergyUse.PREFETCH);
+
+  public static final int MAX_WEIGHT = 31;
+  static final int BYTES = TitleTags.BYTES + Integer.BYTES;
+  static final int MAX_SEGMENT = 4_095;
+  private static final int FIRST_SEGMENT_SHIFT = 12;
+  private static final int WEIGHT_SHIFT = 24;
+  private static final int UNICAST_ONLY_FLAG = 1 << 29;
+  private static final int USE_SHIFT = 30;
+
+  public static Interest unpack(long entry) {
+    int bits = (int) entry;
+    return new Interest(
+        (int) (entry >>> Integer.SIZE),
+        USES.get(Math.min(USES.size() - 1, bits >>> USE_SHIFT)),
+        (bits >>> WEIGHT_SHIFT) & MAX_WEIGHT,
+        (bits & UNICAST_ONLY_FLAG) != 0,
+        (bits >>> FIRST_SEGMENT_SHIFT) & MAX_SEGMENT,
+        bits & MAX_SEGMENT);
+  }
+
+  public long pack() {
+    return ((long) titleTag << Integer.SIZE)
+        | ((long) USES.indexOf(use) << USE_SHIFT)
+        | (unicastOnly ? UNICAST_ONLY_FLAG : 0)
+        | ((long) weight << WEIGHT_SHIFT)
+        | ((long) firstSegment << FIRST_SEGMENT_SHIFT)
+        | segmentCount;
+  }
+}

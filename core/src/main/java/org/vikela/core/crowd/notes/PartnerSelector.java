@@ -1,0 +1,173 @@
+package org.vikela.core.crowd.notes;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.crowd.beacon.Attendee;
+import org.vikela.core.crowd.presence.CrowdContext;
+import org.vikela.core.crowd.presence.Directory;
+import org.vikela.core.identity.Member;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Parameter;
+import org.vikela.core.message.buffer.Copy;
+import org.vikela.core.message.buffer.CopyBuffer;
+import org.vikela.core.routing.Routing;
+
+/**
+ * Dials at most one attendee in a round: the one whose session is worth the most. The router, not
+ * this class, decides which notes and tokens then move.
+ */
+public final class PartnerSelector {
+  /** The least value of a session, in new urgent notes that move to their best carrier. */
+  private static final Parameter MIN_UTILITY =
+      new Parameter("crowd.min_partner_utility", 0.3, 0, 1e9);
+
+  /** How many attendees count as the carriers of each destination. */
+  private static final Parameter CARRIER_COUNT = new Parameter("crowd.carrier_count", 8, 0, 64);
+
+  public static final List<Parameter> PARAMETERS = List.of(MIN_UTILITY, CARRIER_COUNT);
+
+  /** Spreads the holders over rounds, because a carrier has few links. */
+  private static final double DIAL_PROBABILITY = 0.25;
+
+  /** After this long without a session any partner will do, to spread catalogs and clocks. */
+  private static final long MAX_IDLE_MICROS = 20 * Micros.MINUTE;
+
+  private final CrowdContext context;
+  private final Directory directory;
+  private final CopyBuffer buffer;
+  private final Routing routing;
+  private final SplittableRandom random;
+  private final MeetingLog meetings = new MeetingLog();
+  private @Nullable CarrierRanking ranking;
+  private boolean evaluationNeeded = true;
+
+  public PartnerSelector(
+      CrowdContext context, Directory directory, CopyBuffer buffer, Routing routing) {
+    this.context = context;
+    this.directory = directory;
+    this.buffer = buffer;
+    this.routing = routing;
+    random = context.kernel().getRandom();
+  }
+
+  public void onCopyAvailable(Copy copy) {
+    meetings.recordChange(copy, context.getNowMicros());
+    evaluationNeeded = true;
+  }
+
+  public void onSessionCompleted(Member peer) {
+    meetings.recordMeeting(peer, context.getNowMicros());
+  }
+
+  /** Makes the next selection read the directory again. */
+  public void invalidateRanking() {
+    ranking = null;
+    evaluationNeeded = true;
+    meetings.dropDeletedCopies(buffer);
+  }
+
+  public void runRound() {
+    if (random.nextDouble() >= DIAL_PROBABILITY || context.budget().isLow()) {
+      return;
+    }
+    Attendee partner = evaluationNeeded ? selectBestPartner() : null;
+    if (partner == null
+        && context.getNowMicros() - meetings.getLastContactMicros() > MAX_IDLE_MICROS) {
+      partner = selectRandomPartner();
+    }
+    if (partner != null && context.sessions().connect(partner.neighbor().beacon().address())) {
+      meetings.recordDial(partner.getIndex(), context.getNowMicros());
+    }
+  }
+
+  private @Nullable Attendee selectBestPartner() {
+    double minUtility = context.kernel().getPolicies().getValue(MIN_UTILITY);
+    Attendee best = null;
+    double bestScore = 0;
+    evaluationNeeded = false;
+    for (Map.Entry<Integer, Double> entry : computeUtilities().entrySet()) {
+      Attendee candidate = directory.findAttendee(entry.getKey());
+      if (entry.getValue() <= minUtility || candidate == null || candidate.status().lowEnergy()) {
+        continue;
+      }
+      evaluationNeeded = true;
+      double utility =
+          entry.getValue() * meetings.computeRecovery(entry.getKey(), context.getNowMicros());
+      double score = utility * random.nextDouble();
+      if (utility > minUtility && score >= bestScore) {
+        best = candidate;
+        bestScore = score;
+      }
+    }
+    return best;
+  }
+
+  private @Nullable Attendee selectRandomPartner() {
+    List<Attendee> candidates = new ArrayList<>(directory.getAttendees());
+    candidates.removeIf(candidate -> candidate.status().lowEnergy());
+    return candidates.isEmpty() ? null : candidates.get(random.nextInt(candidates.size()));
+  }
+
+  /** Visits every copy. */
+  private Map<Integer, Double> computeUtilities() {
+    PartnerUtilities utilities =
+        new PartnerUtilities(meetings, context.kernel().getClock().getAgeMicros());
+    Map<Integer, List<Copy>> copiesByDestination = new LinkedHashMap<>();
+    buffer
+        .getStreams()
+        .forEach(
+            (stream, copies) ->
+                copiesByDestination
+                    .computeIfAbsent(stream.destination(), key -> new ArrayList<>())
+                    .addAll(copies));
+    IntUnaryOperator ownCosts = routing.getReachCosts();
+    copiesByDestination.forEach(
+        (index, copies) -> {
+          Attendee destination = directory.findAttendee(index);
+          if (destination != null) {
+            utilities.addDestination(destination, copies);
+          } else {
+            copies.removeIf(copy -> buffer.isOwn(copy) && copy.getTokenCount() == 1);
+            addRelays(utilities, index, ownCosts, copies);
+          }
+        });
+    return utilities.getUtilities();
+  }
+
+  private void addRelays(
+      PartnerUtilities utilities,
+      int destinationIndex,
+      IntUnaryOperator ownCosts,
+      List<Copy> copies) {
+    List<CarrierRanking.Carrier> carriers = getRanking().getCarriers(destinationIndex);
+    Member destination = context.membership().findMember(destinationIndex);
+    if (!carriers.isEmpty()) {
+      int ownCost =
+          NoteAdvertiser.decodeCost(
+              NoteAdvertiser.encodeCost(ownCosts.applyAsInt(destinationIndex)));
+      utilities.addCarriers(carriers, ownCost, copies);
+    }
+    if (destination != null
+        && destination.villageIndex() != context.membership().getSelf().villageIndex()
+        && carriers.stream()
+            .noneMatch(carrier -> carrier.village() == destination.villageIndex())) {
+      Integer resident = getRanking().findResident(destination.villageIndex());
+      if (resident != null) {
+        utilities.addResident(resident, destination.villageIndex(), copies);
+      }
+    }
+  }
+
+  private CarrierRanking getRanking() {
+    if (ranking == null) {
+      int carrierCount = (int) context.kernel().getPolicies().getValue(CARRIER_COUNT);
+      ranking = new CarrierRanking(directory.getAttendees(), carrierCount, random);
+    }
+    return ranking;
+  }
+}

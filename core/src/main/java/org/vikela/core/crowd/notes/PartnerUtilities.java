@@ -1,0 +1,99 @@
+package org.vikela.core.crowd.notes;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.vikela.core.crowd.beacon.Attendee;
+import org.vikela.core.crowd.beacon.Field;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.buffer.Copy;
+
+/**
+ * The value of a session with each attendee, summed over the copies that it has not been offered. A
+ * new urgent note that moves to the best carrier is worth 1.
+ */
+final class PartnerUtilities {
+  private static final double DELIVERY_UTILITY = 1;
+  private static final double HOME_VILLAGE_UTILITY = 0.5;
+
+  /** A routine note matters because it delays an urgent successor. */
+  private static final double ROUTINE_WEIGHT = 0.2;
+
+  /** A note's weight halves at this age, and falls with the fourth power of its age afterwards. */
+  private static final double HALF_WEIGHT_MICROS = 24.0 * Micros.HOUR;
+
+  /** Each carrier that has been offered a copy lowers the value of the next by this factor. */
+  private static final double REPEAT_FACTOR = 0.5;
+
+  private final MeetingLog meetings;
+  private final long ageMicros;
+  private final Map<Integer, Double> utilities = new TreeMap<>();
+
+  PartnerUtilities(MeetingLog meetings, long ageMicros) {
+    this.meetings = meetings;
+    this.ageMicros = ageMicros;
+  }
+
+  Map<Integer, Double> getUtilities() {
+    return utilities;
+  }
+
+  void addDestination(Attendee destination, List<Copy> copies) {
+    long meetingMicros = meetings.getMeetingMicros(destination.getIndex());
+    for (Copy copy : copies) {
+      if (meetings.getChangeMicros(copy) > meetingMicros
+          && !destination.hasEntry(Field.RECEIVED, copy.getMessageId())) {
+        utilities.merge(destination.getIndex(), DELIVERY_UTILITY, Double::sum);
+      }
+    }
+  }
+
+  /**
+   * Values {@code resident} for {@code copies} that no resident of its village has been offered.
+   */
+  void addResident(int resident, int village, List<Copy> copies) {
+    long meetingMicros = meetings.getVillageMeetingMicros(village);
+    for (Copy copy : copies) {
+      if (meetings.getChangeMicros(copy) > meetingMicros) {
+        utilities.merge(resident, HOME_VILLAGE_UTILITY, Double::sum);
+      }
+    }
+  }
+
+  /**
+   * Values each of {@code carriers}. A last token only moves, and so gains the difference in reach;
+   * a spare token adds a carrier.
+   */
+  void addCarriers(List<CarrierRanking.Carrier> carriers, int ownCost, List<Copy> copies) {
+    int bestCost = Math.min(ownCost, carriers.get(0).cost());
+    double ownReach = NoteAdvertiser.toReach(ownCost - bestCost);
+    long[] meetingMicros = new long[carriers.size()];
+    double[] reaches = new double[carriers.size()];
+    double[] sums = new double[carriers.size()];
+    Arrays.setAll(meetingMicros, rank -> meetings.getMeetingMicros(carriers.get(rank).index()));
+    Arrays.setAll(reaches, rank -> NoteAdvertiser.toReach(carriers.get(rank).cost() - bestCost));
+    for (Copy copy : copies) {
+      long changeMicros = meetings.getChangeMicros(copy);
+      double weight = computeWeight(copy);
+      for (long micros : meetingMicros) {
+        weight *= micros >= changeMicros ? REPEAT_FACTOR : 1;
+      }
+      double lostReach = copy.getTokenCount() > 1 ? 0 : ownReach;
+      for (int rank = 0; rank < sums.length; rank++) {
+        sums[rank] +=
+            meetingMicros[rank] < changeMicros
+                ? weight * Math.max(0, reaches[rank] - lostReach)
+                : 0;
+      }
+    }
+    for (int rank = 0; rank < sums.length; rank++) {
+      utilities.merge(carriers.get(rank).index(), sums[rank], Double::sum);
+    }
+  }
+
+  private double computeWeight(Copy copy) {
+    double age = (ageMicros - copy.getPriorityStartMicros()) / HALF_WEIGHT_MICROS;
+    return (copy.isUrgent() ? 1 : ROUTINE_WEIGHT) / (1 + age * age * age * age);
+  }
+}

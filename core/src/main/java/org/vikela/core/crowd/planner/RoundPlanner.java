@@ -1,0 +1,181 @@
+package org.vikela.core.crowd.planner;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.crowd.beacon.Assignment;
+import org.vikela.core.crowd.beacon.Attendee;
+import org.vikela.core.crowd.beacon.CrowdHeader;
+import org.vikela.core.crowd.beacon.Schedule;
+import org.vikela.core.crowd.presence.CrowdContext;
+import org.vikela.core.crowd.presence.Directory;
+import org.vikela.core.crowd.presence.Election;
+import org.vikela.core.crowd.presence.RoundClock;
+import org.vikela.core.crowd.transfer.ReceiptBroadcast;
+import org.vikela.core.crowd.transfer.TitleCatalog;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Parameter;
+
+/**
+ * Fills one round of the channel. A device is assigned again only after it has reported, so one
+ * that dies costs a single assignment. The coordinator is not in its own directory and never sends,
+ * so its death costs a single round.
+ */
+public final class RoundPlanner {
+  /** A segment with fewer receivers goes by unicast, which is about five times as fast. */
+  private static final Parameter MIN_BROADCAST_RECEIVERS =
+      new Parameter("crowd.min_broadcast_receivers", 5, 1, 1e9);
+
+  private static final Parameter RECEIPTS =
+      Parameter.createSwitch("crowd.broadcast_receipts", true);
+  public static final List<Parameter> PARAMETERS = List.of(MIN_BROADCAST_RECEIVERS, RECEIPTS);
+
+  private static final double ROUND_SECONDS = (double) CrowdHeader.ROUND_MICROS / Micros.SECOND;
+
+  /** The rest of the channel is left to notes and control. */
+  private static final double CHANNEL_SHARE = 0.95;
+
+  private static final int MIN_RECEIPT_COUNT = 64;
+  private static final int GROWTH_ROUNDS = 2;
+  private static final double MIN_GROWTH_SHARE = 0.01;
+
+  /** In a crowd that never stops growing, broadcasts start with this term. */
+  private static final int MAX_GROWING_TERMS = 3;
+
+  private final CrowdContext context;
+  private final Directory directory;
+  private final TitleCatalog catalog;
+  private final AssignmentLog log;
+  private double lastRoundSeconds;
+  private long lastWindowMicros = Long.MIN_VALUE / 2;
+
+  public RoundPlanner(
+      CrowdContext context, Directory directory, TitleCatalog catalog, AssignmentLog log) {
+    this.context = context;
+    this.directory = directory;
+    this.catalog = catalog;
+    this.log = log;
+  }
+
+  /** Returns the schedule to announce in the window that opens at {@code windowMicros}. */
+  public Schedule planRound(long windowMicros, Election election) {
+    List<Attendee> attendees = new ArrayList<>(directory.getAttendees());
+    attendees.removeIf(
+        attendee ->
+            Directory.countRoundsSince(attendee, windowMicros)
+                > attendee.status().intervalRounds() + 1);
+    RoundState round =
+        new RoundState(
+            listUnreportedDevices(),
+            election.getTerm().number() < MAX_GROWING_TERMS && isGrowing(attendees, windowMicros),
+            context.kernel().getPolicies().getValue(MIN_BROADCAST_RECEIVERS));
+    // Only a device that was heard in the last window is known to be present.
+    List<Attendee> present = new ArrayList<>(attendees);
+    present.removeIf(
+        attendee ->
+            Directory.countRoundsSince(attendee, windowMicros) > 1 || !round.isAvailable(attendee));
+    // A long interval means a long stay, and so a complete directory.
+    present.sort(Comparator.comparingInt(attendee -> -attendee.status().intervalRounds()));
+    int deputy = present.isEmpty() ? context.getOwnIndex() : present.get(0).getIndex();
+    int scanner =
+        present.isEmpty()
+            ? deputy
+            : present.get(context.kernel().getRandom().nextInt(present.size())).getIndex();
+    if (election.isHandoverDue()) {
+      round.assignedDevices().add(deputy);
+    }
+    return new Schedule(
+        deputy,
+        election.isHandoverDue(),
+        scanner,
+        fillRound(round, attendees, present, windowMicros));
+  }
+
+  private List<Assignment> fillRound(
+      RoundState round, List<Attendee> attendees, List<Attendee> present, long windowMicros) {
+    double backlogSeconds = estimateBacklogSeconds(attendees, windowMicros);
+    lastWindowMicros = windowMicros;
+    lastRoundSeconds = 0;
+    List<Assignment> assignments = new ArrayList<>();
+    if (backlogSeconds >= ROUND_SECONDS) {
+      return assignments;
+    }
+    Proposal proposal = proposeReceipts(round, present);
+    TransferQueue queue = new TransferQueue(catalog, context.membership(), round, attendees, log);
+    proposal = proposal != null ? proposal : queue.pollProposal(windowMicros);
+    while (proposal != null
+        && backlogSeconds + lastRoundSeconds < ROUND_SECONDS
+        && assignments.size() < Schedule.MAX_ASSIGNMENTS) {
+      assignments.add(
+          proposal.assignment().withOffset((int) Math.round(backlogSeconds + lastRoundSeconds)));
+      lastRoundSeconds += proposal.seconds() / CHANNEL_SHARE;
+      proposal = queue.pollProposal(windowMicros);
+    }
+    return assignments;
+  }
+
+  /**
+   * Returns the airtime that earlier assignments will still need when this round's start: what
+   * devices reported in the last window, plus what was announced in it, less the time until then.
+   */
+  private double estimateBacklogSeconds(List<Attendee> attendees, long windowMicros) {
+    double reportedSeconds = 0;
+    for (Attendee attendee : attendees) {
+      int missedRounds = Math.max(0, Directory.countRoundsSince(attendee, windowMicros) - 1);
+      reportedSeconds +=
+          Math.max(0, attendee.status().backlogSeconds() - missedRounds * ROUND_SECONDS);
+    }
+    double delaySeconds =
+        (double) RoundClock.getTransferDelayMicros(context.getRadio()) / Micros.SECOND;
+    boolean plannedLastRound = windowMicros - lastWindowMicros < 3 * CrowdHeader.ROUND_MICROS / 2;
+    double carriedSeconds = Math.max(0, reportedSeconds / CHANNEL_SHARE - delaySeconds);
+    return Math.max(0, carriedSeconds + (plannedLastRound ? lastRoundSeconds - ROUND_SECONDS : 0));
+  }
+
+  private @Nullable Proposal proposeReceipts(RoundState round, List<Attendee> present) {
+    Attendee sender =
+        present.stream()
+            .filter(attendee -> attendee.status().receiptCount() >= MIN_RECEIPT_COUNT)
+            .max(Comparator.comparingInt(attendee -> attendee.status().receiptCount()))
+            .orElse(null);
+    if (sender == null
+        || round.growing()
+        || context.getRadio().channel().broadcastNeedsLink()
+        || !context.kernel().getPolicies().isEnabled(RECEIPTS)) {
+      return null;
+    }
+    round.assignedDevices().add(sender.getIndex());
+    return new Proposal(
+        new Assignment(Assignment.Kind.RECEIPTS, 0, sender.getIndex(), 0, 0),
+        ReceiptBroadcast.getMaxSeconds(context.getRadio()),
+        0);
+  }
+
+  private Set<Integer> listUnreportedDevices() {
+    Set<Integer> devices = new HashSet<>();
+    for (AssignmentLog.Entry entry : log.getEntries()) {
+      for (int index : entry.assignment().listParticipants()) {
+        Attendee attendee = directory.findAttendee(index);
+        if (attendee != null
+            && attendee.getHeardMicros() < entry.windowMicros() + CrowdHeader.ROUND_MICROS / 2) {
+          devices.add(index);
+        }
+      }
+    }
+    return devices;
+  }
+
+  private static boolean isGrowing(List<Attendee> attendees, long windowMicros) {
+    long newcomerCount =
+        attendees.stream()
+            .filter(
+                attendee ->
+                    attendee.status().newcomer()
+                        && Directory.countRoundsSince(attendee, windowMicros) <= GROWTH_ROUNDS)
+            .count();
+    return newcomerCount > MIN_GROWTH_SHARE * attendees.size();
+  }
+}

@@ -1,0 +1,196 @@
+package org.vikela.core.crowd.planner;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.crowd.beacon.Assignment;
+import org.vikela.core.crowd.beacon.Attendee;
+import org.vikela.core.crowd.beacon.CrowdHeader;
+import org.vikela.core.crowd.beacon.Interest;
+import org.vikela.core.crowd.transfer.Segments;
+import org.vikela.core.discovery.EnergyUse;
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.Micros;
+
+/** The holders of one title and the claims on it, and the best next transfer for them. */
+final class TitleDemand {
+  /** Multiplies the value of a title that only one village is known to have. */
+  private static final double CONFINED_FACTOR = 3;
+
+  /** While broadcasts wait for late arrivals, unicast makes up to this many senders. */
+  private static final int TARGET_SENDER_COUNT = 3;
+
+  /** A burst is assumed to have ended this long after the window that announced it. */
+  private static final long MAX_BURST_END_MICROS = 3 * CrowdHeader.ROUND_MICROS - Micros.SECOND;
+
+  private final int titleTag;
+  private final Segments segments;
+  private final List<Attendee> holders = new ArrayList<>();
+  private final List<Claim> claims = new ArrayList<>();
+  private final Set<Integer> servedVillages = new HashSet<>();
+  private boolean confined = true;
+
+  TitleDemand(int titleTag, Segments segments) {
+    this.titleTag = titleTag;
+    this.segments = segments;
+  }
+
+  void addHolder(Attendee holder, boolean confinedToVillage) {
+    holders.add(holder);
+    servedVillages.add(holder.getVillage());
+    confined &= confinedToVillage;
+  }
+
+  void addInterest(Attendee attendee, Interest interest) {
+    claims.add(new Claim(attendee, interest, segments.getCount()));
+  }
+
+  /** Removes from the claims what {@code entry} delivers and their beacons do not yet reflect. */
+  void applyAssignment(AssignmentLog.Entry entry, Membership membership) {
+    Assignment assignment = entry.assignment();
+    if (assignment.kind() == Assignment.Kind.SEGMENT) {
+      for (Claim claim : claims) {
+        if (claim.canReceiveBroadcast()
+            && claim.getAttendee().getHeardMicros() < entry.windowMicros() + MAX_BURST_END_MICROS) {
+          claim.getSegments().clear(assignment.target());
+        }
+      }
+      return;
+    }
+    Member receiver = membership.findMember(assignment.target());
+    if (receiver != null) {
+      confined &= !servedVillages.add(receiver.villageIndex());
+    }
+  }
+
+  /** Leaves the requests, and one other claim of each village that lacks the title, their value. */
+  void devalueDuplicateClaims() {
+    claims.removeIf(claim -> claim.getSegments().isEmpty());
+    claims.sort(Comparator.comparingDouble(claim -> -claim.getSegmentValue()));
+    Set<Integer> villages = new HashSet<>(servedVillages);
+    for (Claim claim : claims) {
+      if (!villages.add(claim.getAttendee().getVillage())) {
+        claim.markVillageServed();
+      }
+    }
+  }
+
+  @Nullable Proposal proposeTransfer(RoundState round) {
+    if (holders.isEmpty() || claims.isEmpty()) {
+      return null;
+    }
+    double[] values = computeBroadcastValues(round.minBroadcastReceivers());
+    int bestSegment = 0;
+    int segmentCount = 0;
+    for (int segment = 0; segment < values.length; segment++) {
+      segmentCount += values[segment] > 0 ? 1 : 0;
+      bestSegment = values[segment] > values[bestSegment] ? segment : bestSegment;
+    }
+    if (segmentCount == 0) {
+      return proposeUnicast(round, Comparator.comparingDouble(Claim::getSegmentValue), 0);
+    }
+    double valuePerSecond = values[bestSegment] / segments.getBroadcastSeconds();
+    Proposal seeding =
+        isSenderNeeded(round, segmentCount)
+            ? proposeUnicast(
+                round,
+                Comparator.comparingInt(claim -> getRequestJoules(claim.getAttendee())),
+                valuePerSecond)
+            : null;
+    return seeding != null || round.growing()
+        ? seeding
+        : proposeBroadcast(round, bestSegment, valuePerSecond);
+  }
+
+  /** Returns the value of broadcasting each segment, or 0 if it has too few receivers. */
+  private double[] computeBroadcastValues(double minReceivers) {
+    if (claims.size() < minReceivers || !segments.isBroadcastPossible()) {
+      return new double[0];
+    }
+    double[] values = new double[segments.getCount()];
+    int[] counts = new int[values.length];
+    for (Claim claim : claims) {
+      if (claim.canReceiveBroadcast() && claim.isEssential()) {
+        double value = claim.getSegmentValue();
+        claim.getSegments().stream()
+            .forEach(
+                segment -> {
+                  values[segment] += value;
+                  counts[segment]++;
+                });
+      }
+    }
+    Arrays.setAll(values, segment -> counts[segment] < minReceivers ? 0 : values[segment]);
+    return values;
+  }
+
+  private boolean isSenderNeeded(RoundState round, int segmentCount) {
+    double requiredJoules =
+        segmentCount * segments.getBroadcastSeconds() * segments.radio().power().transmitWatts();
+    return (round.growing() && holders.size() < Math.min(segmentCount, TARGET_SENDER_COUNT))
+        || holders.stream().mapToInt(TitleDemand::getRequestJoules).sum() < requiredJoules;
+  }
+
+  private @Nullable Proposal proposeBroadcast(
+      RoundState round, int segment, double valuePerSecond) {
+    double seconds = segments.getBroadcastSeconds();
+    Attendee sender = selectSender(round, seconds, EnergyUse.REQUESTED_FILES);
+    return sender == null
+        ? null
+        : createProposal(Assignment.Kind.SEGMENT, sender, segment, seconds, valuePerSecond);
+  }
+
+  private @Nullable Proposal proposeUnicast(
+      RoundState round, Comparator<Claim> order, double addedValuePerSecond) {
+    Claim claim =
+        claims.stream()
+            .filter(candidate -> round.isAvailable(candidate.getAttendee()))
+            .max(order)
+            .orElse(null);
+    if (claim == null) {
+      return null;
+    }
+    double seconds = claim.getSegments().cardinality() * segments.getUnicastSeconds();
+    Attendee sender = selectSender(round, seconds, claim.getUse());
+    double valuePerSecond =
+        claim.getSegmentValue() / segments.getUnicastSeconds() + addedValuePerSecond;
+    return sender == null
+        ? null
+        : createProposal(
+            Assignment.Kind.UNICAST,
+            sender,
+            claim.getAttendee().getIndex(),
+            seconds,
+            valuePerSecond);
+  }
+
+  /** Returns the available holder with the most energy, so that senders rotate as they spend it. */
+  private @Nullable Attendee selectSender(RoundState round, double seconds, EnergyUse use) {
+    double bestJoules = seconds * segments.radio().power().transmitWatts();
+    Attendee best = null;
+    for (Attendee holder : holders) {
+      if (holder.status().getSpareJoules(use) > bestJoules && round.isAvailable(holder)) {
+        best = holder;
+        bestJoules = holder.status().getSpareJoules(use);
+      }
+    }
+    return best;
+  }
+
+  private Proposal createProposal(
+      Assignment.Kind kind, Attendee sender, int target, double seconds, double valuePerSecond) {
+    return new Proposal(
+        new Assignment(kind, 0, sender.getIndex(), titleTag, target),
+        seconds,
+        valuePerSecond * (confined ? CONFINED_FACTOR : 1));
+  }
+
+  private static int getRequestJoules(Attendee attendee) {
+    return attendee.status().getSpareJoules(EnergyUse.REQUESTED_FILES);
+  }
+}

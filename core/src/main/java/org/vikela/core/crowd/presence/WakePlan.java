@@ -1,0 +1,68 @@
+package org.vikela.core.crowd.presence;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.vikela.core.crowd.beacon.CrowdHeader;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.platform.RadioCommand;
+import org.vikela.core.platform.WakeCycle;
+
+/** The radio schedule in a crowd: the shared window, and single wakes for everything else. */
+public final class WakePlan {
+  /** No beacon is sent this near to an edge of the window, which covers clock error. */
+  private static final long GUARD_MICROS = 40 * Micros.MILLISECOND;
+
+  public static final long REPEAT_FILTER_MICROS = CrowdHeader.ROUND_MICROS / 2;
+
+  private final CrowdContext context;
+  private final RoundClock clock;
+  private final List<WakeCycle> singleWakes = new ArrayList<>();
+
+  public WakePlan(CrowdContext context, RoundClock clock) {
+    this.context = context;
+    this.clock = clock;
+  }
+
+  /** Returns a cycle that listens once, from {@code startMicros} until {@code endMicros}. */
+  public static WakeCycle createListening(long startMicros, long endMicros) {
+    long durationMicros = endMicros - startMicros;
+    return new WakeCycle(
+        startMicros, endMicros, 2.0 * durationMicros, durationMicros, WakeCycle.BeaconTrain.NONE);
+  }
+
+  public void addWake(WakeCycle wake) {
+    singleWakes.add(wake);
+    applySchedule();
+  }
+
+  public void removeWake(WakeCycle wake) {
+    singleWakes.remove(wake);
+    applySchedule();
+  }
+
+  /**
+   * Sends {@code count} beacons at a random phase of the window that opens at {@code windowMicros}.
+   */
+  public void addBeacons(long windowMicros, int count) {
+    long spacingMicros = (RoundClock.WINDOW_MICROS - 2 * GUARD_MICROS) / count;
+    long offsetMicros = GUARD_MICROS + context.kernel().getRandom().nextLong(spacingMicros);
+    addWake(
+        new WakeCycle(
+            windowMicros,
+            windowMicros + RoundClock.WINDOW_MICROS,
+            (double) CrowdHeader.ROUND_MICROS,
+            0,
+            new WakeCycle.BeaconTrain(count, offsetMicros, spacingMicros)));
+  }
+
+  /** Overrides the listening policy's schedule. */
+  public void applySchedule() {
+    singleWakes.removeIf(wake -> wake.endMicros() <= context.getNowMicros());
+    List<WakeCycle> cycles = new ArrayList<>(singleWakes);
+    cycles.add(clock.createListeningCycle());
+    context
+        .sessions()
+        .getRadioPlan()
+        .setOverride(new RadioCommand.SetSchedule(cycles, REPEAT_FILTER_MICROS));
+  }
+}

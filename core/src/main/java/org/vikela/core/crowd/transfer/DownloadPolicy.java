@@ -1,0 +1,158 @@
+package org.vikela.core.crowd.transfer;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.cache.Placement;
+import org.vikela.core.crowd.beacon.Attendee;
+import org.vikela.core.crowd.beacon.Interest;
+import org.vikela.core.crowd.beacon.TitleTags;
+import org.vikela.core.crowd.presence.CrowdContext;
+import org.vikela.core.discovery.EnergyUse;
+import org.vikela.core.file.model.FileInterest;
+import org.vikela.core.kernel.Parameter;
+
+/**
+ * Decides which titles this device receives in a crowd. Its own requests always qualify. Any other
+ * title goes to a few attendees of each village, who pass it on at home for less energy.
+ */
+public final class DownloadPolicy {
+  /** How many attendees of a village receive a title that none of them requested. */
+  public static final Parameter COPIES_PER_VILLAGE =
+      new Parameter("crowd.copies_per_village", 3, 0, 1_000);
+
+  private static final int REQUEST_WEIGHT = 8;
+  private static final int OPEN_DEMAND_WEIGHT = 8;
+  private static final int PAST_REQUESTER_WEIGHT = 2;
+
+  private final CrowdContext context;
+  private final TitleCatalog catalog;
+  private final double copiesPerVillage;
+  private final List<Attendee> residents = new ArrayList<>();
+  private double requestJoules;
+
+  public DownloadPolicy(CrowdContext context, TitleCatalog catalog) {
+    this.context = context;
+    this.catalog = catalog;
+    copiesPerVillage = context.kernel().getPolicies().getValue(COPIES_PER_VILLAGE);
+  }
+
+  /** Returns what {@code use} may spend without taking the energy for this device's requests. */
+  public double getSpareJoules(EnergyUse use) {
+    double unreservedJoules =
+        context.budget().getFileJoules(EnergyUse.REQUESTED_FILES) - requestJoules;
+    return Math.max(0, Math.min(context.budget().getFileJoules(use), unreservedJoules));
+  }
+
+  TitleCatalog getCatalog() {
+    return catalog;
+  }
+
+  /** Returns the interests in own requests and in {@code offeredTags}, the most valuable first. */
+  List<Interest> listInterests(
+      Collection<Attendee> attendees, Set<Integer> offeredTags, int limit) {
+    int village = context.membership().getSelf().villageIndex();
+    residents.clear();
+    attendees.stream().filter(attendee -> attendee.getVillage() == village).forEach(residents::add);
+    requestJoules = 0;
+    List<Interest> interests = new ArrayList<>();
+    for (FileInterest candidate :
+        catalog
+            .blocks()
+            .listInterests(limit, key -> isCandidate(TitleTags.toTag(key), offeredTags))) {
+      TitleCatalog.Entry title = catalog.findTitle(TitleTags.toTag(candidate.key()));
+      Interest interest = title == null ? null : createInterest(title, candidate);
+      if (title != null && interest != null) {
+        interests.add(interest);
+        boolean reserved =
+            interest.use() == EnergyUse.REQUESTED_FILES
+                && offeredTags.contains(interest.titleTag());
+        requestJoules +=
+            reserved ? computeJoules(title, candidate.missingBytes(), interest.unicastOnly()) : 0;
+      }
+    }
+    return interests;
+  }
+
+  boolean shouldReceiveSegment(TitleCatalog.Entry title, int segment) {
+    FileInterest candidate = catalog.blocks().findInterest(title.key());
+    Interest interest = candidate == null ? null : createInterest(title, candidate);
+    return interest != null
+        && !interest.unicastOnly()
+        && (interest.use() == EnergyUse.REQUESTED_FILES
+            || candidate.missingBytes() < title.segments().layout().sizeBytes()
+            || isVillageReceiver(title))
+        && listMissingSegments(title).get(segment);
+  }
+
+  private boolean isCandidate(int titleTag, Set<Integer> offeredTags) {
+    TitleCatalog.Entry title = offeredTags.contains(titleTag) ? catalog.findTitle(titleTag) : null;
+    return title != null && isVillageReceiver(title);
+  }
+
+  /** Returns whether few residents with enough energy precede this device in the title's order. */
+  private boolean isVillageReceiver(TitleCatalog.Entry title) {
+    double ownRank = Placement.getRank(title.key(), context.getOwnIndex());
+    double joules =
+        computeJoules(
+            title, title.segments().layout().sizeBytes(), !title.segments().isBroadcastPossible());
+    int earlierCount = 0;
+    for (int index = 0; index < residents.size() && earlierCount < copiesPerVillage; index++) {
+      Attendee resident = residents.get(index);
+      if (Placement.getRank(title.key(), resident.getIndex()) < ownRank
+          && resident.status().getSpareJoules(EnergyUse.CUSTODY) >= joules) {
+        earlierCount++;
+      }
+    }
+    return earlierCount < copiesPerVillage;
+  }
+
+  /** Returns null if this device cannot afford the title. */
+  private @Nullable Interest createInterest(TitleCatalog.Entry title, FileInterest candidate) {
+    EnergyUse use = candidate.use();
+    double spareJoules =
+        use == EnergyUse.REQUESTED_FILES
+            ? context.budget().getFileJoules(use)
+            : getSpareJoules(use);
+    BitSet missing = listMissingSegments(title);
+    if (missing.isEmpty() || spareJoules < computeJoules(title, candidate.missingBytes(), true)) {
+      return null;
+    }
+    int firstSegment = missing.nextSetBit(0);
+    return new Interest(
+        TitleTags.toTag(title.key()),
+        use,
+        computeWeight(candidate),
+        !title.segments().isBroadcastPossible()
+            || spareJoules < computeJoules(title, candidate.missingBytes(), false),
+        firstSegment,
+        missing.nextClearBit(firstSegment) - firstSegment);
+  }
+
+  private BitSet listMissingSegments(TitleCatalog.Entry title) {
+    return title.segments().listSegments(catalog.blocks().listMissingBlocks(title.key()));
+  }
+
+  private double computeJoules(TitleCatalog.Entry title, long missingBytes, boolean unicast) {
+    Segments segments = title.segments();
+    double segmentSeconds = unicast ? segments.getUnicastSeconds() : segments.getBroadcastSeconds();
+    double segmentCount =
+        (double) missingBytes / segments.layout().sizeBytes() * segments.getCount();
+    return segmentCount * segmentSeconds * context.getRadio().power().receiveWatts();
+  }
+
+  /** The first copy in a village also serves the village's other and future requests. */
+  private static int computeWeight(FileInterest interest) {
+    int weight = interest.use() == EnergyUse.REQUESTED_FILES ? REQUEST_WEIGHT : 0;
+    if (interest.absentFromVillage()) {
+      weight +=
+          1
+              + PAST_REQUESTER_WEIGHT * interest.requesterCount()
+              + (interest.openDemand() ? OPEN_DEMAND_WEIGHT : 0);
+    }
+    return Math.min(Interest.MAX_WEIGHT, weight);
+  }
+}

@@ -51,6 +51,14 @@ class CustodyTest {
         .toList();
   }
 
+  private List<TestDevice> sortByRank(TestFile file) {
+    return otherVillage.stream()
+        .sorted(
+            Comparator.comparingDouble(
+                device -> Placement.getRank(file.id().word0(), device.getIndex())))
+        .toList();
+  }
+
   private void runCrossedSessions() {
     for (int index = 0; index < otherVillage.size(); index++) {
       network
@@ -90,12 +98,7 @@ class CustodyTest {
   void giverKeepsCustodyUntilTheTakerHasCommitted() {
     for (int boundaryIndex : List.of(0, 1, -1)) {
       TestFile file = fixture.publishFile(publisher, 1_000);
-      List<TestDevice> byRank =
-          otherVillage.stream()
-              .sorted(
-                  Comparator.comparingDouble(
-                      device -> Placement.getRank(file.id().word0(), device.getIndex())))
-              .toList();
+      List<TestDevice> byRank = sortByRank(file);
       TestDevice taker = byRank.get(0);
       TestDevice giver = byRank.get(1);
       network.runSessions(publisher, giver, taker);
@@ -116,7 +119,7 @@ class CustodyTest {
     Map<TestDevice, MemoryStore> snapshots = new LinkedHashMap<>();
     otherVillage.forEach(device -> snapshots.put(device, device.getStore().takeSnapshot()));
     runCrossedSessions();
-    TestDevice custodian = listCustodians(file).get(0);
+    TestDevice custodian = sortByRank(file).get(0);
 
     snapshots.remove(custodian);
     snapshots.forEach(TestDevice::restoreDisk);

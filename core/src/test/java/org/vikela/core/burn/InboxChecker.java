@@ -67,6 +67,7 @@ final class InboxChecker {
             : entry.sequence() == previous + 1,
         "a sequence was skipped without a gap",
         device,
+        String.valueOf(previous),
         entry);
   }
 

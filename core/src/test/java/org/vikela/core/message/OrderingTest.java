@@ -66,6 +66,19 @@ class OrderingTest extends NoteFixture {
   }
 
   @Test
+  void noteWithExpiredPredecessorsDoesNotOvertakeHeldBackNote() {
+    sendNoteWithoutSpareTokens("lost", Micros.HOUR);
+    sendNote("held back", Micros.HOUR);
+    network.runSessions(sender, carrier, destination);
+    destination.crash();
+    network.runFor(2 * Micros.HOUR);
+    destination.boot();
+    sendNote("third");
+    network.runSessions(sender, destination);
+    assertThat(readTexts(destination)).containsExactly(TestApp.GAP, "held back", "third");
+  }
+
+  @Test
   void longRunOfExpiredNotesIsOneGap() {
     int lostCount = InboxEntry.MAX_SEPARATE_GAPS + 1;
     for (int index = 0; index < lostCount; index++) {

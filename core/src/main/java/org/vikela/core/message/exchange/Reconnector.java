@@ -23,6 +23,8 @@ final class Reconnector {
   /** With more neighbors than this, only the destination of an urgent note is worth a session. */
   private static final int MAX_GROUP_SIZE = 12;
 
+  private static final int MAX_RECENT_IDS = 8_192;
+
   private final Kernel kernel;
   private final Sessions sessions;
   private final Timers.Timer timer;
@@ -33,6 +35,11 @@ final class Reconnector {
   private final Set<Integer> sources = new HashSet<>();
   private boolean carriersNeeded;
 
+  /** Each note reopens sessions once, so that one that circles among neighbors comes to rest. */
+  private final Map<Long, Boolean> urgencyByRecentId = new HashMap<>();
+
+  private long lastCopyMicros;
+
   Reconnector(Kernel kernel, Sessions sessions) {
     this.kernel = kernel;
     this.sessions = sessions;
@@ -41,6 +48,15 @@ final class Reconnector {
 
   /** An urgent or newly sent note is worth a session with any neighbor, as a possible carrier. */
   void onCopyAvailable(Copy copy, int sourceIndex) {
+    long nowMicros = kernel.getClock().getAgeMicros();
+    if (nowMicros - lastCopyMicros > RECENT_MICROS || urgencyByRecentId.size() > MAX_RECENT_IDS) {
+      urgencyByRecentId.clear();
+    }
+    lastCopyMicros = nowMicros;
+    Boolean wasUrgent = urgencyByRecentId.put(copy.getMessageId(), copy.isUrgent());
+    if (wasUrgent != null && (wasUrgent || !copy.isUrgent())) {
+      return;
+    }
     carriersNeeded |= copy.isUrgent() || sourceIndex == Rumor.NO_PEER;
     sources.add(sourceIndex);
     addTarget(copy.getDestination(), copy.isUrgent());

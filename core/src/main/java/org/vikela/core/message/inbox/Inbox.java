@@ -109,6 +109,10 @@ public final class Inbox {
     ArrivedNote note = new ArrivedNote(sealed.getMessageId(), header, createdMicros, digest);
     if (isReleasable(note, nextSequence)) {
       log.saveContent(header, plaintext);
+      // This note proves that every missing predecessor has expired, even if the held ones cannot.
+      while (waiting != null && waiting.lowerKey(header.sequence()) != null) {
+        nextSequence = appendFirst(waiting, nextSequence);
+      }
       nextSequence = append(note, nextSequence);
     } else if (heldBackIds.size() < MAX_HELD_BACK) {
       log.saveContent(header, plaintext);
@@ -140,11 +144,15 @@ public final class Inbox {
         gapTimer.scheduleAtAge(nextReleaseMicros);
         return;
       }
-      waiting.pollFirstEntry();
-      deleteHeldBack(note);
-      nextSequence = append(note, nextSequence);
+      nextSequence = appendFirst(waiting, nextSequence);
     }
     heldBack.remove(stream);
+  }
+
+  private long appendFirst(TreeMap<Long, ArrivedNote> waiting, long nextSequence) {
+    ArrivedNote note = waiting.pollFirstEntry().getValue();
+    deleteHeldBack(note);
+    return append(note, nextSequence);
   }
 
   private boolean isReleasable(ArrivedNote note, long nextSequence) {

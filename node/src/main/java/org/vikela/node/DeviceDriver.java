@@ -34,6 +34,7 @@ final class DeviceDriver implements DeviceAccess, AutoCloseable {
   private final ReentrantLock lock = new ReentrantLock(true);
   private final Condition timerChanged = lock.newCondition();
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+  private final SessionTrigger sessionTrigger = new SessionTrigger();
   private Runnable commitListener = () -> {};
   private long nextTimerMicros;
 
@@ -59,7 +60,11 @@ final class DeviceDriver implements DeviceAccess, AutoCloseable {
     return query(
         services -> {
           setTimer(0);
-          return action.apply(services);
+          T result = action.apply(services);
+          if (services.kernel().getTransaction().isCommitRequired()) {
+            sessionTrigger.requestSessions(services);
+          }
+          return result;
         });
   }
 

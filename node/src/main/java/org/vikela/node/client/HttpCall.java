@@ -91,7 +91,11 @@ final class HttpCall {
   }
 
   private String readProblemDetail(int status) throws IOException {
-    String summary = connection.getURL().getAuthority() + " answered with HTTP status " + status;
+    String summary =
+        connection.getURL().getAuthority()
+            + " answered with HTTP status "
+            + status
+            + (status == HttpURLConnection.HTTP_UNAUTHORIZED ? "; check the token" : "");
     try (InputStream body = connection.getErrorStream()) {
       return body != null && "application/problem+json".equals(connection.getContentType())
           ? Json.MAPPER.readTree(body).path("detail").asText(summary)

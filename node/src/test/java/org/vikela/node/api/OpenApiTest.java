@@ -1,0 +1,125 @@
+package org.vikela.node.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.vikela.core.file.model.FileState;
+import org.vikela.core.file.model.RequestState;
+import org.vikela.core.message.api.OutboxState;
+import org.vikela.core.message.api.UndeliverableReason;
+import org.vikela.node.http.Json;
+import org.vikela.node.http.Route;
+import org.vikela.node.testing.Reply;
+import org.vikela.node.testing.TestNode;
+import org.vikela.node.testing.TestProgram;
+
+class OpenApiTest {
+  @RegisterExtension final TestProgram program = new TestProgram();
+  private TestNode clinic;
+  private JsonNode document;
+
+  @BeforeEach
+  void loadDocument() throws Exception {
+    clinic = program.startNode("clinic");
+    document =
+        new YAMLMapper()
+            .readTree(Reply.sendGet(clinic.client().getBaseUrl() + "/openapi.yaml").getBytes());
+  }
+
+  @Test
+  void describesExactlyTheRoutes() {
+    List<String> operations = new ArrayList<>();
+    document
+        .path("paths")
+        .forEachEntry(
+            (path, item) ->
+                item.forEachEntry(
+                    (method, operation) -> {
+                      if (operation.has("responses")) {
+                        operations.add(method.toUpperCase(Locale.ROOT) + " " + path);
+                      }
+                    }));
+
+    assertThat(ApiRoutes.ROUTES)
+        .map(route -> route.method() + " " + route.path())
+        .containsExactlyInAnyOrderElementsOf(operations);
+    assertThat(document.findValuesAsText("$ref"))
+        .allMatch(reference -> document.at(reference.substring(1)).isObject());
+  }
+
+  @Test
+  void listsEveryStateOfTheLibrary() {
+    Map<String, Enum<?>[]> enums =
+        Map.of(
+            "MessageState",
+            OutboxState.values(),
+            "Message/properties/reason",
+            UndeliverableReason.values(),
+            "File/properties/file_state",
+            FileState.values(),
+            "File/properties/request_state",
+            RequestState.values());
+
+    enums.forEach(
+        (pointer, constants) ->
+            assertThat(document.at("/components/schemas/" + pointer + "/enum"))
+                .map(JsonNode::asText)
+                .containsExactlyInAnyOrderElementsOf(
+                    Stream.of(constants).map(Json::formatEnum).toList()));
+  }
+
+  @Test
+  void responsesMatchTheirSchemas() throws Exception {
+    program.startNode("amina", clinic).deliverNote("clinic", "hello");
+    Map<String, String> examples =
+        Map.of(
+            "/v1/messages/{message_id}",
+            "/v1/messages/" + clinic.sendNote("juma", "hello"),
+            "/v1/files/{sha256}",
+            clinic.publishFile("a", new byte[1]));
+
+    for (Route route : ApiRoutes.ROUTES) {
+      if (route.method().equals("GET") && !route.path().matches("/metrics|.*/content")) {
+        JsonNode response =
+            resolveReference(
+                document.path("paths").path(route.path()).requiredAt("/get/responses/200"));
+        String path = examples.getOrDefault(route.path(), route.path());
+        assertMatches(
+            path,
+            clinic.client().getJson(path),
+            response.requiredAt("/content/application~1json/schema"));
+      }
+    }
+  }
+
+  private void assertMatches(String location, JsonNode value, JsonNode schemaOrReference) {
+    JsonNode schema = resolveReference(schemaOrReference);
+    if (schema.has("enum")) {
+      assertThat(schema.path("enum")).as(location).contains(value);
+      return;
+    }
+    assertThat(schema.path("type").toString())
+        .as(location)
+        .contains(value.isIntegralNumber() ? "integer" : Json.formatEnum(value.getNodeType()));
+    assertThat(schema.path("required")).as(location).allMatch(name -> value.has(name.asText()));
+    value.forEachEntry(
+        (name, field) ->
+            assertMatches(location + "." + name, field, schema.path("properties").path(name)));
+    if (value.isArray()) {
+      value.forEach(element -> assertMatches(location + "[]", element, schema.path("items")));
+    }
+  }
+
+  private JsonNode resolveReference(JsonNode node) {
+    return node.has("$ref") ? document.requiredAt(node.path("$ref").asText().substring(1)) : node;
+  }
+}

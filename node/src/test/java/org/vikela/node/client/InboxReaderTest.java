@@ -1,0 +1,130 @@
+package org.vikela.node.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.vikela.node.host.DaemonThreads;
+import org.vikela.node.http.Json;
+import org.vikela.node.testing.TestNode;
+import org.vikela.node.testing.TestProgram;
+
+class InboxReaderTest {
+  @RegisterExtension final TestProgram program = new TestProgram();
+  private final BlockingQueue<Integer> failureStatuses = new LinkedBlockingQueue<>();
+  private final List<String> attemptKeys = new CopyOnWriteArrayList<>();
+  private final List<String> acceptedTexts = new CopyOnWriteArrayList<>();
+  private final Retrier retrier = new Retrier(Duration.ofMillis(1), message -> {});
+  private HttpServer receiver;
+  private TestNode amina;
+  private TestNode clinic;
+
+  @BeforeEach
+  void startServers() throws IOException {
+    receiver = HttpServer.create(TestProgram.FREE_PORT, 0);
+    receiver.createContext(
+        "/",
+        exchange -> {
+          JsonNode entry = Json.MAPPER.readTree(exchange.getRequestBody());
+          attemptKeys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+          int status = Objects.requireNonNullElse(failureStatuses.poll(), 204);
+          if (status == 204) {
+            acceptedTexts.add(new String(entry.path("body_base64").binaryValue(), UTF_8));
+          }
+          exchange.sendResponseHeaders(status, -1);
+        });
+    receiver.start();
+    amina = program.startNode("amina");
+    clinic = program.startNode("clinic", amina);
+    amina.sendNote("clinic", "one");
+    amina.deliverNote("clinic", "two");
+  }
+
+  @AfterEach
+  void stopReceiver() {
+    receiver.stop(0);
+  }
+
+  @Test
+  void retriesWithOneKeyAndNeverSkipsARefusedEntry() throws Exception {
+    failureStatuses.addAll(List.of(503, 429, 204, 400));
+    assertThatThrownBy(() -> createReader(clinic).readAvailable())
+        .hasMessageContainingAll("entry 2", "400");
+
+    createReader(clinic).readAvailable();
+    createReader(clinic).readAvailable();
+
+    assertThat(acceptedTexts).containsExactly("one", "two");
+    assertThat(attemptKeys).map(attemptKeys::indexOf).containsExactly(0, 0, 0, 3, 3);
+  }
+
+  @Test
+  void followsEntriesAsTheyArrive() throws Exception {
+    ExecutorService executor = Executors.newSingleThreadExecutor(new DaemonThreads("follower"));
+    executor.submit(
+        () -> {
+          createReader(clinic).followInbox(retrier);
+          return null;
+        });
+    try {
+      await().until(() -> acceptedTexts.size() == 2);
+      amina.sendNote("clinic", "three");
+      await().untilAsserted(() -> assertThat(acceptedTexts).containsExactly("one", "two", "three"));
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  @Test
+  void forwardsEntriesThatReuseIndexesAfterAWipe() throws Exception {
+    createReader(clinic).readAvailable();
+    clinic.stopNode();
+    program.getDataDirectory("clinic").deleteStore();
+    String refusedId = amina.sendNote("clinic", "for the old incarnation");
+    clinic = program.startNode("clinic", amina);
+    amina.waitForState("/v1/messages/" + refusedId, "undeliverable");
+    amina.deliverNote("clinic", "three");
+
+    createReader(clinic).readAvailable();
+
+    assertThat(acceptedTexts).containsExactly("one", "two", "three");
+  }
+
+  @Test
+  void refusesTheCursorOfAnotherDevice() throws Exception {
+    createReader(clinic).readAvailable();
+
+    assertThatThrownBy(() -> createReader(amina).readAvailable())
+        .hasMessageContaining("cursor of device 'clinic'");
+  }
+
+  private InboxReader createReader(TestNode node) throws IOException {
+    Webhook webhook =
+        new Webhook(
+            URI.create("http://127.0.0.1:" + receiver.getAddress().getPort() + "/"),
+            Map.of(),
+            retrier);
+    return new InboxReader(
+        node.client(),
+        new InboxCursor(program.getDirectory().resolve("cursor"), 0),
+        webhook::postEntry);
+  }
+}

@@ -1,0 +1,215 @@
+package org.vikela.node.odk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.IntStream;
+import javax.xml.parsers.DocumentBuilderFactory;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.vikela.node.testing.Reply;
+import org.vikela.node.testing.TestNode;
+import org.vikela.node.testing.TestProgram;
+import org.w3c.dom.NodeList;
+
+/** Follows OpenRosa's HTTP, Form List, Form Submission and Metadata specifications. */
+class OpenRosaTest {
+  private static final String LIST = "http://openrosa.org/xforms/xformsList";
+  private static final String MANIFEST = "http://openrosa.org/xforms/xformsManifest";
+  private static final String RESPONSE = "http://openrosa.org/http/response";
+  private static final String FORM =
+      """
+      <h:html xmlns="http://www.w3.org/2002/xforms" xmlns:h="http://www.w3.org/1999/xhtml">
+        <h:head><h:title>Fièvre &amp; &lt;cough></h:title>
+          <model><instance><data %s><meta><instanceID/></meta></data></instance></model>
+        </h:head><h:body/>
+      </h:html>""";
+  private static final String INSTANCE =
+      """
+      <data id="referral" xmlns:orx="http://openrosa.org/xforms"><name>Zoë</name>
+        <vikela_priority>urgent</vikela_priority>
+        <orx:meta><orx:instanceID> uuid:1 </orx:instanceID></orx:meta>
+      </data>""";
+  private static final String FORM_PART = createPart("xml_submission_file", "text/xml", INSTANCE);
+  private static final String END = "--boundary--\r\n";
+
+  @RegisterExtension final TestProgram program = new TestProgram();
+  private TestNode amina;
+
+  @BeforeEach
+  void startNode() throws IOException {
+    amina = program.startNode("amina");
+  }
+
+  @Test
+  void formAndMediaPublishedElsewhereAreFetchedListedAndDownloaded() throws Exception {
+    TestNode clinic = program.startNode("clinic", amina);
+    byte[] form = FORM.formatted("id='referral' version='3'").getBytes(UTF_8);
+    byte[] media = "name,label".getBytes(UTF_8);
+    clinic.publishFile("referral-media/villages.csv", media);
+    clinic.publishFile("referral-media/../escape.csv", new byte[1]);
+    clinic.publishFile("referral.xml", form);
+    clinic.publishFile("other.xml", "not XML".getBytes(UTF_8));
+    await().until(() -> listForms(amina, "").getText().contains("manifestUrl"));
+
+    Reply list = listForms(amina, "deviceID=collect%3A1");
+
+    assertHeaders(list, 200);
+    assertThat(list.getHeader("Content-Type")).isEqualTo("text/xml; charset=utf-8");
+    assertThat(readTexts(list, LIST, "formID")).containsExactly("referral");
+    assertThat(readTexts(list, LIST, "name")).containsExactly("Fièvre & <cough>");
+    assertThat(readTexts(list, LIST, "version")).containsExactly("3");
+    assertDownload(list, LIST, form);
+    Reply manifest = Reply.sendGet(readTexts(list, LIST, "manifestUrl").get(0));
+    assertThat(readTexts(manifest, MANIFEST, "filename")).containsExactly("villages.csv");
+    assertDownload(manifest, MANIFEST, media);
+  }
+
+  @Test
+  void formListFiltersByIdAndListsOlderVersionsOnRequest() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    for (String attributes :
+        List.of("id='a' version='9'", "id='a' version='10'", "xmlns='urn:b'")) {
+      clinic.publishFile("form.xml", FORM.formatted(attributes).getBytes(UTF_8));
+    }
+
+    assertThat(readTexts(listForms(clinic, ""), LIST, "formID"))
+        .containsExactlyInAnyOrder("a", "urn:b");
+    assertThat(readTexts(listForms(clinic, "formID=a"), LIST, "version")).containsExactly("10");
+    assertThat(readTexts(listForms(clinic, "formID=a&listAllVersions=true"), LIST, "version"))
+        .containsExactly("10", "9");
+  }
+
+  @Test
+  void headAnswers204ToTheRightKeyOnly() throws Exception {
+    assertHeaders(
+        Reply.sendRequest(
+            "HEAD", amina.node().getOdkUrl() + "/submission", HttpRequest.BodyPublishers.noBody()),
+        204);
+    assertThat(amina.callApi("HEAD", "/odk/wrong/submission").getStatus()).isEqualTo(401);
+  }
+
+  @Test
+  void splitAndRepeatedSubmissionSavesEachPartOnce() throws Exception {
+    String first =
+        FORM_PART
+            + createPart("a.jpg", "image/jpeg", "A")
+            + createPart("*isIncomplete*", "text/plain", "yes")
+            + END;
+    String second = FORM_PART + createPart("b.jpg", "image/jpeg", "B") + END;
+    for (String body : List.of(first, first, second, second)) {
+      Reply reply = submitBody(body);
+      assertHeaders(reply, 201);
+      assertThat(readTexts(reply, RESPONSE, "message"))
+          .singleElement()
+          .asString()
+          .contains("Maseno Clinic");
+      amina.stopNode();
+      startNode();
+    }
+
+    assertThat(amina.getOutboxCount()).isEqualTo(3);
+    TestNode clinic = program.startNode("clinic", amina);
+    await()
+        .untilAsserted(
+            () -> assertThat(clinic.readInboxTexts()).containsExactly(INSTANCE, "A", "B"));
+    JsonNode entries = clinic.client().getJson("/v1/inbox").path("entries");
+    assertThat(entries.findValuesAsText("priority")).containsOnly("urgent");
+    assertThat(entries.at("/1/content_type").asText())
+        .isEqualTo(
+            "image/jpeg; submission=" + entries.at("/0/message_id").asText() + "; name=a.jpg");
+  }
+
+  @Test
+  void changedContentUnderOneInstanceIdIsAConflict() throws Exception {
+    submitBody(FORM_PART + END);
+
+    assertRefused(FORM_PART.replace("Zoë", "Ann") + END, 409, "instanceID");
+    assertThat(amina.getOutboxCount()).isEqualTo(1);
+  }
+
+  @Test
+  void refusedSubmissionSavesNoPart() throws Exception {
+    assertRefused(FORM_PART, 400, "multipart");
+    assertRefused(createPart("other", "text/xml", INSTANCE) + END, 400, "xml_submission_file");
+    assertRefused(FORM_PART.replace("uuid:1", "") + END, 400, "instanceID");
+    assertRefused(FORM_PART.replace("</data>", "") + END, 400, "not valid XML");
+    assertRefused(
+        FORM_PART.replace("<data", "<!DOCTYPE data [<!ENTITY a 'b'>]><data") + END, 400, "DOCTYPE");
+    assertRefused(
+        FORM_PART + createPart("a.jpg", "image/jpeg", "A".repeat(65_537)) + END, 413, "a.jpg");
+    assertRefused(
+        FORM_PART + createPart("a".repeat(300), "image/jpeg", "A") + END, 400, "content_type");
+    assertThat(amina.getOutboxCount()).isZero();
+  }
+
+  private void assertRefused(String body, int expectedStatus, String expectedText)
+      throws Exception {
+    Reply reply = submitBody(body);
+    assertHeaders(reply, expectedStatus);
+    assertThat(readTexts(reply, RESPONSE, "message"))
+        .singleElement()
+        .asString()
+        .contains(expectedText);
+  }
+
+  /** Submits with chunked transfer encoding, which a server must accept. */
+  private Reply submitBody(String body) throws Exception {
+    return Reply.sendRequest(
+        "POST",
+        amina.node().getOdkUrl() + "/submission?deviceID=1",
+        HttpRequest.BodyPublishers.ofInputStream(
+            () -> new ByteArrayInputStream(body.getBytes(UTF_8))),
+        "Content-Type",
+        "multipart/form-data; boundary=boundary",
+        "X-OpenRosa-Version",
+        "1.0");
+  }
+
+  private static Reply listForms(TestNode node, String query) throws Exception {
+    return Reply.sendGet(
+        node.node().getOdkUrl() + "/formList?" + query, "X-OpenRosa-Version", "1.0");
+  }
+
+  private static String createPart(String name, String type, String content) {
+    return "--boundary\r\nContent-Disposition: form-data; name=\"%s\"; filename=\"x\"\r\nContent-Type: %s\r\n\r\n%s\r\n"
+        .formatted(name, type, content);
+  }
+
+  private static void assertHeaders(Reply reply, int expectedStatus) {
+    assertThat(reply.getStatus()).as(reply.getText()).isEqualTo(expectedStatus);
+    assertThat(reply.getHeader("X-OpenRosa-Version")).isEqualTo("1.0");
+    assertThat(reply.getHeader("X-OpenRosa-Accept-Content-Length")).containsOnlyDigits();
+    assertThat(reply.getHeader("Date")).endsWith(" GMT");
+  }
+
+  private static void assertDownload(Reply listing, String namespace, byte[] expected)
+      throws Exception {
+    assertThat(readTexts(listing, namespace, "hash"))
+        .containsExactly(
+            "md5:" + HexFormat.of().formatHex(MessageDigest.getInstance("MD5").digest(expected)));
+    assertThat(Reply.sendGet(readTexts(listing, namespace, "downloadUrl").get(0)).getBytes())
+        .isEqualTo(expected);
+  }
+
+  private static List<String> readTexts(Reply reply, String namespace, String name)
+      throws Exception {
+    NodeList nodes =
+        DocumentBuilderFactory.newDefaultNSInstance()
+            .newDocumentBuilder()
+            .parse(new ByteArrayInputStream(reply.getBytes()))
+            .getElementsByTagNameNS(namespace, name);
+    return IntStream.range(0, nodes.getLength())
+        .mapToObj(index -> nodes.item(index).getTextContent())
+        .toList();
+  }
+}

@@ -1,0 +1,67 @@
+package org.vikela.node.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.net.http.HttpRequest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.vikela.node.api.ApiRoutes;
+import org.vikela.node.http.Route;
+import org.vikela.node.testing.Reply;
+import org.vikela.node.testing.TestNode;
+import org.vikela.node.testing.TestProgram;
+
+class ApiServerTest {
+  @RegisterExtension final TestProgram program = new TestProgram();
+
+  @Test
+  void everyCallNeedsTheToken() throws Exception {
+    String url = program.startNode("amina").client().getBaseUrl();
+
+    for (Route route : ApiRoutes.ROUTES) {
+      String target = url + route.path().replaceAll("\\{\\w+}", "a".repeat(64));
+      for (String[] headers : new String[][] {{}, {"Authorization", "Bearer wrong"}}) {
+        Reply reply =
+            Reply.sendRequest(route.method(), target, HttpRequest.BodyPublishers.noBody(), headers);
+        assertThat(reply.getStatus()).as(route.path()).isEqualTo(401);
+      }
+    }
+  }
+
+  @Test
+  void devicesOfOneServerHaveTheirOwnUrlTokenAndAvailability() throws Exception {
+    TestNode amina = program.startNode("amina");
+    try (ApiServer server = ApiServer.start(TestProgram.FREE_PORT)) {
+      URI first = server.addDevice(1, "one", amina.node().getEndpoint().device()).url();
+      URI second =
+          server
+              .addDevice(12, "two", program.startNode("juma").node().getEndpoint().device())
+              .url();
+      amina.stopNode();
+
+      assertThat(Reply.sendGet(first + "/v1/status", "Authorization", "Bearer one").getStatus())
+          .isEqualTo(503);
+      assertThat(Reply.sendGet(second + "/v1/status", "Authorization", "Bearer one").getStatus())
+          .isEqualTo(401);
+      assertThat(
+              Reply.sendGet(second + "/v1/status", "Authorization", "bearer two")
+                  .getField("device_id"))
+          .isEqualTo("juma");
+      assertThat(Reply.sendGet(second.toString()).getHeader("Location")).isEqualTo("/devices/12/");
+      assertThat(Reply.sendGet(second + "/app/main.js").getStatus()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void refusesOtherOriginsPathsAndMethods() throws Exception {
+    TestNode amina = program.startNode("amina");
+
+    assertThat(amina.callApi("GET", "/v1/status", "Origin", "http://other.example").getStatus())
+        .isEqualTo(403);
+    assertThat(amina.callApi("GET", "/v1/unknown").getStatus()).isEqualTo(404);
+    assertThat(amina.callApi("GET", "/app/..%2Fvikela-app%2Fmain.js").getStatus()).isEqualTo(404);
+    assertThat(amina.callApi("DELETE", "/v1/messages").getHeader("Allow")).isEqualTo("POST, GET");
+    assertThat(amina.callApi("PUT", "/v1/roster", new byte[9]).getStatus()).isEqualTo(400);
+  }
+}

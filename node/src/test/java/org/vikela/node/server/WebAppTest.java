@@ -1,0 +1,197 @@
+package org.vikela.node.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.sun.net.httpserver.HttpServer;
+import java.util.Base64;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.Priority;
+import org.vikela.node.testing.TestNode;
+import org.vikela.node.testing.TestProgram;
+
+class WebAppTest {
+  private static final String REFERRAL =
+      "Girl, 3, fever for four days and now very sleepy. Her mother is bringing her today.";
+  private static final String MARKUP = "<img src=x onerror=alert(1)><b>bold";
+  private static final String RECORD_VIDEO =
+      """
+      const canvas = document.createElement('canvas');
+      const context = canvas.getContext('2d');
+      const recorder = new MediaRecorder(canvas.captureStream(), {mimeType: 'video/webm'});
+      const parts = [];
+      setInterval(() => context.fillRect(Math.random() * 300, 0, 9, 99), 20);
+      recorder.ondataavailable = ({data}) => data.size && parts.push(data) === 5 && recorder.stop();
+      recorder.onstop = async () => arguments[0](
+          btoa(String.fromCharCode(...new Uint8Array(await new Blob(parts).arrayBuffer()))));
+      recorder.start(100);
+      """;
+  private static final String CALL_API =
+      """
+      const [url, authorization, done] = arguments;
+      const headers = {Authorization: authorization};
+      const body = JSON.stringify({destination: 'clinic', body_base64: ''});
+      Promise.allSettled([
+        fetch(`${url}/v1/inbox`, {headers}),
+        fetch(`${url}/v1/messages`, {method: 'POST', headers, body}),
+        fetch(`${url}/v1/messages`, {method: 'POST', mode: 'no-cors', body}),
+      ]).then((results) => done(results.map((result) => result.value?.ok === true)));
+      """;
+
+  private static Browser browser;
+
+  @RegisterExtension final TestProgram program = new TestProgram();
+
+  @BeforeAll
+  static void launchBrowser() {
+    browser = Browser.launchChromium();
+  }
+
+  @AfterAll
+  static void quitBrowser() {
+    if (browser != null) {
+      browser.driver().quit();
+    }
+  }
+
+  @Test
+  void noteWrittenInOneAppIsReadInAnotherAndItsReceiptIsShown() throws Exception {
+    TestNode amina = program.startNode("amina");
+    amina.sendExpiringNote("clinic", "We have no malaria tests left.");
+    amina.sendNote("clinic", "Visited 12 households. All newborns are feeding well.");
+    browser.openApp(amina, "compose");
+    browser.typeText("#recipient", "maséno");
+    browser.clickElement("#recipient-matches button");
+    browser.typeText("#note-text", REFERRAL);
+    browser.clickElement("#urgent");
+    await()
+        .until(
+            () ->
+                browser
+                    .driver()
+                    .executeScript("return document.getAnimations().length")
+                    .equals(0L));
+    browser.saveScreenshot("compose");
+    browser.clickElement("#send");
+    browser.waitForText("#outbox-list li", "To Maseno Clinic", "Saved", "Urgent", REFERRAL);
+
+    browser.openApp(program.startNode("clinic", amina), "inbox");
+    browser.waitForText("#inbox-list li", "Amina Achieng", "Urgent", REFERRAL);
+    browser.waitForText("#inbox-list .gap", "1 note from Amina Achieng did not arrive");
+    browser.saveScreenshot("inbox");
+
+    browser.openApp(amina, "outbox");
+    browser.waitForText("#outbox-list li", "Delivered");
+    browser.waitForText("#outbox-list li:last-child", "Expired", "Send again");
+    assertThat(browser.driver().getCurrentUrl()).doesNotContain("token");
+    browser.clickElement("#tab-device");
+    browser.waitForText("#device-cards", "Battery", "Maseno Clinic", "Likely next contacts");
+    browser.saveScreenshot("device");
+  }
+
+  @Test
+  void overdueNotePromptsForEscalationUntilDismissed() throws Exception {
+    program.setParameter("message.overdue_s", 0);
+    TestNode amina = program.startNode("amina");
+    amina.sendExpiringNote("clinic", "We have no malaria tests left.");
+    TestNode clinic = program.startNode("clinic", amina);
+    amina.deliverNote("clinic", "Weekly report");
+    clinic.stopNode();
+    amina.sendNote(NoteRequest.of("clinic", REFERRAL.getBytes(UTF_8), Priority.URGENT));
+
+    browser.openApp(amina, "inbox");
+    browser.waitForText("#overdue-banner", "1 urgent note overdue");
+    browser.clickElement("#overdue-banner");
+    browser.waitForText("#outbox-list .banner", "call, send someone");
+    browser.saveScreenshot("outbox");
+    browser.clickElement("#outbox-list button");
+
+    await().until(() -> browser.countElements("#outbox-list .banner") == 0);
+  }
+
+  @Test
+  void videoIsFoundFetchedAndPlayed() throws Exception {
+    browser.driver().get("about:blank");
+    byte[] video =
+        Base64.getDecoder().decode((String) browser.driver().executeAsyncScript(RECORD_VIDEO));
+    TestNode clinic = program.startNode("clinic");
+    clinic.publishFile("Newborn danger signs.webm", video);
+    clinic.publishFile("Malaria dosing chart.pdf", TestNode.createRandomBytes(840_000));
+    clinic.publishFile("Preparing ORS.mp4", TestNode.createRandomBytes(6_200_000));
+    browser.openApp(program.startNode("amina", clinic), "library");
+    browser.waitForText("#library-list", "Malaria", "Newborn", "ORS");
+
+    browser.typeText("#library-search", "danger newborn");
+    assertThat(browser.countElements("#library-list li")).isEqualTo(1);
+    browser.waitForText("#library-list button", "Get");
+    browser.clickElement("#library-list button");
+    browser.waitForText("#library-list button", "Play");
+    browser.clickElement("#library-list button");
+
+    await()
+        .until(
+            () ->
+                (Boolean)
+                    browser
+                        .driver()
+                        .executeScript("return document.querySelector('video').currentTime > 0"));
+    browser.driver().navigate().refresh();
+    browser.waitForText("#library-list", "Malaria", "On this phone");
+    browser.saveScreenshot("library");
+  }
+
+  @Test
+  void markupInNotesAndNamesStaysText() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    program.startNode("juma", clinic).deliverNote("clinic", MARKUP);
+    clinic.publishFile(MARKUP, new byte[1]);
+
+    browser.openApp(clinic, "inbox");
+    browser.waitForText("#inbox-list", MARKUP, "Juma <i>Otieno</i>");
+    browser.clickElement("#tab-library");
+    browser.waitForText("#library-list", MARKUP);
+
+    assertThat(browser.countElements("main img, main b, main i")).isZero();
+  }
+
+  @Test
+  void appAsksForTheTokenAndReportsAStoppedDevice() throws Exception {
+    TestNode amina = program.startNode("amina");
+    try (ApiServer server = ApiServer.start(TestProgram.FREE_PORT)) {
+      browser
+          .driver()
+          .get(server.addDevice(3, "secret", amina.node().getEndpoint().device()).url().toString());
+      browser.typeText("#token", "secret\n");
+      browser.waitForText("#device-name", "Amina Achieng");
+    }
+
+    browser.waitForText("#connection-error", "not answering");
+  }
+
+  @Test
+  void pageOfAnotherSiteCannotCallTheApiEvenWithTheToken() throws Exception {
+    TestNode amina = program.startNode("amina");
+    Object[] arguments = {amina.client().getBaseUrl(), amina.getAuthorization()[1]};
+    HttpServer otherSite = HttpServer.create(TestProgram.FREE_PORT, 0);
+    otherSite.createContext("/", exchange -> exchange.sendResponseHeaders(200, -1));
+    otherSite.start();
+    try {
+      browser.openApp(amina, "inbox");
+      assertThat(browser.driver().executeAsyncScript(CALL_API, arguments))
+          .isEqualTo(List.of(true, true, false));
+
+      browser.driver().get("http://127.0.0.1:" + otherSite.getAddress().getPort());
+      assertThat(browser.driver().executeAsyncScript(CALL_API, arguments))
+          .isEqualTo(List.of(false, false, false));
+      assertThat(amina.getOutboxCount()).isEqualTo(1);
+    } finally {
+      otherSite.stop(0);
+    }
+  }
+}

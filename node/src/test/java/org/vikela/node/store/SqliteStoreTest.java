@@ -1,0 +1,173 @@
+package org.vikela.node.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.platform.Store;
+import org.vikela.core.platform.StoreFullException;
+import org.vikela.core.platform.StoreReader;
+import org.vikela.core.platform.Table;
+import org.vikela.core.platform.WriteBatch;
+import org.vikela.node.testing.TestNode;
+
+class SqliteStoreTest {
+  private static final Table TABLE = new Table(100, "test");
+  private static final byte[] KEY = {1};
+  private static final byte[] LARGE_VALUE =
+      TestNode.createRandomBytes(SqliteStore.MIN_FILE_VALUE_BYTES);
+
+  @TempDir Path directory;
+
+  @Test
+  void agreesWithTheMemoryStoreAcrossRestarts() {
+    Random random = new Random(1);
+    MemoryStore expected = new MemoryStore();
+    int[] sizes = {-1, 0, 1, 300, 70_000, LARGE_VALUE.length, LARGE_VALUE.length + 1};
+    byte[][] keys = {{}, {0}, {0, 0}, {1}, {127}, {-128}, {-1}, {-1, 0}};
+    for (int restart = 0; restart < 10; restart++) {
+      try (SqliteStore store = SqliteStore.open(directory.resolve("a b?c=%20#"))) {
+        for (int commit = 0; commit < 5; commit++) {
+          assertThat(dumpRows(store)).isEqualTo(dumpRows(expected));
+          WriteBatch batch =
+              new WriteBatch(
+                  random
+                      .ints(3, 0, sizes.length)
+                      .map(index -> sizes[index])
+                      .mapToObj(
+                          size ->
+                              new WriteBatch.Write(
+                                  TABLE,
+                                  keys[random.nextInt(keys.length)],
+                                  size < 0 ? null : TestNode.createRandomBytes(size)))
+                      .toList(),
+                  List.of());
+          store.commit(batch);
+          expected.commit(batch);
+          Stream.of(keys)
+              .forEach(
+                  key -> assertThat(store.get(TABLE, key)).isEqualTo(expected.get(TABLE, key)));
+        }
+        assertThat(store.get(new Table(101, "other"), KEY)).isNull();
+      }
+    }
+  }
+
+  @Test
+  void fullDiskAppliesNothingAndRecovers() throws Exception {
+    try (SqliteStore store = SqliteStore.open(directory)) {
+      putValue(store, new byte[] {1});
+      WriteBatch batch =
+          new WriteBatch(
+              List.of(
+                  new WriteBatch.Write(TABLE, KEY, LARGE_VALUE),
+                  new WriteBatch.Write(TABLE, new byte[] {2}, new byte[100_000])),
+              List.of());
+      store.getDatabase().executeScript("PRAGMA max_page_count = 10");
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThatThrownBy(() -> store.commit(batch)).isInstanceOf(StoreFullException.class);
+        assertThat(store.get(TABLE, KEY)).containsExactly(1);
+        assertThat(directory.resolve("chunks")).isEmptyDirectory();
+      }
+
+      store.getDatabase().executeScript("PRAGMA max_page_count = 1000");
+      store.commit(batch);
+
+      assertThat(store.get(TABLE, KEY)).isEqualTo(LARGE_VALUE);
+    }
+  }
+
+  @Test
+  void deletesReplacedAndOrphanedChunkFiles() throws IOException {
+    try (SqliteStore store = SqliteStore.open(directory)) {
+      putValue(store, LARGE_VALUE);
+    }
+    Files.write(directory.resolve("chunks/2"), new byte[] {9});
+    try (SqliteStore store = SqliteStore.open(directory)) {
+      putValue(store, LARGE_VALUE);
+      assertThat(store.get(TABLE, KEY)).isEqualTo(LARGE_VALUE);
+      assertThat(directory.resolve("chunks").toFile().list()).hasSize(1);
+    }
+  }
+
+  @Test
+  void snapshotRestoresEarlierValues() throws IOException {
+    DataDirectory data = new DataDirectory(directory.resolve("data"));
+    try (SqliteStore store = data.openStore()) {
+      putValue(store, LARGE_VALUE);
+      store.takeSnapshot(directory.resolve("snapshot"));
+      putValue(store, null);
+    }
+    data.restoreStore(directory.resolve("snapshot"));
+    try (SqliteStore store = data.openStore()) {
+      assertThat(store.get(TABLE, KEY)).isEqualTo(LARGE_VALUE);
+    }
+  }
+
+  @Test
+  void readOnlyStoreSeesTheLogOfAnOpenStoreAndChangesNoFile() throws IOException {
+    try (SqliteStore store = SqliteStore.open(directory)) {
+      putValue(store, LARGE_VALUE);
+      List<String> filesBefore = describeFiles();
+      try (ReadOnlyStore reader = ReadOnlyStore.open(directory)) {
+        assertThat(reader.get(TABLE, KEY)).isEqualTo(LARGE_VALUE);
+      }
+      assertThat(describeFiles()).isEqualTo(filesBefore);
+    }
+  }
+
+  @Test
+  void tornLastCommitIsDiscardedWhole(@TempDir Path crashed) throws IOException {
+    try (SqliteStore store = SqliteStore.open(directory)) {
+      putValue(store, new byte[] {1});
+      putValue(store, new byte[20_000]);
+      byte[] log = Files.readAllBytes(directory.resolve(Database.LOG_FILE_NAME));
+      Files.write(crashed.resolve(Database.LOG_FILE_NAME), Arrays.copyOf(log, log.length - 1));
+      Files.copy(directory.resolve(Database.FILE_NAME), crashed.resolve(Database.FILE_NAME));
+    }
+    try (SqliteStore store = SqliteStore.open(crashed)) {
+      assertThat(store.get(TABLE, KEY)).containsExactly(1);
+    }
+  }
+
+  @Test
+  void refusesANewerFormat() throws SQLException {
+    try (SqliteStore store = SqliteStore.open(directory)) {
+      store.getDatabase().executeScript("PRAGMA user_version = 2");
+    }
+    assertThatThrownBy(() -> SqliteStore.open(directory)).hasMessageContaining("format version 2");
+  }
+
+  private static void putValue(Store store, byte[] value) {
+    store.commit(new WriteBatch(List.of(new WriteBatch.Write(TABLE, KEY, value)), List.of()));
+  }
+
+  private static List<ByteBuffer> dumpRows(StoreReader store) {
+    List<ByteBuffer> rows = new ArrayList<>();
+    store.scan(
+        TABLE, (key, value) -> rows.addAll(List.of(ByteBuffer.wrap(key), ByteBuffer.wrap(value))));
+    return rows;
+  }
+
+  private List<String> describeFiles() throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths
+          .map(Path::toFile)
+          .map(file -> file + " " + file.length() + " " + file.lastModified())
+          .sorted()
+          .toList();
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package org.vikela.node.testing;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.vikela.core.identity.Enrolment;
+import org.vikela.core.kernel.DeviceSettings;
+import org.vikela.core.kernel.Policies;
+import org.vikela.core.platform.RadioProfile;
+import org.vikela.node.LanNode;
+import org.vikela.node.NodeSettings;
+import org.vikela.node.client.DeviceClient;
+import org.vikela.node.lan.LanRadio;
+import org.vikela.node.lan.LanSettings;
+import org.vikela.node.program.ProgramDirectory;
+import org.vikela.node.store.DataDirectory;
+import org.vikela.node.store.DurableFiles;
+
+/** A programme of amina, juma and the publisher clinic. Its nodes use loopback addresses only. */
+public final class TestProgram implements BeforeEachCallback, AfterEachCallback {
+  public static final InetSocketAddress FREE_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+  private final List<TestNode> nodes = new ArrayList<>();
+  private final Map<String, Double> parameters =
+      new HashMap<>(Map.of("listening.periodic_mw", 200.0));
+  private Path directory;
+
+  @Override
+  public void beforeEach(ExtensionContext context) throws IOException {
+    Awaitility.setDefaultTimeout(Duration.ofMinutes(1));
+    directory = Files.createTempDirectory("vikela-test");
+    ProgramDirectory.createProgram(
+        directory,
+        List.of(
+            new Enrolment("amina", "Amina Achieng", "Kisian", false),
+            new Enrolment("juma", "Juma <i>Otieno</i>", "Kisian", false),
+            new Enrolment("clinic", "Maseno Clinic", "Maseno", true)));
+  }
+
+  @Override
+  public void afterEach(ExtensionContext context) throws IOException {
+    nodes.forEach(TestNode::stopNode);
+    DurableFiles.deleteRecursively(directory);
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  public DataDirectory getDataDirectory(String deviceId) {
+    return new DataDirectory(directory.resolve("devices").resolve(deviceId));
+  }
+
+  public void setParameter(String key, double value) {
+    parameters.put(key, value);
+  }
+
+  /**
+   * Starts a node that always listens, beacons to {@code peers} and submits ODK forms to clinic.
+   */
+  public TestNode startNode(String deviceId, TestNode... peers) throws IOException {
+    DeviceSettings device =
+        new DeviceSettings(
+            LanRadio.createProfile(RadioProfile.DEFAULT.budget()),
+            32,
+            16,
+            50_000_000,
+            1,
+            new Policies(
+                Policies.OWN, "periodic", Policies.OWN, Policies.OWN, Map.copyOf(parameters)));
+    List<InetSocketAddress> addresses =
+        Stream.of(peers)
+            .map(peer -> new InetSocketAddress(FREE_PORT.getAddress(), peer.node().getPeerPort()))
+            .toList();
+    LanNode node =
+        LanNode.start(
+            new NodeSettings(
+                getDataDirectory(deviceId),
+                directory.resolve("counters"),
+                device,
+                new LanSettings(FREE_PORT, addresses),
+                FREE_PORT,
+                "clinic"));
+    TestNode started =
+        new TestNode(node, new DeviceClient(node.getEndpoint().url(), node.getEndpoint().token()));
+    nodes.add(started);
+    return started;
+  }
+}

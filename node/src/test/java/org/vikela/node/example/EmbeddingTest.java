@@ -3,6 +3,7 @@ package org.vikela.node.example;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.security.SecureRandom;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.identity.Enrolment;
@@ -45,5 +46,11 @@ class EmbeddingTest {
         worker.callDevice(services -> services.messages().findOutboxEntry(messageId));
     assertThat(inbox).map(entry -> entry.message().content().body()).containsExactly(note.body());
     assertThat(sent.state()).isEqualTo(OutboxState.DELIVERED);
+  }
+
+  private static PrivateKeys generateKeys() {
+    byte[] seed = new byte[PrivateKeys.SEED_BYTES];
+    new SecureRandom().nextBytes(seed);
+    return new PrivateKeys(seed);
   }
 }

@@ -2,6 +2,7 @@ package org.vikela.node.lan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.net.DatagramPacket;
@@ -10,11 +11,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.platform.Frame;
@@ -53,28 +56,18 @@ class LanRadioTest {
     assertThat(first.takeEvent(RadioEvent.BeaconHeard.class).payload()).containsExactly(7);
   }
 
-  @Test
+  @RepeatedTest(10)
   void simultaneousCallsGiveOneLinkThatDeliversItsQueueBeforeClosing() throws Exception {
     first.setListening(INTERVAL_MICROS);
     int secondAddress = first.takeEvent(RadioEvent.BeaconHeard.class).address();
     first.executeCommand(new RadioCommand.Connect(secondAddress));
-    byte[] frame = TestNode.createRandomBytes(Frame.MAX_UNICAST_BYTES);
+    assertOneWorkingLink();
+    int firstAddress = second.takeEvent(RadioEvent.BeaconHeard.class).address();
 
-    for (int round = 0; round < 20; round++) {
-      RadioEvent.LinkOpened firstEnd = first.takeEvent(RadioEvent.LinkOpened.class);
-      RadioEvent.LinkOpened secondEnd = second.takeEvent(RadioEvent.LinkOpened.class);
-      assertThat(firstEnd.initiator()).isNotEqualTo(secondEnd.initiator());
+    first.executeCommand(new RadioCommand.Connect(secondAddress));
+    second.executeCommand(new RadioCommand.Connect(firstAddress));
 
-      first.executeCommand(
-          new RadioCommand.Send(firstEnd.linkId(), List.of(new Frame(frame, 0, 0)), false));
-      first.executeCommand(new RadioCommand.Close(firstEnd.linkId()));
-      assertThat(second.takeEvent(RadioEvent.FramesReceived.class).frames()).containsExactly(frame);
-      assertThat(second.takeEvent(RadioEvent.LinkClosed.class).linkId())
-          .isEqualTo(secondEnd.linkId());
-
-      first.executeCommand(new RadioCommand.Connect(secondAddress));
-      second.executeCommand(new RadioCommand.Connect(secondEnd.address()));
-    }
+    assertOneWorkingLink();
   }
 
   @Test
@@ -91,6 +84,20 @@ class LanRadioTest {
     first.setListening(INTERVAL_MICROS);
 
     assertThat(first.events.poll(1, TimeUnit.MINUTES)).isInstanceOf(RadioEvent.BeaconHeard.class);
+  }
+
+  private void assertOneWorkingLink() {
+    byte[] frame = TestNode.createRandomBytes(Frame.MAX_UNICAST_BYTES);
+    RadioEvent.LinkOpened firstEnd = first.takeEvent(RadioEvent.LinkOpened.class);
+    RadioEvent.LinkOpened secondEnd = second.takeEvent(RadioEvent.LinkOpened.class);
+    assertThat(firstEnd.initiator()).isNotEqualTo(secondEnd.initiator());
+
+    first.executeCommand(
+        new RadioCommand.Send(firstEnd.linkId(), List.of(new Frame(frame, 0, 0)), false));
+    first.executeCommand(new RadioCommand.Close(firstEnd.linkId()));
+    assertThat(second.takeEvent(RadioEvent.FramesReceived.class).frames()).containsExactly(frame);
+    assertThat(second.takeEvent(RadioEvent.LinkClosed.class).linkId())
+        .isEqualTo(secondEnd.linkId());
   }
 
   private static final class Peer {
@@ -124,10 +131,16 @@ class LanRadioTest {
       radio.executeCommand(command, radio.takeReading());
     }
 
-    <T> T takeEvent(Class<T> type) throws InterruptedException {
-      RadioEvent event = events.poll(1, TimeUnit.MINUTES);
-      assertThat(event).as(type.getSimpleName()).isNotNull();
-      return type.isInstance(event) ? type.cast(event) : takeEvent(type);
+    <T> T takeEvent(Class<T> type) {
+      RadioEvent event =
+          await()
+              .atMost(1, TimeUnit.MINUTES)
+              .pollInterval(2, TimeUnit.MILLISECONDS)
+              .until(
+                  () -> events.stream().filter(type::isInstance).findFirst(), Optional::isPresent)
+              .get();
+      events.remove(event);
+      return type.cast(event);
     }
   }
 }

@@ -1,0 +1,155 @@
+package org.vikela.cli.device;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.Priority;
+import org.vikela.node.client.DeviceClient;
+import org.vikela.node.http.Json;
+import org.vikela.node.store.DataDirectory;
+
+/** Runs the packaged commands as separate processes, on loopback addresses only. */
+class NodeIT {
+  private static final String AMINA = " -d program/devices/amina";
+  private static final String CLINIC = " -d program/devices/clinic";
+
+  private final List<Process> processes = new ArrayList<>();
+
+  @TempDir Path directory;
+
+  private record Node(Process process, String peerPort) {}
+
+  @BeforeEach
+  void createProgram() throws Exception {
+    runCommand(0, "program init program amina clinic --publisher clinic");
+  }
+
+  @AfterEach
+  void killProcesses() {
+    processes.forEach(process -> process.destroyForcibly().onExit().join());
+  }
+
+  @Test
+  void sixCommandsDeliverANoteAndAFile() throws Exception {
+    byte[] video = new byte[3_000_000];
+    new Random(1).nextBytes(video);
+    Files.write(directory.resolve("video.mp4"), video);
+
+    Node clinic = startNode(CLINIC);
+    startNode(AMINA + " --peer 127.0.0.1:" + clinic.peerPort());
+    runCommand(0, "publish video.mp4" + CLINIC);
+    runCommand(0, "send --to clinic --urgent --wait --timeout 200 fever\u001b[2J" + AMINA);
+    runCommand(0, "fetch video.mp4 --output copy.mp4 --timeout 200" + AMINA);
+
+    assertThat(directory.resolve("copy.mp4")).hasBinaryContent(video);
+    assertThat(runCommand(0, "inbox" + CLINIC)).contains("from amina  urgent", "fever?[2J");
+    assertThat(readJson("outbox --json" + AMINA).at("/messages/0/state").asText())
+        .isEqualTo("delivered");
+    assertThat(runCommand(2, "fetch video.mp4" + AMINA)).contains("already exists");
+    assertThat(readJson("inspect program/devices/amina").at("/files/0/complete").asBoolean())
+        .isTrue();
+  }
+
+  @Test
+  void acknowledgedNotesAreOnTheFlashOfAFrozenOrKilledNode() throws Exception {
+    Node amina = startNode(AMINA);
+    assertThat(runCommand(2, "send --to nobody hello" + AMINA)).contains("destination 'nobody'");
+    assertThat(runCommand(1, "node --bind 127.0.0.1 --port 0 --api-port 0" + AMINA))
+        .contains("in use by another process");
+    List<String> savedIds = new CopyOnWriteArrayList<>();
+    CompletableFuture<Void> sender = CompletableFuture.runAsync(() -> sendUntilFailure(savedIds));
+    await().atMost(1, TimeUnit.MINUTES).until(() -> savedIds.size() > 100);
+
+    assertThat(
+            new ProcessBuilder("sh", "-c", "kill -STOP " + amina.process().pid()).start().waitFor())
+        .isZero();
+    assertThat(readJson("inspect program/devices/amina").findValuesAsText("message_id"))
+        .containsAll(savedIds);
+    amina.process().destroyForcibly().waitFor();
+    assertThat(sender).failsWithin(1, TimeUnit.MINUTES);
+    assertThat(runCommand(1, "status" + AMINA)).contains("no device answers");
+
+    startNode(AMINA);
+    assertThat(readJson("outbox --json" + AMINA).findValuesAsText("message_id"))
+        .containsAll(savedIds);
+    assertThat(runCommand(0, "status" + AMINA)).contains("incarnation 1,");
+  }
+
+  private void sendUntilFailure(List<String> savedIds) {
+    try {
+      DataDirectory data = new DataDirectory(directory.resolve("program/devices/amina"));
+      DeviceClient client = new DeviceClient(data.readUrl().orElseThrow(), data.readToken());
+      while (true) {
+        savedIds.add(
+            client
+                .sendMessage(NoteRequest.of("clinic", new byte[500], Priority.ROUTINE))
+                .path("message_id")
+                .asText());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Node startNode(String arguments) throws IOException {
+    Path log = Files.createTempFile(directory, "node", ".log");
+    Process process = startProcess("node --bind 127.0.0.1 --port 0 --api-port 0" + arguments, log);
+    await()
+        .atMost(1, TimeUnit.MINUTES)
+        .untilAsserted(() -> assertThat(log).content().contains("App:"));
+    return new Node(
+        process,
+        Pattern.compile("TCP port (\\d+)")
+            .matcher(Files.readString(log))
+            .results()
+            .findFirst()
+            .orElseThrow()
+            .group(1));
+  }
+
+  private JsonNode readJson(String arguments) throws Exception {
+    String output = runCommand(0, arguments);
+    return Json.MAPPER.readTree(output.substring(output.indexOf('{')));
+  }
+
+  private String runCommand(int expectedStatus, String arguments) throws Exception {
+    Path log = Files.createTempFile(directory, "command", ".log");
+    Process process = startProcess(arguments, log);
+    assertThat(process.waitFor(4, TimeUnit.MINUTES)).as(arguments).isTrue();
+    assertThat(process.exitValue())
+        .as("%s: %s", arguments, Files.readString(log))
+        .isEqualTo(expectedStatus);
+    return Files.readString(log);
+  }
+
+  private Process startProcess(String arguments, Path log) throws IOException {
+    ProcessBuilder builder = new ProcessBuilder(System.getProperty("vikela.executable"));
+    builder.command().addAll(List.of(arguments.split(" ")));
+    builder.environment().put("XDG_STATE_HOME", directory.resolve("state").toString());
+    Process process =
+        builder
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    processes.add(process);
+    return process;
+  }
+}

@@ -1,0 +1,94 @@
+package org.vikela.cli.device;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.vikela.cli.VikelaCommand;
+import org.vikela.core.identity.Enrolment;
+import org.vikela.core.identity.Identity;
+import org.vikela.node.store.DataDirectory;
+
+class ProgramCommandTest {
+  private final StringWriter output = new StringWriter();
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void createProgram() {
+    assertThat(runProgram("init", "clinic", "--name", "Maseno Clinic", "--publisher", "clinic"))
+        .isZero();
+  }
+
+  @Test
+  void replacementKeepsTheNameAndGetsNewKeysInANewDirectory() throws IOException {
+    assertThat(runProgram("revoke", "clinic")).isZero();
+    assertThat(runProgram("list")).isZero();
+    assertThat(output.toString()).containsPattern("clinic +Maseno Clinic +default +revoked");
+
+    assertThat(runProgram("enroll", "clinic", "--replace")).isZero();
+
+    Identity lost = readIdentity("clinic");
+    Identity replacement = readIdentity("clinic@2");
+    assertThat(replacement.getMember().revoked()).isFalse();
+    assertThat(replacement.getMember().enrolment().name()).isEqualTo("Maseno Clinic");
+    assertThat(replacement.keys().getAgreementKey()).isNotEqualTo(lost.keys().getAgreementKey());
+  }
+
+  @Test
+  void enrolsFromASpreadsheet() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("workers.csv"),
+            "\uFEFFdevice_id,name,village\r\nw1,\"Otieno, Zoë\",Kisian\r\n");
+
+    assertThat(runProgram("enroll", "--csv", file.toString())).isZero();
+
+    assertThat(readIdentity("w1").getMember().enrolment())
+        .isEqualTo(new Enrolment("w1", "Otieno, Zoë", "Kisian", false));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "init,new,already holds a programme",
+    "enroll,new clinic,already enrolled",
+    "enroll,new NEW,given twice",
+    "enroll,new ../up,must start with a letter",
+    "enroll,new --publisher other,not among the devices",
+    "enroll,new --replace,not enrolled",
+    "revoke,clinic nobody,not enrolled"
+  })
+  void badInputChangesNothing(String command, String arguments, String expectedError)
+      throws IOException {
+    byte[] roster = Files.readAllBytes(directory.resolve("roster.bin"));
+
+    assertThat(runProgram(command, arguments.split(" "))).isEqualTo(2);
+
+    assertThat(output.toString()).contains(expectedError);
+    assertThat(directory.resolve("roster.bin")).hasBinaryContent(roster);
+    assertThat(directory.resolve("devices/new")).doesNotExist();
+  }
+
+  private Identity readIdentity(String name) throws IOException {
+    return new DataDirectory(directory.resolve("devices").resolve(name)).readIdentity();
+  }
+
+  private int runProgram(String command, String... arguments) {
+    PrintWriter writer = new PrintWriter(output, true);
+    return VikelaCommand.createCommandLine()
+        .setOut(writer)
+        .setErr(writer)
+        .execute(
+            Stream.concat(Stream.of("program", command, directory.toString()), Stream.of(arguments))
+                .toArray(String[]::new));
+  }
+}

@@ -1,0 +1,148 @@
+package org.vikela.node.benchmark;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.vikela.core.identity.Enrolment;
+import org.vikela.core.identity.SeededProgram;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.Priority;
+import org.vikela.core.message.api.QueueStatistics;
+import org.vikela.core.platform.CommitCounter;
+import org.vikela.core.platform.MemoryCounter;
+import org.vikela.core.platform.MemoryStore;
+import org.vikela.node.example.EmbeddedHandset;
+import org.vikela.node.store.DurableFiles;
+import org.vikela.node.store.FileCommitCounter;
+import org.vikela.node.store.SqliteStore;
+
+/** Measures a device that holds many notes. Arguments: a directory on the disk, and note counts. */
+public final class DeviceBenchmark {
+  private static final int DEVICE_COUNT = 3_000;
+  private static final int VILLAGE_COUNT = 40;
+  private static final int NOTE_BYTES = 2_000;
+  private static final int FILL_BATCH_SIZE = 500;
+  private static final int SAMPLE_COUNT = 2_000;
+  private static final int PEER_COUNT = 9;
+
+  private final SeededProgram program =
+      new SeededProgram(
+          1,
+          IntStream.range(0, DEVICE_COUNT)
+              .mapToObj(
+                  index -> new Enrolment("d" + index, "Worker", "v" + index % VILLAGE_COUNT, false))
+              .toList());
+  private final Random random = new Random(1);
+
+  private DeviceBenchmark() {}
+
+  public static void main(String[] arguments) throws IOException {
+    for (String noteCount : List.of(arguments).subList(1, arguments.length)) {
+      Path directory = Files.createTempDirectory(Path.of(arguments[0]), "benchmark");
+      try (FileCommitCounter counter = FileCommitCounter.open(directory.resolve("counter"))) {
+        System.out.printf("%s stored notes of %d bytes%n", noteCount, NOTE_BYTES);
+        DeviceBenchmark benchmark = new DeviceBenchmark();
+        benchmark.fillStore(directory, counter, Integer.parseInt(noteCount));
+        benchmark.measureDevice(directory, counter);
+      } finally {
+        DurableFiles.deleteRecursively(directory);
+      }
+    }
+  }
+
+  private void fillStore(Path directory, CommitCounter counter, int noteCount) {
+    try (SqliteStore store = SqliteStore.open(directory)) {
+      EmbeddedHandset handset = new EmbeddedHandset(program.getIdentity(0), store, counter);
+      for (int sentCount = 0; sentCount < noteCount; sentCount += FILL_BATCH_SIZE) {
+        handset.callDevice(
+            services ->
+                Stream.generate(this::createNote)
+                    .limit(FILL_BATCH_SIZE)
+                    .map(services.messages()::send)
+                    .toList());
+      }
+    }
+  }
+
+  private void measureDevice(Path directory, CommitCounter counter) throws IOException {
+    long startNanos = System.nanoTime();
+    try (SqliteStore store = SqliteStore.open(directory)) {
+      EmbeddedHandset handset = new EmbeddedHandset(program.getIdentity(0), store, counter);
+      handset.callDevice(services -> services.messages().getStatistics());
+      System.out.printf(
+          "  load in a warm JVM     %.0f ms%n", (System.nanoTime() - startNanos) / 1e6);
+      System.gc();
+      System.out.printf(
+          "  live heap              %.1f MB%n",
+          ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() / 1e6);
+      measureSends(handset, directory.resolve("probe"));
+      measureSessions(handset);
+    }
+  }
+
+  /** Alternates sends with bare syncs, so that both meet the same load on the disk. */
+  private void measureSends(EmbeddedHandset handset, Path probeFile) throws IOException {
+    long[] sendNanos = new long[SAMPLE_COUNT];
+    long[] syncNanos = new long[SAMPLE_COUNT];
+    try (SyncProbe probe = new SyncProbe(probeFile)) {
+      for (int index = 0; index < SAMPLE_COUNT; index++) {
+        sendNanos[index] =
+            measureNanos(
+                System::nanoTime,
+                () -> handset.callDevice(services -> services.messages().send(createNote())));
+        syncNanos[index] = measureNanos(System::nanoTime, probe::writeAndSync);
+      }
+    }
+    printPercentiles("send", sendNanos);
+    printPercentiles("bare write and fsync", syncNanos);
+  }
+
+  /** Meets empty peers, each twice. The CPU time is that of both ends. */
+  private void measureSessions(EmbeddedHandset handset) {
+    LongSupplier cpuClock = ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime;
+    long[] firstNanos = new long[PEER_COUNT];
+    long[] repeatNanos = new long[PEER_COUNT];
+    long movedCount = 0;
+    for (int index = 0; index < PEER_COUNT; index++) {
+      EmbeddedHandset peer =
+          new EmbeddedHandset(
+              program.getIdentity(1 + index), new MemoryStore(), new MemoryCounter());
+      Runnable meeting = () -> handset.meetPeer(peer, 15 * Micros.MINUTE);
+      firstNanos[index] = measureNanos(cpuClock, meeting);
+      repeatNanos[index] = measureNanos(cpuClock, meeting);
+      QueueStatistics queues = peer.callDevice(services -> services.messages().getStatistics());
+      movedCount += queues.relayedCount() + queues.inboxCount();
+    }
+    printPercentiles("first session CPU", firstNanos);
+    printPercentiles("repeat session CPU", repeatNanos);
+    System.out.printf("  notes moved to a peer  %d%n", movedCount / PEER_COUNT);
+  }
+
+  private NoteRequest createNote() {
+    return NoteRequest.of(
+        "d" + (1 + random.nextInt(DEVICE_COUNT - 1)),
+        new byte[NOTE_BYTES],
+        random.nextInt(10) == 0 ? Priority.URGENT : Priority.ROUTINE);
+  }
+
+  private static long measureNanos(LongSupplier clock, Runnable action) {
+    long startNanos = clock.getAsLong();
+    action.run();
+    return clock.getAsLong() - startNanos;
+  }
+
+  private static void printPercentiles(String name, long[] nanos) {
+    Arrays.sort(nanos);
+    System.out.printf(
+        "  %-22s p50 %.2f ms, p99 %.2f ms%n",
+        name, nanos[nanos.length / 2] / 1e6, nanos[nanos.length * 99 / 100] / 1e6);
+  }
+}

@@ -68,7 +68,7 @@ final class BeaconSocket implements AutoCloseable {
         if (!context.energy().isExhausted()) {
           context.energy().setAwake(true);
           context.energy().chargeBeacon();
-          sendBeacon(due, context.addressBook().listPeers(), true);
+          sendBeacon(due, context.addressBook().takeTargets(), true);
           sendBeacon(due, broadcasting ? listBroadcastAddresses() : List.of(), false);
         }
       }
@@ -137,11 +137,17 @@ final class BeaconSocket implements AutoCloseable {
   private void handleDatagram(DatagramPacket packet, long nowMicros) {
     Beacon beacon = Beacon.decode(ByteBuffer.wrap(packet.getData(), 0, packet.getLength()));
     InetSocketAddress source = new InetSocketAddress(packet.getAddress(), packet.getPort());
-    if (beacon != null
-        && beacon.address() != context.address()
-        && (schedule.isListening(nowMicros) || context.energy().isLinked())
+    if (beacon == null || beacon.address() == context.address()) {
+      return;
+    }
+    if (beacon.unicast()) {
+      context.addressBook().creditPeer(source);
+    }
+    if ((schedule.isListening(nowMicros) || context.energy().isLinked())
         && !context.energy().isExhausted()
-        && context.addressBook().recordBeacon(beacon, source, nowMicros, repeatFilterMicros)) {
+        && context
+            .addressBook()
+            .recordBeacon(beacon.address(), source, nowMicros, repeatFilterMicros)) {
       context
           .listener()
           .accept(

@@ -104,7 +104,7 @@ final class LinkTable implements AutoCloseable {
       TcpLink link =
           socket.getInputStream().read() == ACCEPTED ? admitOutgoing(address, socket) : null;
       if (link != null) {
-        context.addressBook().learnPeer(address);
+
         link.runReader(true, () -> removeLink(link.getId()));
       }
     } catch (IOException e) {

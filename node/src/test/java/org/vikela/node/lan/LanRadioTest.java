@@ -48,7 +48,9 @@ class LanRadioTest {
   }
 
   @Test
-  void beaconsAreHeardOnlyWhileListening() throws Exception {
+  void sleepingRadioHearsNoBeaconButBeaconsInReturn() throws Exception {
+    first.setListening(0);
+    second.takeEvent(RadioEvent.BeaconHeard.class);
     assertThat(first.events.poll(300, TimeUnit.MILLISECONDS)).isNull();
 
     first.setListening(INTERVAL_MICROS);
@@ -60,8 +62,7 @@ class LanRadioTest {
   void simultaneousCallsGiveOneLinkThatDeliversItsQueueBeforeClosing() throws Exception {
     first.setListening(INTERVAL_MICROS);
     int secondAddress = first.takeEvent(RadioEvent.BeaconHeard.class).address();
-    first.executeCommand(new RadioCommand.Connect(secondAddress));
-    assertOneWorkingLink();
+
     int firstAddress = second.takeEvent(RadioEvent.BeaconHeard.class).address();
 
     first.executeCommand(new RadioCommand.Connect(secondAddress));

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.kernel.DeviceSettings;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Policies;
 import org.vikela.core.platform.RadioProfile;
 import org.vikela.node.LanNode;
@@ -74,7 +75,7 @@ public final class TestProgram implements BeforeEachCallback, AfterEachCallback 
   public TestNode startNode(String deviceId, TestNode... peers) throws IOException {
     DeviceSettings device =
         new DeviceSettings(
-            LanRadio.createProfile(RadioProfile.DEFAULT.budget()),
+            LanRadio.createProfile(new RadioProfile.Budget(1e6, Micros.DAY)),
             32,
             16,
             50_000_000,

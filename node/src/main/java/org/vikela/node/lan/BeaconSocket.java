@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.RadioEvent;
 import org.vikela.node.host.DaemonThreads;
@@ -22,12 +23,15 @@ import org.vikela.node.host.DaemonThreads;
  */
 final class BeaconSocket implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BeaconSocket.class);
+  private static final long ANNOUNCEMENT_WINDOW_MICROS = Micros.SECOND;
 
   private final DatagramSocket socket;
   private final RadioContext context;
   private final boolean broadcasting;
   private volatile WakeSchedule schedule = new WakeSchedule(List.of());
   private volatile long repeatFilterMicros;
+  private volatile long listenUntilMicros;
+  private boolean beaconRequested;
   private byte[] payload = new byte[0];
 
   /** Beacons that were due up to this time have been sent. */
@@ -49,6 +53,13 @@ final class BeaconSocket implements AutoCloseable {
     schedule = new WakeSchedule(command.cycles());
     repeatFilterMicros = command.repeatFilterMicros();
     sentUntilMicros = Math.max(sentUntilMicros, stepMicros - 1);
+    notifyAll();
+  }
+
+  /** Sends a beacon now and listens, so that both ends of a new link have heard each other. */
+  synchronized void announceLink() {
+    listenUntilMicros = context.clock().getMicros() + ANNOUNCEMENT_WINDOW_MICROS;
+    beaconRequested = true;
     notifyAll();
   }
 
@@ -82,12 +93,17 @@ final class BeaconSocket implements AutoCloseable {
     while (!socket.isClosed()) {
       long nowMicros = context.clock().getMicros();
       long beaconMicros = schedule.getNextBeaconMicros(sentUntilMicros);
-      if (beaconMicros <= nowMicros) {
+      if (beaconMicros <= nowMicros || beaconRequested) {
+        beaconRequested = false;
         sentUntilMicros = nowMicros;
         return payload;
       }
-      context.energy().setAwake(schedule.isAwake(nowMicros));
-      long wakeMicros = Math.min(beaconMicros, schedule.getNextTransitionMicros(nowMicros));
+      boolean announcing = nowMicros < listenUntilMicros;
+      context.energy().setAwake(announcing || schedule.isAwake(nowMicros));
+      long wakeMicros =
+          Math.min(
+              beaconMicros,
+              announcing ? listenUntilMicros : schedule.getNextTransitionMicros(nowMicros));
       TimeUnit.MICROSECONDS.timedWait(this, wakeMicros - nowMicros);
     }
     return null;
@@ -143,7 +159,9 @@ final class BeaconSocket implements AutoCloseable {
     if (beacon.unicast()) {
       context.addressBook().creditPeer(source);
     }
-    if ((schedule.isListening(nowMicros) || context.energy().isLinked())
+    if ((schedule.isListening(nowMicros)
+            || nowMicros < listenUntilMicros
+            || context.energy().isLinked())
         && !context.energy().isExhausted()
         && context
             .addressBook()

@@ -78,7 +78,13 @@ public final class LanRadio implements AutoCloseable {
 
   /** Starts reporting events, from several threads. A blocked listener delays that link's input. */
   public void startReporting(Consumer<RadioEvent> eventListener) {
-    listener = eventListener;
+    listener =
+        event -> {
+          if (event instanceof RadioEvent.LinkOpened) {
+            beacons.announceLink();
+          }
+          eventListener.accept(event);
+        };
     beacons.startThreads();
     links.startAccepting();
   }

@@ -1,11 +1,10 @@
 package org.vikela.node.store;
 
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
@@ -27,10 +26,11 @@ final class ChunkFiles {
 
   /** Returns the content of {@code fileId}, or null if the file system has lost it. */
   byte @Nullable [] readFile(long fileId) throws IOException {
-    try {
-      return Files.readAllBytes(getPath(fileId));
-    } catch (NoSuchFileException e) {
+    if (Files.notExists(getPath(fileId))) {
       return null;
+    }
+    try (FileInputStream input = new FileInputStream(getPath(fileId).toFile())) {
+      return input.readAllBytes();
     }
   }
 
@@ -41,8 +41,7 @@ final class ChunkFiles {
     }
     DurableFiles.createDirectories(directory);
     for (Map.Entry<Long, byte[]> file : contentsByFileId.entrySet()) {
-      DurableFiles.writeAndSync(
-          getPath(file.getKey()), file.getValue(), StandardOpenOption.CREATE_NEW);
+      DurableFiles.writeAndSync(getPath(file.getKey()), file.getValue());
     }
     DurableFiles.syncDirectory(directory);
   }

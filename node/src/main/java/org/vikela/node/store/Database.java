@@ -1,5 +1,6 @@
 package org.vikela.node.store;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -14,38 +15,43 @@ import org.sqlite.SQLiteConfig;
 /** One SQLite connection: its settings, schema, prepared statements and transactions. */
 final class Database implements AutoCloseable {
   static final String FILE_NAME = "store.db";
-  static final String LOG_FILE_NAME = FILE_NAME + "-wal";
-  static final int FORMAT_VERSION = 1;
-  static final int PAGE_BYTES = 4096;
+  static final String JOURNAL_FILE_NAME = FILE_NAME + "-journal";
 
-  /** Exclusive locking keeps the log's index in memory: no shared file and no lock calls. */
+  /** Covers the schema, the commit log and the chunk files. */
+  private static final int FORMAT_VERSION = 1;
+
+  /**
+   * Exclusive locking saves the lock calls of each query. A rollback journal writes new pages once,
+   * where SQLite's own log writes them twice. With no cache spill a transaction syncs its journal
+   * once, and the cache shrinks again afterwards.
+   */
   private static final String SETTINGS =
       """
       PRAGMA locking_mode = EXCLUSIVE;
-      PRAGMA journal_mode = WAL;
+      PRAGMA journal_mode = TRUNCATE;
       PRAGMA synchronous = FULL;
       PRAGMA fullfsync = ON;
-      PRAGMA cache_size = 48;
-      PRAGMA wal_autocheckpoint = 256;
-      PRAGMA journal_size_limit = 2097152;
+      PRAGMA cache_size = 32;
+      PRAGMA cache_spill = OFF;
       """;
 
   private static final String SCHEMA =
       """
-      CREATE TABLE entry (table_id INTEGER NOT NULL, key BLOB NOT NULL, file_id INTEGER, value BLOB);
+      CREATE TABLE entry (table_id INTEGER, key BLOB, file_id INTEGER, value BLOB);
       CREATE UNIQUE INDEX entry_by_key ON entry (table_id, key);
-      CREATE INDEX entry_by_file ON entry (file_id) WHERE file_id IS NOT NULL;
+      CREATE INDEX entry_by_file ON entry (file_id) WHERE file_id > 0;
+      CREATE TABLE commit_log AS SELECT random() AS salt;
       """;
 
   /** The statements of one transaction. */
   interface Work {
-    void run() throws SQLException;
+    void run() throws SQLException, IOException;
   }
 
   private final Connection connection;
   private final Map<String, PreparedStatement> statements = new HashMap<>();
 
-  Database(Path directory) throws SQLException {
+  Database(Path directory) throws SQLException, IOException {
     SQLiteConfig config = new SQLiteConfig();
     config.setGetGeneratedKeys(false);
     connection = config.createConnection("jdbc:sqlite:" + directory.resolve(FILE_NAME).toUri());
@@ -54,7 +60,7 @@ final class Database implements AutoCloseable {
       connection.setAutoCommit(false);
       executeScript("COMMIT;" + SETTINGS);
       requireSchema(directory);
-    } catch (SQLException | RuntimeException e) {
+    } catch (SQLException | IOException | RuntimeException e) {
       connection.close();
       throw e;
     }
@@ -75,7 +81,20 @@ final class Database implements AutoCloseable {
     return connection.prepareStatement(sql);
   }
 
-  long queryLong(String sql) throws SQLException {
+  /** Returns the salt of the log records that this database does not hold yet. */
+  long readLogSalt() throws SQLException {
+    return queryLong("SELECT salt FROM commit_log");
+  }
+
+  void renewLogSalt() throws SQLException {
+    executeScript("UPDATE commit_log SET salt = random()");
+  }
+
+  long measureReusableBytes() throws SQLException {
+    return queryLong("PRAGMA freelist_count") * queryLong("PRAGMA page_size");
+  }
+
+  private long queryLong(String sql) throws SQLException {
     try (ResultSet rows = prepareStatement(sql).executeQuery()) {
       rows.next();
       return rows.getLong(1);
@@ -83,12 +102,12 @@ final class Database implements AutoCloseable {
   }
 
   /** Commits {@code work} durably, or rolls it back and throws. */
-  void runTransaction(Work work) throws SQLException {
+  void runTransaction(Work work) throws SQLException, IOException {
     try {
       prepareStatement("BEGIN").executeUpdate();
       work.run();
       prepareStatement("COMMIT").executeUpdate();
-    } catch (SQLException | RuntimeException e) {
+    } catch (SQLException | IOException | RuntimeException e) {
       try {
         // The driver finalizes a statement that failed, so the cache is invalid.
         closeStatements();
@@ -120,7 +139,7 @@ final class Database implements AutoCloseable {
     }
   }
 
-  private void requireSchema(Path directory) throws SQLException {
+  private void requireSchema(Path directory) throws SQLException, IOException {
     long version = queryLong("PRAGMA user_version");
     if (version == 0) {
       runTransaction(() -> executeScript(SCHEMA + "PRAGMA user_version = " + FORMAT_VERSION));

@@ -1,7 +1,7 @@
 package org.vikela.node.store;
 
+import java.io.FileOutputStream;
 import java.io.IOException;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -24,7 +24,7 @@ public final class DurableFiles {
     Path directory = getParent(file);
     Path temporaryFile = Files.createTempFile(directory, ".vikela", ".tmp");
     try {
-      writeAndSync(temporaryFile, content, StandardOpenOption.TRUNCATE_EXISTING);
+      writeAndSync(temporaryFile, content);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(temporaryFile);
@@ -84,15 +84,18 @@ public final class DurableFiles {
     }
   }
 
-  static void writeAndSync(Path file, byte[] content, StandardOpenOption mode) throws IOException {
-    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE, mode)) {
-      Channels.newOutputStream(channel).write(content);
-      channel.force(true);
+  /** Uses a stream: a channel would leave each thread a native buffer of the content's size. */
+  static void writeAndSync(Path file, byte[] content) throws IOException {
+    try (FileOutputStream output = new FileOutputStream(file.toFile())) {
+      output.write(content);
+      output.getChannel().force(true);
     }
   }
 
   static void syncFile(Path file) throws IOException {
-    writeAndSync(file, new byte[0], StandardOpenOption.APPEND);
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      channel.force(true);
+    }
   }
 
   /** Makes the entries of {@code directory} durable. Windows cannot open a directory to do so. */

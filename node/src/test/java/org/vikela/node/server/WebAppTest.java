@@ -117,6 +117,9 @@ class WebAppTest {
 
   @Test
   void videoIsFoundFetchedAndPlayed() throws Exception {
+    // Without prefetch and custody, a file moves only when the app requests it.
+    program.setParameter("caching.minimum_gain", 100);
+    program.setParameter("caching.custody_share", 0);
     browser.driver().get("about:blank");
     byte[] video =
         Base64.getDecoder().decode((String) browser.driver().executeAsyncScript(RECORD_VIDEO));

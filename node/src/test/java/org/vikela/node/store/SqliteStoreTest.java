@@ -1,5 +1,6 @@
 package org.vikela.node.store;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -32,14 +32,14 @@ class SqliteStoreTest {
   @TempDir Path directory;
 
   @Test
-  void agreesWithTheMemoryStoreAcrossRestarts() {
+  void agreesWithTheMemoryStoreAcrossRestartsAndCheckpoints() {
     Random random = new Random(1);
     MemoryStore expected = new MemoryStore();
-    int[] sizes = {-1, 0, 1, 300, 70_000, LARGE_VALUE.length, LARGE_VALUE.length + 1};
+    int[] sizes = {-1, -1, 0, 300, 100_000, LARGE_VALUE.length - 1, LARGE_VALUE.length};
     byte[][] keys = {{}, {0}, {0, 0}, {1}, {127}, {-128}, {-1}, {-1, 0}};
     for (int restart = 0; restart < 10; restart++) {
       try (SqliteStore store = SqliteStore.open(directory.resolve("a b?c=%20#"))) {
-        for (int commit = 0; commit < 5; commit++) {
+        for (int commit = 0; commit < 15; commit++) {
           assertThat(dumpRows(store)).isEqualTo(dumpRows(expected));
           WriteBatch batch =
               new WriteBatch(
@@ -68,7 +68,12 @@ class SqliteStoreTest {
   @Test
   void fullDiskAppliesNothingAndRecovers() throws Exception {
     try (SqliteStore store = SqliteStore.open(directory)) {
-      putValue(store, new byte[] {1});
+      List<WriteBatch.Write> filling =
+          new ArrayList<>(List.of(new WriteBatch.Write(TABLE, KEY, new byte[] {1})));
+      for (byte index = 0; index <= CommitLog.TARGET_BYTES / 100_000; index++) {
+        filling.add(new WriteBatch.Write(TABLE, new byte[] {3, index}, new byte[100_000]));
+      }
+      store.commit(new WriteBatch(filling, List.of()));
       WriteBatch batch =
           new WriteBatch(
               List.of(
@@ -79,13 +84,14 @@ class SqliteStoreTest {
       for (int attempt = 0; attempt < 2; attempt++) {
         assertThatThrownBy(() -> store.commit(batch)).isInstanceOf(StoreFullException.class);
         assertThat(store.get(TABLE, KEY)).containsExactly(1);
-        assertThat(directory.resolve("chunks")).isEmptyDirectory();
+        assertThat(directory.resolve("chunks")).doesNotExist();
       }
 
       store.getDatabase().executeScript("PRAGMA max_page_count = 1000");
       store.commit(batch);
 
       assertThat(store.get(TABLE, KEY)).isEqualTo(LARGE_VALUE);
+      assertThat(store.measureBytes(100, 100)).isEqualTo(filling.size() * 100_002L);
     }
   }
 
@@ -129,16 +135,21 @@ class SqliteStoreTest {
   }
 
   @Test
-  void tornLastCommitIsDiscardedWhole(@TempDir Path crashed) throws IOException {
+  void damagedRecordEndsTheLogAndLaterOnesNeverReturn() throws IOException {
     try (SqliteStore store = SqliteStore.open(directory)) {
-      putValue(store, new byte[] {1});
-      putValue(store, new byte[20_000]);
-      byte[] log = Files.readAllBytes(directory.resolve(Database.LOG_FILE_NAME));
-      Files.write(crashed.resolve(Database.LOG_FILE_NAME), Arrays.copyOf(log, log.length - 1));
-      Files.copy(directory.resolve(Database.FILE_NAME), crashed.resolve(Database.FILE_NAME));
+      Stream.of("first", "second", "third")
+          .forEach(text -> putValue(store, text.getBytes(ISO_8859_1)));
     }
-    try (SqliteStore store = SqliteStore.open(crashed)) {
-      assertThat(store.get(TABLE, KEY)).containsExactly(1);
+    Path log = directory.resolve(CommitLog.FILE_NAME);
+    Files.writeString(
+        log, Files.readString(log, ISO_8859_1).replace("second", "sec\0\0\0"), ISO_8859_1);
+
+    try (SqliteStore store = SqliteStore.open(directory)) {
+      assertThat(store.get(TABLE, KEY)).asString().isEqualTo("first");
+      putValue(store, "fourth".getBytes(ISO_8859_1));
+    }
+    try (SqliteStore store = SqliteStore.open(directory)) {
+      assertThat(store.get(TABLE, KEY)).asString().isEqualTo("fourth");
     }
   }
 

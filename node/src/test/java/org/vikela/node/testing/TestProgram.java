@@ -35,8 +35,7 @@ public final class TestProgram implements BeforeEachCallback, AfterEachCallback 
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
   private final List<TestNode> nodes = new ArrayList<>();
-  private final Map<String, Double> parameters =
-      new HashMap<>(Map.of("listening.periodic_mw", 200.0));
+  private final Map<String, Double> parameters = new HashMap<>();
   private Path directory;
 
   @Override
@@ -81,7 +80,7 @@ public final class TestProgram implements BeforeEachCallback, AfterEachCallback 
             50_000_000,
             1,
             new Policies(
-                Policies.OWN, "periodic", Policies.OWN, Policies.OWN, Map.copyOf(parameters)));
+                Policies.OWN, "always-on", Policies.OWN, Policies.OWN, Map.copyOf(parameters)));
     List<InetSocketAddress> addresses =
         Stream.of(peers)
             .map(peer -> new InetSocketAddress(FREE_PORT.getAddress(), peer.node().getPeerPort()))

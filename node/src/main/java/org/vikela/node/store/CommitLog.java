@@ -1,0 +1,126 @@
+package org.vikela.node.store;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.function.ObjIntConsumer;
+import java.util.zip.CRC32C;
+
+/**
+ * A reusable file of records: a salt, a length, a checksum and the payload. Records overwrite space
+ * that is already allocated, so an append costs one write and one fdatasync and changes no file
+ * system metadata. The log ends at the first record with another salt or a wrong checksum. Each
+ * checksum covers the previous one, so no record after a damaged one can become valid again.
+ */
+final class CommitLog implements Closeable {
+  static final String FILE_NAME = "commit.log";
+
+  /** A longer log keeps more short-lived rows out of the database, and needs a larger index. */
+  static final int TARGET_BYTES = 2 << 20;
+
+  private static final int GROWTH_BYTES = 128 << 10;
+  private static final int HEADER_BYTES = Long.BYTES + 2 * Integer.BYTES;
+
+  private final RandomAccessFile file;
+  private long allocatedBytes;
+  private long salt;
+  private int endOffset;
+  private int lastChecksum;
+
+  CommitLog(Path directory) throws IOException {
+    file = new RandomAccessFile(directory.resolve(FILE_NAME).toFile(), "rw");
+    allocatedBytes = file.length();
+    if (allocatedBytes == 0) {
+      DurableFiles.syncDirectory(directory);
+    } else {
+      // A killed process may have left a record in the page cache only; recovery exposes it.
+      file.getChannel().force(false);
+    }
+  }
+
+  /** Passes each valid record's payload and its offset to {@code visitor}. */
+  void recoverRecords(long expectedSalt, ObjIntConsumer<byte[]> visitor) throws IOException {
+    salt = expectedSalt;
+    while (endOffset + HEADER_BYTES <= allocatedBytes) {
+      ByteBuffer header = ByteBuffer.wrap(readBytes(endOffset, HEADER_BYTES));
+      int payloadOffset = endOffset + HEADER_BYTES;
+      long recordSalt = header.getLong();
+      int length = header.getInt();
+      if (recordSalt != salt || length < 0 || length > allocatedBytes - payloadOffset) {
+        return;
+      }
+      byte[] payload = readBytes(payloadOffset, length);
+      int checksum = computeChecksum(payload);
+      if (header.getInt() != checksum) {
+        return;
+      }
+      visitor.accept(payload, payloadOffset);
+      endOffset = payloadOffset + length;
+      lastChecksum = checksum;
+    }
+  }
+
+  /** Allocates space for a record. A failure leaves the log's records as they were. */
+  void reserveSpace(int payloadBytes) throws IOException {
+    long requiredBytes = (long) endOffset + HEADER_BYTES + payloadBytes;
+    while (allocatedBytes < requiredBytes) {
+      file.seek(allocatedBytes);
+      file.write(new byte[GROWTH_BYTES]);
+      allocatedBytes += GROWTH_BYTES;
+    }
+  }
+
+  /** Appends a record durably into reserved space, and returns the payload's offset. */
+  int appendRecord(byte[] payload) throws IOException {
+    int checksum = computeChecksum(payload);
+    file.seek(endOffset);
+    file.write(
+        ByteBuffer.allocate(HEADER_BYTES + payload.length)
+            .putLong(salt)
+            .putInt(payload.length)
+            .putInt(checksum)
+            .put(payload)
+            .array());
+    file.getChannel().force(false);
+    lastChecksum = checksum;
+    endOffset += HEADER_BYTES + payload.length;
+    return endOffset - payload.length;
+  }
+
+  byte[] readBytes(int offset, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    file.seek(offset);
+    file.readFully(bytes);
+    return bytes;
+  }
+
+  boolean isFull() {
+    return endOffset >= TARGET_BYTES;
+  }
+
+  /** Empties the log. The caller has made {@code newSalt} durable, which ended the old records. */
+  void restartLog(long newSalt) throws IOException {
+    salt = newSalt;
+    endOffset = 0;
+    lastChecksum = 0;
+    if (allocatedBytes > 2L * TARGET_BYTES) {
+      allocatedBytes = 2L * TARGET_BYTES;
+      file.setLength(allocatedBytes);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  private int computeChecksum(byte[] payload) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(
+        ByteBuffer.allocate(2 * Integer.BYTES).putInt(lastChecksum).putInt(payload.length).array());
+    checksum.update(payload);
+    return (int) checksum.getValue();
+  }
+}

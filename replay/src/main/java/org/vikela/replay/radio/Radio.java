@@ -42,6 +42,7 @@ public final class Radio {
   private boolean powered;
   private boolean detached;
   private long batteryCheckMicros = EventQueue.NEVER;
+  private double maxWatts;
   private double beaconDuty;
   private long beaconDutyExpiryMicros;
 
@@ -55,6 +56,7 @@ public final class Radio {
     this.eventSink = eventSink;
     address = state.device();
     program = state.radio().schedule();
+    maxWatts = estimateMaxWatts();
     nextLinkId = state.radio().nextLinkId();
     ledger = new EnergyLedger(state, context.settings(), context.history());
     timeline =
@@ -114,6 +116,7 @@ public final class Radio {
 
   void setSchedule(RadioCommand.SetSchedule next) {
     program = next;
+    maxWatts = estimateMaxWatts();
     RadioTimeline.Segment current = timeline.getCurrent();
     reconfigure(current.mode(), compileSchedule(current.schedule().getClock()), current.payload());
   }
@@ -210,7 +213,7 @@ public final class Radio {
   private void scheduleBatteryCheck() {
     long dueMicros = ledger.getNextChargeMicros();
     if (getMode() != RadioMode.OFF || !ledger.isEmpty()) {
-      double safeMicros = ledger.getRemainingJoules() / estimateMaxWatts() * Micros.PER_SECOND;
+      double safeMicros = ledger.getRemainingJoules() / maxWatts * Micros.PER_SECOND;
       if (safeMicros < dueMicros - ledger.getTimeMicros() - MIN_BATTERY_CHECK_MICROS) {
         long stepMicros = Math.max(MIN_BATTERY_CHECK_MICROS, (long) safeMicros);
         dueMicros = ledger.getTimeMicros() + (ledger.isEmpty() ? 0 : stepMicros);

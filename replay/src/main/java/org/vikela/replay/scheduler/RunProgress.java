@@ -17,6 +17,8 @@ public final class RunProgress implements DoubleConsumer, AutoCloseable {
 
   private final ProgressBar bar;
 
+  @SuppressWarnings(
+      "SystemConsoleNull") // Java 17 has no Console.isTerminal; JDK 22-24 show the bar.
   public RunProgress(String label, long durationMicros, PrintWriter errors) {
     ProgressBarBuilder builder =
         new ProgressBarBuilder()

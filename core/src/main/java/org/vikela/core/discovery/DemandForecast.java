@@ -12,7 +12,7 @@ final class DemandForecast {
   private static final double SILENCE_SHAPE = 4;
 
   /** The unaligned share is expected to fall by a factor of e with this many contacts. */
-  private static final double CONVERGENCE_CONTACTS = 4;
+  private static final double CONVERGENCE_CONTACTS = 8;
 
   /** A fully isolated device values its outside link like this many contacts an hour. */
   private static final double OUTSIDE_LINK_PER_HOUR = 0.5;
@@ -23,6 +23,16 @@ final class DemandForecast {
   /** A device that rarely meets anyone loses more with each missed contact. */
   private static final double RARITY_EXPONENT = 0.3;
 
+  /** The share of a device's meetings with other villages that need a much wider window. */
+  private static final double REMOTE_SHARE = 1;
+
+  /** The share of verified clocks that, once lost, have drifted just outside their windows. */
+  private static final double DRIFTED_SHARE = 0.9;
+
+  /** The value of the contacts that a drifted group misses, relative to those that it catches. */
+  private static final double PARTITION_REMOTE_SHARE = 1;
+
+  private final double remoteShare;
   private final Synchronizer synchronizer;
   private final ContactPredictor predictor;
   private final double wattsPerHourlyContact;
@@ -33,25 +43,28 @@ final class DemandForecast {
   /**
    * Creates a forecast that is valid for the current step.
    *
+   * @param contactJoules the value of a contact to a device with an average contact rate
    * @param missedContacts the contacts expected since the last one that probes would have missed
    */
   DemandForecast(
-      ContactKnowledge knowledge,
-      Policies policies,
-      boolean carryingUrgent,
-      double missedContacts) {
+      ContactKnowledge knowledge, Policies policies, double contactJoules, double missedContacts) {
     linkedShare = knowledge.getIsolation().getLinkedShare();
     synchronizer = knowledge.getSynchronizer();
     predictor = knowledge.getPredictor();
-    double joules =
-        policies.getValue(ListeningParameters.CONTACT_VALUE)
-            * (carryingUrgent ? policies.getValue(ListeningParameters.URGENT_FACTOR) : 1);
-    double watts = joules * Micros.SECOND / Micros.HOUR;
+    double watts = contactJoules * Micros.SECOND / Micros.HOUR;
 
     wattsPerHourlyContact =
         watts
             * StrictMath.pow(
                 ContactPredictor.PRIOR_PER_HOUR / predictor.getMeanPerHour(), RARITY_EXPONENT);
+    double outsideShare =
+        Math.min(1, knowledge.getIsolation().getOutsidePerHour() / predictor.getMeanPerHour());
+    double partitionProbability =
+        policies.isEnabled(ListeningParameters.SILENCE_SEARCH)
+            ? synchronizer.estimatePartitionProbability()
+            : 0;
+    remoteShare =
+        REMOTE_SHARE * outsideShare * outsideShare + PARTITION_REMOTE_SHARE * partitionProbability;
     double prior = synchronizer.getLossPrior();
     double silenceLikelihood =
         policies.isEnabled(ListeningParameters.SILENCE_SEARCH)
@@ -90,12 +103,13 @@ final class DemandForecast {
     double lostWatts = (watts - unalignedWatts) * lossProbability * unresolvedShare;
     double formerWatts =
         (watts - unalignedWatts - lostWatts) * synchronizer.getFormerShare(aheadMicros);
+    double driftedWatts = synchronizer.isVerified() ? DRIFTED_SHARE * lostWatts : 0;
     return new Demand(
         watts - unalignedWatts - lostWatts - formerWatts,
         synchronizer.predictErrorMicros(uncorrectedMicros) / Micros.SECOND,
-        outsideWatts * linkedShare,
+        outsideWatts * linkedShare + driftedWatts + remoteShare * watts,
         formerWatts,
         unalignedWatts + unlinkedWatts * unalignedShare,
-        lostWatts + unlinkedWatts * (1 - unalignedShare));
+        lostWatts - driftedWatts + unlinkedWatts * (1 - unalignedShare));
   }
 }

@@ -14,6 +14,7 @@ import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Policies;
 import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.platform.WakeCycle;
 import org.vikela.core.wire.ByteReader;
@@ -26,7 +27,7 @@ import org.vikela.core.wire.ByteWriter;
 final class RendezvousPolicy implements ListeningPolicy {
   private static final long MIN_PLAN_MICROS = 20 * Micros.MINUTE;
   private static final long MAX_PLAN_MICROS = 6 * Micros.HOUR;
-  private static final long PRICE_VALID_MICROS = 3 * Micros.HOUR;
+  private static final long PRICE_VALID_MICROS = 6 * Micros.HOUR;
   private static final int PRICE_SAMPLE_COUNT = 16;
 
   /** The reserve exceeds the forecast by this factor, so that windows can widen if needed. */
@@ -70,7 +71,7 @@ final class RendezvousPolicy implements ListeningPolicy {
   public Plan createPlan() {
     advanceTime();
     DemandForecast forecast =
-        new DemandForecast(knowledge, kernel.getPolicies(), carryingUrgent, missedContacts);
+        new DemandForecast(knowledge, kernel.getPolicies(), computeContactJoules(), missedContacts);
     updatePrice(forecast);
     long localMicros = synchronizer.getLocalMicros();
     long validMicros = MIN_PLAN_MICROS + Math.floorMod(-localMicros - MIN_PLAN_MICROS, Micros.HOUR);
@@ -140,6 +141,13 @@ final class RendezvousPolicy implements ListeningPolicy {
         : ListeningStatus.Synchronization.SYNCHRONIZED;
   }
 
+  private double computeContactJoules() {
+    Policies policies = kernel.getPolicies();
+    return policies.getValue(ListeningParameters.CONTACT_VALUE)
+        * costs.getWakeCostFactor()
+        * (carryingUrgent ? policies.getValue(ListeningParameters.URGENT_FACTOR) : 1);
+  }
+
   private void advanceTime() {
     long nowMicros = kernel.getClock().getMonotonicMicros();
     missedContacts += Math.max(0, missedPerHour) * (nowMicros - updatedMicros) / Micros.HOUR;
@@ -158,10 +166,10 @@ final class RendezvousPolicy implements ListeningPolicy {
       long aheadMicros = horizonMicros / PRICE_SAMPLE_COUNT * index;
       demands.add(forecast.predictConvergingDemand(aheadMicros, Micros.HOUR, captureRatio));
     }
-    price = EnergyPrice.findLowest(selector, demands, affordableWatts);
+    price = price.adjustPrice(selector, demands, affordableWatts);
     priceExpiryMicros =
         updatedMicros
-            + Math.min(horizonMicros, price.price() > 1 ? MIN_PLAN_MICROS : PRICE_VALID_MICROS);
+            + Math.min(horizonMicros, price.price() > 1 ? Micros.HOUR : PRICE_VALID_MICROS);
   }
 
   private Plan assemblePlan(PatternSelector.Candidate selected, long validMicros) {

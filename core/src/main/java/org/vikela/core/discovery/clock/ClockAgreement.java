@@ -15,12 +15,12 @@ import org.vikela.core.wire.ByteWriter;
 record ClockAgreement(double errorMicros, double unalignedShare) {
   static final ClockAgreement INITIAL = new ClockAgreement(80_000, 1);
 
-  private static final double ERROR_GAIN = 0.2;
-  private static final double UNALIGNED_GAIN = 0.3;
+  private static final double ERROR_GAIN = 0.3;
+  private static final double UNALIGNED_GAIN = 0.35;
   private static final double PEER_WEIGHT = 0.5;
 
   /** A busy group agrees within milliseconds, which says nothing about the next visitor. */
-  private static final double MIN_ERROR_MICROS = 10_000;
+  private static final double MIN_ERROR_MICROS = 5_000;
 
   /** The staleness at which the expected error has doubled. */
   private static final double DOUBLING_MICROS = 24 * Micros.HOUR;
@@ -48,12 +48,13 @@ record ClockAgreement(double errorMicros, double unalignedShare) {
         Estimates.interpolate(unalignedShare, peer.unalignedShare, PEER_WEIGHT));
   }
 
-  ClockAgreement addAlignedMeeting(long differenceMicros, double meanStalenessMicros) {
+  ClockAgreement addAlignedMeeting(
+      long differenceMicros, double meanStalenessMicros, double independence) {
     double sample = Math.abs(differenceMicros) / computeGrowth(meanStalenessMicros);
-    double gain = ERROR_GAIN * Math.min(1, meanStalenessMicros / FULL_SAMPLE_MICROS);
+    double weight = independence * Math.min(1, meanStalenessMicros / FULL_SAMPLE_MICROS);
     return new ClockAgreement(
-        Estimates.interpolate(errorMicros, sample, gain),
-        Estimates.interpolate(unalignedShare, 0, UNALIGNED_GAIN));
+        Estimates.interpolate(errorMicros, sample, weight * ERROR_GAIN),
+        Estimates.interpolate(unalignedShare, 0, weight * UNALIGNED_GAIN));
   }
 
   ClockAgreement addUnalignedMeeting() {

@@ -25,7 +25,7 @@ final class ClockRate {
 
   private static final double TRANSIENT_GAIN = 0.8;
   private static final long TRANSIENT_DECAY_MICROS = 40 * Micros.HOUR;
-  private static final double MAX_CORRECTION_MICROS = 1_500_000;
+  private static final double MAX_CORRECTION_MICROS = 300_000;
   private static final double PHASE_NOISE_MICROS = 600_000;
 
   /** A rate variance of this size causes as much error as wander does. */
@@ -60,6 +60,11 @@ final class ClockRate {
     return Math.sqrt(1 + variance / WANDER_VARIANCE);
   }
 
+  /** Returns the standard deviation that further calibration would remove. */
+  double getExcessDeviation() {
+    return Math.sqrt(variance) - Math.sqrt(MIN_VARIANCE);
+  }
+
   Estimate getEstimate() {
     return new Estimate(steadyRate, variance);
   }
@@ -74,15 +79,17 @@ final class ClockRate {
   }
 
   /** Moves towards the rate at which slot time would run as fast here as at the peer. */
-  void applySkew(Estimate peer, SkewEstimator.Skew skew) {
+  void applySkew(Estimate peer, SkewEstimator.Skew skew, double independence) {
     double peerVariance = peer.variance() + skew.variance();
     double weight = variance / (variance + peerVariance);
     setSteadyRate(Estimates.interpolate(steadyRate, peer.rate() + skew.rate(), weight));
     double lower = Math.min(variance, peerVariance);
-    double similarity = skew.independent() ? lower / Math.max(variance, peerVariance) : 0;
+    double similarity = lower / Math.max(variance, peerVariance);
     variance =
         Math.max(
-            MIN_VARIANCE, lower * Estimates.interpolate(1, VARIANCE_GAIN, similarity * similarity));
+            MIN_VARIANCE,
+            lower
+                * Estimates.interpolate(1, VARIANCE_GAIN, independence * similarity * similarity));
   }
 
   /** Learns from a phase correction that became necessary over {@code intervalMicros}. */

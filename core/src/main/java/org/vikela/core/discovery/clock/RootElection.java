@@ -1,5 +1,6 @@
 package org.vikela.core.discovery.clock;
 
+import org.vikela.core.discovery.numeric.Estimates;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -13,7 +14,12 @@ import org.vikela.core.wire.ByteWriter;
  * The earliest live term wins, so a group that was cut off yields when it rejoins.
  */
 final class RootElection {
-  private static final long HEARTBEAT_TIMEOUT_MICROS = 4 * Micros.DAY;
+  private static final long HEARTBEAT_TIMEOUT_MICROS = 5 * Micros.DAY;
+
+  /** A group is taken to be cut off after this long, and this many meetings, with no heartbeat. */
+  private static final double PARTITION_MICROS = 3.0 * Micros.DAY;
+
+  private static final double PARTITION_MEETINGS = 16;
   private static final long HEARTBEAT_INTERVAL_MICROS = 30 * Micros.MINUTE;
   private static final int TIMEOUT_INTERVALS =
       (int) (HEARTBEAT_TIMEOUT_MICROS / HEARTBEAT_INTERVAL_MICROS);
@@ -59,6 +65,16 @@ final class RootElection {
   private boolean root;
   private long silentMicros = HEARTBEAT_TIMEOUT_MICROS;
 
+  private int silentMeetings;
+
+  /** Returns from 0 to 1 how strongly the silence suggests a group that has drifted away. */
+  double estimatePartitionProbability() {
+    double evidence =
+        Math.min(silentMicros / PARTITION_MICROS, silentMeetings / PARTITION_MEETINGS);
+    double excess = Estimates.clamp(2 * evidence - 1, 0, 1);
+    return excess * excess;
+  }
+
   View getView(int activity) {
     int silentIntervals =
         (int) Math.min(TIMEOUT_INTERVALS, silentMicros / HEARTBEAT_INTERVAL_MICROS);
@@ -85,10 +101,12 @@ final class RootElection {
     if (peerPrevails) {
       restoreView(peer);
     }
+    silentMeetings++;
     boolean incumbent = own.root() && own.term() == term;
     boolean rootPresent = incumbent || (peer.root() && peer.term() == term);
     if (rootPresent || (own.term() == term && own.heartbeat() != heartbeat)) {
       // A busy root must keep the part of an interval that has passed, or it would never beat.
+      silentMeetings = 0;
       silentMicros %= HEARTBEAT_INTERVAL_MICROS;
     }
     root =

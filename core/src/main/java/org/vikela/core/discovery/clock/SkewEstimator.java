@@ -16,19 +16,23 @@ final class SkewEstimator {
   /** A long baseline averages wander out; beyond this one the sample moves forward. */
   private static final long MAX_BASELINE_MICROS = 14 * Micros.DAY;
 
-  private static final long INDEPENDENT_GAP_MICROS = 3 * Micros.HOUR;
+  private static final double INDEPENDENT_GAP_MICROS = 16.0 * Micros.HOUR;
   private static final double OFFSET_ERROR_MICROS = 2_000;
 
-  /**
-   * How much faster the peer's hardware clock runs, and the variance of that measurement.
-   *
-   * @param independent false if the same peer was measured within the last hours
-   */
-  record Skew(double rate, double variance, boolean independent) {}
+  /** How much faster the peer's hardware clock runs, and the variance of that measurement. */
+  record Skew(double rate, double variance) {}
 
   private record Sample(int bootId, long monotonicMicros, int offsetMicros, long usedMicros) {}
 
   private final Map<Integer, Sample> firstSamples = new LinkedHashMap<>();
+
+  /** Returns 1 for a peer that was not met for most of a day, and less for a sooner meeting. */
+  double computeIndependence(int peerIndex, long monotonicMicros) {
+    Sample sample = firstSamples.get(peerIndex);
+    return sample == null
+        ? 1
+        : Math.min(1, (monotonicMicros - sample.usedMicros()) / INDEPENDENT_GAP_MICROS);
+  }
 
   /**
    * Returns the skew since the first sample of the peer's current boot, or null if there is none.
@@ -58,7 +62,6 @@ final class SkewEstimator {
       return null;
     }
     double deviation = OFFSET_ERROR_MICROS / baselineMicros;
-    return new Skew(
-        rate, deviation * deviation, monotonicMicros - first.usedMicros() > INDEPENDENT_GAP_MICROS);
+    return new Skew(rate, deviation * deviation);
   }
 }

@@ -1,6 +1,7 @@
 package org.vikela.core.discovery.clock;
 
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.discovery.numeric.Estimates;
 import org.vikela.core.discovery.schedule.SlotPhase;
 import org.vikela.core.kernel.Micros;
 
@@ -64,6 +65,14 @@ final class SlotClock {
     return new SlotPhase(monotonicMicros, slotMicros, rate.getRate()).advanceTo(nowMicros);
   }
 
+  double estimatePartitionProbability() {
+    return election.estimatePartitionProbability();
+  }
+
+  double getExcessRateDeviation() {
+    return rate.getExcessDeviation();
+  }
+
   boolean isVerified() {
     return verified;
   }
@@ -83,15 +92,16 @@ final class SlotClock {
   }
 
   /** Merges the state that {@code peer} has at the time of the last {@link #advanceTo}. */
-  void mergeState(ClockState peer, SkewEstimator.@Nullable Skew skew, int activity) {
+  void mergeState(
+      ClockState peer, SkewEstimator.@Nullable Skew skew, double independence, int activity) {
     ClockState own = getState(activity);
     if (skew != null && options.rawSkew()) {
-      rate.applySkew(peer.rate(), skew);
+      rate.applySkew(peer.rate(), skew, independence);
     }
     boolean peerPrevails = peer.hasPrecedenceOver(own);
     boolean sameTimescale = originMillis != 0 && originMillis == peer.originMillis();
     if (sameTimescale && Math.abs(peer.slotMicros() - slotMicros) <= MAX_AVERAGED_MICROS) {
-      averagePhase(peer, computePeerWeight(own, peer));
+      averagePhase(peer, computePeerWeight(own, peer), independence);
     } else {
       replacePhase(peerPrevails ? peer : own);
     }
@@ -120,10 +130,14 @@ final class SlotClock {
     return odds / (1 + odds);
   }
 
-  private void averagePhase(ClockState peer, double weight) {
+  private void averagePhase(ClockState peer, double weight, double independence) {
     slotMicros += Math.round(weight * (peer.slotMicros() - slotMicros));
+    double ownPart = (1 - weight) * stalenessMicros;
+    double peerPart = weight * peer.stalenessMicros();
+    // Averaging cancels independent errors only; peers that just met share theirs.
     stalenessMicros =
-        StrictMath.hypot((1 - weight) * stalenessMicros, weight * peer.stalenessMicros());
+        Estimates.interpolate(
+            ownPart + peerPart, StrictMath.hypot(ownPart, peerPart), independence);
   }
 
   private void replacePhase(ClockState winner) {

@@ -25,10 +25,14 @@ public final class Synchronizer {
   private static final long MAX_DOWNTIME_MICROS = 14 * Micros.DAY;
 
   /** Prior probabilities that the slot clock is far from that of every peer. */
-  private static final double VERIFIED_LOSS_PRIOR = 0.0003;
+  private static final double VERIFIED_LOSS_PRIOR = 0.003;
 
   private static final double RESTORED_LOSS_PRIOR = 0.2;
-  private static final long FORMER_DECAY_MICROS = 12 * Micros.HOUR;
+  private static final long FORMER_DECAY_MICROS = 9 * Micros.HOUR;
+
+  /** A group shares its rate error, and for about this long drifts from others unnoticed. */
+  private static final double GROUP_DRIFT_MICROS = 4.0 * Micros.HOUR;
+
   private static final int MAX_ACTIVITY = 255;
 
   private final DeviceClock clock;
@@ -88,6 +92,11 @@ public final class Synchronizer {
     return lossPrior;
   }
 
+  /** Returns the probability that this device's peers have together drifted from the rest. */
+  public double estimatePartitionProbability() {
+    return slotClock.estimatePartitionProbability();
+  }
+
   /** Returns the share of recent meetings nearby in which the windows were far apart. */
   public double getUnalignedShare() {
     return agreement.unalignedShare();
@@ -96,7 +105,8 @@ public final class Synchronizer {
   /** Returns the mean difference from a peer's clock if none is met for {@code aheadMicros}. */
   public double predictErrorMicros(long aheadMicros) {
     return agreement.predictErrorMicros(
-        slotClock.getStalenessMicros(clock.getMonotonicMicros() + aheadMicros));
+            slotClock.getStalenessMicros(clock.getMonotonicMicros() + aheadMicros))
+        + slotClock.getExcessRateDeviation() * GROUP_DRIFT_MICROS;
   }
 
   public void setContactsPerDay(double contactsPerDay) {
@@ -171,9 +181,11 @@ public final class Synchronizer {
   private void mergeClock(ClockReport report, int peerIndex, int offsetMicros) {
     ClockState own = captureState();
     ClockState peer = report.state().advanceTime(computeTransitMicros(report, offsetMicros));
+    double independence = skews.computeIndependence(peerIndex, clock.getMonotonicMicros());
     slotClock.mergeState(
         peer,
         skews.measureSkew(peerIndex, report.bootId(), clock.getMonotonicMicros(), offsetMicros),
+        independence,
         activity);
     long stepMicros = getPhase().slotMicros() - own.slotMicros();
     if (own.originMillis() != peer.originMillis() || own.originMillis() == 0) {
@@ -181,7 +193,7 @@ public final class Synchronizer {
     }
     if (own.verified() && peer.verified()) {
       agreement = agreement.averageWith(report.agreement());
-      recordMeeting(own, peer, stepMicros);
+      recordMeeting(own, peer, stepMicros, independence);
     } else if (peer.verified()) {
       agreement = report.agreement();
     } else if (captureState().originMillis() != own.originMillis()) {
@@ -190,7 +202,8 @@ public final class Synchronizer {
     lossPrior = VERIFIED_LOSS_PRIOR;
   }
 
-  private void recordMeeting(ClockState own, ClockState peer, long stepMicros) {
+  private void recordMeeting(
+      ClockState own, ClockState peer, long stepMicros, double independence) {
     long differenceMicros = peer.slotMicros() - own.slotMicros();
     long toleranceMicros =
         own.originMillis() == peer.originMillis()
@@ -199,7 +212,7 @@ public final class Synchronizer {
     if (Math.abs(differenceMicros) <= toleranceMicros) {
       agreement =
           agreement.addAlignedMeeting(
-              differenceMicros, (own.stalenessMicros() + peer.stalenessMicros()) / 2);
+              differenceMicros, (own.stalenessMicros() + peer.stalenessMicros()) / 2, independence);
     } else {
       ClockState replaced = stepMicros == 0 ? peer : own;
       // A peer on the former timescale was expected, and is no reason to search for others.

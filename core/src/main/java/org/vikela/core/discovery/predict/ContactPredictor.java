@@ -16,7 +16,7 @@ public final class ContactPredictor {
   public static final double PRIOR_PER_HOUR = 0.25;
 
   private static final double MEAN_PRIOR_HOURS = 12;
-  private static final double BIN_PRIOR_HOURS = 1;
+  private static final double BIN_PRIOR_HOURS = 0.5;
   private static final double WEEKDAY_PRIOR_CONTACTS = 15;
 
   /** Spreads a contact over the hours around it, since habits are not punctual. */

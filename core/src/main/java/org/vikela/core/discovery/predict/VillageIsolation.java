@@ -18,7 +18,7 @@ public final class VillageIsolation {
   private static final long MEMORY_MICROS = 7 * Micros.DAY;
 
   /** Isolation falls by a factor of e with this many recent outside meetings of the village. */
-  private static final double MEETING_SCALE = 6;
+  private static final double MEETING_SCALE = 9;
 
   /** What remains of one outside meeting when its clock correction has become useless. */
   private static final double LINKED_SCALE = 0.4;
@@ -33,6 +33,11 @@ public final class VillageIsolation {
   private final boolean otherVillagesExist;
   private long updatedMicros;
   private double outsideCount;
+
+  /** The recent hours in which this device itself met another village. */
+  private double ownOutsideHours;
+
+  private long nextOutsideHourMicros = Long.MIN_VALUE;
 
   /** The isolation of the most isolated other village that this device met recently. */
   private double visitedIsolation;
@@ -56,6 +61,7 @@ public final class VillageIsolation {
   public void advanceTo(long nowMicros) {
     double decay = Estimates.computeDecay(nowMicros - updatedMicros, MEMORY_MICROS);
     outsideCount *= decay;
+    ownOutsideHours *= decay;
     visitedIsolation *= decay;
     maturity = Estimates.interpolate(1, maturity, decay);
     updatedMicros = nowMicros;
@@ -73,6 +79,11 @@ public final class VillageIsolation {
         : 1 - StrictMath.exp(-outsideCount * villageSize / LINKED_SCALE);
   }
 
+  /** Returns the share of hours in which this device itself meets another village. */
+  public double getOutsidePerHour() {
+    return ownOutsideHours * Micros.HOUR / (maturity * MEMORY_MICROS);
+  }
+
   /** Writes the count for a neighbor, or the village's isolation for an outsider. */
   public void writeReport(ByteWriter writer, Member peer) {
     Estimates.writeMagnitude(
@@ -88,6 +99,10 @@ public final class VillageIsolation {
       outsideCount = (outsideCount + value) / 2;
     } else {
       outsideCount++;
+      if (updatedMicros >= nextOutsideHourMicros) {
+        ownOutsideHours++;
+        nextOutsideHourMicros = updatedMicros + Micros.HOUR;
+      }
       visitedIsolation = Estimates.clamp(value, visitedIsolation, 1);
     }
   }
@@ -96,12 +111,14 @@ public final class VillageIsolation {
     Estimates.writeMagnitude(writer, outsideCount);
     Estimates.writeMagnitude(writer, visitedIsolation);
     Estimates.writeMagnitude(writer, maturity);
+    Estimates.writeMagnitude(writer, ownOutsideHours);
   }
 
   public void restoreState(ByteReader reader) {
     outsideCount = Estimates.readMagnitude(reader);
     visitedIsolation = Estimates.readMagnitude(reader);
     maturity = Estimates.readMagnitude(reader);
+    ownOutsideHours = Estimates.readMagnitude(reader);
   }
 
   private double getOwnIsolation() {

@@ -17,6 +17,13 @@ public record Demand(
     double formerWatts,
     double unalignedWatts,
     double oneSidedWatts) {
+  private static final double MIN_REMOTE_ERROR_SECONDS = 0.7;
+  private static final double REMOTE_ERROR_FACTOR = 5;
+
+  double getRemoteErrorSeconds() {
+    return Math.max(MIN_REMOTE_ERROR_SECONDS, REMOTE_ERROR_FACTOR * errorSeconds);
+  }
+
   double getTotalWatts() {
     return alignedWatts + remoteWatts + formerWatts + unalignedWatts + oneSidedWatts;
   }

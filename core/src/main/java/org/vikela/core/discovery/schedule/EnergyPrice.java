@@ -10,27 +10,27 @@ import java.util.List;
  */
 public record EnergyPrice(double price, double meanWatts) {
   private static final double MAX_PRICE = 1 << 16;
-  private static final int BISECTION_STEPS = 8;
+  private static final double PRICE_STEP = 1.4;
 
   /**
    * Returns the lowest price at which the equally long periods of {@code forecast} are affordable.
+   * The search starts from this price, which is seldom more than a step away.
    */
-  public static EnergyPrice findLowest(
+  public EnergyPrice adjustPrice(
       PatternSelector selector, List<Demand> forecast, double affordableWatts) {
-    EnergyPrice low = evaluatePrice(selector, forecast, 1);
-    if (low.meanWatts() <= affordableWatts) {
-      return low;
-    }
-    EnergyPrice high = new EnergyPrice(MAX_PRICE, Math.max(0, affordableWatts));
-    for (int step = 0; step < BISECTION_STEPS; step++) {
-      EnergyPrice middle = evaluatePrice(selector, forecast, Math.sqrt(low.price() * high.price()));
-      if (middle.meanWatts() <= affordableWatts) {
-        high = middle;
-      } else {
-        low = middle;
+    EnergyPrice current = evaluatePrice(selector, forecast, price);
+    while (current.meanWatts() <= affordableWatts && current.price() > 1) {
+      EnergyPrice lower =
+          evaluatePrice(selector, forecast, Math.max(1, current.price() / PRICE_STEP));
+      if (lower.meanWatts() > affordableWatts) {
+        return current;
       }
+      current = lower;
     }
-    return high;
+    while (current.meanWatts() > affordableWatts && current.price() < MAX_PRICE) {
+      current = evaluatePrice(selector, forecast, current.price() * PRICE_STEP);
+    }
+    return current;
   }
 
   private static EnergyPrice evaluatePrice(

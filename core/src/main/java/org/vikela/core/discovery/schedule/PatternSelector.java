@@ -7,9 +7,6 @@ import java.util.List;
 
 /** Selects the wake pattern whose captured value exceeds the price of its energy by the most. */
 public final class PatternSelector {
-  /** The mean clock difference across a link that is used every few days. */
-  private static final double REMOTE_ERROR_SECONDS = 0.7;
-
   /**
    * A pattern and its estimates.
    *
@@ -28,7 +25,9 @@ public final class PatternSelector {
     /** Returns the share of the value of {@code demand} that the pattern catches. */
     public double estimateCapture(Demand demand) {
       return computeValue(
-              demand, estimateOverlap(demand.errorSeconds()), estimateOverlap(REMOTE_ERROR_SECONDS))
+              demand,
+              estimateOverlap(demand.errorSeconds()),
+              estimateOverlap(demand.getRemoteErrorSeconds()))
           / demand.getTotalWatts();
     }
 
@@ -86,7 +85,7 @@ public final class PatternSelector {
       if (candidate.pattern().windowSeconds() != windowSeconds) {
         windowSeconds = candidate.pattern().windowSeconds();
         overlap = candidate.estimateOverlap(demand.errorSeconds());
-        remoteOverlap = candidate.estimateOverlap(REMOTE_ERROR_SECONDS);
+        remoteOverlap = candidate.estimateOverlap(demand.getRemoteErrorSeconds());
       }
       double gain =
           candidate.computeValue(demand, overlap, remoteOverlap) - price * candidate.watts();

@@ -48,6 +48,11 @@ public record RadioCosts(RadioProfile radio) {
     return radio.budget().joules() / toSeconds(radio.budget().periodMicros());
   }
 
+  /** Returns 1, or more for a radio so costly to wake that every contact takes more energy. */
+  public double getWakeCostFactor() {
+    return Math.max(1, radio.power().wakeJoules() / RadioProfile.DEFAULT.power().wakeJoules());
+  }
+
   /** Returns the shortest back-to-back train of which a listener almost always hears a beacon. */
   WakeCycle.BeaconTrain createTrain() {
     int count = 1;

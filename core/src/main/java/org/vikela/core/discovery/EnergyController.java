@@ -19,7 +19,7 @@ final class EnergyController {
   private static final double ROUTINE_SHARE = 0.005;
 
   /** What custody leaves for requests and crowds, and what prefetching leaves for all three. */
-  private static final double CUSTODY_MARGIN_SHARE = 0.05;
+  private static final double CUSTODY_MARGIN_SHARE = 0.02;
 
   private static final double PREFETCH_MARGIN_SHARE = 0.15;
 

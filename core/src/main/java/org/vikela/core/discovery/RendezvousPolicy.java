@@ -4,12 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.discovery.clock.Synchronizer;
+import org.vikela.core.discovery.schedule.Candidate;
 import org.vikela.core.discovery.schedule.Demand;
 import org.vikela.core.discovery.schedule.EnergyPrice;
 import org.vikela.core.discovery.schedule.FixedSchedule;
 import org.vikela.core.discovery.schedule.PatternSelector;
 import org.vikela.core.discovery.schedule.RadioCosts;
-import org.vikela.core.discovery.schedule.WakePattern;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
@@ -59,7 +59,9 @@ final class RendezvousPolicy implements ListeningPolicy {
     synchronizer = knowledge.getSynchronizer();
     selector =
         new PatternSelector(
-            costs, kernel.getPolicies().getValue(ListeningParameters.FLOOR_POWER) / 1_000);
+            costs,
+            kernel.getPolicies().getValue(ListeningParameters.FLOOR_POWER) / 1_000,
+            energy.getSustainableWatts());
     probeStagger = kernel.getRandom().nextDouble();
     updatedMicros = kernel.getClock().getMonotonicMicros();
     bootScan =
@@ -77,7 +79,7 @@ final class RendezvousPolicy implements ListeningPolicy {
     long validMicros = MIN_PLAN_MICROS + Math.floorMod(-localMicros - MIN_PLAN_MICROS, Micros.HOUR);
     double limitWatts = energy.getPeakWatts(validMicros);
     Demand demand = forecast.predictDemand(0, validMicros);
-    PatternSelector.Candidate selected = selector.selectPattern(demand, price.price(), limitWatts);
+    Candidate selected = selector.selectPattern(demand, price.price(), limitWatts);
     captureRatio = selected.estimateCapture(demand);
     missedPerHour =
         knowledge.getPredictor().predictPerHour(localMicros, validMicros)
@@ -172,14 +174,13 @@ final class RendezvousPolicy implements ListeningPolicy {
             + Math.min(horizonMicros, price.price() > 1 ? Micros.HOUR : PRICE_VALID_MICROS);
   }
 
-  private Plan assemblePlan(PatternSelector.Candidate selected, long validMicros) {
-    WakePattern pattern = selected.pattern();
-    List<WakeCycle> cycles = new ArrayList<>();
-    cycles.add(pattern.createWindowCycle(costs, synchronizer.getPhase()));
-    cycles.add(pattern.createProbeCycle(costs, synchronizer.getPhase(), probeStagger));
-    if (selected.formerWindow()) {
-      cycles.add(pattern.createWindowCycle(costs, synchronizer.getFormerPhase()));
-    }
+  private Plan assemblePlan(Candidate selected, long validMicros) {
+    List<WakeCycle> cycles =
+        new ArrayList<>(
+            selected
+                .pattern()
+                .createCycles(
+                    costs, synchronizer.getPhase(), synchronizer.getFormerPhase(), probeStagger));
     if (updatedMicros < bootScan.cycles().get(0).endMicros()
         && energy.getSpareJoules(EnergyUse.ROUTINE_NOTES) > 0) {
       cycles.addAll(bootScan.cycles());

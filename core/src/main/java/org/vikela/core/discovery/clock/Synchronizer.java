@@ -40,6 +40,7 @@ public final class Synchronizer {
   private final SlotClock slotClock;
   private final SkewEstimator skews = new SkewEstimator();
   private final int bootId;
+  private final long bootMicros;
   private ClockAgreement agreement = ClockAgreement.INITIAL;
   private double lossPrior = 1;
   private int activity;
@@ -54,6 +55,7 @@ public final class Synchronizer {
 
   public Synchronizer(DeviceClock clock, SplittableRandom random, ClockOptions options) {
     this.clock = clock;
+    bootMicros = clock.getMonotonicMicros();
     this.options = options;
     slotClock = new SlotClock(options, clock.getMonotonicMicros(), getWallMicros());
     bootId = random.nextInt(1 << (ClockReport.BOOT_ID_BYTES * Byte.SIZE));
@@ -99,7 +101,10 @@ public final class Synchronizer {
 
   /** Returns the share of recent meetings nearby in which the windows were far apart. */
   public double getUnalignedShare() {
-    return agreement.unalignedShare();
+    // The longer a device stays alone, the more probable it is that the others already agree.
+    long aloneMicros = isVerified() ? 0 : clock.getMonotonicMicros() - bootMicros;
+    return agreement.unalignedShare()
+        * Estimates.computeDecay(aloneMicros - Micros.DAY, Micros.DAY);
   }
 
   /** Returns the mean difference from a peer's clock if none is met for {@code aheadMicros}. */

@@ -1,5 +1,8 @@
 package org.vikela.core.discovery.schedule;
 
+import org.vikela.core.discovery.numeric.Estimates;
+import org.vikela.core.kernel.Micros;
+
 /**
  * Estimates the share of contacts that a pattern catches. It assumes durations spread evenly on a
  * logarithmic scale, from the shortest contact to {@link #DURATION_RANGE} times that.
@@ -9,7 +12,7 @@ final class CaptureModel {
   private static final int DURATION_COUNT = 12;
 
   /** The assumed window of a peer that is synchronized with others and is not searching. */
-  private static final double PEER_WINDOW_SECONDS = 0.25;
+  static final double PEER_WINDOW_SECONDS = 0.25;
 
   /** The share of unsynchronized peers that are assumed to run the same pattern. */
   private static final double MUTUAL_SHARE = 0.8;
@@ -19,7 +22,10 @@ final class CaptureModel {
 
   private final double[] usableSeconds = new double[DURATION_COUNT];
 
+  private final RadioCosts costs;
+
   CaptureModel(RadioCosts costs) {
+    this.costs = costs;
     for (int index = 0; index < DURATION_COUNT; index++) {
       double factor = StrictMath.pow(DURATION_RANGE, index / (DURATION_COUNT - 1.0));
       usableSeconds[index] =
@@ -37,33 +43,42 @@ final class CaptureModel {
     return 1 - 1 / power;
   }
 
-  /** Returns the capture ratio for a peer whose window overlaps. */
-  double estimateAligned(WakePattern pattern) {
-    return estimateCapture(1 / pattern.periodSeconds(), 0);
-  }
-
-  /** Returns the capture ratio for a peer at a random phase that does not search. */
-  double estimateOneSided(WakePattern pattern) {
+  Candidate ratePattern(WindowPattern pattern) {
     double period = pattern.periodSeconds();
-    double overlap = Math.min(1, (pattern.windowSeconds() + PEER_WINDOW_SECONDS) / period);
-    double coverage = computeCoverage(pattern, PEER_WINDOW_SECONDS);
-    double probed = estimateCapture(coverage / period, 0);
-    return overlap * estimateAligned(pattern) + (1 - overlap) * probed;
-  }
-
-  /** Returns the capture ratio for a peer at a random phase that probably searches too. */
-  double estimateUnaligned(WakePattern pattern) {
-    double period = pattern.periodSeconds();
-    double overlap = Math.min(1, 2 * pattern.windowSeconds() / period);
-    double hitsPerSecond = computeCoverage(pattern, pattern.windowSeconds()) / period;
+    double window = pattern.windowSeconds();
+    double aligned = estimateCapture(1 / period, 0);
+    double probed = estimateCapture(computeCoverage(pattern, PEER_WINDOW_SECONDS) / period, 0);
+    double oneSided =
+        Estimates.interpolate(probed, aligned, (window + PEER_WINDOW_SECONDS) / period);
+    double hitsPerSecond = computeCoverage(pattern, window) / period;
     double mutual =
-        overlap * estimateAligned(pattern)
-            + (1 - overlap) * estimateCapture(hitsPerSecond, hitsPerSecond);
-    return MUTUAL_SHARE * mutual + (1 - MUTUAL_SHARE) * estimateOneSided(pattern);
+        Estimates.interpolate(
+            estimateCapture(hitsPerSecond, hitsPerSecond), aligned, 2 * window / period);
+    return new Candidate(
+        pattern,
+        pattern.computeWatts(costs),
+        aligned,
+        pattern.formerWindow() ? aligned : oneSided,
+        Estimates.interpolate(oneSided, mutual, MUTUAL_SHARE),
+        oneSided);
+  }
+
+  Candidate ratePattern(AsynchronousPattern pattern) {
+    FixedSchedule schedule = pattern.createSchedule(costs, 0);
+    double beaconSeconds = schedule.cycles().get(0).intervalMicros() / Micros.SECOND;
+    double latencySeconds = schedule.cycles().get(1).intervalMicros() / Micros.SECOND;
+    double coverage =
+        Math.min(1, PEER_WINDOW_SECONDS / beaconSeconds + beaconSeconds / 2 / latencySeconds);
+    double oneSided =
+        estimateCapture(coverage / Math.max(beaconSeconds, costs.getSlotSeconds()), 0);
+    double unaligned =
+        Estimates.interpolate(oneSided, estimateCapture(1 / latencySeconds, 0), MUTUAL_SHARE);
+    double aligned = Estimates.interpolate(oneSided, unaligned, MUTUAL_SHARE);
+    return new Candidate(pattern, schedule.watts(), aligned, aligned, unaligned, oneSided);
   }
 
   /** Returns the share of the peer's possible phases that the probes of one period reach. */
-  private static double computeCoverage(WakePattern pattern, double peerWindowSeconds) {
+  private static double computeCoverage(WindowPattern pattern, double peerWindowSeconds) {
     double seconds = pattern.probesPerPeriod() * (pattern.probeListenSeconds() + peerWindowSeconds);
     return Math.min(1, seconds / pattern.periodSeconds());
   }

@@ -77,6 +77,6 @@ public record FixedSchedule(List<WakeCycle> cycles, double watts) {
     double seconds =
         costs.computeWakeJoules(0, train.count()) / (watts - listenWatts / 2 / wakesPerWindow);
     return Math.max(
-        WakePattern.MIN_INTERVAL_SECONDS, Math.min(RadioCosts.MAX_SLEEP_SECONDS, seconds));
+        WindowPattern.MIN_INTERVAL_SECONDS, Math.min(RadioCosts.MAX_SLEEP_SECONDS, seconds));
   }
 }

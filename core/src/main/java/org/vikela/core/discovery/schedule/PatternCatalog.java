@@ -11,65 +11,86 @@ final class PatternCatalog {
   /** The golden section: successive probes then fill the gaps that earlier ones left. */
   private static final double PHASE_ADVANCE = 0.381966;
 
-  /** No pattern uses more than this multiple of the budget's mean power. */
-  private static final double MAX_BUDGET_MULTIPLE = 3;
+  /** The most power of a pattern, as a share of the budget's mean power. */
+  private static final double MAX_WINDOW_SHARE = 3;
+
+  /**
+   * Probing harder in bursts would pay only if the peers chose the same hours, which they do not.
+   */
+  private static final double MAX_PROBING_SHARE = 1.3;
+
+  private static final double FINE_STEP_SHARE = 0.15;
+  private static final double COARSE_PROBE_STEP = 3;
+  private static final double FINE_PROBE_STEP = 1.5;
+  private static final double EMERGENCY_PROBE_COUNT = 0.1;
 
   /** A longer period is only for emergencies if a shorter one costs less than this budget share. */
   private static final double CHEAP_PERIOD_SHARE = 0.25;
 
   private final RadioCosts costs;
   private final double floorWatts;
-  private final double maxWatts;
+
   private final int trainLength;
-  private final List<WakePattern> patterns = new ArrayList<>();
+  private final List<WindowPattern> patterns = new ArrayList<>();
 
   private PatternCatalog(RadioCosts costs, double floorWatts) {
     this.costs = costs;
     this.floorWatts = floorWatts;
-    maxWatts = MAX_BUDGET_MULTIPLE * costs.getBudgetWatts();
+
     trainLength = costs.createTrain().count();
   }
 
   /** Returns a few hundred patterns, whose probes use about {@code floorWatts} or more. */
-  static List<WakePattern> listPatterns(RadioCosts costs, double floorWatts) {
+  static List<WindowPattern> listPatterns(RadioCosts costs, double floorWatts) {
     PatternCatalog catalog = new PatternCatalog(costs, floorWatts);
     boolean emergency = false;
     for (double period = costs.getSlotSeconds();
         period <= RadioCosts.MAX_SLEEP_SECONDS;
         period *= 2) {
-      if (emergency) {
-        catalog.addMinimalPattern(period);
-      } else {
-        catalog.addProbingPatterns(period);
+      for (double window = MIN_WINDOW_SECONDS;
+          !emergency && window < period / 4;
+          window *= WINDOW_STEP) {
+        catalog.addProbingPatterns(period, window);
       }
-
+      if (emergency || 2 * period > RadioCosts.MAX_SLEEP_SECONDS) {
+        catalog.patterns.add(
+            new WindowPattern(
+                period,
+                CaptureModel.PEER_WINDOW_SECONDS,
+                roundProbeCount(EMERGENCY_PROBE_COUNT),
+                0,
+                false));
+      }
       emergency |=
           costs.computeWakeJoules(0, 0) / period < CHEAP_PERIOD_SHARE * costs.getBudgetWatts();
     }
-
     return catalog.patterns;
   }
 
-  private void addMinimalPattern(double period) {
-    patterns.add(new WakePattern(period, 2 * MIN_WINDOW_SECONDS, roundProbeCount(0.1), 0));
-  }
-
-  private void addProbingPatterns(double period) {
-    for (double window = MIN_WINDOW_SECONDS; window < period / 4; window *= WINDOW_STEP) {
-      // A beacon tests as many phases as the peer's window is long; listening may be cheaper.
-      boolean listening =
-          costs.computeWakeJoules(0, trainLength)
-              > costs.radio().power().listenWatts() * Math.max(window, 0.25);
-      double listenSeconds = listening ? period : 0;
-      double probeJoules = costs.computeWakeJoules(listenSeconds, trainLength);
-      double maxCount = listening ? 1 : period / Math.max(window, WakePattern.MIN_INTERVAL_SECONDS);
-      double watts = floorWatts;
-      double count;
-      do {
-        count = Math.min(maxCount, watts * period / probeJoules);
-        patterns.add(new WakePattern(period, window, roundProbeCount(count), listenSeconds));
-        watts *= watts < maxWatts / 20 ? 3 : 1.5;
-      } while (count < maxCount && watts < maxWatts / 2);
+  private void addProbingPatterns(double period, double window) {
+    // A beacon tests as many phases as the peer's window is long; listening may be cheaper.
+    boolean listening =
+        costs.computeWakeJoules(0, trainLength)
+            > costs.radio().power().listenWatts()
+                * Math.max(window, CaptureModel.PEER_WINDOW_SECONDS);
+    double listenSeconds = listening ? period : 0;
+    double probeJoules = costs.computeWakeJoules(listenSeconds, trainLength);
+    double maxCount = listening ? 1 : period / Math.max(window, WindowPattern.MIN_INTERVAL_SECONDS);
+    double count = 0;
+    for (double watts = floorWatts;
+        count < maxCount;
+        watts *=
+            watts < FINE_STEP_SHARE * costs.getBudgetWatts()
+                ? COARSE_PROBE_STEP
+                : FINE_PROBE_STEP) {
+      double maxShare = count == 0 ? MAX_WINDOW_SHARE : MAX_PROBING_SHARE;
+      count = Math.min(maxCount, watts * period / probeJoules);
+      WindowPattern pattern =
+          new WindowPattern(period, window, roundProbeCount(count), listenSeconds, false);
+      if (pattern.computeWatts(costs) > maxShare * costs.getBudgetWatts()) {
+        return;
+      }
+      patterns.add(pattern);
     }
   }
 

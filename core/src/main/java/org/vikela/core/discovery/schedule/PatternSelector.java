@@ -7,83 +7,53 @@ import java.util.List;
 
 /** Selects the wake pattern whose captured value exceeds the price of its energy by the most. */
 public final class PatternSelector {
-  /**
-   * A pattern and its estimates.
-   *
-   * @param formerWindow whether the window is repeated on a replaced slot clock
-   * @param aligned the capture ratio for peers whose windows overlap
-   * @param unaligned the capture ratio for peers at a random phase that mostly search too
-   * @param oneSided the capture ratio for peers at a random phase that do not search
-   */
-  public record Candidate(
-      WakePattern pattern,
-      boolean formerWindow,
-      double watts,
-      double aligned,
-      double unaligned,
-      double oneSided) {
-    /** Returns the share of the value of {@code demand} that the pattern catches. */
-    public double estimateCapture(Demand demand) {
-      return computeValue(
-              demand,
-              estimateOverlap(demand.errorSeconds()),
-              estimateOverlap(demand.getRemoteErrorSeconds()))
-          / demand.getTotalWatts();
-    }
+  /** The powers of the asynchronous patterns, as multiples of the sustainable power. */
+  private static final double[] ASYNCHRONOUS_LEVELS = {0.7, 0.85, 1, 1.1, 1.2};
 
-    private double estimateOverlap(double errorSeconds) {
-      return CaptureModel.estimateOverlap(pattern.windowSeconds(), errorSeconds);
-    }
-
-    private double computeValue(Demand demand, double overlap, double remoteOverlap) {
-      double nearWatts = demand.alignedWatts() + (formerWindow ? demand.formerWatts() : 0);
-      double insideWatts = nearWatts * overlap + demand.remoteWatts() * remoteOverlap;
-      double outsideWatts = demand.getTotalWatts() - demand.unalignedWatts() - insideWatts;
-      return insideWatts * aligned + demand.unalignedWatts() * unaligned + outsideWatts * oneSided;
-    }
-  }
-
-  /** Sorted by window, those with a former window last. */
+  /** Those with a second window come last, and equal windows are adjacent. */
   private final List<Candidate> candidates = new ArrayList<>();
 
+  private final int singleWindowCount;
   private final Candidate cheapest;
 
   /**
-   * Creates a selector that spends at least {@code floorWatts} on probes, except in emergencies.
+   * Creates a selector for one radio.
+   *
+   * @param floorWatts the least power of the probes, except when the battery is nearly empty
+   * @param sustainableWatts the listening power that a full budget sustains
    */
-  public PatternSelector(RadioCosts costs, double floorWatts) {
+  public PatternSelector(RadioCosts costs, double floorWatts, double sustainableWatts) {
     CaptureModel model = new CaptureModel(costs);
-    List<Candidate> doubled = new ArrayList<>();
-    for (WakePattern pattern : PatternCatalog.listPatterns(costs, floorWatts)) {
-      double windowWatts = pattern.computeWindowWatts(costs);
-      double watts = windowWatts + pattern.computeProbeWatts(costs);
-      double aligned = model.estimateAligned(pattern);
-      double unaligned = model.estimateUnaligned(pattern);
-      double oneSided = model.estimateOneSided(pattern);
-      candidates.add(new Candidate(pattern, false, watts, aligned, unaligned, oneSided));
-      doubled.add(new Candidate(pattern, true, watts + windowWatts, aligned, unaligned, oneSided));
+    for (double level : ASYNCHRONOUS_LEVELS) {
+
+      candidates.add(
+          model.ratePattern(new AsynchronousPattern(sustainableWatts, level * sustainableWatts)));
     }
-    candidates.addAll(doubled);
+    List<WindowPattern> patterns = PatternCatalog.listPatterns(costs, floorWatts);
+    patterns.forEach(pattern -> candidates.add(model.ratePattern(pattern)));
+    singleWindowCount = candidates.size();
+    patterns.forEach(pattern -> candidates.add(model.ratePattern(pattern.addFormerWindow())));
     cheapest = Collections.min(candidates, Comparator.comparingDouble(Candidate::watts));
   }
 
   /**
-   * Returns the best pattern within {@code limitWatts}, or else the cheapest. Takes one pass over
-   * the catalog, about a microsecond.
+   * Returns the best pattern within {@code limitWatts}, or else the cheapest. Takes one pass over a
+   * few hundred candidates.
    *
    * @param price the value of a joule; 1 if energy is not scarce
    */
   public Candidate selectPattern(Demand demand, double price, double limitWatts) {
     Candidate best = cheapest;
     double bestGain = Double.NEGATIVE_INFINITY;
-    double windowSeconds = 0;
+    double toleranceSeconds = 0;
     double overlap = 0;
     double remoteOverlap = 0;
-    boolean formerUseful = demand.formerWatts() > price * cheapest.watts();
-    for (Candidate candidate :
-        formerUseful ? candidates : candidates.subList(0, candidates.size() / 2)) {
-      if (candidate.pattern().windowSeconds() != windowSeconds) {
-        windowSeconds = candidate.pattern().windowSeconds();
+    int count =
+        demand.formerWatts() > price * cheapest.watts() ? candidates.size() : singleWindowCount;
+    for (int index = 0; index < count; index++) {
+      Candidate candidate = candidates.get(index);
+      if (candidate.pattern().getToleranceSeconds() != toleranceSeconds) {
+        toleranceSeconds = candidate.pattern().getToleranceSeconds();
         overlap = candidate.estimateOverlap(demand.errorSeconds());
         remoteOverlap = candidate.estimateOverlap(demand.getRemoteErrorSeconds());
       }

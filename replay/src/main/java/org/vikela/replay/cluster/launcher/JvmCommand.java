@@ -54,7 +54,11 @@ final class JvmCommand {
         command,
         "-XX:+UseSerialGC",
         "-XX:+ExitOnOutOfMemoryError",
+        // Every process compiles the same code again, so compiling must be cheap.
         "-XX:CICompilerCount=2",
+        "-XX:InlineSmallCode=500",
+        "-XX:MaxInlineLevel=6",
+        "-XX:FreqInlineSize=80",
         "-XX:-UsePerfData",
         // A killed JVM leaves its copy of the SQLite library behind.
         "-Djava.io.tmpdir=" + layout.getTemporaryDirectory(),

@@ -17,7 +17,7 @@ import org.vikela.replay.state.DeviceState;
 
 /**
  * One peer's devices in the encounters that this replayer arbitrates. A loan is valid only on the
- * connection that carried it. Used on the peer thread only.
+ * connection that carried it. Not thread-safe.
  */
 final class Borrowings {
   private final Map<Integer, Stay> staysByDevice = new HashMap<>();

@@ -1,8 +1,6 @@
 package org.vikela.replay.cluster.replayer;
 
 import java.util.List;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.vikela.history.HistoryRecord;
@@ -26,7 +24,6 @@ record Components(
     LocalDevices devices,
     Peers peers,
     Scheduler scheduler) {
-  private static final int MAX_ENGINE_THREADS = 8;
 
   /**
    * Loads the slice of {@code replayer} and plans it.
@@ -52,18 +49,11 @@ record Components(
         .forEach(packed -> devices.addHost(links.get(), packed));
     Peers peers = new Peers(replayer, placement, devices);
     EnginePorts ports =
-        new EnginePorts(
-            new RoutingDriver(peers::getDriver), createEngineThreads(config), clock, recorder);
+        new EnginePorts(new RoutingDriver(peers::getDriver), new InlineExecutor(), clock, recorder);
     Scheduler scheduler = new Scheduler(slice, config.settings(), ports, peers);
     for (int neighbor : peers.findNeighbors(Encounters.listEncounters(slice))) {
       peers.addPeer(neighbor, new Peer(links.get(), scheduler, devices, slice.durationMicros()));
     }
     return new Components(config, launcher, clock, history, devices, peers, scheduler);
-  }
-
-  private static Executor createEngineThreads(ClusterConfig config) {
-    int coreCount =
-        Runtime.getRuntime().availableProcessors() / config.topology().replayersPerMachine();
-    return Executors.newWorkStealingPool(Math.max(1, Math.min(MAX_ENGINE_THREADS, coreCount)));
   }
 }

@@ -8,8 +8,8 @@ import org.vikela.replay.cluster.protocol.Message;
 import org.vikela.replay.cluster.transport.Connection;
 
 /**
- * Routes the events of a replayer's connections. Those of hosts are handled on their reader
- * threads, and those of peers on the peer thread, which starts after the scheduler.
+ * Routes the events of a replayer's connections. Hosts and peers wait until the scheduler has
+ * started.
  */
 final class Dispatcher implements Connection.Listener<Message> {
   private final Map<Connection<Message>, Message> hellos = new ConcurrentHashMap<>();

@@ -13,7 +13,7 @@ import org.vikela.replay.scheduler.Scheduler;
 import org.vikela.replay.state.DeviceState;
 import org.vikela.replay.state.Handover;
 
-/** The devices that this replayer has lent to one peer. Used on the peer thread only. */
+/** The devices that this replayer has lent to one peer. Not thread-safe. */
 final class Loans {
   private enum Phase {
     UNSENT,

@@ -8,7 +8,7 @@ import org.vikela.replay.handset.HandsetReply;
 import org.vikela.replay.handset.HandsetRequest;
 import org.vikela.replay.scheduler.Scheduler;
 
-/** Another replayer with which this one shares an encounter. Only the peer thread changes it. */
+/** Another replayer with which this one shares an encounter. {@link Peers} serializes changes. */
 final class Peer {
   private final ProcessLink link;
   private final Scheduler scheduler;

@@ -5,14 +5,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import org.vikela.replay.cluster.config.Placement;
 import org.vikela.replay.cluster.protocol.Message;
-import org.vikela.replay.cluster.transport.Threads;
 import org.vikela.replay.handset.HandsetDriver;
 import org.vikela.replay.plan.Encounter;
 import org.vikela.replay.plan.Stay;
@@ -20,11 +17,11 @@ import org.vikela.replay.scheduler.RemotePort;
 import org.vikela.replay.state.DeviceState;
 import org.vikela.replay.state.Handover;
 
-/** The scheduler's view of the other replayers. It moves every call to the peer thread. */
+/** The scheduler's view of the other replayers. It serializes every call. */
 final class Peers implements RemotePort {
   private final int replayer;
   private final Placement placement;
-  private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+  private final SerialExecutor executor = new SerialExecutor();
   private final Map<Integer, Peer> peersByReplayer = new ConcurrentHashMap<>();
   private final Map<Integer, HandsetDriver> driversByReplayer = new ConcurrentHashMap<>();
 
@@ -55,7 +52,7 @@ final class Peers implements RemotePort {
         index,
         requests ->
             CompletableFuture.completedFuture(requests)
-                .thenComposeAsync(peer::stepHandsets, tasks::add));
+                .thenComposeAsync(peer::stepHandsets, executor));
   }
 
   Map<Integer, Peer> getPeersByReplayer() {
@@ -63,27 +60,17 @@ final class Peers implements RemotePort {
   }
 
   /** Runs the tasks that were queued before the scheduler started, and all later ones. */
-  void startPeerThread() {
-    Threads.startDaemon(
-        "peers",
-        () -> {
-          try {
-            while (true) {
-              tasks.take().run();
-            }
-          } catch (InterruptedException e) {
-            throw new IllegalStateException("the peer thread was interrupted", e);
-          }
-        });
+  void startExecutor() {
+    executor.start();
   }
 
   void runWithPeer(int index, Consumer<Peer> action) {
     Peer peer = Objects.requireNonNull(peersByReplayer.get(index), "a peer has different contacts");
-    tasks.add(() -> action.accept(peer));
+    executor.execute(() -> action.accept(peer));
   }
 
   void runWithEachPeer(Consumer<Peer> action) {
-    tasks.add(() -> peersByReplayer.values().forEach(action));
+    executor.execute(() -> peersByReplayer.values().forEach(action));
   }
 
   HandsetDriver getDriver(int device) {

@@ -74,7 +74,7 @@ public final class Replayer {
 
   private void runScenario() throws IOException {
     CompletableFuture<Void> completion = status.startDevices();
-    components.peers().startPeerThread();
+    components.peers().startExecutor();
     Threads.startDaemon("ticks", this::countTicks);
     for (long tick = 1; !completion.isDone(); tick++) {
       Threads.sleepMillis(ProcessLink.TICK_MILLIS);

@@ -1,27 +1,19 @@
 package org.vikela.replay.cluster.transport;
 
 import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ProtocolException;
-import java.net.Socket;
-import java.util.Objects;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
+import java.nio.channels.SocketChannel;
 
 /**
- * Length-prefixed messages on an authenticated socket. Sending never blocks: a writer thread puts
- * everything queued into one write, and sends an empty frame as a heartbeat when idle. Nothing is
+ * Length-prefixed messages on an authenticated socket. Sending never blocks. Nothing is
  * retransmitted; after a failure, both ends start anew on another connection.
  */
 public final class Connection<M> {
   private static final int MAX_MESSAGE_BYTES = 1 << 30;
   private static final int BUFFER_BYTES = 32 << 10;
-  private static final byte[] HEARTBEAT = new byte[0];
 
   /** Receives the events of one connection in order, on its reader thread. */
   public interface Listener<M> {
@@ -32,24 +24,23 @@ public final class Connection<M> {
     void onClosed(Connection<M> connection, IOException cause);
   }
 
-  private final Socket socket;
+  private final SocketChannel channel;
   private final RecordCodec<M> codec;
   private final SilenceDetector detector;
   private final int heartbeatMillis;
-  private final BlockingQueue<byte[]> queue = new LinkedBlockingQueue<>();
+  private final FrameWriter writer;
 
-  Connection(Socket socket, RecordCodec<M> codec, int timeoutMillis) throws IOException {
-    this.socket = socket;
+  Connection(SocketChannel channel, RecordCodec<M> codec, int timeoutMillis) throws IOException {
+    this.channel = channel;
+    writer = new FrameWriter(channel);
     this.codec = codec;
     heartbeatMillis = Math.max(1, timeoutMillis / SilenceDetector.INTERVAL_COUNT);
-    detector = new SilenceDetector(socket, heartbeatMillis);
+    detector = new SilenceDetector(channel, heartbeatMillis);
   }
 
-  /** Encodes {@code message} now and queues it. Thread-safe; does nothing once closed. */
+  /** Encodes {@code message} and sends or queues it. Thread-safe; does nothing once closed. */
   public void send(M message) {
-    if (!socket.isClosed()) {
-      queue.add(codec.encode(message));
-    }
+    writer.writeFrame(codec.encode(message));
   }
 
   /** Counts CPU time of the local process {@code pid} as a heartbeat. */
@@ -60,7 +51,8 @@ public final class Connection<M> {
   /** Discards queued messages; the listener then gets {@link Listener#onClosed}. */
   public void close() {
     try {
-      socket.close();
+      channel.close();
+      detector.wakeReader();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -68,10 +60,10 @@ public final class Connection<M> {
 
   /** Reads on the calling thread until the connection fails or is closed. */
   void readMessages(Listener<M> listener) {
-    Threads.startDaemon("writer", this::writeMessages);
+    Threads.startDaemon("heartbeat", () -> writer.sendHeartbeats(heartbeatMillis));
     listener.onOpened(this);
-    DataInputStream input = new DataInputStream(new BufferedInputStream(detector, BUFFER_BYTES));
-    try {
+    try (DataInputStream input =
+        new DataInputStream(new BufferedInputStream(detector, BUFFER_BYTES))) {
       while (true) {
         int length = input.readInt();
         if (length < 0 || length > MAX_MESSAGE_BYTES) {
@@ -84,28 +76,7 @@ public final class Connection<M> {
         }
       }
     } catch (IOException e) {
-      close();
       listener.onClosed(this, e);
-    }
-  }
-
-  private void writeMessages() {
-    try {
-      DataOutputStream output =
-          new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), BUFFER_BYTES));
-      while (true) {
-        byte[] frame =
-            Objects.requireNonNullElse(
-                queue.poll(heartbeatMillis, TimeUnit.MILLISECONDS), HEARTBEAT);
-        output.writeInt(frame.length);
-        output.write(frame);
-        if (queue.isEmpty()) {
-          output.flush();
-        }
-      }
-    } catch (IOException | InterruptedException e) {
-      // The reader still delivers what has arrived, then sees the failure and closes the socket.
-      queue.clear();
     }
   }
 }

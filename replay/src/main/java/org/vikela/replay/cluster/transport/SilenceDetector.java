@@ -1,43 +1,69 @@
 package org.vikela.replay.cluster.transport;
 
-import java.io.FilterInputStream;
 import java.io.IOException;
-import java.net.Socket;
+import java.io.InputStream;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A socket's input that fails after a period without bytes. The period is counted in read timeouts
+ * A channel's input that fails after a period without bytes. The period is counted in read timeouts
  * and not on a clock, so a pause of this process is not held against the peer.
  */
-final class SilenceDetector extends FilterInputStream {
+final class SilenceDetector extends InputStream {
   /** The number of heartbeat intervals in a failure timeout. */
   static final int INTERVAL_COUNT = 8;
 
+  private final SocketChannel channel;
+  private final Selector selector = Selector.open();
+  private final int intervalMillis;
   private volatile @Nullable ProcessHandle peerProcess;
   private Optional<Duration> peerCpuTime = Optional.empty();
 
-  SilenceDetector(Socket socket, int intervalMillis) throws IOException {
-    super(socket.getInputStream());
-    socket.setSoTimeout(intervalMillis);
+  SilenceDetector(SocketChannel channel, int intervalMillis) throws IOException {
+    this.channel = channel;
+    this.intervalMillis = intervalMillis;
+    channel.configureBlocking(false).register(selector, SelectionKey.OP_READ);
   }
 
   void setPeerProcess(ProcessHandle process) {
     peerProcess = process;
   }
 
+  /** Makes a blocked read notice that the channel was closed. */
+  void wakeReader() {
+    selector.wakeup();
+  }
+
+  @Override
+  public int read() throws IOException {
+    byte[] single = new byte[1];
+    return read(single, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(single[0]);
+  }
+
   @Override
   public int read(byte[] buffer, int offset, int length) throws IOException {
     for (int silentCount = 0; silentCount < INTERVAL_COUNT; ) {
-      try {
-        return in.read(buffer, offset, length);
-      } catch (SocketTimeoutException e) {
-        silentCount = hasPeerUsedCpu() ? 1 : silentCount + 1;
+      selector.select(key -> {}, intervalMillis);
+      int count = channel.read(ByteBuffer.wrap(buffer, offset, length));
+      if (count != 0) {
+        return count;
       }
+      silentCount = hasPeerUsedCpu() ? 1 : silentCount + 1;
     }
     throw new SocketTimeoutException("no heartbeat within the failure timeout");
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (channel) {
+      selector.close();
+    }
   }
 
   /** A process in a long garbage collection sends no heartbeat, but it is not stopped. */

@@ -6,6 +6,8 @@ import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
@@ -50,7 +52,7 @@ public final class Transport<M> {
   /** Accepts connections on {@code address} until the returned socket is closed. */
   public ServerSocket acceptConnections(InetSocketAddress address, Connection.Listener<M> listener)
       throws IOException {
-    ServerSocket server = new ServerSocket();
+    ServerSocket server = ServerSocketChannel.open().socket();
     try {
       server.setReuseAddress(true);
       server.bind(address, BACKLOG);
@@ -70,7 +72,7 @@ public final class Transport<M> {
         () -> {
           long retryMillis = MIN_RETRY_MILLIS;
           while (isNeeded.getAsBoolean()) {
-            try (Socket socket = new Socket()) {
+            try (Socket socket = SocketChannel.open().socket()) {
               socket.connect(resolver.resolveAddress(), CONNECT_TIMEOUT_MILLIS);
               openConnection(socket, true).ifPresent(opened -> opened.readMessages(listener));
             } catch (IOException e) {
@@ -104,7 +106,7 @@ public final class Transport<M> {
   private Optional<Connection<M>> openConnection(Socket socket, boolean initiator) {
     try {
       authenticator.authenticatePeer(socket, initiator);
-      return Optional.of(new Connection<>(socket, codec, timeoutMillis));
+      return Optional.of(new Connection<>(socket.getChannel(), codec, timeoutMillis));
     } catch (IOException e) {
       try (socket) {
         if (e instanceof ProtocolException) {

@@ -1,0 +1,76 @@
+package org.vikela.replay.cluster.transport;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Writes length-prefixed frames to a non-blocking channel. The sender's own thread writes, which
+ * saves a thread switch on every hop; frames queue, and leave in batches, only while the socket's
+ * buffer is full. Thread-safe.
+ */
+final class FrameWriter {
+  private static final int RETRY_MILLIS = 1;
+
+  /** The JDK copies all of a heap buffer for each write, however little the socket accepts. */
+  private static final int MAX_WRITE_BYTES = 256 << 10;
+
+  private final SocketChannel channel;
+  private final Deque<ByteBuffer> backlog = new ArrayDeque<>();
+  private boolean failed;
+
+  FrameWriter(SocketChannel channel) {
+    this.channel = channel;
+  }
+
+  synchronized void writeFrame(byte[] payload) {
+    if (failed) {
+      return;
+    }
+    backlog.add(
+        ByteBuffer.allocate(Integer.BYTES + payload.length)
+            .putInt(payload.length)
+            .put(payload)
+            .flip());
+    if (backlog.size() == 1 && !flushBacklog()) {
+      notifyAll();
+    }
+  }
+
+  /** Drains the backlog and sends an empty frame in each interval, until the channel fails. */
+  synchronized void sendHeartbeats(int intervalMillis) {
+    try {
+      while (!failed) {
+        wait(flushBacklog() ? intervalMillis : RETRY_MILLIS);
+        if (backlog.isEmpty()) {
+          writeFrame(new byte[0]);
+        }
+      }
+    } catch (InterruptedException e) {
+      throw new IllegalStateException("the heartbeat thread was interrupted", e);
+    }
+  }
+
+  private boolean flushBacklog() {
+    try {
+      while (!backlog.isEmpty()) {
+        ByteBuffer frame = backlog.element();
+        if (channel.write(
+                frame.limit(Math.min(frame.capacity(), frame.position() + MAX_WRITE_BYTES)))
+            == 0) {
+          return false;
+        }
+        if (frame.position() == frame.capacity()) {
+          backlog.remove();
+        }
+      }
+    } catch (IOException e) {
+      // The reader still delivers what has arrived, then sees the failure and closes the channel.
+      failed = true;
+      backlog.clear();
+    }
+    return true;
+  }
+}

@@ -60,7 +60,7 @@ final class UtilityPolicy implements CachePolicy {
       return null;
     }
     return new Valuation(
-        needed ? EnergyUse.CUSTODY : EnergyUse.PREFETCH,
+        needed || replicas.isConfined(slot) ? EnergyUse.CUSTODY : EnergyUse.PREFETCH,
         priority,
         divideBySize(gain, item.sizeBytes()) / EVICTION_MARGIN);
   }

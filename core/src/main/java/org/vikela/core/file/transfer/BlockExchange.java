@@ -82,11 +82,6 @@ public final class BlockExchange {
         .toArray();
   }
 
-  public boolean isWhole(long key) {
-    Title title = catalog.findTitle(key);
-    return title != null && store.copies().isWhole(title);
-  }
-
   /** Returns whether the title is from this village and has no known custodian outside it. */
   public boolean isConfined(long key) {
     Title title = catalog.findTitle(key);

@@ -60,14 +60,16 @@ final class TransferContext {
   }
 
   long getSendableBytes(EnergyUse use) {
-    return getAffordableBytes(use, radio.power().transmitWatts());
+    return getAffordableBytes(discovery.getSpareJoules(use), radio.power().transmitWatts());
   }
 
   long getReceivableBytes(EnergyUse use) {
-    return getAffordableBytes(use, radio.power().receiveWatts());
+    double grantedJoules = use == EnergyUse.REQUESTED_FILES ? gate.getOwnRequestJoules() : 0;
+    return getAffordableBytes(
+        Math.max(grantedJoules, discovery.getSpareJoules(use)), radio.power().receiveWatts());
   }
 
-  private long getAffordableBytes(EnergyUse use, double watts) {
-    return (long) (discovery.getSpareJoules(use) / watts * radio.link().bytesPerSecond());
+  private long getAffordableBytes(double joules, double watts) {
+    return (long) (joules / watts * radio.link().bytesPerSecond());
   }
 }

@@ -16,4 +16,9 @@ public interface UnicastGate {
   default boolean shouldSynchronize(Session session) {
     return true;
   }
+
+  /** Returns energy that the app's own requests may spend even if less than that is spare. */
+  default double getOwnRequestJoules() {
+    return 0;
+  }
 }

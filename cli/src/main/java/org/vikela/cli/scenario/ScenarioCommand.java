@@ -7,5 +7,10 @@ import picocli.CommandLine.Command;
     name = "scenario",
     description = "Generate, import or validate a scenario.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {GenerateCommand.class, ImportCommand.class, ValidateCommand.class})
+    subcommands = {
+      GenerateCommand.class,
+      ImportCommand.class,
+      ValidateCommand.class,
+      BoundCommand.class
+    })
 public final class ScenarioCommand {}

@@ -89,8 +89,7 @@ final class PeerHabit {
   }
 
   static float toHourOfDay(long habitMicros) {
-    return (float) (habitMicros % Micros.DAY / Micros.SECOND)
-        / (float) (Micros.HOUR / Micros.SECOND);
+    return (float) ((double) habitMicros / Micros.HOUR % Reach.HOURS_PER_DAY);
   }
 
   static float computeRetention(long elapsedMicros) {

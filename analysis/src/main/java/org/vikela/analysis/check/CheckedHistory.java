@@ -97,7 +97,8 @@ public final class CheckedHistory {
             getRun(),
             devices.values().stream().allMatch(device -> device.result().complete()),
             findings);
-    traces.asMap().keySet().parallelStream()
+    traces.distributeChanges();
+    traces.getMessageIds().parallelStream()
         .forEach(
             messageId -> {
               NoteTrace trace = getTrace(messageId);

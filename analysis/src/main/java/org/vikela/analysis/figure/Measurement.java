@@ -53,9 +53,9 @@ public final class Measurement {
     RunHistory history = checked.getHistory();
     GatheringFigures gatherings = new GatheringFigures(checked, scenario.gatherings());
     addWaits(tally);
-    checked
-        .getDevices()
-        .forEach(device -> device.outbox().forEach(note -> addSavedNote(note, gatherings, tally)));
+    tally.addInParallel(
+        checked.getDevices().stream(),
+        (part, device) -> device.outbox().forEach(note -> addSavedNote(note, gatherings, part)));
     tally.addCount(
         Metric.COPIES_MADE,
         Tally.ALL,
@@ -81,14 +81,19 @@ public final class Measurement {
 
   /** The waits of streams that cross machines are added when the machines are merged. */
   private void addWaits(Tally tally) {
-    NoteFigures figures = new NoteFigures(checked.getRun(), tally);
-    for (int index = 0; index < oracleArrivals.length; index++) {
-      Note note = scenario.notes().get(index);
-      figures.addRow(note, getVillage(note.sender()), oracleArrivals[index], oracleReceipts[index]);
-    }
-    checked.getStreams().stream()
-        .filter(checked::hasBothEnds)
-        .forEach(stream -> figures.addStream(stream, getVillage(stream.key().sender())));
+    tally.addInParallel(
+        IntStream.range(0, oracleArrivals.length).boxed(),
+        (part, index) -> {
+          Note note = scenario.notes().get(index);
+          new NoteFigures(checked.getRun(), part)
+              .addRow(
+                  note, getVillage(note.sender()), oracleArrivals[index], oracleReceipts[index]);
+        });
+    tally.addInParallel(
+        checked.getStreams().stream().filter(checked::hasBothEnds),
+        (part, stream) ->
+            new NoteFigures(checked.getRun(), part)
+                .addStream(stream, getVillage(stream.key().sender())));
   }
 
   private void addSavedNote(OutboxNote note, GatheringFigures gatherings, Tally tally) {
@@ -112,6 +117,7 @@ public final class Measurement {
   private List<LateNote> diagnoseLateNotes(Oracle oracle) {
     Diagnosis diagnosis = new Diagnosis(checked);
     return IntStream.range(0, oracleArrivals.length)
+        .parallel()
         .filter(this::isAvoidablyLate)
         .boxed()
         .toList()

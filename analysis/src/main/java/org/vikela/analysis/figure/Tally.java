@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** Exact counters, and histograms with an error under 1%, by metric and group. Not thread-safe. */
@@ -66,6 +68,15 @@ public final class Tally {
       getHistogram(encoded.key().metric(), encoded.key().group())
           .add(Histogram.decodeFromByteBuffer(ByteBuffer.wrap(encoded.bytes()), 0));
     }
+  }
+
+  /** Applies {@code adder} to {@code items} in parallel, each thread on a tally of its own. */
+  <T> void addInParallel(Stream<T> items, BiConsumer<Tally, T> adder) {
+    addAll(
+        items
+            .parallel()
+            .collect(Tally::new, adder, (sum, part) -> sum.addAll(part.toSnapshot()))
+            .toSnapshot());
   }
 
   Snapshot toSnapshot() {

@@ -22,8 +22,8 @@ import org.vikela.history.RunManifest.RunInfo;
 
 /** The history of some or all machines of one run. Their devices are called local. */
 public final class RunHistory {
-  /** Measured peak heap per byte of part files is about 5; the rest is headroom. */
-  private static final int HEAP_BYTES_PER_FILE_BYTE = 8;
+  /** About twice the measured need; see journal/checker-speed.md. */
+  private static final int HEAP_BYTES_PER_FILE_BYTE = 7;
 
   private final RunManifest manifest;
   private final Set<Integer> hostIndexes = new TreeSet<>();

@@ -2,7 +2,6 @@ package org.vikela.analysis.scan;
 
 import static org.vikela.history.HistoryRecord.NEVER;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -22,7 +21,7 @@ public final class NoteTrace {
   private static final int KIND_MASK = 3;
   private static final Kind[] KINDS = Kind.values();
 
-  private final LongArrayList packedChanges = new LongArrayList();
+  private long[] packedChanges = {};
   private @Nullable OutboxNote note;
   private long shownMicros = NEVER;
 
@@ -41,13 +40,17 @@ public final class NoteTrace {
   /** A half-open interval in which {@code device} held a constant, positive number of tokens. */
   public record Holding(int device, long startMicros, long endMicros, int tokens) {}
 
-  synchronized void addChange(Change change) {
-    packedChanges.add(change.timeMicros());
-    packedChanges.add(
-        ((long) change.device() << DEVICE_SHIFT)
-            | ((long) change.kind().ordinal() << KIND_SHIFT)
-            | ((long) Math.min(MAX_TOKENS, change.previousTokens()) << PREVIOUS_SHIFT)
-            | Math.min(MAX_TOKENS, change.tokens()));
+  /** Packs all of {@code change} but its time. */
+  static long packChange(Change change) {
+    return ((long) change.device() << DEVICE_SHIFT)
+        | ((long) change.kind().ordinal() << KIND_SHIFT)
+        | ((long) Math.min(MAX_TOKENS, change.previousTokens()) << PREVIOUS_SHIFT)
+        | Math.min(MAX_TOKENS, change.tokens());
+  }
+
+  /** Sets the changes as pairs of a time and a packed change. */
+  synchronized void setPackedChanges(long[] changes) {
+    packedChanges = changes;
   }
 
   /** Returns false if another note has this message id. */
@@ -74,12 +77,12 @@ public final class NoteTrace {
 
   /** Returns the changes by time; those of one device keep their commit order. */
   public synchronized List<Change> listChanges() {
-    List<Change> changes = new ArrayList<>(packedChanges.size() / 2);
-    for (int index = 0; index < packedChanges.size(); index += 2) {
-      long packed = packedChanges.getLong(index + 1);
+    List<Change> changes = new ArrayList<>(packedChanges.length / 2);
+    for (int index = 0; index < packedChanges.length; index += 2) {
+      long packed = packedChanges[index + 1];
       changes.add(
           new Change(
-              packedChanges.getLong(index),
+              packedChanges[index],
               (int) (packed >>> DEVICE_SHIFT),
               (int) (packed >>> PREVIOUS_SHIFT) & MAX_TOKENS,
               (int) packed & MAX_TOKENS,

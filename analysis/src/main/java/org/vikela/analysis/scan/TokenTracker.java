@@ -14,7 +14,7 @@ import org.vikela.history.CommitEvent.TokensChanged;
 /** Follows the tokens on a device, and checks that each change matches its stated cause. */
 final class TokenTracker implements Tracker {
   private final ScanContext context;
-  private final NoteTraces traces;
+  private final NoteTraces.ChangeBuffer changes;
   private final Long2IntMap tokensByNote = new Long2IntOpenHashMap();
   private final LongSet createdNotes = new LongOpenHashSet();
   private final List<ScannedDevice.RemoteTransfer> remoteTransfers = new ArrayList<>();
@@ -22,7 +22,7 @@ final class TokenTracker implements Tracker {
 
   TokenTracker(ScanContext context, NoteTraces traces) {
     this.context = context;
-    this.traces = traces;
+    changes = traces.new ChangeBuffer();
   }
 
   boolean isHeld(long messageId) {
@@ -73,10 +73,9 @@ final class TokenTracker implements Tracker {
               received,
               received ? tokens - previous : previous - tokens));
     }
-    traces
-        .getTrace(messageId)
-        .addChange(
-            new NoteTrace.Change(context.timeMicros, context.device, previous, tokens, kind));
+    changes.addChange(
+        messageId,
+        new NoteTrace.Change(context.timeMicros, context.device, previous, tokens, kind));
   }
 
   @Override
@@ -87,14 +86,18 @@ final class TokenTracker implements Tracker {
   @Override
   public void discardLostState(long lossMicros, List<CommitEvent> fenceEvents) {
     for (Long2IntMap.Entry held : tokensByNote.long2IntEntrySet()) {
-      traces
-          .getTrace(held.getLongKey())
-          .addChange(
-              new NoteTrace.Change(
-                  lossMicros, context.device, held.getIntValue(), 0, NoteTrace.Kind.OTHER));
+      changes.addChange(
+          held.getLongKey(),
+          new NoteTrace.Change(
+              lossMicros, context.device, held.getIntValue(), 0, NoteTrace.Kind.OTHER));
     }
     tokensByNote.clear();
     fencing = true;
+  }
+
+  @Override
+  public void finishRun() {
+    changes.flushChanges();
   }
 
   /** A restored disk may revive only the one token that a sender never gives away. */

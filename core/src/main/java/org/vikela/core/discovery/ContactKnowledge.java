@@ -41,6 +41,7 @@ final class ContactKnowledge {
     Policies policies = kernel.getPolicies();
     ClockOptions options =
         new ClockOptions(
+            policies.isEnabled(ListeningParameters.RENDEZVOUS),
             policies.isEnabled(ListeningParameters.RAW_SKEW),
             policies.isEnabled(ListeningParameters.PHASE_FEEDBACK),
             policies.isEnabled(ListeningParameters.CLOCK_ROOT),
@@ -50,7 +51,7 @@ final class ContactKnowledge {
         new ContactPredictor.Terms(
             policies.isEnabled(ListeningParameters.TIME_OF_DAY),
             policies.isEnabled(ListeningParameters.BURSTS));
-    predictor = new ContactPredictor(terms, synchronizer.getLocalMicros());
+    predictor = new ContactPredictor(terms, kernel.getClock().getHabitMicros());
     isolation =
         new VillageIsolation(
             membership.getSelf(), membership.listMembers(), kernel.getClock().getMonotonicMicros());
@@ -74,9 +75,10 @@ final class ContactKnowledge {
 
   /** Accounts for the time since the last call, in which {@code captureRatio} was in effect. */
   void advanceTime(double captureRatio) {
-    predictor.advanceTo(synchronizer.getLocalMicros(), captureRatio);
+    predictor.advanceTo(kernel.getClock().getHabitMicros(), captureRatio);
     isolation.advanceTo(kernel.getClock().getMonotonicMicros());
-    synchronizer.setContactsPerDay(predictor.getMeanPerHour() * Micros.DAY / Micros.HOUR);
+    synchronizer.setSituation(
+        predictor.getMeanPerHour() * Micros.DAY / Micros.HOUR, isolation.getEstablishedIsolation());
     kernel.getTransaction().runBeforeNextCommit(rowWriter);
   }
 
@@ -87,16 +89,14 @@ final class ContactKnowledge {
 
   void mergeReport(ByteReader report, Member peer, RadioEvent.@Nullable BeaconHeard beacon) {
     isolation.mergeReport(report, peer);
-    if (kernel.getPolicies().isEnabled(ListeningParameters.RENDEZVOUS)) {
-      synchronizer.mergeReport(report, peer.index(), beacon);
-    }
-    frequentPeers.recordMeeting(peer.index(), synchronizer.getLocalMicros());
+    synchronizer.mergeReport(report, peer.index(), beacon);
+    frequentPeers.recordMeeting(peer.index(), kernel.getClock().getHabitMicros());
   }
 
   List<ListeningStatus.LikelyContact> listLikelyContacts() {
     List<ListeningStatus.LikelyContact> contacts = new ArrayList<>();
     for (FrequentPeers.Forecast forecast :
-        frequentPeers.listForecasts(synchronizer.getLocalMicros())) {
+        frequentPeers.listForecasts(kernel.getClock().getHabitMicros())) {
       Member member = membership.findMember(forecast.peerIndex());
       if (member != null && !member.revoked() && contacts.size() < MAX_LIKELY_CONTACTS) {
         contacts.add(
@@ -109,7 +109,7 @@ final class ContactKnowledge {
 
   private void readRow(ByteReader row) {
     synchronizer.restoreState(row);
-    predictor.restoreState(row, synchronizer.getLocalMicros());
+    predictor.restoreState(row);
     isolation.restoreState(row);
     frequentPeers.restoreState(row);
   }

@@ -18,6 +18,9 @@ final class EnergyController {
   private static final double URGENT_SHARE = 0.002;
   private static final double ROUTINE_SHARE = 0.005;
 
+  /** What listening leaves for requests and crowds while it could use the whole budget. */
+  private static final double LISTENING_MARGIN_SHARE = 0.05;
+
   /** What custody leaves for requests and crowds, and what prefetching leaves for all three. */
   private static final double CUSTODY_MARGIN_SHARE = 0.02;
 
@@ -86,6 +89,18 @@ final class EnergyController {
     return Math.max(0, getUsableJoules() - getNoteJoules()) / getSecondsUntilCharge();
   }
 
+  /**
+   * Returns the affordable power less {@code marginFactor} times the margin for a crowd. The margin
+   * never reduces the protected power.
+   */
+  double getPlannableWatts(double marginFactor) {
+    double watts = getAffordableWatts();
+    return Math.max(
+        watts
+            - marginFactor * computeMarginJoules(LISTENING_MARGIN_SHARE) / getSecondsUntilCharge(),
+        Math.min(watts, getProtectedWatts()));
+  }
+
   /** Returns the most power for {@code durationMicros} that leaves enough for the time after. */
   double getPeakWatts(long durationMicros) {
     double share = Math.min(1, (double) durationMicros / Micros.SECOND / getSecondsUntilCharge());
@@ -100,13 +115,16 @@ final class EnergyController {
 
   private double computeFileReserve(double listeningWatts, double marginShare) {
     double seconds = getSecondsUntilCharge();
-    // Energy does not carry over, so a margin is no larger than what could still be spent.
-    double marginJoules =
-        Math.min(marginShare * radio.budget().joules(), radio.power().listenWatts() * seconds);
     return computeListeningJoules(listeningWatts)
         + getNoteJoules()
         + SESSION_SHARE * budgetWatts * seconds
-        + marginJoules;
+        + computeMarginJoules(marginShare);
+  }
+
+  /** Energy does not carry over, so a margin is no larger than what could still be spent. */
+  private double computeMarginJoules(double share) {
+    return Math.min(
+        share * radio.budget().joules(), radio.power().listenWatts() * getSecondsUntilCharge());
   }
 
   /** Returns the cost of the current plan, followed by {@code laterWatts} until the next charge. */

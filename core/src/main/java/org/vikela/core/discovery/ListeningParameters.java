@@ -6,10 +6,10 @@ import org.vikela.core.kernel.Parameter;
 /** The settings of the listening policies. Each switch exists to measure one mechanism's gain. */
 final class ListeningParameters {
   /** The energy that a device with an average contact rate spends to catch one more contact. */
-  static final Parameter CONTACT_VALUE = new Parameter("listening.contact_value_j", 2_000, 1, 1e9);
+  static final Parameter CONTACT_VALUE = new Parameter("listening.contact_value_j", 1_400, 1, 1e9);
 
   /** The least power of the probes for devices outside the shared windows. */
-  static final Parameter FLOOR_POWER = new Parameter("listening.floor_mw", 0.2, 0.001, 100);
+  static final Parameter FLOOR_POWER = new Parameter("listening.floor_mw", 0.1, 0.001, 100);
 
   static final Parameter TIME_OF_DAY = Parameter.createSwitch("listening.time_of_day", true);
   static final Parameter BURSTS = Parameter.createSwitch("listening.bursts", true);

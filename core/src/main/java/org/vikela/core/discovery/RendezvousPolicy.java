@@ -75,14 +75,14 @@ final class RendezvousPolicy implements ListeningPolicy {
     DemandForecast forecast =
         new DemandForecast(knowledge, kernel.getPolicies(), computeContactJoules(), missedContacts);
     updatePrice(forecast);
-    long localMicros = synchronizer.getLocalMicros();
-    long validMicros = MIN_PLAN_MICROS + Math.floorMod(-localMicros - MIN_PLAN_MICROS, Micros.HOUR);
+    long habitMicros = kernel.getClock().getHabitMicros();
+    long validMicros = MIN_PLAN_MICROS + Math.floorMod(-habitMicros - MIN_PLAN_MICROS, Micros.HOUR);
     double limitWatts = energy.getPeakWatts(validMicros);
     Demand demand = forecast.predictDemand(0, validMicros);
     Candidate selected = selector.selectPattern(demand, price.price(), limitWatts);
     captureRatio = selected.estimateCapture(demand);
     missedPerHour =
-        knowledge.getPredictor().predictPerHour(localMicros, validMicros)
+        knowledge.getPredictor().predictPerHour(habitMicros, validMicros)
             * (selected.aligned() - selected.oneSided());
     while (validMicros < MAX_PLAN_MICROS
         && selected.equals(
@@ -122,7 +122,7 @@ final class RendezvousPolicy implements ListeningPolicy {
   public ListeningStatus getStatus(String policyName, double listeningWatts) {
     List<Double> hourlyContacts = new ArrayList<>();
     for (int hour = 0; hour < ListeningStatus.FORECAST_HOURS; hour++) {
-      long startMicros = synchronizer.getLocalMicros() + hour * Micros.HOUR;
+      long startMicros = kernel.getClock().getHabitMicros() + hour * Micros.HOUR;
       hourlyContacts.add(knowledge.getPredictor().predictPerHour(startMicros, Micros.HOUR));
     }
     return new ListeningStatus(
@@ -158,7 +158,9 @@ final class RendezvousPolicy implements ListeningPolicy {
   }
 
   private void updatePrice(DemandForecast forecast) {
-    double affordableWatts = energy.getAffordableWatts();
+    // While most peers are unaligned, capture is too sensitive to power to leave a margin.
+    double affordableWatts =
+        energy.getPlannableWatts(Math.max(0, 1 - 2 * synchronizer.getUnalignedShare()));
     if (updatedMicros < priceExpiryMicros && price.meanWatts() <= affordableWatts) {
       return;
     }

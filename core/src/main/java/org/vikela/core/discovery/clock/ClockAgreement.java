@@ -20,7 +20,7 @@ record ClockAgreement(double errorMicros, double unalignedShare) {
   private static final double PEER_WEIGHT = 0.5;
 
   /** A busy group agrees within milliseconds, which says nothing about the next visitor. */
-  private static final double MIN_ERROR_MICROS = 5_000;
+  private static final double MIN_ERROR_MICROS = 3_000;
 
   /** The staleness at which the expected error has doubled. */
   private static final double DOUBLING_MICROS = 24 * Micros.HOUR;

@@ -48,7 +48,7 @@ record ClockState(
     if (originMillis == other.originMillis) {
       int order = election.compareProximity(other.election);
       order = order != 0 ? order : Double.compare(other.stalenessMicros, stalenessMicros);
-      return verified && order != 0 ? order > 0 : slotMicros > other.slotMicros;
+      return (verified && order != 0) ? order > 0 : slotMicros > other.slotMicros;
     }
     return getAgeMicros() > other.getAgeMicros();
   }

@@ -14,6 +14,8 @@ import org.vikela.core.wire.ByteWriter;
  * The earliest live term wins, so a group that was cut off yields when it rejoins.
  */
 final class RootElection {
+  static final int MAX_ACTIVITY = 255;
+
   private static final long HEARTBEAT_TIMEOUT_MICROS = 5 * Micros.DAY;
 
   /** A group is taken to be cut off after this long, and this many meetings, with no heartbeat. */

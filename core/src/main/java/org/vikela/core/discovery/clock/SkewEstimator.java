@@ -16,7 +16,7 @@ final class SkewEstimator {
   /** A long baseline averages wander out; beyond this one the sample moves forward. */
   private static final long MAX_BASELINE_MICROS = 14 * Micros.DAY;
 
-  private static final double INDEPENDENT_GAP_MICROS = 16.0 * Micros.HOUR;
+  private static final double INDEPENDENT_GAP_MICROS = 12.0 * Micros.HOUR;
   private static final double OFFSET_ERROR_MICROS = 2_000;
 
   /** How much faster the peer's hardware clock runs, and the variance of that measurement. */

@@ -22,6 +22,9 @@ final class SlotClock {
   /** The extra weight of the clock that is nearer to the root. The root's own clock has none. */
   private static final double ROOT_ODDS = 3;
 
+  /** A hamlet must take each rare correction whole. A large network would oscillate with this. */
+  private static final double ISOLATED_ROOT_ODDS = 24;
+
   private final ClockRate rate = new ClockRate();
   private final RootElection election;
   private final ClockOptions options;
@@ -31,6 +34,8 @@ final class SlotClock {
   private boolean verified;
   private double stalenessMicros;
   private long lastMergeMicros;
+  private double rootOdds = ROOT_ODDS;
+  private int activity;
 
   /** Starts from the wall clock, so that devices with accurate ones share windows at once. */
   SlotClock(ClockOptions options, long monotonicMicros, long wallMicros) {
@@ -81,7 +86,13 @@ final class SlotClock {
     return stalenessMicros + (atMicros - monotonicMicros) * rate.getStalenessFactor();
   }
 
-  ClockState getState(int activity) {
+  /** Sets how busy the device is, and from 0 to 1 how isolated its village is. */
+  void setSituation(double contactsPerDay, double isolation) {
+    activity = (int) Math.min(RootElection.MAX_ACTIVITY, contactsPerDay);
+    rootOdds = Estimates.interpolate(ROOT_ODDS, ISOLATED_ROOT_ODDS, isolation);
+  }
+
+  ClockState getState() {
     return new ClockState(
         slotMicros,
         originMillis,
@@ -92,9 +103,8 @@ final class SlotClock {
   }
 
   /** Merges the state that {@code peer} has at the time of the last {@link #advanceTo}. */
-  void mergeState(
-      ClockState peer, SkewEstimator.@Nullable Skew skew, double independence, int activity) {
-    ClockState own = getState(activity);
+  void mergeState(ClockState peer, SkewEstimator.@Nullable Skew skew, double independence) {
+    ClockState own = getState();
     if (skew != null && options.rawSkew()) {
       rate.applySkew(peer.rate(), skew, independence);
     }
@@ -123,9 +133,9 @@ final class SlotClock {
             / (peer.stalenessMicros() + MIN_STALENESS_MICROS);
     double odds = StrictMath.pow(ratio, STALENESS_EXPONENT);
     if (options.root() && !own.election().root() && !peer.election().root()) {
-      odds *=
-          StrictMath.pow(
-              ROOT_ODDS, Integer.signum(peer.election().compareProximity(own.election())));
+      int lead = peer.election().compareProximity(own.election());
+
+      odds *= StrictMath.pow(rootOdds, Integer.signum(lead));
     }
     return odds / (1 + odds);
   }

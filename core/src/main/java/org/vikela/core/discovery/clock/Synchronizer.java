@@ -31,9 +31,7 @@ public final class Synchronizer {
   private static final long FORMER_DECAY_MICROS = 9 * Micros.HOUR;
 
   /** A group shares its rate error, and for about this long drifts from others unnoticed. */
-  private static final double GROUP_DRIFT_MICROS = 4.0 * Micros.HOUR;
-
-  private static final int MAX_ACTIVITY = 255;
+  private static final double GROUP_DRIFT_MICROS = 3.0 * Micros.HOUR;
 
   private final DeviceClock clock;
   private final ClockOptions options;
@@ -43,10 +41,6 @@ public final class Synchronizer {
   private final long bootMicros;
   private ClockAgreement agreement = ClockAgreement.INITIAL;
   private double lossPrior = 1;
-  private int activity;
-
-  /** Local time minus slot time; it absorbs changes of timescale. */
-  private long localOffsetMicros;
 
   /** The younger timescale of the last meeting of two, as of that meeting. */
   private @Nullable SlotPhase formerPhase;
@@ -79,11 +73,6 @@ public final class Synchronizer {
     return Estimates.computeDecay(ageMicros, FORMER_DECAY_MICROS) / 2;
   }
 
-  /** Returns a time for daily habits, which wall clock steps and new timescales do not move. */
-  public long getLocalMicros() {
-    return getPhase().slotMicros() + localOffsetMicros;
-  }
-
   /** Returns whether a peer has confirmed or corrected the slot clock since boot. */
   public boolean isVerified() {
     return slotClock.isVerified();
@@ -102,7 +91,8 @@ public final class Synchronizer {
   /** Returns the share of recent meetings nearby in which the windows were far apart. */
   public double getUnalignedShare() {
     // The longer a device stays alone, the more probable it is that the others already agree.
-    long aloneMicros = isVerified() ? 0 : clock.getMonotonicMicros() - bootMicros;
+    long aloneMicros =
+        isVerified() || !options.merging() ? 0 : clock.getMonotonicMicros() - bootMicros;
     return agreement.unalignedShare()
         * Estimates.computeDecay(aloneMicros - Micros.DAY, Micros.DAY);
   }
@@ -114,8 +104,9 @@ public final class Synchronizer {
         + slotClock.getExcessRateDeviation() * GROUP_DRIFT_MICROS;
   }
 
-  public void setContactsPerDay(double contactsPerDay) {
-    activity = (int) Math.min(MAX_ACTIVITY, contactsPerDay);
+  /** Sets how busy the device is, and from 0 to 1 how isolated its village is. */
+  public void setSituation(double contactsPerDay, double isolation) {
+    slotClock.setSituation(contactsPerDay, isolation);
   }
 
   /** Writes the report for a peer whose recent {@code beacon} this device may have heard. */
@@ -133,6 +124,9 @@ public final class Synchronizer {
   public void mergeReport(
       ByteReader reader, int peerIndex, RadioEvent.@Nullable BeaconHeard beacon) {
     ClockReport report = ClockReport.read(reader);
+    if (!options.merging()) {
+      return;
+    }
     OptionalInt heard = measureOffset(beacon);
     if (heard.isPresent() && isPlausible(report, heard.getAsInt())) {
       mergeClock(report, peerIndex, heard.getAsInt());
@@ -143,14 +137,14 @@ public final class Synchronizer {
   }
 
   public void saveState(ByteWriter writer) {
-    captureState().write(writer.writeLong(getWallMicros()).writeLong(localOffsetMicros));
+    captureState().write(writer.writeLong(getWallMicros()));
     agreement.write(writer);
   }
 
   /** Resumes after a boot. The wall clock bridges the downtime until a peer verifies the result. */
   public void restoreState(ByteReader reader) {
     long elapsedMicros = getWallMicros() - reader.readLong();
-    localOffsetMicros = reader.readLong();
+
     ClockState saved = ClockState.read(reader);
     agreement = ClockAgreement.read(reader);
     boolean plausible = elapsedMicros >= 0 && elapsedMicros <= MAX_DOWNTIME_MICROS;
@@ -160,7 +154,7 @@ public final class Synchronizer {
 
   private ClockState captureState() {
     slotClock.advanceTo(clock.getMonotonicMicros());
-    return slotClock.getState(activity);
+    return slotClock.getState();
   }
 
   private long getWallMicros() {
@@ -190,12 +184,8 @@ public final class Synchronizer {
     slotClock.mergeState(
         peer,
         skews.measureSkew(peerIndex, report.bootId(), clock.getMonotonicMicros(), offsetMicros),
-        independence,
-        activity);
+        independence);
     long stepMicros = getPhase().slotMicros() - own.slotMicros();
-    if (own.originMillis() != peer.originMillis() || own.originMillis() == 0) {
-      localOffsetMicros -= stepMicros;
-    }
     if (own.verified() && peer.verified()) {
       agreement = agreement.averageWith(report.agreement());
       recordMeeting(own, peer, stepMicros, independence);

@@ -25,6 +25,10 @@ public final class ContactPredictor {
   private static final long BURST_DECAY_MICROS = 15 * Micros.MINUTE;
   private static final double BURST_LEARNING_RATE = 0.03;
   private static final double MIN_BURST_SHARE = 0.02;
+  private static final double INITIAL_BURST_SHARE = 0.2;
+
+  /** Beyond this burst level, further contacts say little about ordinary bursts. */
+  private static final double CROWD_LEVEL = 5;
 
   /** A longer step of the clock is a correction, not time spent listening. */
   private static final long MAX_ADVANCE_MICROS = Micros.DAY;
@@ -42,7 +46,7 @@ public final class ContactPredictor {
   private double burstLevel;
 
   /** The share of contacts that follow from an earlier one. */
-  private double burstShare = 0.2;
+  private double burstShare = INITIAL_BURST_SHARE;
 
   public ContactPredictor(Terms terms, long nowMicros) {
     this.terms = terms;
@@ -73,7 +77,8 @@ public final class ContactPredictor {
   public void recordContact() {
     double burstPerHour = getBurstShare() * burstLevel * Micros.HOUR / BURST_DECAY_MICROS;
     double burstWeight = burstPerHour / (burstPerHour + estimateBaseRate(nowMicros));
-    double learningRate = BURST_LEARNING_RATE / (1 + burstLevel * burstLevel / 25);
+    double learningRate =
+        BURST_LEARNING_RATE / (1 + burstLevel * burstLevel / (CROWD_LEVEL * CROWD_LEVEL));
     burstShare =
         Math.max(MIN_BURST_SHARE, Estimates.interpolate(burstShare, burstWeight, learningRate));
     burstLevel++;
@@ -83,6 +88,11 @@ public final class ContactPredictor {
     }
     weekdays.addCount(nowMicros, 1 - burstWeight);
     updateMean();
+  }
+
+  /** Returns the time of the last {@link #advanceTo}. */
+  public long getNowMicros() {
+    return nowMicros;
   }
 
   /** Returns the long-run rate per hour of contacts that are not part of a burst. */
@@ -108,12 +118,11 @@ public final class ContactPredictor {
     Estimates.writeMagnitude(writer, burstShare);
   }
 
-  /** Resumes at {@code timeMicros}; the downtime is not exposure. */
-  public void restoreState(ByteReader reader, long timeMicros) {
+  /** Resumes after a boot; the downtime is not exposure. */
+  public void restoreState(ByteReader reader) {
     hours.restoreState(reader);
     weekdays.restoreState(reader);
     burstShare = Estimates.readMagnitude(reader);
-    nowMicros = timeMicros;
     updateMean();
   }
 

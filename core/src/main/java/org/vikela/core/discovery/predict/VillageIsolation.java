@@ -20,8 +20,11 @@ public final class VillageIsolation {
   /** Isolation falls by a factor of e with this many recent outside meetings of the village. */
   private static final double MEETING_SCALE = 9;
 
-  /** What remains of one outside meeting when its clock correction has become useless. */
-  private static final double LINKED_SCALE = 0.4;
+  /** What remains of one outside meeting after two days, when its correction still holds. */
+  private static final double LINKED_TOTAL = 0.75;
+
+  /** What remains of it after four days, when the clocks have probably drifted apart again. */
+  private static final double UNLINKED_TOTAL = 0.55;
 
   /** In its first days every village has few outside meetings; visitors are not told of that. */
   private static final double MIN_REPORTED_MATURITY = 0.4;
@@ -76,7 +79,8 @@ public final class VillageIsolation {
   public double getLinkedShare() {
     return visitedIsolation > getOwnIsolation()
         ? 1
-        : 1 - StrictMath.exp(-outsideCount * villageSize / LINKED_SCALE);
+        : Estimates.clamp(
+            (outsideCount * villageSize - UNLINKED_TOTAL) / (LINKED_TOTAL - UNLINKED_TOTAL), 0, 1);
   }
 
   /** Returns the share of hours in which this device itself meets another village. */
@@ -84,13 +88,15 @@ public final class VillageIsolation {
     return ownOutsideHours * Micros.HOUR / (maturity * MEMORY_MICROS);
   }
 
+  /** Returns the isolation of the own village, or 0 while it is too early to tell. */
+  public double getEstablishedIsolation() {
+    return maturity > MIN_REPORTED_MATURITY ? getOwnIsolation() : 0;
+  }
+
   /** Writes the count for a neighbor, or the village's isolation for an outsider. */
   public void writeReport(ByteWriter writer, Member peer) {
     Estimates.writeMagnitude(
-        writer,
-        peer.villageIndex() == villageIndex
-            ? outsideCount
-            : maturity > MIN_REPORTED_MATURITY ? getOwnIsolation() : 0);
+        writer, peer.villageIndex() == villageIndex ? outsideCount : getEstablishedIsolation());
   }
 
   public void mergeReport(ByteReader reader, Member peer) {

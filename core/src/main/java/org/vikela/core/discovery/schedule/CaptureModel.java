@@ -58,6 +58,7 @@ final class CaptureModel {
         pattern,
         pattern.computeWatts(costs),
         aligned,
+        aligned,
         pattern.formerWindow() ? aligned : oneSided,
         Estimates.interpolate(oneSided, mutual, MUTUAL_SHARE),
         oneSided);
@@ -74,7 +75,8 @@ final class CaptureModel {
     double unaligned =
         Estimates.interpolate(oneSided, estimateCapture(1 / latencySeconds, 0), MUTUAL_SHARE);
     double aligned = Estimates.interpolate(oneSided, unaligned, MUTUAL_SHARE);
-    return new Candidate(pattern, schedule.watts(), aligned, aligned, unaligned, oneSided);
+    return new Candidate(
+        pattern, schedule.watts(), aligned, oneSided, aligned, unaligned, oneSided);
   }
 
   /** Returns the share of the peer's possible phases that the probes of one period reach. */

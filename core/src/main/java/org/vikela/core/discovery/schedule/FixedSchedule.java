@@ -8,6 +8,9 @@ public record FixedSchedule(List<WakeCycle> cycles, double watts) {
   private static final double CONTINUOUS_BEACON_SECONDS = 1;
   private static final double MIN_WATTS = 1e-5;
 
+  /** Beacons take half of the design power, so below this share too little is left to listen. */
+  private static final double MIN_SHARE_OF_DESIGN = 0.6;
+
   /** Returns a schedule that listens without sleeping. */
   public static FixedSchedule createContinuous(RadioCosts costs, long startMicros) {
     return createContinuous(costs, startMicros, Long.MAX_VALUE);
@@ -47,7 +50,8 @@ public record FixedSchedule(List<WakeCycle> cycles, double watts) {
     WakeCycle.BeaconTrain train = costs.createTrain();
     double wakeJoules = costs.computeWakeJoules(0, train.count());
     double listenWatts = costs.radio().power().listenWatts();
-    double intervalWatts = limitWatts > 0.6 * designWatts ? designWatts : limitWatts;
+    double intervalWatts =
+        limitWatts > MIN_SHARE_OF_DESIGN * designWatts ? designWatts : limitWatts;
     double intervalSeconds = computeIntervalSeconds(costs, Math.max(MIN_WATTS, intervalWatts));
     double beaconWatts = wakeJoules / intervalSeconds;
     // The tolerance keeps rounding error from adding a wake when the limit is the design power.

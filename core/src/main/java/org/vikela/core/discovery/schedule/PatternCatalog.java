@@ -43,28 +43,33 @@ final class PatternCatalog {
   /** Returns a few hundred patterns, whose probes use about {@code floorWatts} or more. */
   static List<WindowPattern> listPatterns(RadioCosts costs, double floorWatts) {
     PatternCatalog catalog = new PatternCatalog(costs, floorWatts);
-    boolean emergency = false;
+    boolean cheap = false;
+    for (double period = costs.getSlotSeconds();
+        !cheap && period <= RadioCosts.MAX_SLEEP_SECONDS;
+        period *= 2) {
+      for (double window = MIN_WINDOW_SECONDS; window < period / 4; window *= WINDOW_STEP) {
+        catalog.addProbingPatterns(period, window);
+      }
+      cheap = costs.computeWakeJoules(0, 0) / period < CHEAP_PERIOD_SHARE * costs.getBudgetWatts();
+    }
+    return catalog.patterns;
+  }
+
+  /** Returns narrow windows at ever longer periods, for a battery that is nearly empty. */
+  static List<WindowPattern> listEmergencyPatterns(RadioCosts costs) {
+    List<WindowPattern> patterns = new ArrayList<>();
     for (double period = costs.getSlotSeconds();
         period <= RadioCosts.MAX_SLEEP_SECONDS;
         period *= 2) {
-      for (double window = MIN_WINDOW_SECONDS;
-          !emergency && window < period / 4;
-          window *= WINDOW_STEP) {
-        catalog.addProbingPatterns(period, window);
-      }
-      if (emergency || 2 * period > RadioCosts.MAX_SLEEP_SECONDS) {
-        catalog.patterns.add(
-            new WindowPattern(
-                period,
-                CaptureModel.PEER_WINDOW_SECONDS,
-                roundProbeCount(EMERGENCY_PROBE_COUNT),
-                0,
-                false));
-      }
-      emergency |=
-          costs.computeWakeJoules(0, 0) / period < CHEAP_PERIOD_SHARE * costs.getBudgetWatts();
+      patterns.add(
+          new WindowPattern(
+              period,
+              CaptureModel.PEER_WINDOW_SECONDS,
+              roundProbeCount(EMERGENCY_PROBE_COUNT),
+              0,
+              false));
     }
-    return catalog.patterns;
+    return patterns;
   }
 
   private void addProbingPatterns(double period, double window) {

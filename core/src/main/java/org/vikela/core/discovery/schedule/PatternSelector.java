@@ -14,7 +14,8 @@ public final class PatternSelector {
   private final List<Candidate> candidates = new ArrayList<>();
 
   private final int singleWindowCount;
-  private final Candidate cheapest;
+  private final List<Candidate> emergencyCandidates = new ArrayList<>();
+  private final double minWatts;
 
   /**
    * Creates a selector for one radio.
@@ -33,23 +34,24 @@ public final class PatternSelector {
     patterns.forEach(pattern -> candidates.add(model.ratePattern(pattern)));
     singleWindowCount = candidates.size();
     patterns.forEach(pattern -> candidates.add(model.ratePattern(pattern.addFormerWindow())));
-    cheapest = Collections.min(candidates, Comparator.comparingDouble(Candidate::watts));
+    minWatts = Collections.min(candidates, Comparator.comparingDouble(Candidate::watts)).watts();
+    PatternCatalog.listEmergencyPatterns(costs)
+        .forEach(pattern -> emergencyCandidates.add(model.ratePattern(pattern)));
   }
 
   /**
-   * Returns the best pattern within {@code limitWatts}, or else the cheapest. Takes one pass over a
-   * few hundred candidates.
+   * Returns the best pattern within {@code limitWatts}, or an emergency pattern if none is. Takes
+   * one pass over a few hundred candidates.
    *
    * @param price the value of a joule; 1 if energy is not scarce
    */
   public Candidate selectPattern(Demand demand, double price, double limitWatts) {
-    Candidate best = cheapest;
+    Candidate best = null;
     double bestGain = Double.NEGATIVE_INFINITY;
     double toleranceSeconds = 0;
     double overlap = 0;
     double remoteOverlap = 0;
-    int count =
-        demand.formerWatts() > price * cheapest.watts() ? candidates.size() : singleWindowCount;
+    int count = demand.formerWatts() > price * minWatts ? candidates.size() : singleWindowCount;
     for (int index = 0; index < count; index++) {
       Candidate candidate = candidates.get(index);
       if (candidate.pattern().getToleranceSeconds() != toleranceSeconds) {
@@ -64,6 +66,15 @@ public final class PatternSelector {
         bestGain = gain;
       }
     }
-    return best;
+    return best != null ? best : selectEmergencyPattern(limitWatts);
+  }
+
+  private Candidate selectEmergencyPattern(double limitWatts) {
+    for (Candidate candidate : emergencyCandidates) {
+      if (candidate.watts() <= limitWatts) {
+        return candidate;
+      }
+    }
+    return emergencyCandidates.get(emergencyCandidates.size() - 1);
   }
 }

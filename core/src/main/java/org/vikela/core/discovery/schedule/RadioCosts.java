@@ -60,7 +60,7 @@ public record RadioCosts(RadioProfile radio) {
         && StrictMath.pow(radio.channel().broadcastLoss(), count) > TARGET_TRAIN_LOSS) {
       count++;
     }
-    return new WakeCycle.BeaconTrain(count, 0, radio.channel().beaconMicros());
+    return new WakeCycle.BeaconTrain(count, 0, Math.max(1, radio.channel().beaconMicros()));
   }
 
   /** Returns the energy of waking, listening and sending {@code beaconCount} beacons. */

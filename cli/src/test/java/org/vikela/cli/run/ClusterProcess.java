@@ -18,7 +18,7 @@ import org.vikela.node.client.DeviceClient;
 import org.vikela.replay.cluster.launcher.ClusterFile;
 
 /** A {@code vikela} command that a test has started, with its output in a log file. */
-final class ClusterProcess implements AutoCloseable {
+public final class ClusterProcess implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofMinutes(4);
 
   private final Path outputDirectory;
@@ -26,7 +26,7 @@ final class ClusterProcess implements AutoCloseable {
   private final Process process;
 
   /** Runs {@code commandLine}, split at spaces, in {@code directory}. */
-  ClusterProcess(Path directory, String commandLine) throws IOException {
+  public ClusterProcess(Path directory, String commandLine) throws IOException {
     List<String> command = new ArrayList<>(List.of(commandLine.split(" ")));
     outputDirectory = directory.resolve(command.get(command.indexOf("--output") + 1));
     command.add(0, System.getProperty("vikela.executable"));
@@ -39,7 +39,7 @@ final class ClusterProcess implements AutoCloseable {
             .start();
   }
 
-  static void runCommand(Path directory, String commandLine) throws IOException {
+  public static void runCommand(Path directory, String commandLine) throws IOException {
     try (ClusterProcess command = new ClusterProcess(directory, commandLine)) {
       command.awaitExit(0);
     }
@@ -77,7 +77,7 @@ final class ClusterProcess implements AutoCloseable {
     return new ObjectMapper().readTree(outputDirectory.resolve("summary.json").toFile());
   }
 
-  static void sendSignal(String signal, long pid) throws IOException {
+  public static void sendSignal(String signal, long pid) throws IOException {
     assertThat(pid).isPositive();
     Process kill = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid).start();
     assertThat(kill.onExit().join().exitValue()).isZero();
@@ -96,7 +96,7 @@ final class ClusterProcess implements AutoCloseable {
             });
   }
 
-  ClusterFile awaitClusterFile() {
+  public ClusterFile awaitClusterFile() {
     return createPoller()
         .until(() -> ClusterFile.read(outputDirectory.resolve("cluster.json")), file -> true);
   }
@@ -113,7 +113,7 @@ final class ClusterProcess implements AutoCloseable {
   }
 
   /** Signals the launcher only, and checks that all of its children end too. */
-  void stopLauncher(String signal) throws IOException {
+  public void stopLauncher(String signal) throws IOException {
     List<ProcessHandle> children = process.descendants().toList();
     assertThat(children).isNotEmpty();
     sendSignal(signal, process.pid());
@@ -126,14 +126,14 @@ final class ClusterProcess implements AutoCloseable {
                     && children.stream().allMatch(child -> child.info().command().isEmpty()));
   }
 
-  void awaitExit(int expectedStatus) {
+  public void awaitExit(int expectedStatus) {
     await()
         .atMost(TIMEOUT)
         .untilAsserted(() -> assertThat(process.isAlive()).as(this::readLog).isFalse());
     assertThat(process.exitValue()).as(this::readLog).isEqualTo(expectedStatus);
   }
 
-  String readLog() {
+  public String readLog() {
     try {
       return Files.readString(logFile);
     } catch (IOException e) {

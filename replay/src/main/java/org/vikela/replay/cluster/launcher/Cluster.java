@@ -90,7 +90,7 @@ public final class Cluster implements AutoCloseable {
   /** Returns the share of the scenario that this machine's devices have run, from 0 to 1. */
   public double getProgress() {
     return replayers.stream()
-        .mapToDouble(child -> child.getProgress().fraction())
+        .mapToDouble(child -> child.isFinished() ? 1 : child.getProgress().fraction())
         .average()
         .orElse(0);
   }

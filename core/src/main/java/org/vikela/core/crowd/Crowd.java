@@ -38,7 +38,7 @@ public final class Crowd {
   private final CrowdMode mode;
 
   public Crowd(Kernel kernel, Membership membership, Sessions sessions, Features features) {
-    CrowdBudget budget = new CrowdBudget(features.discovery(), kernel.getSettings().radio());
+    CrowdBudget budget = new CrowdBudget(kernel, features.discovery());
     CrowdContext context = new CrowdContext(kernel, membership, sessions, budget);
     mode = new CrowdMode(context, features);
     PartnerPolicy policy =

@@ -102,6 +102,11 @@ final class CrowdMode implements Protocol, PartnerPolicy, UnicastGate {
   }
 
   @Override
+  public double getOwnRequestJoules() {
+    return participation == null ? 0 : context.budget().getOwnRequestJoules();
+  }
+
+  @Override
   public Conversation open(Session session) {
     sendInvitation(session);
     return new Conversation() {

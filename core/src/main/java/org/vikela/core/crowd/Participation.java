@@ -1,6 +1,5 @@
 package org.vikela.core.crowd;
 
-import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.crowd.beacon.Attendee;
 import org.vikela.core.crowd.beacon.CrowdHeader;
@@ -58,6 +57,7 @@ final class Participation {
     this.context = context;
     this.exitAction = exitAction;
     Kernel kernel = context.kernel();
+    context.budget().resetOverdraft();
     clock = new RoundClock(header.phaseMicros(), context.getNowMicros() + COMPOSE_LEAD_MICROS);
     wakePlan = new WakePlan(context, clock);
     directory = new Directory(header.crowdSize());
@@ -145,13 +145,14 @@ final class Participation {
       return;
     }
     election.endRound(current, directory.getCrowdSize());
-    traffic.runRound(
-        current == null ? Collections.emptyList() : current.assignments(), clock.getWindowMicros());
+    if (current != null) {
+      traffic.runRound(current, clock.getWindowMicros());
+    }
     clock.advanceRound(context.getNowMicros());
     if (current != null && current.scanner() == context.getOwnIndex()) {
       startScan();
     }
-    boolean intervalEnded = beaconInterval.endRound(directory.getCrowdSize());
+    boolean intervalEnded = beaconInterval.endRound(directory.getListedSize());
     scheduleRound(intervalEnded || election.isCoordinator() || traffic.hasNews());
   }
 
@@ -177,7 +178,7 @@ final class Participation {
     int ordinaryCount = traffic.hasNews() ? REPORT_BEACON_COUNT : 1;
     wakePlan.addBeacons(clock.getWindowMicros(), reliable ? RELIABLE_BEACON_COUNT : ordinaryCount);
     directory.dropExpired(context.getNowMicros());
-    int intervalRounds = beaconInterval.startInterval(directory.getCrowdSize());
+    int intervalRounds = beaconInterval.startInterval(directory.getListedSize());
     SectionBuilder section = traffic.createSection(getHeader(), intervalRounds, newcomer);
     if (election.isCoordinator()) {
       schedule = traffic.getPlanner().planRound(clock.getWindowMicros(), election);

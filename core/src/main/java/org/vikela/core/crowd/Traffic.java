@@ -1,9 +1,10 @@
 package org.vikela.core.crowd;
 
-import java.util.List;
+import java.util.SplittableRandom;
 import org.vikela.core.crowd.beacon.Assignment;
 import org.vikela.core.crowd.beacon.CrowdHeader;
 import org.vikela.core.crowd.beacon.Interest;
+import org.vikela.core.crowd.beacon.Schedule;
 import org.vikela.core.crowd.beacon.SectionBuilder;
 import org.vikela.core.crowd.beacon.Status;
 import org.vikela.core.crowd.notes.NoteAdvertiser;
@@ -92,9 +93,9 @@ final class Traffic {
   }
 
   /** Starts the round whose window opened at {@code windowMicros}. */
-  void runRound(List<Assignment> assignments, long windowMicros) {
+  void runRound(Schedule schedule, long windowMicros) {
     long baseMicros = windowMicros + RoundClock.getTransferDelayMicros(context.getRadio());
-    for (Assignment assignment : assignments) {
+    for (Assignment assignment : schedule.assignments()) {
       log.recordAssignment(assignment, windowMicros);
       long startMicros = baseMicros + assignment.offsetSeconds() * Micros.SECOND;
       if (assignment.listParticipants().contains(context.getOwnIndex())) {
@@ -103,12 +104,14 @@ final class Traffic {
         receiver.onAssignment(assignment, startMicros);
       }
     }
-    partners.runRound();
+    if (schedule.partnerRound()) {
+      partners.dialPartner();
+    }
   }
 
   /** Returns whether the crowd has to learn something before this device's next regular beacon. */
   boolean hasNews() {
-    return runner.isBusy()
+    return runner.hasAssignment()
         || urgentDelivery.hasPages()
         || (context.budget().isLow() && !lowEnergyReported);
   }
@@ -119,9 +122,11 @@ final class Traffic {
     urgentDelivery.writePages(section);
     NoteAdvertiser.writeReach(section, buffer, features.routing().getReachCosts());
     NoteAdvertiser.writeReceived(section, features.messages());
-    FileAdvertiser.writeLists(
-        section, directory.getAttendees(), downloads, context.kernel().getRandom());
-    partners.invalidateRanking();
+    SplittableRandom random = context.kernel().getRandom();
+    FileAdvertiser advertiser =
+        new FileAdvertiser(directory.listRotated(random), downloads, random);
+    advertiser.writeLists(section);
+    partners.refreshCandidates(advertiser.findCatalogSource());
     lowEnergyReported = context.budget().isLow();
     int backlogSeconds = runner.updateBacklogSeconds();
     int[] spareJoules =

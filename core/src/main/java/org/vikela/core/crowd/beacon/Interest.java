@@ -8,6 +8,7 @@ import org.vikela.core.discovery.EnergyUse;
  *
  * @param weight the value of the whole copy, from 0 to {@link #MAX_WEIGHT}
  * @param unicastOnly whether the device lacks the energy to receive it at the broadcast rate
+ * @param missingCount all the segments that it lacks, at least {@code runLength}
  */
 public record Interest(
     int titleTag,
@@ -15,14 +16,18 @@ public record Interest(
     int weight,
     boolean unicastOnly,
     int firstSegment,
-    int segmentCount) {
+    int runLength,
+    int missingCount) {
   /** The energy classes of files, from the most to the least valuable. */
   public static final List<EnergyUse> USES =
       List.of(EnergyUse.REQUESTED_FILES, EnergyUse.CUSTODY, EnergyUse.PREFETCH);
 
   public static final int MAX_WEIGHT = 31;
   static final int BYTES = TitleTags.BYTES + Integer.BYTES;
-  static final int MAX_SEGMENT = 4_095;
+  private static final int MAX_SEGMENT = 4_095;
+  private static final int MAX_RUN_LENGTH = 31;
+  private static final int MAX_MISSING_COUNT = 127;
+  private static final int RUN_LENGTH_SHIFT = 7;
   private static final int FIRST_SEGMENT_SHIFT = 12;
   private static final int WEIGHT_SHIFT = 24;
   private static final int UNICAST_ONLY_FLAG = 1 << 29;
@@ -36,15 +41,18 @@ public record Interest(
         (bits >>> WEIGHT_SHIFT) & MAX_WEIGHT,
         (bits & UNICAST_ONLY_FLAG) != 0,
         (bits >>> FIRST_SEGMENT_SHIFT) & MAX_SEGMENT,
-        bits & MAX_SEGMENT);
+        (bits >>> RUN_LENGTH_SHIFT) & MAX_RUN_LENGTH,
+        bits & MAX_MISSING_COUNT);
   }
 
+  /** Counts saturate; the next beacon then describes the rest. */
   public long pack() {
     return ((long) titleTag << Integer.SIZE)
         | ((long) USES.indexOf(use) << USE_SHIFT)
         | (unicastOnly ? UNICAST_ONLY_FLAG : 0)
         | ((long) weight << WEIGHT_SHIFT)
         | ((long) firstSegment << FIRST_SEGMENT_SHIFT)
-        | segmentCount;
+        | ((long) Math.min(MAX_RUN_LENGTH, runLength) << RUN_LENGTH_SHIFT)
+        | Math.min(MAX_MISSING_COUNT, missingCount);
   }
 }

@@ -10,8 +10,8 @@ import org.vikela.core.wire.ByteWriter;
  * @param intervalRounds the most rounds until its next beacon
  * @param newcomer whether this is its first beacon in the crowd
  * @param lowEnergy whether it is to be dialed only for its own urgent notes
- * @param busy whether it has an unfinished {@link Assignment}
- * @param backlogSeconds the airtime that the assignment still needs, stated by one of its ends
+ * @param busy whether it has an unfinished unicast {@link Assignment}
+ * @param backlogSeconds the airtime that its assignment still needs, stated by one of its ends
  * @param receiptCount how many of its receipts it has not heard anyone broadcast
  * @param spareJoules what it may spend on each of {@link Interest#USES}
  */

@@ -1,30 +1,26 @@
 package org.vikela.core.crowd.notes;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.crowd.beacon.Attendee;
 import org.vikela.core.crowd.beacon.Field;
 
 /** The attendees that reach each advertised destination best, and one attendee of each village. */
 final class CarrierRanking {
+  private static final int MAX_CARRIERS = 8;
+
   record Carrier(int index, int village, int cost) {}
 
   private final Map<Integer, List<Carrier>> carriersByDestination = new HashMap<>();
   private final Map<Integer, Integer> residentsByVillage = new HashMap<>();
-  private final int carrierCount;
 
-  /** Ranks {@code attendees} in linear time; ties and residents are chosen at random. */
-  CarrierRanking(Collection<Attendee> attendees, int carrierCount, SplittableRandom random) {
-    this.carrierCount = carrierCount;
-    List<Attendee> rotated = new ArrayList<>(attendees);
-    Collections.rotate(rotated, random.nextInt(rotated.size() + 1));
-    for (Attendee attendee : rotated) {
+  /** Ranks {@code attendees} in linear time; the first wins a tie, and represents its village. */
+  CarrierRanking(List<Attendee> attendees) {
+    for (Attendee attendee : attendees) {
       if (!attendee.status().lowEnergy()) {
         residentsByVillage.putIfAbsent(attendee.getVillage(), attendee.getIndex());
         for (long entry : attendee.listEntries(Field.REACH)) {
@@ -50,9 +46,9 @@ final class CarrierRanking {
     while (position > 0 && carriers.get(position - 1).cost() > cost) {
       position--;
     }
-    if (position < carrierCount) {
+    if (position < MAX_CARRIERS) {
       carriers.add(position, new Carrier(attendee.getIndex(), attendee.getVillage(), cost));
-      carriers.subList(Math.min(carrierCount, carriers.size()), carriers.size()).clear();
+      carriers.subList(Math.min(MAX_CARRIERS, carriers.size()), carriers.size()).clear();
     }
   }
 }

@@ -22,19 +22,12 @@ import org.vikela.core.routing.Routing;
  * this class, decides which notes and tokens then move.
  */
 public final class PartnerSelector {
-  /** The least value of a session, in new urgent notes that move to their best carrier. */
-  private static final Parameter MIN_UTILITY =
-      new Parameter("crowd.min_partner_utility", 0.3, 0, 1e9);
-
-  /** How many attendees count as the carriers of each destination. */
-  private static final Parameter CARRIER_COUNT = new Parameter("crowd.carrier_count", 8, 0, 64);
-
-  public static final List<Parameter> PARAMETERS = List.of(MIN_UTILITY, CARRIER_COUNT);
+  public static final List<Parameter> PARAMETERS = PartnerUtilities.PARAMETERS;
 
   /** Spreads the holders over rounds, because a carrier has few links. */
-  private static final double DIAL_PROBABILITY = 0.25;
+  private static final double DIAL_PROBABILITY = 0.6;
 
-  /** After this long without a session any partner will do, to spread catalogs and clocks. */
+  /** After this long without a session any partner will do, to spread rosters and clocks. */
   private static final long MAX_IDLE_MICROS = 20 * Micros.MINUTE;
 
   private final CrowdContext context;
@@ -44,6 +37,7 @@ public final class PartnerSelector {
   private final SplittableRandom random;
   private final MeetingLog meetings = new MeetingLog();
   private @Nullable CarrierRanking ranking;
+  private @Nullable Attendee catalogSource;
   private boolean evaluationNeeded = true;
 
   public PartnerSelector(
@@ -64,18 +58,21 @@ public final class PartnerSelector {
     meetings.recordMeeting(peer, context.getNowMicros());
   }
 
-  /** Makes the next selection read the directory again. */
-  public void invalidateRanking() {
+  /** Makes the next selection read the directory again, and prefer {@code nextCatalogSource}. */
+  public void refreshCandidates(@Nullable Attendee nextCatalogSource) {
+    catalogSource = nextCatalogSource;
     ranking = null;
     evaluationNeeded = true;
     meetings.dropDeletedCopies(buffer);
   }
 
-  public void runRound() {
+  public void dialPartner() {
     if (random.nextDouble() >= DIAL_PROBABILITY || context.budget().isLow()) {
       return;
     }
-    Attendee partner = evaluationNeeded ? selectBestPartner() : null;
+    Attendee partner =
+        catalogSource == null && evaluationNeeded ? selectBestPartner() : catalogSource;
+    catalogSource = null;
     if (partner == null
         && context.getNowMicros() - meetings.getLastContactMicros() > MAX_IDLE_MICROS) {
       partner = selectRandomPartner();
@@ -86,20 +83,20 @@ public final class PartnerSelector {
   }
 
   private @Nullable Attendee selectBestPartner() {
-    double minUtility = context.kernel().getPolicies().getValue(MIN_UTILITY);
+
     Attendee best = null;
     double bestScore = 0;
     evaluationNeeded = false;
     for (Map.Entry<Integer, Double> entry : computeUtilities().entrySet()) {
       Attendee candidate = directory.findAttendee(entry.getKey());
-      if (entry.getValue() <= minUtility || candidate == null || candidate.status().lowEnergy()) {
+      if (entry.getValue() <= 1 || candidate == null || candidate.status().lowEnergy()) {
         continue;
       }
       evaluationNeeded = true;
       double utility =
           entry.getValue() * meetings.computeRecovery(entry.getKey(), context.getNowMicros());
       double score = utility * random.nextDouble();
-      if (utility > minUtility && score >= bestScore) {
+      if (utility > 1 && score >= bestScore) {
         best = candidate;
         bestScore = score;
       }
@@ -115,8 +112,7 @@ public final class PartnerSelector {
 
   /** Visits every copy. */
   private Map<Integer, Double> computeUtilities() {
-    PartnerUtilities utilities =
-        new PartnerUtilities(meetings, context.kernel().getClock().getAgeMicros());
+    PartnerUtilities utilities = new PartnerUtilities(meetings, context.kernel());
     Map<Integer, List<Copy>> copiesByDestination = new LinkedHashMap<>();
     buffer
         .getStreams()
@@ -165,8 +161,8 @@ public final class PartnerSelector {
 
   private CarrierRanking getRanking() {
     if (ranking == null) {
-      int carrierCount = (int) context.kernel().getPolicies().getValue(CARRIER_COUNT);
-      ranking = new CarrierRanking(directory.getAttendees(), carrierCount, random);
+
+      ranking = new CarrierRanking(directory.listRotated(random));
     }
     return ranking;
   }

@@ -6,16 +6,27 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.vikela.core.crowd.beacon.Attendee;
 import org.vikela.core.crowd.beacon.Field;
+import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Parameter;
+import org.vikela.core.kernel.Policies;
 import org.vikela.core.message.buffer.Copy;
 
 /**
  * The value of a session with each attendee, summed over the copies that it has not been offered. A
- * new urgent note that moves to the best carrier is worth 1.
+ * session costs 1.
  */
 final class PartnerUtilities {
-  private static final double DELIVERY_UTILITY = 1;
-  private static final double HOME_VILLAGE_UTILITY = 0.5;
+  /** The value of offering a note to its destination. */
+  private static final Parameter DELIVERY = new Parameter("crowd.delivery_utility", 3, 0, 1e6);
+
+  /** The value of moving a new urgent note to the best carrier. */
+  private static final Parameter CARRIER = new Parameter("crowd.carrier_utility", 3, 0, 1e6);
+
+  /** The value of offering a note to any attendee of its destination's village. */
+  private static final Parameter RESIDENT = new Parameter("crowd.resident_utility", 1.5, 0, 1e6);
+
+  static final List<Parameter> PARAMETERS = List.of(DELIVERY, CARRIER, RESIDENT);
 
   /** A routine note matters because it delays an urgent successor. */
   private static final double ROUTINE_WEIGHT = 0.2;
@@ -27,12 +38,14 @@ final class PartnerUtilities {
   private static final double REPEAT_FACTOR = 0.5;
 
   private final MeetingLog meetings;
+  private final Policies policies;
   private final long ageMicros;
   private final Map<Integer, Double> utilities = new TreeMap<>();
 
-  PartnerUtilities(MeetingLog meetings, long ageMicros) {
+  PartnerUtilities(MeetingLog meetings, Kernel kernel) {
     this.meetings = meetings;
-    this.ageMicros = ageMicros;
+    policies = kernel.getPolicies();
+    ageMicros = kernel.getClock().getAgeMicros();
   }
 
   Map<Integer, Double> getUtilities() {
@@ -44,7 +57,7 @@ final class PartnerUtilities {
     for (Copy copy : copies) {
       if (meetings.getChangeMicros(copy) > meetingMicros
           && !destination.hasEntry(Field.RECEIVED, copy.getMessageId())) {
-        utilities.merge(destination.getIndex(), DELIVERY_UTILITY, Double::sum);
+        utilities.merge(destination.getIndex(), policies.getValue(DELIVERY), Double::sum);
       }
     }
   }
@@ -56,7 +69,7 @@ final class PartnerUtilities {
     long meetingMicros = meetings.getVillageMeetingMicros(village);
     for (Copy copy : copies) {
       if (meetings.getChangeMicros(copy) > meetingMicros) {
-        utilities.merge(resident, HOME_VILLAGE_UTILITY, Double::sum);
+        utilities.merge(resident, policies.getValue(RESIDENT), Double::sum);
       }
     }
   }
@@ -88,7 +101,8 @@ final class PartnerUtilities {
       }
     }
     for (int rank = 0; rank < sums.length; rank++) {
-      utilities.merge(carriers.get(rank).index(), sums[rank], Double::sum);
+      utilities.merge(
+          carriers.get(rank).index(), policies.getValue(CARRIER) * sums[rank], Double::sum);
     }
   }
 

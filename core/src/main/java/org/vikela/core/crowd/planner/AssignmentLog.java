@@ -3,6 +3,8 @@ package org.vikela.core.crowd.planner;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
 import org.vikela.core.crowd.beacon.Assignment;
 
 /**
@@ -22,6 +24,17 @@ public final class AssignmentLog {
       entries.remove();
     }
     entries.add(new Entry(assignment, windowMicros));
+  }
+
+  /** Returns the devices that have sent file content, or were given it by unicast. */
+  Set<Integer> listFileSenders() {
+    Set<Integer> senders = new HashSet<>();
+    for (Entry entry : entries) {
+      if (entry.assignment().kind() != Assignment.Kind.RECEIPTS) {
+        senders.addAll(entry.assignment().listParticipants());
+      }
+    }
+    return senders;
   }
 
   /** Returns the entries, the oldest first. */

@@ -18,7 +18,7 @@ final class Claim {
   Claim(Attendee attendee, Interest interest, int segmentCount) {
     this.attendee = attendee;
     this.interest = interest;
-    int endSegment = Math.min(segmentCount, interest.firstSegment() + interest.segmentCount());
+    int endSegment = Math.min(segmentCount, interest.firstSegment() + interest.runLength());
     segments.set(Math.min(interest.firstSegment(), endSegment), endSegment);
     extraCopy = interest.weight() == 0;
   }
@@ -56,6 +56,11 @@ final class Claim {
   double getSegmentValue() {
     return segments.isEmpty()
         ? 0
-        : (extraCopy ? EXTRA_COPY_VALUE : interest.weight()) / segments.cardinality();
+        : (extraCopy ? EXTRA_COPY_VALUE : interest.weight()) / countMissingSegments();
+  }
+
+  /** Includes the segments after the run that the beacon lists. */
+  int countMissingSegments() {
+    return segments.cardinality() + Math.max(0, interest.missingCount() - interest.runLength());
   }
 }

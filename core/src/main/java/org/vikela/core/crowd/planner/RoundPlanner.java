@@ -31,7 +31,16 @@ public final class RoundPlanner {
 
   private static final Parameter RECEIPTS =
       Parameter.createSwitch("crowd.broadcast_receipts", true);
-  public static final List<Parameter> PARAMETERS = List.of(MIN_BROADCAST_RECEIVERS, RECEIPTS);
+
+  /** Partners are dialed in one of this many rounds, so that a session carries more changes. */
+  private static final Parameter PARTNER_INTERVAL =
+      new Parameter("crowd.partner_interval_rounds", 4, 1, 4);
+
+  /** While a crowd grows, its best carriers and its receipts are still to come. */
+  private static final int GROWING_INTERVAL_FACTOR = 4;
+
+  public static final List<Parameter> PARAMETERS =
+      List.of(PARTNER_INTERVAL, MIN_BROADCAST_RECEIVERS, RECEIPTS);
 
   private static final double ROUND_SECONDS = (double) CrowdHeader.ROUND_MICROS / Micros.SECOND;
 
@@ -77,8 +86,11 @@ public final class RoundPlanner {
     present.removeIf(
         attendee ->
             Directory.countRoundsSince(attendee, windowMicros) > 1 || !round.isAvailable(attendee));
-    // A long interval means a long stay, and so a complete directory.
-    present.sort(Comparator.comparingInt(attendee -> -attendee.status().intervalRounds()));
+    // A coordinator does not send. A long interval means a long stay, and so a complete directory.
+    Set<Integer> senders = log.listFileSenders();
+    present.sort(
+        Comparator.<Attendee, Boolean>comparing(attendee -> senders.contains(attendee.getIndex()))
+            .thenComparingInt(attendee -> -attendee.status().intervalRounds()));
     int deputy = present.isEmpty() ? context.getOwnIndex() : present.get(0).getIndex();
     int scanner =
         present.isEmpty()
@@ -87,10 +99,14 @@ public final class RoundPlanner {
     if (election.isHandoverDue()) {
       round.assignedDevices().add(deputy);
     }
+    int partnerInterval =
+        ((int) context.kernel().getPolicies().getValue(PARTNER_INTERVAL))
+            * (round.growing() ? GROWING_INTERVAL_FACTOR : 1);
     return new Schedule(
         deputy,
         election.isHandoverDue(),
         scanner,
+        (election.getTermRoundCount() + 1) % partnerInterval == 0,
         fillRound(round, attendees, present, windowMicros));
   }
 

@@ -3,8 +3,10 @@ package org.vikela.core.crowd.planner;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.crowd.beacon.Assignment;
@@ -28,11 +30,15 @@ final class TitleDemand {
   /** A burst is assumed to have ended this long after the window that announced it. */
   private static final long MAX_BURST_END_MICROS = 3 * CrowdHeader.ROUND_MICROS - Micros.SECOND;
 
+  /** Bounds the airtime that is reserved for a transfer that keeps failing. */
+  private static final int MAX_UNICAST_ATTEMPTS = 3;
+
   private final int titleTag;
   private final Segments segments;
   private final List<Attendee> holders = new ArrayList<>();
   private final List<Claim> claims = new ArrayList<>();
   private final Set<Integer> servedVillages = new HashSet<>();
+  private final Map<Integer, Integer> unicastCounts = new HashMap<>();
   private boolean confined = true;
 
   TitleDemand(int titleTag, Segments segments) {
@@ -61,6 +67,9 @@ final class TitleDemand {
         }
       }
       return;
+    }
+    if (unicastCounts.merge(assignment.target(), 1, Integer::sum) >= MAX_UNICAST_ATTEMPTS) {
+      claims.removeIf(claim -> claim.getAttendee().getIndex() == assignment.target());
     }
     Member receiver = membership.findMember(assignment.target());
     if (receiver != null) {
@@ -155,7 +164,7 @@ final class TitleDemand {
     if (claim == null) {
       return null;
     }
-    double seconds = claim.getSegments().cardinality() * segments.getUnicastSeconds();
+    double seconds = claim.countMissingSegments() * segments.getUnicastSeconds();
     Attendee sender = selectSender(round, seconds, claim.getUse());
     double valuePerSecond =
         claim.getSegmentValue() / segments.getUnicastSeconds() + addedValuePerSecond;

@@ -9,6 +9,7 @@ import org.vikela.core.crowd.beacon.Status;
  */
 public final class BeaconInterval {
   private static final int GROWTH_FACTOR = 4;
+  private static final int MIN_STEADY_ROUNDS = 3;
   private static final int DEVICES_PER_ROUND = 10;
 
   private final SplittableRandom random;
@@ -44,6 +45,6 @@ public final class BeaconInterval {
   }
 
   private static int computeMaxRounds(int crowdSize) {
-    return Math.min(Status.MAX_INTERVAL_ROUNDS, 1 + crowdSize / DEVICES_PER_ROUND);
+    return Math.min(Status.MAX_INTERVAL_ROUNDS, MIN_STEADY_ROUNDS + crowdSize / DEVICES_PER_ROUND);
   }
 }

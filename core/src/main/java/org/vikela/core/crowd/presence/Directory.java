@@ -1,9 +1,12 @@
 package org.vikela.core.crowd.presence;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.crowd.beacon.Attendee;
 import org.vikela.core.crowd.beacon.CrowdHeader;
@@ -15,6 +18,7 @@ import org.vikela.core.crowd.beacon.CrowdHeader;
  */
 public final class Directory {
   private static final double ROUND_WEIGHT = 0.3;
+  private static final int MAX_SIZE_ERROR_FACTOR = 3;
 
   /** An attendee is dropped after this many of its intervals, plus {@link #RETENTION_ROUNDS}. */
   private static final int RETENTION_INTERVALS = 3;
@@ -70,6 +74,12 @@ public final class Directory {
     return (int) Math.round(crowdSize);
   }
 
+  /** Returns a steadier size than {@link #getCrowdSize}, which follows departures more slowly. */
+  public int getListedSize() {
+    return Math.max(
+        getCrowdSize(), Math.min(attendees.size(), MAX_SIZE_ERROR_FACTOR * getCrowdSize()));
+  }
+
   public int getSilentRoundCount() {
     return silentRoundCount;
   }
@@ -80,6 +90,13 @@ public final class Directory {
 
   public Collection<Attendee> getAttendees() {
     return Collections.unmodifiableCollection(attendees.values());
+  }
+
+  /** Lists the attendees from a random position on, so that devices break ties differently. */
+  public List<Attendee> listRotated(SplittableRandom random) {
+    List<Attendee> rotated = new ArrayList<>(attendees.values());
+    Collections.rotate(rotated, random.nextInt(rotated.size() + 1));
+    return rotated;
   }
 
   /** Returns the rounds from the beacon of {@code attendee} to {@code timeMicros}, rounded. */

@@ -37,6 +37,11 @@ public final class Election {
     return term.coordinator() == ownIndex;
   }
 
+  /** Returns the rounds that have ended in the current term. */
+  public int getTermRoundCount() {
+    return termRoundCount;
+  }
+
   public boolean isHandoverDue() {
     return termRoundCount >= TERM_ROUNDS;
   }

@@ -21,6 +21,8 @@ import org.vikela.core.platform.RadioCommand;
  * checks its own energy and content before it sends anything.
  */
 public final class AssignmentRunner {
+  private static final int MAX_QUEUED_BURSTS = 2;
+
   private final CrowdContext context;
   private final Directory directory;
   private final DownloadPolicy policy;
@@ -28,7 +30,7 @@ public final class AssignmentRunner {
   private final Timers.Timer timer;
   private @Nullable Assignment assignment;
   private long startMicros;
-  private boolean broadcasting;
+  private int queuedBurstCount;
 
   public AssignmentRunner(
       CrowdContext context, Directory directory, DownloadPolicy policy, ReceiptBroadcast receipts) {
@@ -43,23 +45,25 @@ public final class AssignmentRunner {
             .createTimer(() -> startTransfer(Objects.requireNonNull(assignment)));
   }
 
-  /** Accepts {@code next}, in which this device takes part, unless a burst is still on the air. */
+  /** Replaces the current assignment with {@code next}, in which this device takes part. */
   public void onAssignment(Assignment next, long nextStartMicros) {
-    if (!broadcasting) {
-      assignment = next;
-      startMicros = nextStartMicros;
-      boolean linkNeeded = next.kind() == Assignment.Kind.UNICAST;
-      timer.scheduleAt(startMicros - (linkNeeded ? context.getRadio().link().setupMicros() : 0));
-    }
+    assignment = next;
+    startMicros = nextStartMicros;
+    timer.scheduleAt(startMicros - (isBusy() ? context.getRadio().link().setupMicros() : 0));
   }
 
   public void onBroadcastCompleted() {
-    broadcasting = false;
+    queuedBurstCount = Math.max(0, queuedBurstCount - 1);
   }
 
   /** Returns whether there is an assignment whose end has not been reported. */
-  public boolean isBusy() {
+  public boolean hasAssignment() {
     return assignment != null;
+  }
+
+  /** Returns whether the assignment is a unicast; a burst ends before another could start. */
+  public boolean isBusy() {
+    return assignment != null && assignment.kind() == Assignment.Kind.UNICAST;
   }
 
   /**
@@ -102,7 +106,7 @@ public final class AssignmentRunner {
         ? context.getNowMicros() < startMicros + Micros.SECOND
             || timer.isScheduled()
             || context.hasSessionWith(getPeer(current))
-        : broadcasting || timer.isScheduled();
+        : queuedBurstCount > 0 || timer.isScheduled();
   }
 
   private void startTransfer(Assignment current) {
@@ -118,8 +122,8 @@ public final class AssignmentRunner {
         current.kind() == Assignment.Kind.RECEIPTS
             ? receipts.drainReceipts(current.sender())
             : encodeSegment(current);
-    broadcasting = !frames.isEmpty();
-    if (broadcasting) {
+    if (!frames.isEmpty() && queuedBurstCount < MAX_QUEUED_BURSTS) {
+      queuedBurstCount++;
       context.kernel().submit(new RadioCommand.Broadcast(frames));
     }
   }

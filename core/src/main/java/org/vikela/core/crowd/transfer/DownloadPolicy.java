@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
-import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.cache.Placement;
 import org.vikela.core.crowd.beacon.Attendee;
@@ -24,6 +24,7 @@ public final class DownloadPolicy {
   public static final Parameter COPIES_PER_VILLAGE =
       new Parameter("crowd.copies_per_village", 3, 0, 1_000);
 
+  private static final int MARGIN_SEGMENTS = 3;
   private static final int REQUEST_WEIGHT = 8;
   private static final int OPEN_DEMAND_WEIGHT = 8;
   private static final int PAST_REQUESTER_WEIGHT = 2;
@@ -53,7 +54,7 @@ public final class DownloadPolicy {
 
   /** Returns the interests in own requests and in {@code offeredTags}, the most valuable first. */
   List<Interest> listInterests(
-      Collection<Attendee> attendees, Set<Integer> offeredTags, int limit) {
+      Collection<Attendee> attendees, IntPredicate offeredTags, int limit) {
     int village = context.membership().getSelf().villageIndex();
     residents.clear();
     attendees.stream().filter(attendee -> attendee.getVillage() == village).forEach(residents::add);
@@ -68,8 +69,7 @@ public final class DownloadPolicy {
       if (title != null && interest != null) {
         interests.add(interest);
         boolean reserved =
-            interest.use() == EnergyUse.REQUESTED_FILES
-                && offeredTags.contains(interest.titleTag());
+            interest.use() == EnergyUse.REQUESTED_FILES && offeredTags.test(interest.titleTag());
         requestJoules +=
             reserved ? computeJoules(title, candidate.missingBytes(), interest.unicastOnly()) : 0;
       }
@@ -80,7 +80,8 @@ public final class DownloadPolicy {
   boolean shouldReceiveSegment(TitleCatalog.Entry title, int segment) {
     FileInterest candidate = catalog.blocks().findInterest(title.key());
     Interest interest = candidate == null ? null : createInterest(title, candidate);
-    return interest != null
+    return candidate != null
+        && interest != null
         && !interest.unicastOnly()
         && (interest.use() == EnergyUse.REQUESTED_FILES
             || candidate.missingBytes() < title.segments().layout().sizeBytes()
@@ -88,8 +89,8 @@ public final class DownloadPolicy {
         && listMissingSegments(title).get(segment);
   }
 
-  private boolean isCandidate(int titleTag, Set<Integer> offeredTags) {
-    TitleCatalog.Entry title = offeredTags.contains(titleTag) ? catalog.findTitle(titleTag) : null;
+  private boolean isCandidate(int titleTag, IntPredicate offeredTags) {
+    TitleCatalog.Entry title = offeredTags.test(titleTag) ? catalog.findTitle(titleTag) : null;
     return title != null && isVillageReceiver(title);
   }
 
@@ -113,23 +114,31 @@ public final class DownloadPolicy {
   /** Returns null if this device cannot afford the title. */
   private @Nullable Interest createInterest(TitleCatalog.Entry title, FileInterest candidate) {
     EnergyUse use = candidate.use();
-    double spareJoules =
-        use == EnergyUse.REQUESTED_FILES
-            ? context.budget().getFileJoules(use)
-            : getSpareJoules(use);
+    Segments segments = title.segments();
     BitSet missing = listMissingSegments(title);
-    if (missing.isEmpty() || spareJoules < computeJoules(title, candidate.missingBytes(), true)) {
+    boolean requested = use == EnergyUse.REQUESTED_FILES;
+    double spareJoules = requested ? context.budget().getOwnRequestJoules() : getSpareJoules(use);
+    double unicastJoules = computeJoules(title, candidate.missingBytes(), true);
+    if (missing.isEmpty() || spareJoules < unicastJoules) {
       return null;
     }
+    // A requester takes broadcasts for as long as it could still afford the rest by unicast.
+    double broadcastJoules = computeJoules(title, candidate.missingBytes(), false);
+    double marginJoules =
+        MARGIN_SEGMENTS
+            * segments.getBroadcastSeconds()
+            * context.getRadio().power().receiveWatts();
+    double requiredJoules =
+        requested ? Math.min(broadcastJoules, unicastJoules + marginJoules) : broadcastJoules;
     int firstSegment = missing.nextSetBit(0);
     return new Interest(
         TitleTags.toTag(title.key()),
         use,
         computeWeight(candidate),
-        !title.segments().isBroadcastPossible()
-            || spareJoules < computeJoules(title, candidate.missingBytes(), false),
+        !segments.isBroadcastPossible() || spareJoules < requiredJoules,
         firstSegment,
-        missing.nextClearBit(firstSegment) - firstSegment);
+        missing.nextClearBit(firstSegment) - firstSegment,
+        missing.cardinality());
   }
 
   private BitSet listMissingSegments(TitleCatalog.Entry title) {

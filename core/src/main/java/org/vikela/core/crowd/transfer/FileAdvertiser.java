@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.crowd.beacon.Attendee;
 import org.vikela.core.crowd.beacon.Field;
 import org.vikela.core.crowd.beacon.Interest;
@@ -29,47 +30,78 @@ public final class FileAdvertiser {
 
   private record Offer(long key, double score) {}
 
-  private FileAdvertiser() {}
+  /** What the crowd's beacons say about one title. */
+  private static final class Tally {
+    int offerCount;
+    int demand;
+    @Nullable Attendee randomLister;
+  }
 
-  /** Reads every beacon in {@code attendees}. */
-  public static void writeLists(
-      SectionBuilder section,
-      Collection<Attendee> attendees,
-      DownloadPolicy policy,
-      SplittableRandom random) {
-    Map<Integer, Integer> offerCounts = new HashMap<>();
-    Map<Integer, Integer> demands = new HashMap<>();
+  private final Collection<Attendee> attendees;
+  private final DownloadPolicy policy;
+  private final SplittableRandom random;
+  private final Map<Integer, Tally> tallies = new HashMap<>();
+
+  /** Reads every beacon in {@code attendees}, which start at a random position. */
+  public FileAdvertiser(List<Attendee> attendees, DownloadPolicy policy, SplittableRandom random) {
+    this.attendees = attendees;
+    this.policy = policy;
+    this.random = random;
     for (Attendee attendee : attendees) {
-      for (Field field : List.of(Field.CONFINED_OFFERS, Field.OFFERS)) {
-        for (long titleTag : attendee.listEntries(field)) {
-          offerCounts.merge((int) titleTag, 1, Integer::sum);
-        }
-      }
+      countOffers(attendee, Field.CONFINED_OFFERS);
+      countOffers(attendee, Field.OFFERS);
       for (long entry : attendee.listEntries(Field.INTERESTS)) {
         Interest interest = Interest.unpack(entry);
-        demands.merge(interest.titleTag(), 1 + interest.weight(), Integer::sum);
+        recordListing(interest.titleTag(), attendee).demand += 1 + interest.weight();
       }
-    }
-    for (Interest interest : policy.listInterests(attendees, offerCounts.keySet(), MAX_INTERESTS)) {
-      section.addEntry(Field.INTERESTS, interest.pack());
-    }
-    if (policy.getSpareJoules(EnergyUse.REQUESTED_FILES) > 0) {
-      writeOffers(section, policy.getCatalog().blocks(), offerCounts, demands, random);
     }
   }
 
-  private static void writeOffers(
-      SectionBuilder section,
-      BlockExchange blocks,
-      Map<Integer, Integer> offerCounts,
-      Map<Integer, Integer> demands,
-      SplittableRandom random) {
+  public void writeLists(SectionBuilder section) {
+    for (Interest interest :
+        policy.listInterests(
+            attendees, titleTag -> getTally(titleTag).offerCount > 0, MAX_INTERESTS)) {
+      section.addEntry(Field.INTERESTS, interest.pack());
+    }
+    if (policy.getSpareJoules(EnergyUse.REQUESTED_FILES) > 0) {
+      writeOffers(section, policy.getCatalog().blocks());
+    }
+  }
+
+  /** Returns an attendee that lists a title which this device's catalog lacks. */
+  public @Nullable Attendee findCatalogSource() {
+    for (Map.Entry<Integer, Tally> entry : tallies.entrySet()) {
+      if (policy.getCatalog().findTitle(entry.getKey()) == null) {
+        return entry.getValue().randomLister;
+      }
+    }
+    return null;
+  }
+
+  private void countOffers(Attendee attendee, Field field) {
+    for (long titleTag : attendee.listEntries(field)) {
+      recordListing((int) titleTag, attendee).offerCount++;
+    }
+  }
+
+  private Tally recordListing(int titleTag, Attendee attendee) {
+    Tally tally = tallies.computeIfAbsent(titleTag, key -> new Tally());
+    tally.randomLister = attendee;
+    return tally;
+  }
+
+  private Tally getTally(int titleTag) {
+    return tallies.getOrDefault(titleTag, new Tally());
+  }
+
+  private void writeOffers(SectionBuilder section, BlockExchange blocks) {
     List<Offer> offers = new ArrayList<>();
     for (long key : blocks.listWholeKeys()) {
-      double supply = 1.0 + offerCounts.getOrDefault(TitleTags.toTag(key), 0);
-      double demand =
-          demands.getOrDefault(TitleTags.toTag(key), 0) + PRIOR_DEMAND * (1 + random.nextDouble());
-      offers.add(new Offer(key, demand / (supply * supply)));
+      Tally tally = getTally(TitleTags.toTag(key));
+      double supply = 1.0 + tally.offerCount;
+      offers.add(
+          new Offer(
+              key, (tally.demand + PRIOR_DEMAND * (1 + random.nextDouble())) / (supply * supply)));
     }
     offers.sort(Comparator.comparingDouble(offer -> -offer.score()));
     for (Offer offer : offers.subList(0, Math.min(MAX_OFFERS, offers.size()))) {

@@ -31,7 +31,7 @@ final class SegmentCodec {
     int blockCount = title.segments().getFirstBlock(segment + 1) - firstBlock;
     byte[] manifest = blocks.exportManifest(title.key());
     if (manifest == null || blockCount == 0) {
-      return Collections.emptyList();
+      return new ArrayList<>();
     }
     Frame manifestFrame =
         new Frame(FrameType.MANIFEST.createFrame(sender).writeRaw(manifest).toByteArray(), 0, 0);
@@ -40,7 +40,7 @@ final class SegmentCodec {
     for (int position = 0; position < blockCount; position++) {
       Frame block = blocks.readBlock(title.key(), firstBlock + position);
       if (block == null) {
-        return Collections.emptyList();
+        return new ArrayList<>();
       }
       sources.add(Symbol.createSource(position, block.bytes()));
       frames.add(

@@ -100,7 +100,6 @@ class HostileCarrierTest extends NoteFixture {
   }
 
   private static NoteCipher createCipher(TestDevice device) {
-    return device.read(
-        services -> new NoteCipher(services.membership(), services.kernel().getEntropy()));
+    return device.read(services -> new NoteCipher(services.kernel(), services.membership()));
   }
 }

@@ -42,9 +42,12 @@ final class ScriptedPeer {
 
   ScriptedPeer addTransfer(byte[] sealedNote, int tokenCount) {
     ByteWriter message = new ByteWriter().writeByte(TRANSFER).writeBoolean(false);
-    message.writeVarint(tokenCount * 4L + 1).writeVarint(0).writeVarint(sealedNote.length - 32);
-    message.writeRaw(sealedNote, 0, 16).writeFixed(0xffff, Short.BYTES);
-    script.add(message.writeRaw(sealedNote, 16, sealedNote.length - 16));
+    message
+        .writeVarint(tokenCount * 4L + 1)
+        .writeVarint(0)
+        .writeVarint((sealedNote.length - 64) * 2L + 1);
+    message.writeRaw(sealedNote, 0, 48).writeFixed(0xffff, Short.BYTES);
+    script.add(message.writeRaw(sealedNote, 48, sealedNote.length - 48));
     return this;
   }
 

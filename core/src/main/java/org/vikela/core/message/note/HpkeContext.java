@@ -10,9 +10,9 @@ import org.vikela.core.identity.Hashes;
 import org.vikela.core.wire.ByteWriter;
 
 /**
- * The key schedule of RFC 9180 in auth mode, for one message, with DHKEM(X25519, HKDF-SHA256) and
- * AES-128-GCM. Bouncy Castle's own cannot take an ephemeral key in this mode, which a deterministic
- * device needs; a test opens notes with it (journal/note-encryption.md).
+ * The key schedule of RFC 9180 in auth mode, with DHKEM(X25519, HKDF-SHA256) and AES-128-GCM.
+ * Bouncy Castle's own cannot take an ephemeral key in this mode, which a deterministic device
+ * needs; a test opens notes with it (journal/note-encryption.md).
  */
 final class HpkeContext {
   static final int TAG_BYTES = 16;
@@ -51,10 +51,13 @@ final class HpkeContext {
     return expandKey(HPKE_SUITE, exporter, "sec", encodeAscii(purpose), length);
   }
 
-  /** Returns the cipher for the message with sequence number 0. */
-  Cipher createCipher(int mode) throws GeneralSecurityException {
+  /** Returns the cipher for the message with number {@code sequence}. */
+  Cipher createCipher(int mode, long sequence) throws GeneralSecurityException {
     byte[] key = expandKey(HPKE_SUITE, secret, "key", SCHEDULE_CONTEXT, KEY_BYTES);
     byte[] nonce = expandKey(HPKE_SUITE, secret, "base_nonce", SCHEDULE_CONTEXT, NONCE_BYTES);
+    for (int index = 0; index < Long.BYTES; index++) {
+      nonce[NONCE_BYTES - 1 - index] ^= (byte) (sequence >>> (index * Byte.SIZE));
+    }
     Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
     cipher.init(
         mode, new SecretKeySpec(key, "AES"), new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce));

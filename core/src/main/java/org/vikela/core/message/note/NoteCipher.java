@@ -11,54 +11,60 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.PublicKeys;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteRequest;
-import org.vikela.core.platform.Entropy;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.MalformedDataException;
 
 /**
- * Encrypts notes end to end with HPKE in auth mode. The receipt is a secret exported from the HPKE
- * context, so it takes no space in the note.
+ * Encrypts notes end to end with HPKE in auth mode. Consecutive notes of a stream are the messages
+ * of one context, numbered by their sequence. Contexts live on the heap only, which a reboot or a
+ * failed commit discards, so no nonce is used twice. A receipt is a secret exported from the
+ * context, and takes no space in the note.
  */
 public final class NoteCipher {
-  static final String RECEIPT_PURPOSE = "receipt";
+  static final String RECEIPT_PURPOSE = "receipt ";
 
-  private static final int MAX_CACHED_AGREEMENTS = 4_096;
+  private static final long CONTEXT_LIFETIME_MICROS = 3 * Micros.DAY;
+  private static final int MAX_CONTEXTS = 4_096;
+
+  private record Encapsulation(byte[] ephemeralKey, HpkeContext context, long expiryMicros) {}
+
+  private final Kernel kernel;
+  private final Membership membership;
+  private final byte[] privateKey;
+  private final byte[] publicKey;
+  private final Map<StreamId, Encapsulation> outbound = new HashMap<>();
+  private final Map<Integer, Encapsulation> inboundBySenderVersion = new HashMap<>();
 
   /** A decrypted note: its receipt and its encoded {@link NoteContent}. */
   public record Plaintext(byte[] receipt, byte[] content) {}
 
-  private final Membership membership;
-  private final Entropy entropy;
-  private final byte[] privateKey;
-  private final byte[] publicKey;
-  private final Map<Integer, byte[]> agreementsByVersion = new HashMap<>();
-
-  public NoteCipher(Membership membership, Entropy entropy) {
+  public NoteCipher(Kernel kernel, Membership membership) {
+    this.kernel = kernel;
     this.membership = membership;
-    this.entropy = entropy;
     privateKey = membership.getPrivateKeys().getAgreementKey();
     publicKey = membership.getPrivateKeys().getPublicKeys().agreementKey();
   }
 
+  /** Seals a note whose sequence is higher than that of every earlier call for its stream. */
   public SealedNote seal(NoteHeader header, Member destination, byte[] content) {
-    byte[] destinationKey = membership.getKeys(destination).agreementKey();
-    byte[] ephemeralPrivateKey = entropy.nextBytes(PublicKeys.KEY_BYTES);
-    byte[] ephemeralKey = new byte[PublicKeys.KEY_BYTES];
-    X25519.generatePublicKey(ephemeralPrivateKey, 0, ephemeralKey, 0);
-    HpkeContext context =
-        new HpkeContext(
-            concatenate(
-                computeAgreement(ephemeralPrivateKey, destinationKey),
-                getStaticAgreement(destination)),
-            concatenate(ephemeralKey, destinationKey, publicKey));
-    ReceiptHash hash = ReceiptHash.compute(exportReceipt(context));
-    byte[] associated = header.write(hash.write(new ByteWriter())).toByteArray();
+    Encapsulation current = outbound.get(header.stream());
+    if (current == null || isExpired(current)) {
+      current = encapsulate(membership.getKeys(destination).agreementKey());
+      putBounded(outbound, header.stream(), current);
+    }
+    ReceiptHash hash = ReceiptHash.compute(exportReceipt(current, header));
+    byte[] associated =
+        header.write(hash.write(new ByteWriter()).writeRaw(current.ephemeralKey())).toByteArray();
+    byte[] bytes =
+        Arrays.copyOf(associated, associated.length + content.length + HpkeContext.TAG_BYTES);
     try {
-      Cipher cipher = context.createCipher(Cipher.ENCRYPT_MODE);
+      Cipher cipher = current.context().createCipher(Cipher.ENCRYPT_MODE, header.sequence());
       cipher.updateAAD(associated);
-      byte[] bytes = concatenate(associated, ephemeralKey, cipher.doFinal(content));
+      cipher.doFinal(content, 0, content.length, bytes, associated.length);
       return new SealedNote(hash, header, bytes, associated.length);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("AES-GCM encryption failed", e);
@@ -68,17 +74,19 @@ public final class NoteCipher {
   /** Returns null unless {@code sender} sealed exactly this well-formed note for this handset. */
   public @Nullable Plaintext open(SealedNote note, Member sender) {
     byte[] bytes = note.bytes();
-    int ciphertextStart = note.associatedBytes() + PublicKeys.KEY_BYTES;
-    byte[] ephemeralKey = Arrays.copyOfRange(bytes, note.associatedBytes(), ciphertextStart);
+    byte[] ephemeralKey =
+        Arrays.copyOfRange(bytes, SealedNote.KEY_OFFSET, SealedNote.HEADER_OFFSET);
     try {
-      HpkeContext context =
-          new HpkeContext(
-              concatenate(computeAgreement(privateKey, ephemeralKey), getStaticAgreement(sender)),
-              concatenate(ephemeralKey, publicKey, membership.getKeys(sender).agreementKey()));
-      Cipher cipher = context.createCipher(Cipher.DECRYPT_MODE);
+      Encapsulation current = inboundBySenderVersion.get(sender.version());
+      if (current == null || !Arrays.equals(current.ephemeralKey(), ephemeralKey)) {
+        current = decapsulate(ephemeralKey, membership.getKeys(sender).agreementKey());
+        putBounded(inboundBySenderVersion, sender.version(), current);
+      }
+      Cipher cipher = current.context().createCipher(Cipher.DECRYPT_MODE, note.header().sequence());
       cipher.updateAAD(bytes, 0, note.associatedBytes());
-      byte[] content = cipher.doFinal(bytes, ciphertextStart, bytes.length - ciphertextStart);
-      byte[] receipt = exportReceipt(context);
+      byte[] content =
+          cipher.doFinal(bytes, note.associatedBytes(), bytes.length - note.associatedBytes());
+      byte[] receipt = exportReceipt(current, note.header());
       boolean valid =
           new ByteReader(content).readBytes().length <= NoteRequest.MAX_CONTENT_TYPE_LENGTH
               && ReceiptHash.compute(receipt).equals(note.hash());
@@ -90,17 +98,50 @@ public final class NoteCipher {
     }
   }
 
-  private byte[] getStaticAgreement(Member peer) {
-    if (agreementsByVersion.size() > MAX_CACHED_AGREEMENTS) {
-      agreementsByVersion.clear();
-    }
-    return agreementsByVersion.computeIfAbsent(
-        peer.version(),
-        version -> computeAgreement(privateKey, membership.getKeys(peer).agreementKey()));
+  /** Forgets the contexts that seal no more notes, so that this handset cannot open those notes. */
+  public void dropExpiredContexts() {
+    outbound.values().removeIf(this::isExpired);
   }
 
-  private static byte[] exportReceipt(HpkeContext context) {
-    return context.exportSecret(RECEIPT_PURPOSE, ReceiptHash.RECEIPT_BYTES);
+  private Encapsulation encapsulate(byte[] destinationKey) {
+    byte[] ephemeralPrivateKey = kernel.getEntropy().nextBytes(PublicKeys.KEY_BYTES);
+    byte[] ephemeralKey = new byte[PublicKeys.KEY_BYTES];
+    X25519.generatePublicKey(ephemeralPrivateKey, 0, ephemeralKey, 0);
+    HpkeContext context =
+        new HpkeContext(
+            concatenate(
+                computeAgreement(ephemeralPrivateKey, destinationKey),
+                computeAgreement(privateKey, destinationKey)),
+            concatenate(ephemeralKey, destinationKey, publicKey));
+    return new Encapsulation(
+        ephemeralKey, context, kernel.getClock().getAgeMicros() + CONTEXT_LIFETIME_MICROS);
+  }
+
+  private Encapsulation decapsulate(byte[] ephemeralKey, byte[] senderKey) {
+    HpkeContext context =
+        new HpkeContext(
+            concatenate(
+                computeAgreement(privateKey, ephemeralKey),
+                computeAgreement(privateKey, senderKey)),
+            concatenate(ephemeralKey, publicKey, senderKey));
+    return new Encapsulation(ephemeralKey, context, Long.MAX_VALUE);
+  }
+
+  private boolean isExpired(Encapsulation encapsulation) {
+    return encapsulation.expiryMicros() <= kernel.getClock().getAgeMicros();
+  }
+
+  private static <K> void putBounded(Map<K, Encapsulation> cache, K key, Encapsulation value) {
+    if (cache.size() >= MAX_CONTEXTS) {
+      cache.clear();
+    }
+    cache.put(key, value);
+  }
+
+  private static byte[] exportReceipt(Encapsulation encapsulation, NoteHeader header) {
+    return encapsulation
+        .context()
+        .exportSecret(RECEIPT_PURPOSE + header.sequence(), ReceiptHash.RECEIPT_BYTES);
   }
 
   private static byte[] computeAgreement(byte[] ownKey, byte[] peerKey) {
@@ -112,11 +153,7 @@ public final class NoteCipher {
   }
 
   private static byte[] concatenate(byte[]... parts) {
-    int length = 0;
-    for (byte[] part : parts) {
-      length += part.length;
-    }
-    ByteWriter writer = new ByteWriter(length);
+    ByteWriter writer = new ByteWriter();
     for (byte[] part : parts) {
       writer.writeRaw(part);
     }

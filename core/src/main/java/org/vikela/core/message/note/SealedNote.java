@@ -6,21 +6,24 @@ import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.MalformedDataException;
 
 /**
- * A note as every carrier stores and sends it.
+ * A note as every carrier stores it.
  *
- * @param bytes the receipt hash, the header, HPKE's encapsulated key and the ciphertext
- * @param associatedBytes the size of the first two
+ * @param bytes the receipt hash, HPKE's encapsulated key, the header and the ciphertext
+ * @param associatedBytes the size of the first three
  */
 public record SealedNote(ReceiptHash hash, NoteHeader header, byte[] bytes, int associatedBytes) {
-  private static final int CIPHER_OVERHEAD_BYTES = PublicKeys.KEY_BYTES + HpkeContext.TAG_BYTES;
+  public static final int KEY_OFFSET = 2 * Long.BYTES;
+  public static final int HEADER_OFFSET = KEY_OFFSET + PublicKeys.KEY_BYTES;
+
   private static final int MAX_CONTENT_BYTES =
       Short.BYTES + NoteRequest.MAX_CONTENT_TYPE_LENGTH + NoteRequest.MAX_BODY_BYTES;
 
   public static SealedNote decode(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     ReceiptHash hash = ReceiptHash.read(reader);
+    reader.readRaw(PublicKeys.KEY_BYTES);
     NoteHeader header = NoteHeader.read(reader);
-    int contentBytes = reader.getRemainingBytes() - CIPHER_OVERHEAD_BYTES;
+    int contentBytes = reader.getRemainingBytes() - HpkeContext.TAG_BYTES;
     if (contentBytes < 1 || contentBytes > MAX_CONTENT_BYTES) {
       throw new MalformedDataException(
           "a note's content must have 1 to " + MAX_CONTENT_BYTES + " bytes, got " + contentBytes);
@@ -32,8 +35,8 @@ public record SealedNote(ReceiptHash hash, NoteHeader header, byte[] bytes, int 
     return hash.messageId();
   }
 
-  /** Returns the size of the app's data; header, key and tag count as control traffic. */
+  /** Returns the size of the app's data; hash, key, header and tag count as control traffic. */
   public int getPayloadBytes() {
-    return bytes.length - associatedBytes - CIPHER_OVERHEAD_BYTES - 1;
+    return bytes.length - associatedBytes - HpkeContext.TAG_BYTES - 1;
   }
 }

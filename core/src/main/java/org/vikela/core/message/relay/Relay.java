@@ -31,7 +31,7 @@ public record Relay(
     int selfIndex = membership.getSelf().index();
     CopyBuffer buffer = new CopyBuffer(kernel, selfIndex, discovery::setCarryingUrgent);
     Incarnations incarnations = new Incarnations(kernel, membership);
-    NoteCipher cipher = new NoteCipher(membership, kernel.getEntropy());
+    NoteCipher cipher = new NoteCipher(kernel, membership);
     Outbox outbox = new Outbox(kernel, membership, buffer, incarnations, cipher);
     Receipts receipts = new Receipts(kernel, selfIndex, buffer, outbox, listener);
     Relay relay =
@@ -44,7 +44,7 @@ public record Relay(
             new ResetNotices(kernel, membership, incarnations, buffer, outbox),
             new PriorityInheritance(buffer, routing.isPriorityInherited(), listener),
             listener);
-    new Sweeper(kernel, relay).start();
+    new Sweeper(kernel, relay, cipher).start();
     return relay;
   }
 

@@ -6,6 +6,7 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Timers;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
+import org.vikela.core.message.note.NoteCipher;
 
 /** Frees the flash of expired copies and rumors, and bounds the age that a crash can lose. */
 final class Sweeper {
@@ -13,10 +14,12 @@ final class Sweeper {
 
   private final Kernel kernel;
   private final Relay relay;
+  private final NoteCipher cipher;
   private final Timers.Timer timer;
   private long previousCommitNumber = -1;
 
-  Sweeper(Kernel kernel, Relay relay) {
+  Sweeper(Kernel kernel, Relay relay, NoteCipher cipher) {
+    this.cipher = cipher;
     this.kernel = kernel;
     this.relay = relay;
     timer = kernel.getTimers().createTimer(this::sweep);
@@ -39,6 +42,7 @@ final class Sweeper {
     expired.forEach(buffer::discardCopy);
     relay.receipts().getLog().dropExpired();
     relay.notices().getLog().dropExpired();
+    cipher.dropExpiredContexts();
     boolean idle = kernel.getCommitNumber() <= previousCommitNumber;
     previousCommitNumber = kernel.getCommitNumber();
     if (idle || !expired.isEmpty()) {

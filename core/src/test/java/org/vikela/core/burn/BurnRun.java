@@ -6,6 +6,8 @@ import org.vikela.core.testing.TestNetwork;
 
 /** One seed's run: app calls and contacts, with or without random faults, then a progress check. */
 final class BurnRun {
+  private static final long GATHERING_MICROS = 10 * Micros.MINUTE;
+
   private final World world;
   private final TestNetwork network;
   private final NoteWorkload notes;
@@ -31,7 +33,12 @@ final class BurnRun {
 
   /** Most actions follow within milliseconds, so they fall inside the sessions of earlier ones. */
   void runActions(int actionCount, boolean withFaults) {
+    long gatheringEndMicros = 0;
     for (int index = 0; index < actionCount; index++) {
+      if (network.getDevices().size() == World.CROWD_SIZE && index == actionCount / 3) {
+        network.getRadio().startGathering(GATHERING_MICROS);
+        gatheringEndMicros = network.getNowMicros() + GATHERING_MICROS;
+      }
       switch (world.random.nextInt(withFaults ? 10 : 7)) {
         case 0, 1 -> notes.sendRandomNote();
         case 2 -> files.runRandomCall();
@@ -39,10 +46,12 @@ final class BurnRun {
         case 6 -> startContacts(world.random.nextInt(2, 5));
         default -> faults.injectFault();
       }
+      long maxIdleMicros =
+          network.getNowMicros() < gatheringEndMicros ? 3 * Micros.MINUTE : Micros.DAY;
       boolean idle = world.random.nextInt(4) == 0;
       network.runFor(
           idle
-              ? world.pickLogUniform(Micros.SECOND, Micros.DAY)
+              ? world.pickLogUniform(Micros.SECOND, maxIdleMicros)
               : world.random.nextLong(1, 150 * Micros.MILLISECOND));
       faults.bootStoppedDevices(withFaults ? 0.4 : 1);
     }

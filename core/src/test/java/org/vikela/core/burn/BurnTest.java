@@ -47,7 +47,11 @@ class BurnTest {
               "note UNDELIVERABLE",
               "copy GIVEN",
               "tokens RECEIVED",
-              "disk swapped");
+              "disk swapped",
+              "custody released",
+              "file COMPLETE",
+              "file evicted",
+              "commit in a crowd");
     }
   }
 

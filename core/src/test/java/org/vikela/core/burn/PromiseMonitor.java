@@ -66,6 +66,9 @@ final class PromiseMonitor implements NetworkObserver {
             inboxes.checkInbox(device, services.messages());
             outboxes.checkOutbox(device, services.messages());
             files.checkContent(device, services.files());
+            if (services.crowd().findHeader() != null) {
+              world.countEvent("commit in a crowd");
+            }
             return services;
           });
     }

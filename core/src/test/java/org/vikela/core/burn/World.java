@@ -22,6 +22,10 @@ import org.vikela.core.testing.TestSettings;
 
 /** One run's network and random source, and the ground truth about its faults. */
 final class World {
+  /** Enough devices to form a crowd; one seed in {@link #CROWD_SEED_INTERVAL} has this many. */
+  static final int CROWD_SIZE = 15;
+
+  private static final int CROWD_SEED_INTERVAL = 25;
   private static final List<Integer> COPY_LIMITS = List.of(2, 2, 3, 4, 6, 16);
   private static final List<String> ROUTERS =
       List.of(Policies.OWN, Policies.OWN, "spray-and-wait", "spray-and-focus", "prophet");
@@ -46,7 +50,11 @@ final class World {
     random = new SplittableRandom(seed);
     settings =
         TestSettings.create(pickFrom(ROUTERS), pickFrom(COPY_LIMITS), FileWorkload.CACHE_BYTES);
-    network = new TestNetwork(random.nextLong(), random.nextInt(3, 9), settings);
+    network =
+        new TestNetwork(
+            random.nextLong(),
+            seed % CROWD_SEED_INTERVAL == 0 ? CROWD_SIZE : random.nextInt(3, 9),
+            settings);
   }
 
   <T> T pickFrom(List<T> options) {

@@ -1,6 +1,6 @@
 package org.vikela.core.testing;
 
-/** Rewrites unicast frames in the order in which they are sent. */
+/** Rewrites frames in the order in which they are sent. */
 @FunctionalInterface
 public interface FrameFilter {
   byte[] filterFrame(TestDevice sender, byte[] frame);

@@ -27,6 +27,8 @@ public final class TestRadio {
   private final Map<TestDevice, byte[]> beacons = new HashMap<>();
   private final Map<TestDevice, RadioCommand.SetSchedule> schedules = new HashMap<>();
   private FrameFilter frameFilter = (sender, frame) -> frame;
+  private FrameFilter beaconFilter = frameFilter;
+  private FrameFilter broadcastFilter = frameFilter;
   private long nextId;
   private int framesUntilCut = -1;
 
@@ -43,6 +45,17 @@ public final class TestRadio {
       queue.scheduleAfter(0, () -> repeatBeacon(first, second, contactId));
       queue.scheduleAfter(
           random.nextLong(BEACON_INTERVAL_MICROS), () -> repeatBeacon(second, first, contactId));
+    }
+  }
+
+  /** Puts all devices in range of each other for {@code durationMicros}. */
+  public void startGathering(long durationMicros) {
+    List<TestDevice> devices = network.getDevices();
+    for (TestDevice first : devices) {
+      for (TestDevice second : devices.subList(0, devices.indexOf(first))) {
+        startContact(first, second);
+        queue.scheduleAfter(durationMicros, () -> endContact(first, second));
+      }
     }
   }
 
@@ -81,6 +94,14 @@ public final class TestRadio {
 
   public void setFrameFilter(FrameFilter frameFilter) {
     this.frameFilter = frameFilter;
+  }
+
+  public void setBeaconFilter(FrameFilter beaconFilter) {
+    this.beaconFilter = beaconFilter;
+  }
+
+  public void setBroadcastFilter(FrameFilter broadcastFilter) {
+    this.broadcastFilter = broadcastFilter;
   }
 
   public byte[] getBeacon(TestDevice device) {
@@ -135,7 +156,7 @@ public final class TestRadio {
       receiver.deliverEvent(
           new RadioEvent.BeaconHeard(
               sender.getIndex(),
-              payload,
+              beaconFilter.filterFrame(sender, payload),
               sender.getMonotonicMicros(),
               receiver.getMonotonicMicros()));
     }
@@ -152,14 +173,13 @@ public final class TestRadio {
   }
 
   private void finishBroadcast(TestDevice sender, List<Frame> frames) {
+    List<byte[]> sent =
+        frames.stream().map(frame -> broadcastFilter.filterFrame(sender, frame.bytes())).toList();
     double lossRatio = RadioProfile.DEFAULT.channel().broadcastLoss();
     for (TestDevice receiver : network.getDevices()) {
       if (isReachable(sender, receiver)) {
         List<byte[]> received =
-            frames.stream()
-                .filter(frame -> random.nextDouble() >= lossRatio)
-                .map(Frame::bytes)
-                .toList();
+            sent.stream().filter(frame -> random.nextDouble() >= lossRatio).toList();
         receiver.deliverEvent(new RadioEvent.BroadcastReceived(sender.getIndex(), received));
       }
     }

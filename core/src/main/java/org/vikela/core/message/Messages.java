@@ -26,12 +26,7 @@ import org.vikela.core.session.Sessions;
 /** The app's interface to notes. */
 public final class Messages {
   public static final List<Parameter> PARAMETERS =
-      List.of(
-          OutboxLog.OVERDUE_SECONDS,
-          Receipts.URGENT_TOKENS,
-          Receipts.ROUTINE_TOKENS,
-          Receipts.CUMULATIVE_PURGE,
-          MessageProtocol.URGENCY_HINTS);
+      List.of(OutboxLog.OVERDUE_SECONDS, Receipts.URGENT_TOKENS, Receipts.ROUTINE_TOKENS);
 
   private final MessageProtocol protocol;
   private final Relay relay;

@@ -20,8 +20,8 @@ final class ScriptedPeer {
   private static final int ANSWER = 2;
   private static final int TRANSFER = 3;
   private static final int RESULT = 4;
-  private static final int ANNOUNCEMENT = 6;
-  private static final int RUMORS = 9;
+  private static final int ANNOUNCEMENT = 5;
+  private static final int RUMORS = 8;
 
   private final TestNetwork network;
   private final TestDevice device;

@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
-import org.vikela.core.kernel.Parameter;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.relay.NoteIntake;
@@ -24,7 +23,6 @@ import org.vikela.core.wire.MalformedDataException;
 
 /** Runs the message channel of every session, and passes new copies on to the peers in range. */
 public final class MessageProtocol implements Protocol, RelayListener {
-  public static final Parameter URGENCY_HINTS = UrgencyHints.ENABLED;
 
   private final Map<Session, PeerExchange> exchanges = new LinkedHashMap<>();
   private final Reconnector reconnector;

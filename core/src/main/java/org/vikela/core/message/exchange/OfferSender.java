@@ -70,9 +70,7 @@ final class OfferSender {
           message.writeInt(IdIndex.getPrefix(copy.getMessageId()));
         }
       }
-      if (trafficClass == TrafficClass.RELAYED_URGENT) {
-        UrgencyHints.send(context, session, copies);
-      }
+
       page.addAll(copies);
     }
     if (!page.isEmpty()) {

@@ -44,7 +44,7 @@ final class PeerExchange {
       case ANSWER -> onAnswer(message);
       case TRANSFER -> receiver.onTransfer(message);
       case RESULT -> transfers.onResult(message);
-      case URGENCY -> UrgencyHints.receive(context, message);
+
       case ANNOUNCEMENT -> context.relay().notices().acceptAnnouncement(Announcement.read(message));
       case RUMOR_OFFER -> readTopic(message).onOffer(message);
       case RUMOR_REQUEST -> readTopic(message).onRequest(message);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -149,7 +150,7 @@ public final class Inbox {
     heldBack.remove(stream);
   }
 
-  private long appendFirst(TreeMap<Long, ArrivedNote> waiting, long nextSequence) {
+  private long appendFirst(NavigableMap<Long, ArrivedNote> waiting, long nextSequence) {
     ArrivedNote note = waiting.pollFirstEntry().getValue();
     deleteHeldBack(note);
     return append(note, nextSequence);

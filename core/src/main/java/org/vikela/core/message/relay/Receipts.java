@@ -1,6 +1,5 @@
 package org.vikela.core.message.relay;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.Kernel;
@@ -29,10 +28,6 @@ public final class Receipts implements Topic {
   public static final Parameter ROUTINE_TOKENS =
       new Parameter("message.routine_receipt_tokens", 2, 0, 100);
 
-  /** Whether a receipt also purges the relayed predecessors of its note. */
-  public static final Parameter CUMULATIVE_PURGE =
-      Parameter.createSwitch("message.cumulative_purge", true);
-
   private static final int MAX_RECEIPTS = 65_536;
 
   private final RumorLog log;
@@ -42,7 +37,6 @@ public final class Receipts implements Topic {
   private final RelayListener listener;
   private final int urgentTokenCount;
   private final int routineTokenCount;
-  private final boolean cumulativePurge;
 
   Receipts(Kernel kernel, int selfIndex, CopyBuffer buffer, Outbox outbox, RelayListener listener) {
     log = new RumorLog(kernel, MessageTables.RECEIPT, MAX_RECEIPTS);
@@ -52,7 +46,6 @@ public final class Receipts implements Topic {
     this.listener = listener;
     urgentTokenCount = (int) kernel.getPolicies().getValue(URGENT_TOKENS);
     routineTokenCount = (int) kernel.getPolicies().getValue(ROUTINE_TOKENS);
-    cumulativePurge = kernel.getPolicies().isEnabled(CUMULATIVE_PURGE);
   }
 
   @Override
@@ -75,7 +68,7 @@ public final class Receipts implements Topic {
       outbox.reportDelivered(ReceiptHash.compute(receipt.getContent()));
       receipt.markArrived();
     } else if (copy != null && isReceiptFor(receipt, copy.getHash())) {
-      purgeRelayed(copy);
+      buffer.discardCopy(copy);
     }
     if (log.add(receipt)) {
       listener.onRumorAdded(receipt);
@@ -97,15 +90,6 @@ public final class Receipts implements Topic {
   void issue(NoteHeader header, byte[] receipt) {
     acceptFromDestination(
         new Rumor(receipt, header.stream().sender(), header.priority() == Priority.URGENT));
-  }
-
-  /** The inbox is ordered, so it needs no predecessor of a delivered note either. */
-  private void purgeRelayed(Copy delivered) {
-    List<Copy> copies = buffer.getCopies(delivered.getStream());
-    while (cumulativePurge && copies.get(0).getSequence() < delivered.getSequence()) {
-      buffer.discardCopy(copies.get(0));
-    }
-    buffer.discardCopy(delivered);
   }
 
   private static boolean isReceiptFor(Rumor receipt, ReceiptHash hash) {

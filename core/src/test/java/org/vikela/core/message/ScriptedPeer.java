@@ -31,7 +31,7 @@ final class ScriptedPeer {
   ScriptedPeer(TestNetwork network, TestDevice device) {
     this.network = network;
     this.device = device;
-    script.add(new ByteWriter().writeByte(START).writeVarint(1));
+    script.add(new ByteWriter().writeByte(START).writeVarint(1).writeBoolean(false));
   }
 
   static byte[] readSealedNote(TestDevice holder, long messageId) {

@@ -21,6 +21,14 @@ record ExchangeContext(
   /** The limit on an age in a message, a little over the longest time to live. */
   private static final int MAX_AGE_SECONDS = 1 << 25;
 
+  /** Up to this many copies, a 32-bit id prefix matches the wrong one in a million offers. */
+  private static final int MAX_SMALL_BUFFER_COPIES = 4_096;
+
+  boolean isBufferLarge() {
+    return relay.buffer().getOwnCount() + relay.buffer().getRelayedCount()
+        > MAX_SMALL_BUFFER_COPIES;
+  }
+
   long getNowMicros() {
     return kernel.getClock().getAgeMicros();
   }

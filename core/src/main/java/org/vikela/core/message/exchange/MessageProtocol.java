@@ -59,7 +59,7 @@ public final class MessageProtocol implements Protocol, RelayListener {
   @Override
   public Conversation open(Session session) {
     long knownIncarnation = context.relay().incarnations().getIncarnation(session.getPeer());
-    session.send(Channel.MESSAGE, MessageType.START.createMessage().writeVarint(knownIncarnation));
+    session.send(Channel.MESSAGE, new Start(knownIncarnation, context.isBufferLarge()).encode());
     return new MessageConversation(session);
   }
 
@@ -98,7 +98,7 @@ public final class MessageProtocol implements Protocol, RelayListener {
       if (exchange != null) {
         exchange.onMessage(type, message);
       } else if (type == MessageType.START) {
-        exchange = new PeerExchange(context, session, message.readVarint());
+        exchange = new PeerExchange(context, session, Start.read(message));
         exchanges.put(session, exchange);
       } else {
         throw new MalformedDataException("message type " + type + " arrived before START");

@@ -27,13 +27,20 @@ final class OfferSender {
   private final Session session;
   private final PeerRoute route;
   private final TransferSender transfers;
+  private final boolean wholeIds;
   private final ClassQueues<Copy> unoffered = new ClassQueues<>();
   private final Deque<List<Copy>> unansweredPages = new ArrayDeque<>();
 
   /** Copies that arrived during the session. Each is offered once, which stops forwarding loops. */
   private final Map<Long, TrafficClass> lateOffers = new HashMap<>();
 
-  OfferSender(ExchangeContext context, Session session, PeerRoute route, TransferSender transfers) {
+  OfferSender(
+      ExchangeContext context,
+      Session session,
+      PeerRoute route,
+      TransferSender transfers,
+      boolean peerBufferLarge) {
+    wholeIds = peerBufferLarge || context.isBufferLarge();
     this.context = context;
     this.session = session;
     this.route = route;
@@ -58,13 +65,13 @@ final class OfferSender {
       return;
     }
     List<Copy> page = new ArrayList<>();
-    ByteWriter message = MessageType.OFFER.createMessage();
+    ByteWriter message = MessageType.OFFER.createMessage().writeBoolean(wholeIds);
     for (TrafficClass trafficClass : TrafficClass.IN_ORDER) {
       boolean backlogged = !trafficClass.isUrgent() && transfers.getQueueSize() >= MAX_PAGE_SIZE;
       List<Copy> copies = takeCopies(trafficClass, backlogged ? 0 : MAX_PAGE_SIZE - page.size());
       message.writeVarint(copies.size());
       for (Copy copy : copies) {
-        if (trafficClass.isDirect()) {
+        if (wholeIds || trafficClass.isDirect()) {
           message.writeLong(copy.getMessageId());
         } else {
           message.writeInt(IdIndex.getPrefix(copy.getMessageId()));

@@ -20,17 +20,17 @@ final class PeerExchange {
   private final List<RumorExchange> topics = new ArrayList<>();
   private boolean batchSentInStep;
 
-  /** {@code knownIncarnation} is the highest of this device that the peer can prove to others. */
-  PeerExchange(ExchangeContext context, Session session, long knownIncarnation) {
+  PeerExchange(ExchangeContext context, Session session, Start peerStart) {
     this.context = context;
     this.session = session;
     PeerRoute route = context.routing().getRoute(session);
     transfers = new TransferSender(context, session, route);
-    offers = new OfferSender(context, session, route, transfers);
+    offers = new OfferSender(context, session, route, transfers, peerStart.largeBuffer());
     receiver = new TransferReceiver(context, session);
     for (Topic topic : List.of(context.relay().receipts(), context.relay().notices())) {
       topics.add(new RumorExchange(session, route, context.membership(), topic, topics.size()));
     }
+    long knownIncarnation = peerStart.knownIncarnation();
     if (knownIncarnation < context.kernel().getIncarnation()) {
       receiver.sendAnnouncement(context.membership().getSelf().index(), knownIncarnation);
     }

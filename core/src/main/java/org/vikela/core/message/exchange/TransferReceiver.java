@@ -33,6 +33,7 @@ final class TransferReceiver {
 
   void onOffer(ByteReader message) {
     ByteWriter answer = MessageType.ANSWER.createMessage();
+    boolean wholeIds = message.readBoolean();
     int remainingCount = OfferSender.MAX_PAGE_SIZE;
     for (TrafficClass trafficClass : TrafficClass.IN_ORDER) {
       int count = message.readBounded(remainingCount);
@@ -42,7 +43,7 @@ final class TransferReceiver {
         Reply reply =
             trafficClass.isDirect()
                 ? intake.answerDirectOffer(message.readLong())
-                : intake.answerRelayOffer(message.readInt());
+                : answerRelayOffer(message, wholeIds);
         (affordable || reply.kind() != Reply.Kind.ACCEPTED ? reply : Reply.REFUSED).write(answer);
       }
     }
@@ -77,6 +78,12 @@ final class TransferReceiver {
         && announcedDevices.add(deviceIndex)) {
       session.send(Channel.MESSAGE, announcement.write(MessageType.ANNOUNCEMENT.createMessage()));
     }
+  }
+
+  private Reply answerRelayOffer(ByteReader offer, boolean wholeIds) {
+    return wholeIds
+        ? intake.answerRelayOffer(offer.readLong())
+        : intake.answerRelayOfferByPrefix(offer.readInt());
   }
 
   private Reply receive(Transfer transfer) {

@@ -1,5 +1,6 @@
 package org.vikela.core.message.relay;
 
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.DeviceSettings;
@@ -59,13 +60,19 @@ public final class NoteIntake {
    * Answers the offer of a note to relay. If {@code idPrefix} matches another note, the giver
    * misses this one carrier: receipts and token transfers are checked against the whole id.
    */
-  public Reply answerRelayOffer(int idPrefix) {
-    Copy copy = buffer.findCopyByPrefix(idPrefix);
+  public Reply answerRelayOfferByPrefix(int idPrefix) {
+    return createRelayReply(
+        buffer.findCopyByPrefix(idPrefix), relay.receipts().getLog().findByPrefix(idPrefix));
+  }
+
+  public Reply answerRelayOffer(long messageId) {
+    return createRelayReply(buffer.findCopy(messageId), relay.receipts().getLog().find(messageId));
+  }
+
+  private Reply createRelayReply(@Nullable Copy copy, @Nullable Rumor receipt) {
     if (copy != null) {
       return Reply.ofTokenCount(copy.getTokenCount());
-    }
-    Rumor receipt = relay.receipts().getLog().findByPrefix(idPrefix);
-    if (receipt != null) {
+    } else if (receipt != null) {
       return Reply.ofReceipt(receipt);
     }
     return hasRelaySpace() ? Reply.ACCEPTED : Reply.REFUSED;

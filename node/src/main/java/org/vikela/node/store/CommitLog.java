@@ -20,7 +20,8 @@ final class CommitLog implements Closeable {
   /** A longer log keeps more short-lived rows out of the database, and needs a larger index. */
   static final int TARGET_BYTES = 2 << 20;
 
-  private static final int GROWTH_BYTES = 128 << 10;
+  private static final int PAGE_BYTES = 4096;
+  private static final int GROWTH_BYTES = 32 * PAGE_BYTES;
   private static final int HEADER_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
   private final RandomAccessFile file;
@@ -67,7 +68,10 @@ final class CommitLog implements Closeable {
     long requiredBytes = (long) endOffset + HEADER_BYTES + payloadBytes;
     while (allocatedBytes < requiredBytes) {
       file.seek(allocatedBytes);
-      file.write(new byte[GROWTH_BYTES]);
+      // One large write would make one large page-cache folio, which each record then dirties.
+      for (int offset = 0; offset < GROWTH_BYTES; offset += PAGE_BYTES) {
+        file.write(new byte[PAGE_BYTES]);
+      }
       allocatedBytes += GROWTH_BYTES;
     }
   }

@@ -117,9 +117,7 @@ class WebAppTest {
 
   @Test
   void videoIsFoundFetchedAndPlayed() throws Exception {
-    // Without prefetch and custody, a file moves only when the app requests it.
-    program.setParameter("caching.minimum_gain", 100);
-    program.setParameter("caching.custody_share", 0);
+
     browser.driver().get("about:blank");
     byte[] video =
         Base64.getDecoder().decode((String) browser.driver().executeAsyncScript(RECORD_VIDEO));
@@ -127,13 +125,22 @@ class WebAppTest {
     clinic.publishFile("Newborn danger signs.webm", video);
     clinic.publishFile("Malaria dosing chart.pdf", TestNode.createRandomBytes(840_000));
     clinic.publishFile("Preparing ORS.mp4", TestNode.createRandomBytes(6_200_000));
-    browser.openApp(program.startNode("amina", clinic), "library");
+    // With no cache, a device learns the catalog and prefetches nothing.
+    TestNode amina = program.startNode("amina", 0, clinic);
+    amina.waitForValue("/v1/status", "/storage/title_count", "3");
+    amina.stopNode();
+    clinic.stopNode();
+    amina = program.startNode("amina");
+    browser.openApp(amina, "library");
     browser.waitForText("#library-list", "Malaria", "Newborn", "ORS");
+    browser.saveScreenshot("library");
 
     browser.typeText("#library-search", "danger newborn");
     assertThat(browser.countElements("#library-list li")).isEqualTo(1);
     browser.waitForText("#library-list button", "Get");
     browser.clickElement("#library-list button");
+    browser.waitForText("#library-list", "Waiting for a phone that has it");
+    program.startNode("clinic", amina);
     browser.waitForText("#library-list button", "Play");
     browser.clickElement("#library-list button");
 
@@ -144,9 +151,6 @@ class WebAppTest {
                     browser
                         .driver()
                         .executeScript("return document.querySelector('video').currentTime > 0"));
-    browser.driver().navigate().refresh();
-    browser.waitForText("#library-list", "Malaria", "On this phone");
-    browser.saveScreenshot("library");
   }
 
   @Test

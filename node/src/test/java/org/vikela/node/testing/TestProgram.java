@@ -72,12 +72,17 @@ public final class TestProgram implements BeforeEachCallback, AfterEachCallback 
    * Starts a node that always listens, beacons to {@code peers} and submits ODK forms to clinic.
    */
   public TestNode startNode(String deviceId, TestNode... peers) throws IOException {
+    return startNode(deviceId, 50_000_000, peers);
+  }
+
+  public TestNode startNode(String deviceId, long cacheBytes, TestNode... peers)
+      throws IOException {
     DeviceSettings device =
         new DeviceSettings(
             LanRadio.createProfile(new RadioProfile.Budget(1e6, Micros.DAY)),
             32,
             16,
-            50_000_000,
+            cacheBytes,
             1,
             new Policies(
                 Policies.OWN, "always-on", Policies.OWN, Policies.OWN, Map.copyOf(parameters)));

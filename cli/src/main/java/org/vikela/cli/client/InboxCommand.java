@@ -47,7 +47,7 @@ public final class InboxCommand extends ClientCommand {
   @Option(
       names = "--cursor",
       paramLabel = "FILE",
-      description = "Resume from FILE, and save the position there after each entry.")
+      description = "Resume from FILE, and keep the position there.")
   private @Nullable Path cursorFile;
 
   @Option(

@@ -18,7 +18,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** The {@code program} command. */
+/**
+ * The {@code program} command. picocli misplaces a method's arguments if the help options are added
+ * later, so each method declares them.
+ */
 @Command(
     name = "program",
     description = "Create a programme; enrol, replace and revoke its devices.",
@@ -45,6 +48,7 @@ public final class ProgramCommand {
 
   @Command(
       name = "init",
+      mixinStandardHelpOptions = true,
       description = "Create the programme key and the signed roster, and enrol the first devices.",
       footerHeading = "%nExample:%n",
       footer = INIT_EXAMPLE)
@@ -61,6 +65,7 @@ public final class ProgramCommand {
 
   @Command(
       name = "enroll",
+      mixinStandardHelpOptions = true,
       description = "Add or replace devices, and create a data directory for each.",
       footerHeading = "%nExamples:%n",
       footer = {
@@ -92,6 +97,7 @@ public final class ProgramCommand {
 
   @Command(
       name = "revoke",
+      mixinStandardHelpOptions = true,
       description = "Exclude lost or stolen devices from the network.",
       footerHeading = "%nExample:%n",
       footer = REVOKE_EXAMPLE)
@@ -110,6 +116,7 @@ public final class ProgramCommand {
 
   @Command(
       name = "list",
+      mixinStandardHelpOptions = true,
       description = "List the roster.",
       footerHeading = "%nExample:%n",
       footer = "  vikela program list program")

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -12,10 +13,14 @@ import org.vikela.node.store.DurableFiles;
 
 /** The last inbox entry that a reader has handled, optionally kept in a file. */
 public final class InboxCursor {
+  private static final long SAVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final @Nullable Path file;
   private String deviceId = "";
   private long incarnation;
   private long index;
+  private boolean unsaved;
+  private long savedNanos;
 
   /** Resumes from {@code file} if it exists, and otherwise starts after {@code initialIndex}. */
   public InboxCursor(@Nullable Path file, long initialIndex) throws IOException {
@@ -51,7 +56,7 @@ public final class InboxCursor {
           "%s is the cursor of device '%s', not of '%s'".formatted(file, deviceId, actualDeviceId));
     }
     deviceId = actualDeviceId;
-    moveTo(incarnation, index);
+    writeFile();
   }
 
   /** Returns whether an entry is new. Entries are ordered by incarnation, then by index. */
@@ -60,12 +65,28 @@ public final class InboxCursor {
         || (entryIncarnation == incarnation && entryIndex > index);
   }
 
+  /** Saves at most every 100 ms, so that a backlog does not cost two syncs for each entry. */
   void moveTo(long entryIncarnation, long entryIndex) throws IOException {
-    if (file != null) {
-      DurableFiles.writeAtomically(
-          file, (entryIndex + " " + entryIncarnation + " " + deviceId + "\n").getBytes(UTF_8));
-    }
     incarnation = entryIncarnation;
     index = entryIndex;
+    unsaved = true;
+    if (System.nanoTime() - savedNanos >= SAVE_INTERVAL_NANOS) {
+      writeFile();
+    }
+  }
+
+  void savePosition() throws IOException {
+    if (unsaved) {
+      writeFile();
+    }
+  }
+
+  private void writeFile() throws IOException {
+    if (file != null) {
+      DurableFiles.writeAtomically(
+          file, (index + " " + incarnation + " " + deviceId + "\n").getBytes(UTF_8));
+    }
+    unsaved = false;
+    savedNanos = System.nanoTime();
   }
 }

@@ -73,7 +73,16 @@ public final class InboxReader {
       scannedIndex = 0;
       return;
     }
-    for (JsonNode entry : page.path("entries")) {
+    try {
+      handleEntries(page.path("entries"));
+    } finally {
+      cursor.savePosition();
+    }
+    caughtUp = scannedIndex >= page.path("last_index").asLong();
+  }
+
+  private void handleEntries(JsonNode entries) throws IOException, InterruptedException {
+    for (JsonNode entry : entries) {
       long incarnation = entry.path("device_incarnation").asLong();
       long index = entry.path("index").asLong();
       if (cursor.isBefore(incarnation, index)) {
@@ -82,6 +91,5 @@ public final class InboxReader {
       }
       scannedIndex = index;
     }
-    caughtUp = scannedIndex >= page.path("last_index").asLong();
   }
 }

@@ -2,6 +2,7 @@ package org.vikela.node.program;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.regex.Pattern;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Member;
@@ -27,6 +31,9 @@ import org.vikela.node.store.KeyFile;
  */
 public final class ProgramDirectory implements Closeable {
   private static final String KEY_FILE = "program.key";
+
+  /** Each directory costs five syncs, which a disk serves concurrently. */
+  private static final int WRITER_THREAD_COUNT = 16;
 
   /** Device ids name directories, so they are limited to what every file system accepts. */
   private static final Pattern DEVICE_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
@@ -118,14 +125,30 @@ public final class ProgramDirectory implements Closeable {
     }
     // The roster comes first, so that no handset holds a version that a crash lets another reuse.
     saveRoster(authority);
-    for (Map.Entry<Handset, byte[]> entry : seeds.entrySet()) {
-      Handset handset = entry.getKey();
-      handset
-          .dataDirectory()
-          .writeEnrolment(
-              handset.member().enrolment().deviceId(), entry.getValue(), getRosterFile(directory));
+    ExecutorService executor = Executors.newFixedThreadPool(WRITER_THREAD_COUNT);
+    try {
+      CompletableFuture.allOf(
+              seeds.entrySet().stream()
+                  .map(
+                      entry ->
+                          CompletableFuture.runAsync(
+                              () -> writeHandset(entry.getKey(), entry.getValue()), executor))
+                  .toArray(CompletableFuture<?>[]::new))
+          .join();
+    } finally {
+      executor.shutdown();
     }
     return List.copyOf(seeds.keySet());
+  }
+
+  private void writeHandset(Handset handset, byte[] seed) {
+    try {
+      handset
+          .dataDirectory()
+          .writeEnrolment(handset.member().enrolment().deviceId(), seed, getRosterFile(directory));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private DataDirectory selectDataDirectory(Member member) throws IOException {

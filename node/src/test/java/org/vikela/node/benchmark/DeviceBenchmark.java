@@ -18,7 +18,6 @@ import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.api.QueueStatistics;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.MemoryCounter;
-import org.vikela.core.platform.MemoryStore;
 import org.vikela.node.example.EmbeddedHandset;
 import org.vikela.node.store.DurableFiles;
 import org.vikela.node.store.FileCommitCounter;
@@ -31,7 +30,8 @@ public final class DeviceBenchmark {
   private static final int NOTE_BYTES = 2_000;
   private static final int FILL_BATCH_SIZE = 500;
   private static final int SAMPLE_COUNT = 2_000;
-  private static final int PEER_COUNT = 9;
+  private static final int PEER_COUNT = 3;
+  private static final int MEETING_COUNT = 4;
 
   private final SeededProgram program =
       new SeededProgram(
@@ -84,7 +84,7 @@ public final class DeviceBenchmark {
           "  live heap              %.1f MB%n",
           ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() / 1e6);
       measureSends(handset, directory.resolve("probe"));
-      measureSessions(handset);
+      measureSessions(handset, directory);
     }
   }
 
@@ -105,25 +105,35 @@ public final class DeviceBenchmark {
     printPercentiles("bare write and fsync", syncNanos);
   }
 
-  /** Meets empty peers, each twice. The CPU time is that of both ends. */
-  private void measureSessions(EmbeddedHandset handset) {
+  /** Meets each of some empty peers several times. The CPU time is that of both ends. */
+  private void measureSessions(EmbeddedHandset handset, Path directory) {
     LongSupplier cpuClock = ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime;
-    long[] firstNanos = new long[PEER_COUNT];
-    long[] repeatNanos = new long[PEER_COUNT];
-    long movedCount = 0;
+    long[][] cpuNanos = new long[MEETING_COUNT][PEER_COUNT];
+    long[][] movedCounts = new long[MEETING_COUNT][PEER_COUNT];
     for (int index = 0; index < PEER_COUNT; index++) {
-      EmbeddedHandset peer =
-          new EmbeddedHandset(
-              program.getIdentity(1 + index), new MemoryStore(), new MemoryCounter());
-      Runnable meeting = () -> handset.meetPeer(peer, 15 * Micros.MINUTE);
-      firstNanos[index] = measureNanos(cpuClock, meeting);
-      repeatNanos[index] = measureNanos(cpuClock, meeting);
-      QueueStatistics queues = peer.callDevice(services -> services.messages().getStatistics());
-      movedCount += queues.relayedCount() + queues.inboxCount();
+      try (SqliteStore store = SqliteStore.open(directory.resolve("peer" + index))) {
+        EmbeddedHandset peer =
+            new EmbeddedHandset(program.getIdentity(1 + index), store, new MemoryCounter());
+        for (int meeting = 0; meeting < MEETING_COUNT; meeting++) {
+          long heldCount = countNotes(peer);
+          cpuNanos[meeting][index] =
+              measureNanos(cpuClock, () -> handset.meetPeer(peer, 15 * Micros.MINUTE));
+          movedCounts[meeting][index] = countNotes(peer) - heldCount;
+        }
+      }
     }
-    printPercentiles("first session CPU", firstNanos);
-    printPercentiles("repeat session CPU", repeatNanos);
-    System.out.printf("  notes moved to a peer  %d%n", movedCount / PEER_COUNT);
+    for (int meeting = 0; meeting < MEETING_COUNT; meeting++) {
+      System.out.printf(
+          "  session %d, mean        %.1f ms of CPU, %d notes moved%n",
+          meeting + 1,
+          Arrays.stream(cpuNanos[meeting]).sum() / 1e6 / PEER_COUNT,
+          Arrays.stream(movedCounts[meeting]).sum() / PEER_COUNT);
+    }
+  }
+
+  private static long countNotes(EmbeddedHandset handset) {
+    QueueStatistics queues = handset.callDevice(services -> services.messages().getStatistics());
+    return queues.relayedCount() + queues.inboxCount();
   }
 
   private NoteRequest createNote() {

@@ -99,6 +99,22 @@ class RequestTest {
   }
 
   @Test
+  void deliveredFileIsKeptForADayBeforeTheNextRequestEvictsIt() {
+    requester.setSettings(createSettings(12 * CHUNK_BYTES));
+    requester.boot();
+    TestFile second = fixture.publishFile(publisher, 11 * CHUNK_BYTES);
+    requestFile(requester, file);
+    requestFile(requester, second);
+
+    fixture.network.runSessions(requester, publisher, requester);
+    assertThat(getInfo(requester, file).state()).isEqualTo(FileState.COMPLETE);
+
+    fixture.network.runFor(25 * Micros.HOUR);
+    fixture.network.runSessions(requester, publisher);
+    assertThat(getInfo(requester, second).state()).isEqualTo(FileState.COMPLETE);
+  }
+
+  @Test
   void requestForAWholeFileCompletesAtOnce() {
     assertThat(requestFile(publisher, file).requestState()).isEqualTo(RequestState.COMPLETE);
   }

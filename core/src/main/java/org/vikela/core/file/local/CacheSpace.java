@@ -96,7 +96,7 @@ public final class CacheSpace {
       Title title = copy.getTitle();
       if (!title.equals(keptTitle)
           && !custody.isProtected(copy)
-          && !requests.isOpen(title.getId())) {
+          && !requests.isHeldForApp(title.getId())) {
         double value = store.policy().getRetentionValue(store.createCacheItem(title));
         if (value < evictionLimit) {
           victims.add(new Victim(copy, value));

@@ -29,7 +29,10 @@ public final class Requests {
   private static final int MAX_ANNOUNCED_COUNT = 32;
   private static final Table TABLE = new Table(36, "file_request");
 
-  /** Times are values of the age clock. */
+  /** A delivered file is not evicted for this long, so that the app can read it. */
+  private static final long DELIVERY_HOLD_MICROS = Micros.DAY;
+
+  /** Times are values of the age clock. The expiry of an ended request is when it ended. */
   private record Request(RequestState state, long openedMicros, long expiryMicros) {}
 
   private final FileStore store;
@@ -89,9 +92,18 @@ public final class Requests {
     if (endedRequests.size() >= MAX_ENDED_COUNT) {
       deleteOldestEnded();
     }
-    saveRequest(id, new Request(state, request.openedMicros(), request.expiryMicros()));
+    saveRequest(id, new Request(state, request.openedMicros(), clock.getAgeMicros()));
     transaction.audit(new FileEvent.RequestEnded(id, state));
     return true;
+  }
+
+  /** Returns whether the app is waiting for {@code id}, or has just been told that it arrived. */
+  boolean isHeldForApp(FileId id) {
+    Request ended = endedRequests.get(id);
+    return ended == null
+        ? isOpen(id)
+        : ended.state() == RequestState.COMPLETE
+            && clock.getAgeMicros() < ended.expiryMicros() + DELIVERY_HOLD_MICROS;
   }
 
   Set<FileId> getEndedIds() {

@@ -19,8 +19,10 @@ public final class ContentWriter {
   /** What became of received content. */
   public enum Result {
     STORED,
-    /** It is stored already, there is no space for it, or its copy or manifest is gone. */
+    /** It is stored already, or its copy or manifest is gone. */
     IGNORED,
+    /** The cache has no space for it. */
+    NOT_ADMITTED,
     CORRUPT
   }
 
@@ -78,7 +80,7 @@ public final class ContentWriter {
           copy.getBlocks().get(blockIndex) ? 0 : layout.getNominalBytes(blockIndex, blockIndex + 1);
     }
     if (!allocator.test(addedBytes)) {
-      return Result.IGNORED;
+      return Result.NOT_ADMITTED;
     }
     copies.deleteChunk(copy, chunkIndex);
     rows.putChunk(copy.getStorageId(), chunkIndex, chunk);
@@ -98,7 +100,7 @@ public final class ContentWriter {
     }
     long addedBytes = title.getLayout().getNominalBytes(block.index(), block.index() + 1);
     if (!allocator.test(addedBytes)) {
-      return Result.IGNORED;
+      return Result.NOT_ADMITTED;
     }
     rows.putBlock(copy.getStorageId(), block);
     copies.setBlocks(copy, block.index(), block.index() + 1, true);

@@ -100,7 +100,8 @@ final class ChunkReceiver {
   void onDone(ByteReader message) {
     Fetch fetch = getOldest().fetch();
     if (message.readBoolean()) {
-      queue.dropRefused(fetch.use());
+      // The peer cannot afford this energy class, nor any lower one.
+      queue.dropDownloads(download -> download.valuation().use().compareTo(fetch.use()) >= 0);
     }
     files
         .getStore()
@@ -129,6 +130,8 @@ final class ChunkReceiver {
     receivedBytes += title.getLayout().getNominalBytes(firstBlock, endBlock);
     if (result == ContentWriter.Result.CORRUPT) {
       refetchBlocks(pending, firstBlock, endBlock);
+    } else if (result == ContentWriter.Result.NOT_ADMITTED) {
+      queue.dropDownloads(pending.download()::equals);
     } else if (result == ContentWriter.Result.STORED && files.getStore().copies().isWhole(title)) {
       completedCount++;
     }

@@ -63,13 +63,11 @@ final class FetchQueue {
     return null;
   }
 
-  /** Drops the downloads of class {@code refusedUse} and below, which the peer cannot afford. */
-  void dropRefused(EnergyUse refusedUse) {
-    Predicate<Download> refused = download -> download.valuation().use().compareTo(refusedUse) >= 0;
-    if (!downloads.isEmpty() && refused.test(downloads.element())) {
+  void dropDownloads(Predicate<Download> filter) {
+    if (!downloads.isEmpty() && filter.test(downloads.element())) {
       dropFirstDownload();
     }
-    downloads.removeIf(refused);
+    downloads.removeIf(filter);
   }
 
   /** Lets other sessions download the titles that this one has started. */

@@ -1,12 +1,18 @@
 package org.vikela.core.fuzz;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.vikela.core.file.FileInspector;
+import org.vikela.core.file.model.StoredFile;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Policies;
 import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.session.PlaintextFilter;
+import org.vikela.core.testing.TestApp;
 
 /** Replays the stored inputs; with {@code JAZZER_FUZZ=1}, fuzzes the one selected method. */
 class RadioInputFuzzTest {
@@ -57,6 +63,21 @@ class RadioInputFuzzTest {
       fixture.network.runFor(index * Micros.HOUR);
     }
     fixture.assertVictimUnharmed();
+  }
+
+  @Test
+  void uneditedSessionPassesThroughTheFilter() {
+    FuzzFixture fixture = new FuzzFixture(Policies.OWN);
+    fixture
+        .network
+        .getRadio()
+        .setFrameFilter(
+            new PlaintextFilter(fixture.hostile, fixture.victim, plaintext -> plaintext));
+    fixture.network.runSessions(fixture.hostile, fixture.victim);
+    assertThat(TestApp.readTexts(fixture.victim)).containsExactly("first", "second");
+    assertThat(FileInspector.listFiles(fixture.victim.getStore()))
+        .hasSize(2)
+        .allMatch(StoredFile::complete);
   }
 
   private static FuzzFixture openLink(FuzzedDataProvider data) {

@@ -14,6 +14,7 @@ import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.RequestState;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.kernel.Timers;
 import org.vikela.core.kernel.Transaction;

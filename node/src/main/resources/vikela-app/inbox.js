@@ -7,6 +7,7 @@ import { createPager } from './paging.js';
 import { loadValue, saveValue } from './storage.js';
 
 const MIN_SHOWN_DELAY_S = 600;
+const MAX_SHOWN_UNREAD = 1000;
 
 const getAfterIndex = createPager('inbox-more');
 let renderedRange = '';
@@ -49,7 +50,8 @@ export function countUnread(status) {
 }
 
 export async function refreshInbox(status) {
-  const afterIndex = getAfterIndex(status.queues.inbox_count);
+  const unreadCount = Math.min(MAX_SHOWN_UNREAD, countUnread(status));
+  const afterIndex = getAfterIndex(status.queues.inbox_count, unreadCount);
   const range = [status.incarnation, afterIndex, status.queues.inbox_count].join();
   if (range === renderedRange) {
     return;

@@ -4,7 +4,7 @@ const PAGE_SIZE = 30;
 
 /**
  * Connects a log's "show older" button. Returns a function from the log's last index to the index
- * after which entries are shown.
+ * after which entries are shown; at least `minimumCount` are.
  */
 export function createPager(buttonId) {
   const button = getElement(buttonId);
@@ -13,7 +13,8 @@ export function createPager(buttonId) {
     visibleCount += PAGE_SIZE;
     dispatchEvent(new Event('refresh'));
   });
-  return (lastIndex) => {
+  return (lastIndex, minimumCount = 0) => {
+    visibleCount = Math.max(visibleCount, minimumCount);
     button.hidden = lastIndex <= visibleCount;
     return Math.max(0, lastIndex - visibleCount);
   };

@@ -133,6 +133,10 @@ public final class ClusterProcess implements AutoCloseable {
     assertThat(process.exitValue()).as(this::readLog).isEqualTo(expectedStatus);
   }
 
+  public Process getProcess() {
+    return process;
+  }
+
   public String readLog() {
     try {
       return Files.readString(logFile);

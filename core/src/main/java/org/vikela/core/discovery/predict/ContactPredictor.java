@@ -27,7 +27,7 @@ public final class ContactPredictor {
   private static final double MIN_BURST_SHARE = 0.02;
   private static final double INITIAL_BURST_SHARE = 0.2;
 
-  /** Beyond this burst level, further contacts say little about ordinary bursts. */
+  /** Beyond this burst level, further contacts say little about ordinary days. */
   private static final double CROWD_LEVEL = 5;
 
   /** A longer step of the clock is a correction, not time spent listening. */
@@ -72,21 +72,23 @@ public final class ContactPredictor {
 
   /**
    * Records a contact at the current time. It is divided between the profile and the burst term in
-   * proportion to their rates, so the hundreds of contacts of a crowd count as a few.
+   * proportion to their rates. The hundreds of contacts of a crowd count as a few.
    */
   public void recordContact() {
     double burstPerHour = getBurstShare() * burstLevel * Micros.HOUR / BURST_DECAY_MICROS;
     double burstWeight = burstPerHour / (burstPerHour + estimateBaseRate(nowMicros));
-    double learningRate =
-        BURST_LEARNING_RATE / (1 + burstLevel * burstLevel / (CROWD_LEVEL * CROWD_LEVEL));
+    double weight = 1 / (1 + burstLevel * burstLevel / (CROWD_LEVEL * CROWD_LEVEL));
     burstShare =
-        Math.max(MIN_BURST_SHARE, Estimates.interpolate(burstShare, burstWeight, learningRate));
+        Math.max(
+            MIN_BURST_SHARE,
+            Estimates.interpolate(burstShare, burstWeight, weight * BURST_LEARNING_RATE));
     burstLevel++;
     for (int index = 0; index < KERNEL.length; index++) {
       hours.addCount(
-          nowMicros + (index - KERNEL.length / 2) * Micros.HOUR, KERNEL[index] * (1 - burstWeight));
+          nowMicros + (index - KERNEL.length / 2) * Micros.HOUR,
+          KERNEL[index] * weight * (1 - burstWeight));
     }
-    weekdays.addCount(nowMicros, 1 - burstWeight);
+    weekdays.addCount(nowMicros, weight * (1 - burstWeight));
     updateMean();
   }
 

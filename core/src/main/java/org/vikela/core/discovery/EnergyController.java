@@ -12,8 +12,11 @@ import org.vikela.core.platform.RadioProfile;
  * the battery drains. Every query takes constant time.
  */
 final class EnergyController {
-  /** Shares of a full budget. Nothing may spend the first: it covers links that peers open. */
-  private static final double OVERRUN_SHARE = 0.003;
+  /** Nothing may spend the energy of this many sessions: it covers links that peers open. */
+  private static final int OVERRUN_SESSIONS = 40;
+
+  /** Shares of a full budget. */
+  private static final double MAX_OVERRUN_SHARE = 0.03;
 
   private static final double URGENT_SHARE = 0.002;
   private static final double ROUTINE_SHARE = 0.005;
@@ -27,7 +30,7 @@ final class EnergyController {
   private static final double PREFETCH_MARGIN_SHARE = 0.15;
 
   /** Shares of the budget's mean power, reserved until the next charge. */
-  private static final double MIN_LISTENING_SHARE = 0.15;
+  private static final double MIN_LISTENING_SHARE = 0.2;
 
   private static final double SESSION_SHARE = 0.015;
 
@@ -36,6 +39,7 @@ final class EnergyController {
   private final DeviceClock clock;
   private final RadioProfile radio;
   private final double budgetWatts;
+  private final double overrunShare;
   private ListeningPolicy.Plan plan = new ListeningPolicy.Plan(List.of(), 0, 0, 0, 0);
   private long planEndMicros;
 
@@ -43,6 +47,10 @@ final class EnergyController {
     this.clock = clock;
     radio = costs.radio();
     budgetWatts = costs.getBudgetWatts();
+    overrunShare =
+        Math.min(
+            MAX_OVERRUN_SHARE,
+            OVERRUN_SESSIONS * costs.getSessionJoules() / radio.budget().joules());
     planEndMicros = clock.getMonotonicMicros();
   }
 
@@ -80,7 +88,7 @@ final class EnergyController {
 
   /** Returns the listening power that a full budget sustains beside sleep and notes. */
   double getSustainableWatts() {
-    double share = 1 - OVERRUN_SHARE - URGENT_SHARE - ROUTINE_SHARE - SESSION_SHARE;
+    double share = 1 - overrunShare - URGENT_SHARE - ROUTINE_SHARE - SESSION_SHARE;
     return Math.max(0, share * budgetWatts - radio.power().sleepWatts());
   }
 
@@ -142,7 +150,7 @@ final class EnergyController {
 
   private double getUsableJoules() {
     return clock.getReading().remainingJoules()
-        - OVERRUN_SHARE * radio.budget().joules()
+        - overrunShare * radio.budget().joules()
         - radio.power().sleepWatts() * getSecondsUntilCharge();
   }
 

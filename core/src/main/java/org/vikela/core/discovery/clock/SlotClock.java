@@ -25,6 +25,12 @@ final class SlotClock {
   /** A hamlet must take each rare correction whole. A large network would oscillate with this. */
   private static final double ISOLATED_ROOT_ODDS = 24;
 
+  /** A group shares its rate error, and for about this long drifts from others unnoticed. */
+  private static final double GROUP_DRIFT_MICROS = 3.0 * Micros.HOUR;
+
+  /** The mean absolute rate error per unit of standard deviation, less what staleness covers. */
+  private static final double OWN_DRIFT_FACTOR = 0.6;
+
   private final ClockRate rate = new ClockRate();
   private final RootElection election;
   private final ClockOptions options;
@@ -74,8 +80,10 @@ final class SlotClock {
     return election.estimatePartitionProbability();
   }
 
-  double getExcessRateDeviation() {
-    return rate.getExcessDeviation();
+  /** Returns the error that an incompletely calibrated rate adds by {@code atMicros}. */
+  double predictDriftMicros(long atMicros) {
+    return rate.getExcessDeviation()
+        * Math.max(GROUP_DRIFT_MICROS, OWN_DRIFT_FACTOR * (atMicros - lastMergeMicros));
   }
 
   boolean isVerified() {

@@ -30,9 +30,6 @@ public final class Synchronizer {
   private static final double RESTORED_LOSS_PRIOR = 0.2;
   private static final long FORMER_DECAY_MICROS = 9 * Micros.HOUR;
 
-  /** A group shares its rate error, and for about this long drifts from others unnoticed. */
-  private static final double GROUP_DRIFT_MICROS = 3.0 * Micros.HOUR;
-
   private final DeviceClock clock;
   private final ClockOptions options;
   private final SlotClock slotClock;
@@ -101,7 +98,7 @@ public final class Synchronizer {
   public double predictErrorMicros(long aheadMicros) {
     return agreement.predictErrorMicros(
             slotClock.getStalenessMicros(clock.getMonotonicMicros() + aheadMicros))
-        + slotClock.getExcessRateDeviation() * GROUP_DRIFT_MICROS;
+        + slotClock.predictDriftMicros(clock.getMonotonicMicros() + aheadMicros);
   }
 
   /** Sets how busy the device is, and from 0 to 1 how isolated its village is. */

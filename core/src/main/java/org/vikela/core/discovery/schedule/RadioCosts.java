@@ -18,7 +18,9 @@ public record RadioCosts(RadioProfile radio) {
   private static final double MIN_SLOT_SECONDS = 5;
   private static final double TARGET_TRAIN_LOSS = 0.002;
   private static final int MAX_TRAIN_LENGTH = 8;
-  private static final long REPEAT_FILTER_MICROS = Micros.MINUTE;
+
+  /** Under two slots, so that a peer that leaves and returns is reported again. */
+  private static final long REPEAT_FILTER_MICROS = 30 * Micros.SECOND;
 
   static double toSeconds(long micros) {
     return (double) micros / Micros.SECOND;
@@ -36,6 +38,11 @@ public record RadioCosts(RadioProfile radio) {
   /** Returns the part of a contact that must remain after discovery for a session to be useful. */
   double getSessionSeconds() {
     return toSeconds(radio.link().setupMicros()) + MIN_SESSION_SECONDS;
+  }
+
+  /** Returns the energy of a session that moves little data. */
+  public double getSessionJoules() {
+    return radio.link().setupJoules() + getSessionSeconds() * radio.link().idleWatts();
   }
 
   /** Returns the longest interval between shared windows that catches the shortest contact. */

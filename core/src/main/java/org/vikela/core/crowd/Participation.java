@@ -99,6 +99,7 @@ final class Participation {
     }
     directory.recordAttendee(attendee);
     traffic.getUrgentDelivery().onAttendeeHeard(attendee);
+    traffic.getReceiver().onAttendeeHeard(attendee);
     return true;
   }
 

@@ -83,6 +83,11 @@ class CrowdInputFuzzTest {
     private final FileId fileId =
         publisher.call(
             services -> TestApp.publishFile(services, CONTENT, PublishOptions.NO_EXPIRY));
+    private final int titleTag = TitleTags.toTag(fileId.word0());
+    private final Assignment receipts =
+        new Assignment(Assignment.Kind.RECEIPTS, 0, RECEIPT_SENDER, 0, 0);
+    private final Assignment segment =
+        new Assignment(Assignment.Kind.SEGMENT, 0, PUBLISHER, titleTag, 0);
     private final UnaryOperator<byte[]> editor;
 
     CrowdInput(UnaryOperator<byte[]> editor) {
@@ -102,9 +107,8 @@ class CrowdInputFuzzTest {
       deliverBurst(publisher.read(services -> encodeSegment(services.files().getBlockExchange())));
       deliverBurst(
           List.of(
-              new ByteWriter()
-                  .writeByte(0)
-                  .writeVarint(RECEIPT_SENDER)
+              receipts
+                  .write(new ByteWriter().writeByte(0))
                   .writeInt(IdIndex.getPrefix(messageId))
                   .writeLong(messageId)
                   .writeLong(0)));
@@ -129,7 +133,7 @@ class CrowdInputFuzzTest {
     }
 
     private void deliverBeacon(int sender, UnaryOperator<byte[]> sectionEditor) {
-      int titleTag = TitleTags.toTag(fileId.word0());
+
       SectionBuilder section = new SectionBuilder();
       long nowMicros = receiver.getMonotonicMicros();
       section.setControl(
@@ -143,9 +147,7 @@ class CrowdInputFuzzTest {
               0,
               true,
               List.of(
-                  new Assignment(Assignment.Kind.RECEIPTS, 0, RECEIPT_SENDER, 0, 0),
-                  new Assignment(Assignment.Kind.SEGMENT, 0, PUBLISHER, titleTag, 0),
-                  new Assignment(Assignment.Kind.SEGMENT, 9, 0, titleTag, 0))));
+                  receipts, segment, new Assignment(Assignment.Kind.SEGMENT, 9, 0, titleTag, 0))));
       section.addEntry(Field.PAGES, 0);
       section.addEntry(Field.REACH, PUBLISHER << Byte.SIZE);
       section.addEntry(Field.OFFERS, titleTag);
@@ -178,8 +180,8 @@ class CrowdInputFuzzTest {
           createFrame(3).writeBytes(new byte[] {0b11}).writeRaw(parity));
     }
 
-    private static ByteWriter createFrame(int type) {
-      return new ByteWriter().writeByte(type).writeVarint(PUBLISHER);
+    private ByteWriter createFrame(int type) {
+      return segment.write(new ByteWriter().writeByte(type));
     }
   }
 }

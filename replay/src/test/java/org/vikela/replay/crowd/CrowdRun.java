@@ -50,7 +50,7 @@ final class CrowdRun {
   private final List<Handset> handsets = new ArrayList<>();
   private final List<HistoryRecord> history = new ArrayList<>();
   private final List<NavigableMap<Double, Integer>> coordinators = new ArrayList<>();
-  private final Map<Flow, Double> flowStartSeconds = new HashMap<>();
+  private final Map<Flow, Deque<Double>> flowStartSeconds = new HashMap<>();
   private final List<Transmission> transmissions = new ArrayList<>();
 
   CrowdRun(Scenario scenario, Map<String, String> overrides) {
@@ -175,12 +175,12 @@ final class CrowdRun {
   /** Only file content has padding. */
   private void startFlow(Flow flow, List<Frame> frames, double seconds) {
     if (frames.stream().anyMatch(frame -> frame.paddingBytes() > 0)) {
-      flowStartSeconds.put(flow, seconds);
+      flowStartSeconds.computeIfAbsent(flow, key -> new ArrayDeque<>()).add(seconds);
     }
   }
 
   private void endFlow(Flow flow, double seconds) {
-    Double startSeconds = flowStartSeconds.remove(flow);
+    Double startSeconds = flowStartSeconds.getOrDefault(flow, new ArrayDeque<>()).poll();
     if (startSeconds != null) {
       transmissions.add(
           new Transmission(flow.device(), flow.linkId() == BROADCAST_LINK, startSeconds, seconds));

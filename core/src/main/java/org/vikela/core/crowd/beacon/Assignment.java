@@ -26,7 +26,7 @@ public record Assignment(Kind kind, int offsetSeconds, int sender, int titleTag,
     UNICAST
   }
 
-  static Assignment read(ByteReader reader) {
+  public static Assignment read(ByteReader reader) {
     return new Assignment(
         KINDS.get(reader.readBounded(KINDS.size() - 1)),
         reader.readBounded(MAX_OFFSET_SECONDS),
@@ -44,8 +44,8 @@ public record Assignment(Kind kind, int offsetSeconds, int sender, int titleTag,
     return new Assignment(kind, Math.min(MAX_OFFSET_SECONDS, seconds), sender, titleTag, target);
   }
 
-  void write(ByteWriter writer) {
+  public ByteWriter write(ByteWriter writer) {
     writer.writeVarint(kind.ordinal()).writeVarint(offsetSeconds).writeVarint(sender);
-    writer.writeFixed(titleTag, TitleTags.BYTES).writeVarint(target);
+    return writer.writeFixed(titleTag, TitleTags.BYTES).writeVarint(target);
   }
 }

@@ -21,7 +21,7 @@ final class PartnerUtilities {
   private static final Parameter DELIVERY = new Parameter("crowd.delivery_utility", 3, 0, 1e6);
 
   /** The value of moving a new urgent note to the best carrier. */
-  private static final Parameter CARRIER = new Parameter("crowd.carrier_utility", 3, 0, 1e6);
+  private static final Parameter CARRIER = new Parameter("crowd.carrier_utility", 1.5, 0, 1e6);
 
   /** The value of offering a note to any attendee of its destination's village. */
   private static final Parameter RESIDENT = new Parameter("crowd.resident_utility", 1.5, 0, 1e6);
@@ -69,7 +69,8 @@ final class PartnerUtilities {
     long meetingMicros = meetings.getVillageMeetingMicros(village);
     for (Copy copy : copies) {
       if (meetings.getChangeMicros(copy) > meetingMicros) {
-        utilities.merge(resident, policies.getValue(RESIDENT), Double::sum);
+        utilities.merge(
+            resident, policies.getValue(RESIDENT) * computeFreshness(copy), Double::sum);
       }
     }
   }
@@ -88,7 +89,7 @@ final class PartnerUtilities {
     Arrays.setAll(reaches, rank -> NoteAdvertiser.toReach(carriers.get(rank).cost() - bestCost));
     for (Copy copy : copies) {
       long changeMicros = meetings.getChangeMicros(copy);
-      double weight = computeWeight(copy);
+      double weight = (copy.isUrgent() ? 1 : ROUTINE_WEIGHT) * computeFreshness(copy);
       for (long micros : meetingMicros) {
         weight *= micros >= changeMicros ? REPEAT_FACTOR : 1;
       }
@@ -106,8 +107,8 @@ final class PartnerUtilities {
     }
   }
 
-  private double computeWeight(Copy copy) {
+  private double computeFreshness(Copy copy) {
     double age = (ageMicros - copy.getPriorityStartMicros()) / HALF_WEIGHT_MICROS;
-    return (copy.isUrgent() ? 1 : ROUTINE_WEIGHT) / (1 + age * age * age * age);
+    return 1 / (1 + age * age * age * age);
   }
 }

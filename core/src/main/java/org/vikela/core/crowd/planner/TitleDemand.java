@@ -33,6 +33,9 @@ final class TitleDemand {
   /** Bounds the airtime that is reserved for a transfer that keeps failing. */
   private static final int MAX_UNICAST_ATTEMPTS = 3;
 
+  /** Added for each requester of a broadcast, so that a large popular title is not put last. */
+  private static final double REQUESTED_SEGMENT_VALUE = 8;
+
   private final int titleTag;
   private final Segments segments;
   private final List<Attendee> holders = new ArrayList<>();
@@ -125,7 +128,9 @@ final class TitleDemand {
     int[] counts = new int[values.length];
     for (Claim claim : claims) {
       if (claim.canReceiveBroadcast() && claim.isEssential()) {
-        double value = claim.getSegmentValue();
+        double value =
+            claim.getSegmentValue()
+                + (claim.getUse() == EnergyUse.REQUESTED_FILES ? REQUESTED_SEGMENT_VALUE : 0);
         claim.getSegments().stream()
             .forEach(
                 segment -> {

@@ -89,7 +89,7 @@ public final class AssignmentRunner {
       // A radio does not report progress, so an overdue burst is assumed to need as long again.
       double elapsedSeconds =
           Math.max(0, context.getNowMicros() - startMicros) / (double) Micros.SECOND;
-      return (int) Math.round(Math.abs(title.segments().getBroadcastSeconds() - elapsedSeconds));
+      return (int) Math.ceil(Math.abs(title.segments().getBroadcastSeconds() - elapsedSeconds));
     }
     FileInterest interest = policy.getCatalog().blocks().findInterest(title.key());
     return interest == null
@@ -120,7 +120,7 @@ public final class AssignmentRunner {
     }
     List<Frame> frames =
         current.kind() == Assignment.Kind.RECEIPTS
-            ? receipts.drainReceipts(current.sender())
+            ? receipts.drainReceipts(current)
             : encodeSegment(current);
     if (!frames.isEmpty() && queuedBurstCount < MAX_QUEUED_BURSTS) {
       queuedBurstCount++;
@@ -137,7 +137,7 @@ public final class AssignmentRunner {
       return Collections.emptyList();
     }
     return new SegmentCodec(policy.getCatalog().blocks())
-        .encodeSegment(title, current.target(), current.sender(), context.kernel().getRandom());
+        .encodeSegment(title, current, context.kernel().getRandom());
   }
 
   private int getPeer(Assignment current) {

@@ -1,12 +1,13 @@
 package org.vikela.core.crowd.transfer;
 
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.vikela.core.crowd.beacon.Assignment;
+import org.vikela.core.crowd.beacon.Attendee;
 import org.vikela.core.crowd.beacon.CrowdHeader;
 import org.vikela.core.crowd.presence.CrowdContext;
+import org.vikela.core.crowd.presence.RoundClock;
 import org.vikela.core.crowd.presence.WakePlan;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.platform.WakeCycle;
@@ -15,19 +16,18 @@ import org.vikela.core.platform.WakeCycle;
 public final class BroadcastReceiver {
   private static final long GUARD_MICROS = 50 * Micros.MILLISECOND;
 
-  /** A burst shares the channel with sessions, so it may take this many times its airtime. */
-  private static final double MAX_SLOWDOWN = 2.5;
+  /** A burst that is not reported as still on the air is given up this long after it was due. */
+  private static final long TIMEOUT_MICROS =
+      CrowdHeader.ROUND_MICROS + RoundClock.REPORT_DELAY_MICROS;
 
-  private static final long TIMEOUT_MARGIN_MICROS = 5 * Micros.SECOND;
-
-  /** {@code title} is null for a burst of receipts. */
-  private record ExpectedBurst(TitleCatalog.@Nullable Entry title, int segment, WakeCycle wake) {}
+  /** Bounds the listening that one assignment can cause. */
+  private static final long MAX_WAKE_MICROS = 2 * Micros.MINUTE;
 
   private final CrowdContext context;
   private final WakePlan wakePlan;
   private final DownloadPolicy policy;
   private final ReceiptBroadcast receipts;
-  private final Map<Integer, ExpectedBurst> burstsBySender = new HashMap<>();
+  private final Map<Assignment, WakeCycle> wakes = new LinkedHashMap<>();
 
   public BroadcastReceiver(
       CrowdContext context, WakePlan wakePlan, DownloadPolicy policy, ReceiptBroadcast receipts) {
@@ -39,43 +39,58 @@ public final class BroadcastReceiver {
 
   /** Handles another device's {@code assignment}, which starts at {@code startMicros}. */
   public void onAssignment(Assignment assignment, long startMicros) {
-    burstsBySender
-        .values()
-        .removeIf(
-            burst -> burst.wake().endMicros() + CrowdHeader.ROUND_MICROS < context.getNowMicros());
+    wakes.values().removeIf(wake -> wake.endMicros() + TIMEOUT_MICROS < context.getNowMicros());
     if (assignment.kind() == Assignment.Kind.RECEIPTS && !context.budget().isLow()) {
-      expectBurst(
-          assignment, null, startMicros, ReceiptBroadcast.getMaxSeconds(context.getRadio()));
+      listenUntil(assignment, startMicros - GUARD_MICROS, startMicros);
     } else if (assignment.kind() == Assignment.Kind.SEGMENT) {
       TitleCatalog.Entry title = policy.getCatalog().findTitle(assignment.titleTag());
       if (title != null && policy.shouldReceiveSegment(title, assignment.target())) {
-        expectBurst(assignment, title, startMicros, title.segments().getBroadcastSeconds());
+        long durationMicros = (long) (title.segments().getBroadcastSeconds() * Micros.SECOND);
+        listenUntil(assignment, startMicros - GUARD_MICROS, startMicros + durationMicros);
       }
     }
   }
 
-  /** Throws a {@code MalformedDataException} at a malformed frame, with all state consistent. */
-  public void onBurst(List<byte[]> encodedFrames) {
-    List<BroadcastFrame> frames = BroadcastFrame.decodeBurst(encodedFrames);
-    ExpectedBurst burst = frames.isEmpty() ? null : burstsBySender.remove(frames.get(0).sender());
-    if (burst == null) {
-      return;
-    }
-    wakePlan.removeWake(burst.wake());
-    TitleCatalog.Entry title = burst.title();
-    if (title != null) {
-      new SegmentCodec(policy.getCatalog().blocks()).decodeSegment(title, burst.segment(), frames);
-    } else {
-      frames.forEach(frame -> receipts.acceptReceipts(frame.body()));
+  /** Keeps listening to a sender whose burst is slowed by the sessions that share the channel. */
+  public void onAttendeeHeard(Attendee attendee) {
+    if (attendee.status().backlogSeconds() > 0) {
+      new LinkedHashMap<>(wakes)
+          .forEach(
+              (assignment, wake) -> {
+                if (assignment.sender() == attendee.getIndex()
+                    && wake.endMicros() < attendee.getHeardMicros() + TIMEOUT_MICROS) {
+                  listenUntil(assignment, wake.startMicros(), attendee.getHeardMicros());
+                }
+              });
     }
   }
 
-  private void expectBurst(
-      Assignment assignment, TitleCatalog.@Nullable Entry title, long startMicros, double seconds) {
-    long endMicros =
-        startMicros + (long) (MAX_SLOWDOWN * seconds * Micros.SECOND) + TIMEOUT_MARGIN_MICROS;
-    WakeCycle wake = WakePlan.createListening(startMicros - GUARD_MICROS, endMicros);
+  /** Throws a {@code MalformedDataException} at a malformed frame, with all state consistent. */
+  public void onBurst(List<byte[]> frames) {
+    Assignment assignment =
+        frames.isEmpty() ? null : BroadcastFrame.decode(frames.get(0)).assignment();
+    WakeCycle wake = wakes.remove(assignment);
+    if (assignment == null || wake == null) {
+      return;
+    }
+    wakePlan.removeWake(wake);
+    TitleCatalog.Entry title = policy.getCatalog().findTitle(assignment.titleTag());
+    if (assignment.kind() == Assignment.Kind.RECEIPTS) {
+      BroadcastFrame.decodeBurst(frames).forEach(frame -> receipts.acceptReceipts(frame.body()));
+    } else if (title != null) {
+      new SegmentCodec(policy.getCatalog().blocks())
+          .decodeSegment(title, assignment.target(), BroadcastFrame.decodeBurst(frames));
+    }
+  }
+
+  private void listenUntil(Assignment assignment, long startMicros, long dueMicros) {
+    WakeCycle wake =
+        WakePlan.createListening(
+            startMicros, Math.min(dueMicros + TIMEOUT_MICROS, startMicros + MAX_WAKE_MICROS));
+    WakeCycle previous = wakes.put(assignment, wake);
+    if (previous != null) {
+      wakePlan.removeWake(previous);
+    }
     wakePlan.addWake(wake);
-    burstsBySender.put(assignment.sender(), new ExpectedBurst(title, assignment.target(), wake));
   }
 }

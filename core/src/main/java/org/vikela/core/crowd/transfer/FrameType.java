@@ -1,6 +1,7 @@
 package org.vikela.core.crowd.transfer;
 
 import java.util.List;
+import org.vikela.core.crowd.beacon.Assignment;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
@@ -17,8 +18,7 @@ enum FrameType {
     return VALUES.get(reader.readBounded(VALUES.size() - 1));
   }
 
-  /** Starts a frame of the device with index {@code sender}. */
-  ByteWriter createFrame(int sender) {
-    return new ByteWriter().writeByte(ordinal()).writeVarint(sender);
+  ByteWriter createFrame(Assignment assignment) {
+    return assignment.write(new ByteWriter().writeByte(ordinal()));
   }
 }

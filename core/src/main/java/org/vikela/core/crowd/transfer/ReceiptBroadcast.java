@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.vikela.core.crowd.beacon.Assignment;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.note.IdIndex;
@@ -47,11 +48,11 @@ public final class ReceiptBroadcast {
     return unheardByPrefix.size();
   }
 
-  List<Frame> drainReceipts(int sender) {
+  List<Frame> drainReceipts(Assignment assignment) {
     List<Frame> frames = new ArrayList<>();
     Iterator<Rumor> receipts = unheardByPrefix.values().iterator();
     while (receipts.hasNext()) {
-      ByteWriter frame = FrameType.RECEIPTS.createFrame(sender);
+      ByteWriter frame = FrameType.RECEIPTS.createFrame(assignment);
       for (int count = 0; count < RECEIPTS_PER_FRAME && receipts.hasNext(); count++) {
         Rumor receipt = receipts.next();
         frame.writeInt(IdIndex.getPrefix(receipt.getId())).writeRaw(receipt.getContent());

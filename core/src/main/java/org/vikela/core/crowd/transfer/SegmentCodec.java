@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.vikela.core.crowd.beacon.Assignment;
 import org.vikela.core.file.transfer.BlockExchange;
 import org.vikela.core.platform.Frame;
 import org.vikela.core.wire.ByteReader;
@@ -26,7 +27,8 @@ final class SegmentCodec {
 
   /** Returns no frames if the manifest or a block is missing or corrupt. */
   List<Frame> encodeSegment(
-      TitleCatalog.Entry title, int segment, int sender, SplittableRandom random) {
+      TitleCatalog.Entry title, Assignment assignment, SplittableRandom random) {
+    int segment = assignment.target();
     int firstBlock = title.segments().getFirstBlock(segment);
     int blockCount = title.segments().getFirstBlock(segment + 1) - firstBlock;
     byte[] manifest = blocks.exportManifest(title.key());
@@ -34,7 +36,8 @@ final class SegmentCodec {
       return new ArrayList<>();
     }
     Frame manifestFrame =
-        new Frame(FrameType.MANIFEST.createFrame(sender).writeRaw(manifest).toByteArray(), 0, 0);
+        new Frame(
+            FrameType.MANIFEST.createFrame(assignment).writeRaw(manifest).toByteArray(), 0, 0);
     List<Frame> frames = new ArrayList<>(Collections.nCopies(MANIFEST_COPIES, manifestFrame));
     List<Symbol> sources = new ArrayList<>();
     for (int position = 0; position < blockCount; position++) {
@@ -45,13 +48,13 @@ final class SegmentCodec {
       sources.add(Symbol.createSource(position, block.bytes()));
       frames.add(
           createFrame(
-              FrameType.BLOCK.createFrame(sender).writeVarint(position), block.bytes(), block));
+              FrameType.BLOCK.createFrame(assignment).writeVarint(position), block.bytes(), block));
     }
     Frame longestBlock = frames.get(MANIFEST_COPIES);
     for (int count = title.segments().countParityFrames(blockCount); count > 0; count--) {
       Symbol parity = Symbol.createParity(sources, random);
       ByteWriter header =
-          FrameType.PARITY.createFrame(sender).writeBytes(parity.mask().toByteArray());
+          FrameType.PARITY.createFrame(assignment).writeBytes(parity.mask().toByteArray());
       frames.add(createFrame(header, parity.data(), longestBlock));
     }
     return frames;

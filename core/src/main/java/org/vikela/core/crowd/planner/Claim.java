@@ -10,6 +10,8 @@ final class Claim {
   /** The value of one more copy in a village that has one. */
   private static final double EXTRA_COPY_VALUE = 0.05;
 
+  private static final double REQUESTED_SEGMENT_VALUE = 8;
+
   private final Attendee attendee;
   private final Interest interest;
   private final BitSet segments = new BitSet();
@@ -57,6 +59,12 @@ final class Claim {
     return segments.isEmpty()
         ? 0
         : (extraCopy ? EXTRA_COPY_VALUE : interest.weight()) / countMissingSegments();
+  }
+
+  /** Also values a request by its bytes, so that a large title that many want is not put last. */
+  double getPopularSegmentValue() {
+    return getSegmentValue()
+        + (getUse() == EnergyUse.REQUESTED_FILES ? REQUESTED_SEGMENT_VALUE : 0);
   }
 
   /** Includes the segments after the run that the beacon lists. */

@@ -34,10 +34,10 @@ public final class RoundPlanner {
 
   /** Partners are dialed in one of this many rounds, so that a session carries more changes. */
   private static final Parameter PARTNER_INTERVAL =
-      new Parameter("crowd.partner_interval_rounds", 4, 1, 4);
+      new Parameter("crowd.partner_interval_rounds", 8, 1, 16);
 
   /** While a crowd grows, its best carriers and its receipts are still to come. */
-  private static final int GROWING_INTERVAL_FACTOR = 4;
+  private static final int GROWING_PARTNER_INTERVAL = 16;
 
   public static final List<Parameter> PARAMETERS =
       List.of(PARTNER_INTERVAL, MIN_BROADCAST_RECEIVERS, RECEIPTS);
@@ -100,8 +100,9 @@ public final class RoundPlanner {
       round.assignedDevices().add(deputy);
     }
     int partnerInterval =
-        ((int) context.kernel().getPolicies().getValue(PARTNER_INTERVAL))
-            * (round.growing() ? GROWING_INTERVAL_FACTOR : 1);
+        round.growing()
+            ? GROWING_PARTNER_INTERVAL
+            : (int) context.kernel().getPolicies().getValue(PARTNER_INTERVAL);
     return new Schedule(
         deputy,
         election.isHandoverDue(),

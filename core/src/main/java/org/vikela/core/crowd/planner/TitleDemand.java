@@ -33,9 +33,6 @@ final class TitleDemand {
   /** Bounds the airtime that is reserved for a transfer that keeps failing. */
   private static final int MAX_UNICAST_ATTEMPTS = 3;
 
-  /** Added for each requester of a broadcast, so that a large popular title is not put last. */
-  private static final double REQUESTED_SEGMENT_VALUE = 8;
-
   private final int titleTag;
   private final Segments segments;
   private final List<Attendee> holders = new ArrayList<>();
@@ -43,6 +40,7 @@ final class TitleDemand {
   private final Set<Integer> servedVillages = new HashSet<>();
   private final Map<Integer, Integer> unicastCounts = new HashMap<>();
   private boolean confined = true;
+  private boolean broadcast;
 
   TitleDemand(int titleTag, Segments segments) {
     this.titleTag = titleTag;
@@ -63,6 +61,7 @@ final class TitleDemand {
   void applyAssignment(AssignmentLog.Entry entry, Membership membership) {
     Assignment assignment = entry.assignment();
     if (assignment.kind() == Assignment.Kind.SEGMENT) {
+      broadcast = true;
       for (Claim claim : claims) {
         if (claim.canReceiveBroadcast()
             && claim.getAttendee().getHeardMicros() < entry.windowMicros() + MAX_BURST_END_MICROS) {
@@ -104,7 +103,7 @@ final class TitleDemand {
       bestSegment = values[segment] > values[bestSegment] ? segment : bestSegment;
     }
     if (segmentCount == 0) {
-      return proposeUnicast(round, Comparator.comparingDouble(Claim::getSegmentValue), 0);
+      return proposeUnicast(round, Comparator.comparingDouble(this::getUnicastValue), 0);
     }
     double valuePerSecond = values[bestSegment] / segments.getBroadcastSeconds();
     Proposal seeding =
@@ -128,9 +127,7 @@ final class TitleDemand {
     int[] counts = new int[values.length];
     for (Claim claim : claims) {
       if (claim.canReceiveBroadcast() && claim.isEssential()) {
-        double value =
-            claim.getSegmentValue()
-                + (claim.getUse() == EnergyUse.REQUESTED_FILES ? REQUESTED_SEGMENT_VALUE : 0);
+        double value = claim.getPopularSegmentValue();
         claim.getSegments().stream()
             .forEach(
                 segment -> {
@@ -172,7 +169,7 @@ final class TitleDemand {
     double seconds = claim.countMissingSegments() * segments.getUnicastSeconds();
     Attendee sender = selectSender(round, seconds, claim.getUse());
     double valuePerSecond =
-        claim.getSegmentValue() / segments.getUnicastSeconds() + addedValuePerSecond;
+        getUnicastValue(claim) / segments.getUnicastSeconds() + addedValuePerSecond;
     return sender == null
         ? null
         : createProposal(
@@ -181,6 +178,11 @@ final class TitleDemand {
             claim.getAttendee().getIndex(),
             seconds,
             valuePerSecond);
+  }
+
+  /** The requesters that a broadcast missed keep its priority. */
+  private double getUnicastValue(Claim claim) {
+    return broadcast ? claim.getPopularSegmentValue() : claim.getSegmentValue();
   }
 
   /** Returns the available holder with the most energy, so that senders rotate as they spend it. */

@@ -1,6 +1,7 @@
 package org.vikela.replay.cluster.host;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -8,34 +9,38 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.vikela.node.host.DeviceUnavailableException;
+import org.vikela.replay.cluster.protocol.Message;
 
 /**
  * A device's HTTP calls that wait for a step at the run's present time. A note that was saved at
  * the stale time of the last step would expire early.
  */
 final class CallQueue {
-  private static final int RETRY_MILLIS = 250;
+  private static final int RETRY_MILLIS = 100;
   private static final long UNSCHEDULED = Long.MAX_VALUE;
 
-  private record Call(Runnable task, long dueMicros) {}
+  private record Call(Runnable task, long dueMicros, boolean expedited) {}
 
   private final NavigableMap<Long, Call> callsByTicket = new TreeMap<>();
-  private final LongConsumer stepRequester;
+  private final int device;
+  private final Consumer<Message> replayer;
   private final int attemptCount;
   private long lastTicket;
+  private boolean overloaded;
 
-  /** {@code stepRequester} asks the replayer to schedule the calls up to a ticket. */
-  CallQueue(LongConsumer stepRequester, int failureTimeoutMillis) {
-    this.stepRequester = stepRequester;
+  CallQueue(int device, Consumer<Message> replayer, int failureTimeoutMillis) {
+    this.device = device;
+    this.replayer = replayer;
     attemptCount = Math.max(2, 2 * failureTimeoutMillis / RETRY_MILLIS);
   }
 
   /**
    * Blocks until a step has run {@code action}. If the device does not reach the present within two
-   * failure timeouts, the run is overloaded, and its next step is the device's present.
+   * failure timeouts, the run is overloaded, and the call runs at the device's own time. So do
+   * later calls, after one retry interval, until one reaches the present again.
    *
    * @throws DeviceUnavailableException if no step came, in which case {@code action} never runs
    */
@@ -43,10 +48,7 @@ final class CallQueue {
     FutureTask<T> task = new FutureTask<>(action::get);
     long ticket = enqueueCall(task);
     for (int attempt = 0; attempt < 2 * attemptCount || !cancelCall(ticket); attempt++) {
-      if (attempt == attemptCount) {
-        expediteCall(ticket);
-      }
-      stepRequester.accept(ticket);
+      replayer.accept(new Message.CallsQueued(device, ticket, expediteIfLate(ticket, attempt)));
       try {
         return task.get(RETRY_MILLIS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException e) {
@@ -61,25 +63,35 @@ final class CallQueue {
   synchronized void scheduleCalls(long lastScheduledTicket, long dueMicros) {
     callsByTicket
         .headMap(lastScheduledTicket, true)
-        .replaceAll((ticket, call) -> new Call(call.task(), Math.min(call.dueMicros(), dueMicros)));
+        .replaceAll(
+            (ticket, call) ->
+                new Call(call.task(), Math.min(call.dueMicros(), dueMicros), call.expedited()));
   }
 
   /** Removes and returns the calls for a step at {@code timeMicros}, in order of arrival. */
   synchronized List<Runnable> takeDueCalls(long timeMicros) {
     List<Runnable> tasks = new ArrayList<>();
-    callsByTicket
-        .values()
-        .removeIf(call -> call.dueMicros() <= timeMicros && tasks.add(call.task()));
+    for (Iterator<Call> calls = callsByTicket.values().iterator(); calls.hasNext(); ) {
+      Call call = calls.next();
+      if (call.expedited() || call.dueMicros() <= timeMicros) {
+        overloaded = call.dueMicros() > timeMicros;
+        tasks.add(call.task());
+        calls.remove();
+      }
+    }
     return tasks;
   }
 
   private synchronized long enqueueCall(Runnable task) {
-    callsByTicket.put(++lastTicket, new Call(task, UNSCHEDULED));
+    callsByTicket.put(++lastTicket, new Call(task, UNSCHEDULED, false));
     return lastTicket;
   }
 
-  private synchronized void expediteCall(long ticket) {
-    callsByTicket.computeIfPresent(ticket, (key, call) -> new Call(call.task(), 0));
+  private synchronized boolean expediteIfLate(long ticket, int attempt) {
+    boolean late = attempt >= (overloaded ? 1 : attemptCount);
+    callsByTicket.computeIfPresent(
+        ticket, (key, call) -> new Call(call.task(), call.dueMicros(), late));
+    return late;
   }
 
   private synchronized boolean cancelCall(long ticket) {

@@ -107,8 +107,7 @@ public final class DeviceHost {
       DiskStorage storage = new DiskStorage(index, layout, history);
       CallQueue calls =
           new CallQueue(
-              ticket -> client.requestStep(index, ticket),
-              assignment.config().timing().failureTimeoutMillis());
+              index, client::sendMessage, assignment.config().timing().failureTimeoutMillis());
       HostedDevice device = new HostedDevice(factory.createHandset(index, storage), storage, calls);
       DataDirectory directory = new DataDirectory(layout.getDataDirectory(index));
       String token = directory.getOrCreateToken();

@@ -37,10 +37,10 @@ final class ReplayerClient implements Connection.Listener<Message> {
     return getEntry(index).device();
   }
 
-  void requestStep(int device, long ticket) {
+  void sendMessage(Message message) {
     Connection<Message> connection = current;
     if (connection != null) {
-      connection.send(new Message.CallsQueued(device, ticket));
+      connection.send(message);
     }
   }
 

@@ -41,8 +41,11 @@ public sealed interface Message {
   /** The answer to {@link HostHello}. A {@code counterFloor} above 0 fences an empty store. */
   record HostWelcome(long pid, long counterFloor) implements Message {}
 
-  /** A host asks for a step of {@code device}, which has HTTP calls up to {@code ticket} queued. */
-  record CallsQueued(int device, long ticket) implements Message {}
+  /**
+   * A host asks for a step of {@code device}, which has HTTP calls up to {@code ticket} queued: at
+   * the present, or if {@code expedited} at the device's own time.
+   */
+  record CallsQueued(int device, long ticket, boolean expedited) implements Message {}
 
   /** The calls up to {@code ticket} run in the first step at or after {@code timeMicros}. */
   record CallsScheduled(int device, long ticket, long timeMicros) implements Message {}

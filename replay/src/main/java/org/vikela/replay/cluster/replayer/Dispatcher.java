@@ -68,7 +68,7 @@ final class Dispatcher implements Connection.Listener<Message> {
     } else if (message instanceof Message.CallsQueued queued) {
       long presentMicros = components.clock().getPresentMicros();
       connection.send(new Message.CallsScheduled(queued.device(), queued.ticket(), presentMicros));
-      components.scheduler().wakeDevice(queued.device(), presentMicros);
+      components.scheduler().wakeDevice(queued.device(), queued.expedited() ? 0 : presentMicros);
     } else if (message instanceof Message.HostHello) {
       connection.watchProcess(hello.pid());
       connection.send(

@@ -1,0 +1,49 @@
+package org.vikela.replay.cluster.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.vikela.node.host.DeviceUnavailableException;
+import org.vikela.replay.cluster.protocol.Message;
+
+class CallQueueTest {
+  private static final long PRESENT_MICROS = 1_000;
+
+  private final List<Boolean> expeditedFlags = new ArrayList<>();
+  private final CallQueue queue = new CallQueue(0, this::runStep, 200);
+  private OptionalLong stepMicros = OptionalLong.empty();
+
+  @Test
+  void onlyTheFirstCallOfAnOverloadWaitsForThePresent() {
+    assertThat(callAt(PRESENT_MICROS)).containsExactly(false);
+    assertThat(callAt(PRESENT_MICROS - 1)).containsExactly(false, false, false, false, true);
+    assertThat(callAt(PRESENT_MICROS - 1)).containsExactly(false, true);
+    assertThat(callAt(PRESENT_MICROS)).containsExactly(false);
+    assertThat(callAt(PRESENT_MICROS - 1)).hasSize(5);
+  }
+
+  @Test
+  void refusedCallNeverRuns() {
+    assertThatThrownBy(() -> queue.awaitCall(() -> "saved"))
+        .isInstanceOf(DeviceUnavailableException.class);
+    assertThat(queue.takeDueCalls(PRESENT_MICROS)).isEmpty();
+  }
+
+  private List<Boolean> callAt(long timeMicros) {
+    stepMicros = OptionalLong.of(timeMicros);
+    expeditedFlags.clear();
+    assertThat(queue.<String>awaitCall(() -> "saved")).isEqualTo("saved");
+    return expeditedFlags;
+  }
+
+  private void runStep(Message message) {
+    Message.CallsQueued queued = (Message.CallsQueued) message;
+    expeditedFlags.add(queued.expedited());
+    queue.scheduleCalls(queued.ticket(), PRESENT_MICROS);
+    stepMicros.ifPresent(timeMicros -> queue.takeDueCalls(timeMicros).forEach(Runnable::run));
+  }
+}

@@ -39,11 +39,12 @@ final class BurnRun {
         network.getRadio().startGathering(GATHERING_MICROS);
         gatheringEndMicros = network.getNowMicros() + GATHERING_MICROS;
       }
-      switch (world.random.nextInt(withFaults ? 10 : 7)) {
-        case 0, 1 -> notes.sendRandomNote();
+      switch (world.random.nextInt(withFaults ? 9 : 6)) {
+        case 0 -> notes.sendRandomNote();
+        case 1 -> relayThroughCarrier(notes.sendRandomNote());
         case 2 -> files.runRandomCall();
-        case 3, 4, 5 -> startContacts(1);
-        case 6 -> startContacts(world.random.nextInt(2, 5));
+        case 3, 4 -> startContacts(1);
+        case 5 -> startContacts(world.random.nextInt(2, 5));
         default -> faults.injectFault();
       }
       long maxIdleMicros =
@@ -62,6 +63,18 @@ final class BurnRun {
     faults.stopFaults();
     new ProgressCheck(world, notes, files, fileChecker).verifyProgress();
     return monitor.finishTraceDigest();
+  }
+
+  /** Spends a note's tokens at once; half the carriers are delayed, so later notes overtake it. */
+  private void relayThroughCarrier(Submission note) {
+    TestDevice carrier = world.pickOtherDevice(note.sender);
+    network.getRadio().openLink(note.sender, carrier);
+    if (!carrier.equals(note.destination) && world.random.nextBoolean()) {
+      network
+          .getQueue()
+          .scheduleAfter(
+              Micros.SECOND / 4, () -> network.getRadio().openLink(carrier, note.destination));
+    }
   }
 
   /** Devices mostly meet their neighbors in index order, so that notes need carriers. */

@@ -42,6 +42,9 @@ class BurnTest {
       assertThat(eventCounts)
           .containsKeys(
               "inbox gap",
+              "note held back",
+              "tokens REFUNDED",
+              "copy REFUNDED",
               "note DELIVERED",
               "note EXPIRED_UNCONFIRMED",
               "note UNDELIVERABLE",

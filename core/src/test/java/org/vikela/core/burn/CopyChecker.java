@@ -30,6 +30,9 @@ final class CopyChecker {
         comparable = true;
       } else if (event instanceof NoteEvent.CopyHeld held) {
         boolean wasHeld = audited.put(held.messageId(), held.tokenCount()) != null;
+        if (held.cause() == NoteEvent.CopyHeld.Cause.RECEIVED && held.peer() < 0) {
+          world.countEvent("note held back");
+        }
         boolean deleted = audited.remove(held.messageId(), 0);
         world.countEvent((wasHeld && !deleted ? "tokens " : "copy ") + held.cause());
       }

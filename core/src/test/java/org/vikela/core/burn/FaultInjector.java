@@ -17,6 +17,9 @@ import org.vikela.core.testing.TestNetwork;
 final class FaultInjector {
   private static final long MAX_FAULT_MICROS = 6 * Micros.HOUR;
 
+  private static final int TOGGLE_COUNT = 100;
+  private static final long TOGGLE_MICROS = 40 * Micros.MILLISECOND;
+
   private final World world;
   private final TestNetwork network;
   private final TestAuthority authority;
@@ -33,6 +36,7 @@ final class FaultInjector {
     addFault(1, TestDevice::crash);
     addFault(1, this::pauseDevice);
     addFault(1, this::fillDisk);
+    addFault(1, device -> network.getDevices().forEach(this::toggleFreeSpace));
     addFault(1, this::stepWallClock);
     if (world.random.nextBoolean()) {
       addFault(4, this::snapshotOrRollBack);
@@ -77,15 +81,29 @@ final class FaultInjector {
     scheduleEnd(() -> device.getStore().setFull(false, false));
   }
 
+  /** A device that accepts an offer and then lacks space refuses the transfer. */
+  private void toggleFreeSpace(TestDevice device) {
+    for (int index = 0; index < TOGGLE_COUNT; index++) {
+      boolean low = index % 2 == 0;
+      network
+          .getQueue()
+          .scheduleAfter(index * TOGGLE_MICROS, () -> device.getStore().setLowOnSpace(low));
+    }
+  }
+
   private void stepWallClock(TestDevice device) {
     long stepMillis = world.random.nextLong(-30, 31) * Micros.DAY / Micros.MILLISECOND;
     device.setWallMillis(world.random.nextInt(3) == 0 ? 0 : device.getWallMillis() + stepMillis);
   }
 
   private void snapshotOrRollBack(TestDevice device) {
-    List<MemoryStore> earlier = snapshots.computeIfAbsent(device, key -> new ArrayList<>());
+    List<MemoryStore> earlier = snapshots.getOrDefault(device, List.of());
     if (earlier.isEmpty() || world.random.nextInt(3) == 0) {
-      earlier.add(device.getStore().takeSnapshot());
+      for (TestDevice other : network.getDevices()) {
+        snapshots
+            .computeIfAbsent(other, key -> new ArrayList<>())
+            .add(other.getStore().takeSnapshot());
+      }
     } else {
       restoreDisk(device, world.pickFrom(earlier));
     }

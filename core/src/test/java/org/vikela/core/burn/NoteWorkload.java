@@ -26,18 +26,17 @@ final class NoteWorkload {
   }
 
   /** Most notes continue an existing stream, so that they can overtake each other. */
-  void sendRandomNote() {
+  Submission sendRandomNote() {
     long ttlMicros =
         world.random.nextBoolean()
             ? MAX_TTL_MICROS
             : world.pickLogUniform(Micros.SECOND, MAX_TTL_MICROS);
     if (submissions.isEmpty() || world.random.nextInt(4) == 0) {
       TestDevice sender = world.pickDevice();
-      sendNote(sender, world.pickOtherDevice(sender), ttlMicros);
-    } else {
-      Submission earlier = world.pickFrom(submissions);
-      sendNote(earlier.sender, earlier.destination, ttlMicros);
+      return sendNote(sender, world.pickOtherDevice(sender), ttlMicros);
     }
+    Submission earlier = world.pickFrom(submissions);
+    return sendNote(earlier.sender, earlier.destination, ttlMicros);
   }
 
   Submission sendNote(TestDevice sender, TestDevice destination, long ttlMicros) {

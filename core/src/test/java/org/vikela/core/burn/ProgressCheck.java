@@ -29,6 +29,7 @@ record ProgressCheck(World world, NoteWorkload notes, FileWorkload files, FileCh
     meetAllPairs();
     verifyRequestsComplete();
     world.network.runFor(SETTLE_MICROS);
+    world.network.getDevices().forEach(this::verifyNothingPending);
     meetAllPairs();
     for (Submission note : live) {
       world.assertTrue(
@@ -41,7 +42,7 @@ record ProgressCheck(World world, NoteWorkload notes, FileWorkload files, FileCh
         .forEach(
             note ->
                 world.assertTrue(!note.hasState(OutboxState.SAVED), "a note has no outcome", note));
-    world.network.getDevices().forEach(this::verifyNothingPending);
+
     verifyStreamsWork();
   }
 

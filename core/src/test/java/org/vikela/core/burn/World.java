@@ -26,7 +26,7 @@ final class World {
   static final int CROWD_SIZE = 15;
 
   private static final int CROWD_SEED_INTERVAL = 25;
-  private static final List<Integer> COPY_LIMITS = List.of(2, 2, 3, 4, 6, 16);
+  private static final List<Integer> COPY_LIMITS = List.of(2, 3, 3, 4, 6, 16);
   private static final List<String> ROUTERS =
       List.of(Policies.OWN, Policies.OWN, "spray-and-wait", "spray-and-focus", "prophet");
 

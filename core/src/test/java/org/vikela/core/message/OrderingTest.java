@@ -33,6 +33,7 @@ class OrderingTest extends NoteFixture {
     sendNote("second", Micros.HOUR);
     network.runSessions(sender, carrier, destination);
     destination.setWallMillis(destination.getWallMillis() + 30 * Micros.DAY / Micros.MILLISECOND);
+    destination.boot();
     network.runFor(Micros.DAY - network.getNowMicros());
     assertThat(readTexts(destination)).isEmpty();
     network.runFor(5 * Micros.MINUTE);

@@ -44,6 +44,11 @@ public final class FaultyStore implements Store {
     fullReported = full && reported;
   }
 
+  /** Makes {@link #getFreeBytes} return 0, although commits succeed. */
+  public void setLowOnSpace(boolean low) {
+    fullReported = low;
+  }
+
   public boolean isFull() {
     return full;
   }

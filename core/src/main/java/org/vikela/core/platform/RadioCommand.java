@@ -9,8 +9,15 @@ public sealed interface RadioCommand {
    *
    * @param repeatFilterMicros after reporting a beacon, the radio reports no other from the same
    *     address for this long
+   * @param coalescingMicros the radio may hold link events other than {@code SendCompleted} for up
+   *     to this long, so that several share one step and one commit
    */
-  record SetSchedule(List<WakeCycle> cycles, long repeatFilterMicros) implements RadioCommand {}
+  record SetSchedule(List<WakeCycle> cycles, long repeatFilterMicros, long coalescingMicros)
+      implements RadioCommand {
+    public SetSchedule(List<WakeCycle> cycles, long repeatFilterMicros) {
+      this(cycles, repeatFilterMicros, 0);
+    }
+  }
 
   /** Replaces the content of later beacons. */
   record SetBeacon(byte[] payload) implements RadioCommand {}

@@ -35,6 +35,7 @@ final class LinkEnd extends Flow {
   private boolean closing;
   private List<byte[]> undeliveredFrames = new ArrayList<>();
   private long deliveryDeadlineMicros;
+  private long lastReportMicros;
 
   LinkEnd(RadioContext context, Airtime airtime, Radio radio, int peerAddress) {
     super(context, airtime, radio);
@@ -162,8 +163,8 @@ final class LinkEnd extends Flow {
     }
     if (closing && isIdle()) {
       cutLink();
-    } else if (lastInBatch && batch.reportCompletion()) {
-      reportEvent(context.getNowMicros(), new RadioEvent.SendCompleted(linkId));
+    } else if (lastInBatch && batch.reportCompletion() && !closing) {
+      sender.deliverEvent(context.getNowMicros(), new RadioEvent.SendCompleted(linkId));
     }
   }
 
@@ -212,9 +213,11 @@ final class LinkEnd extends Flow {
     }
   }
 
+  /** Reports {@code event}, in order even if the device changes its coalescing interval. */
   private void reportEvent(long timeMicros, RadioEvent event) {
     if (!closing) {
-      sender.deliverEvent(timeMicros, event);
+      lastReportMicros = Math.max(lastReportMicros, sender.roundUpToReportTick(timeMicros));
+      sender.deliverEvent(lastReportMicros, event);
     }
   }
 

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.platform.RadioEvent;
 import org.vikela.replay.handset.Handset;
 import org.vikela.replay.handset.HandsetDriver;
@@ -13,20 +15,24 @@ import org.vikela.replay.handset.HandsetRequest;
 import org.vikela.scenario.Micros;
 
 /**
- * Steps handsets in this process: on the calling thread, helped by others when a batch is large.
+ * Steps handsets in this process. Large batches come from gatherings, which are a run's critical
+ * path, so every thread helps with the latest one before it runs a step of its own.
  */
 final class LocalDriver implements HandsetDriver {
-  /**
-   * A helper thread is woken for each this much estimated work; waking it takes about half that.
-   */
+  /** An idle thread is woken for each this much estimated work. */
   private static final int WORK_PER_THREAD_MICROS = 100;
 
   private static final int FRAME_STEP_MICROS = 100;
   private static final int OTHER_STEP_MICROS = 10;
 
+  /** How long a caller waits for its helpers, so that its encounter does not queue for a thread. */
+  private static final long JOIN_SPIN_NANOS = 1_000_000;
+
   private final List<Handset> handsets;
   private final Executor executor;
   private final int threadCount;
+  private final AtomicReference<@Nullable Batch> sharedBatch = new AtomicReference<>();
+  private final AtomicInteger helperCount = new AtomicInteger();
 
   LocalDriver(List<Handset> handsets, Executor executor, int threadCount) {
     this.handsets = handsets;
@@ -36,24 +42,49 @@ final class LocalDriver implements HandsetDriver {
 
   @Override
   public CompletableFuture<List<HandsetReply>> stepHandsets(List<HandsetRequest> requests) {
+    helpSharedBatch();
     Batch batch = new Batch(requests);
-    int workMicros = 0;
-    for (HandsetRequest request : requests) {
-      workMicros += estimateWorkMicros(request);
-    }
-    int helperCount = Math.min(threadCount, workMicros / WORK_PER_THREAD_MICROS) - 1;
-    for (int helper = 0; helper < helperCount; helper++) {
-      executor.execute(batch::runUnclaimedSteps);
+    int usefulHelperCount =
+        Math.min(threadCount, estimateWorkMicros(requests) / WORK_PER_THREAD_MICROS) - 1;
+    if (usefulHelperCount > 0) {
+      sharedBatch.set(batch);
+      for (int count = helperCount.get(); count < usefulHelperCount; count++) {
+        helperCount.incrementAndGet();
+        executor.execute(this::runHelper);
+      }
     }
     batch.runUnclaimedSteps();
+    if (!batch.completion.isDone()) {
+      long deadlineNanos = System.nanoTime() + JOIN_SPIN_NANOS;
+      while (!batch.completion.isDone() && System.nanoTime() - deadlineNanos < 0) {
+        Thread.onSpinWait();
+      }
+    }
     return batch.completion;
   }
 
-  private static int estimateWorkMicros(HandsetRequest request) {
-    List<RadioEvent> events = request.events();
-    return !events.isEmpty() && events.get(0) instanceof RadioEvent.FramesReceived
-        ? FRAME_STEP_MICROS
-        : OTHER_STEP_MICROS;
+  private void runHelper() {
+    helpSharedBatch();
+    helperCount.decrementAndGet();
+  }
+
+  private boolean helpSharedBatch() {
+    Batch batch = sharedBatch.get();
+    if (batch != null) {
+      batch.runUnclaimedSteps();
+      sharedBatch.compareAndSet(batch, null);
+    }
+    return batch != null;
+  }
+
+  private static int estimateWorkMicros(List<HandsetRequest> requests) {
+    int workMicros = 0;
+    for (HandsetRequest request : requests) {
+      List<RadioEvent> events = request.events();
+      boolean hasFrames = !events.isEmpty() && events.get(0) instanceof RadioEvent.FramesReceived;
+      workMicros += hasFrames ? FRAME_STEP_MICROS : OTHER_STEP_MICROS;
+    }
+    return workMicros;
   }
 
   private final class Batch {

@@ -176,6 +176,21 @@ class LinkTest {
   }
 
   @Test
+  void coalescingDelaysLinkEventsToTheNextTickAndKeepsTheirOrder() {
+    run.addCommand(2, 1, new RadioCommand.SetSchedule(List.of(), 0, 400_000));
+    run.addCommand(10, 0, new Send(FIRST_LINK, createFrames(1, 10), false));
+    run.addCommand(10.1, 0, new Send(FIRST_LINK, createFrames(1, 10), false));
+    run.addCommand(10.2, 1, new RadioCommand.SetSchedule(List.of(), 0));
+    run.addCommand(10.3, 0, new RadioCommand.Close(FIRST_LINK));
+
+    run.runScenario();
+
+    assertThat(run.listEventSeconds(0, RadioEvent.class)).containsExactly(3.0);
+    assertThat(run.listEventSeconds(1, RadioEvent.class)).containsExactly(3.2, 10.4, 10.4, 10.4);
+    assertThat(run.listEvents(1, RadioEvent.class).get(3).event()).isInstanceOf(LinkClosed.class);
+  }
+
+  @Test
   void commandsWaitForTheCommit() {
     run.setCommitsPerAction(2);
 

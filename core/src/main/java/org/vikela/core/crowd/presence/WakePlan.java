@@ -14,6 +14,9 @@ public final class WakePlan {
 
   public static final long REPEAT_FILTER_MICROS = CrowdHeader.ROUND_MICROS / 2;
 
+  /** Lets link events share a step and a commit; see journal/simulation-speed.md. */
+  private static final long COALESCING_MICROS = 250_000;
+
   private final CrowdContext context;
   private final RoundClock clock;
   private final List<WakeCycle> singleWakes = new ArrayList<>();
@@ -63,6 +66,6 @@ public final class WakePlan {
     context
         .sessions()
         .getRadioPlan()
-        .setOverride(new RadioCommand.SetSchedule(cycles, REPEAT_FILTER_MICROS));
+        .setOverride(new RadioCommand.SetSchedule(cycles, REPEAT_FILTER_MICROS, COALESCING_MICROS));
   }
 }

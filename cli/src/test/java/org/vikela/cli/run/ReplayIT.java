@@ -16,8 +16,10 @@ class ReplayIT {
   void resultsDoNotDependOnPackingReplayersOrMachines() throws IOException {
     ClusterProcess.runCommand(
         directory, "scenario generate tiny --days 3 --faults 40 --market-size 8 --output tiny");
-    ClusterProcess.runCommand(directory, "simulate tiny --file-scale 1024 --output simulated");
-    String replay = "replay tiny --file-scale 1024 ";
+    // Short charge periods end while devices are lent to the other machine.
+    String options = "tiny --file-scale 1024 --set energy.period_s=7200 ";
+    ClusterProcess.runCommand(directory, "simulate " + options + "--output simulated");
+    String replay = "replay " + options;
     ClusterProcess.runCommand(
         directory, replay + "--replayers 2 --devices-per-process 7 --output local");
     ClusterProcess.writeHostsFile(directory.resolve("hosts"));

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.vikela.history.HistoryRecord;
 import org.vikela.replay.cluster.config.ClusterConfig;
 import org.vikela.replay.cluster.transport.Authenticator;
 import org.vikela.replay.cluster.transport.Transport;
@@ -63,6 +64,9 @@ public sealed interface Message {
 
   /** A home hands a device to the arbiter of the encounter that {@code stay} belongs to. */
   record Lend(Stay stay, Handover handover) implements Message {}
+
+  /** An arbiter's record of a lent device's energy, which belongs in its home's history. */
+  record History(HistoryRecord.DeviceRecord record) implements Message {}
 
   /** An arbiter hands a device back. */
   record Return(Stay stay, DeviceState state) implements Message {}

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.vikela.history.HistoryRecord;
 import org.vikela.replay.cluster.protocol.Message;
 import org.vikela.replay.handset.HandsetDriver;
 import org.vikela.replay.handset.HandsetReply;
@@ -48,6 +49,13 @@ final class Borrowings {
     awaitedStays.remove(stay);
     if (!revokedStays.remove(stay) && staysByDevice.remove(stay.device(), stay)) {
       link.sendMessage(new Message.Return(stay, state));
+    }
+  }
+
+  /** Drops the record of a revoked loan, since the home accounts for that time itself. */
+  void forwardRecord(HistoryRecord.DeviceRecord record) {
+    if (staysByDevice.containsKey(record.device())) {
+      link.sendMessage(new Message.History(record));
     }
   }
 

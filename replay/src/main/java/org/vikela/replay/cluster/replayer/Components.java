@@ -49,7 +49,11 @@ record Components(
         .forEach(packed -> devices.addHost(links.get(), packed));
     Peers peers = new Peers(replayer, placement, devices);
     EnginePorts ports =
-        new EnginePorts(new RoutingDriver(peers::getDriver), new InlineExecutor(), clock, recorder);
+        new EnginePorts(
+            new RoutingDriver(peers::getDriver),
+            new InlineExecutor(),
+            clock,
+            record -> peers.routeRecord(record, recorder));
     Scheduler scheduler = new Scheduler(slice, config.settings(), ports, peers);
     for (int neighbor : peers.findNeighbors(Encounters.listEncounters(slice))) {
       peers.addPeer(neighbor, new Peer(links.get(), scheduler, devices, slice.durationMicros()));

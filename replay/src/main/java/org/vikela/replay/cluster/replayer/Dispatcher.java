@@ -2,6 +2,7 @@ package org.vikela.replay.cluster.replayer;
 
 import java.io.IOException;
 import java.net.SocketTimeoutException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.vikela.replay.cluster.protocol.Message;
@@ -94,6 +95,8 @@ final class Dispatcher implements Connection.Listener<Message> {
       Connection<Message> connection, Message.PeerHello hello, Message message) {
     if (message instanceof Message.Clock clock) {
       components.clock().advanceTo(clock.presentMicros());
+    } else if (message instanceof Message.History history) {
+      components.history().appendRecords(List.of(history.record()));
     } else if (message instanceof Message.PeerHello) {
       attachPeer(connection, hello);
     } else {

@@ -8,6 +8,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.vikela.history.HistoryRecord;
 import org.vikela.replay.cluster.config.Placement;
 import org.vikela.replay.cluster.protocol.Message;
 import org.vikela.replay.handset.HandsetDriver;
@@ -71,6 +72,15 @@ final class Peers implements RemotePort {
 
   void runWithEachPeer(Consumer<Peer> action) {
     executor.execute(() -> peersByReplayer.values().forEach(action));
+  }
+
+  /** Sends a borrowed device's record to its home, and any other to {@code localHistory}. */
+  void routeRecord(HistoryRecord record, Consumer<HistoryRecord> localHistory) {
+    if (record instanceof HistoryRecord.DeviceRecord owned && !isLocal(owned.device())) {
+      runWithHome(owned.device(), peer -> peer.getBorrowings().forwardRecord(owned));
+    } else {
+      localHistory.accept(record);
+    }
   }
 
   HandsetDriver getDriver(int device) {

@@ -99,7 +99,7 @@ class NodeIT {
       while (true) {
         savedIds.add(
             client
-                .sendMessage(NoteRequest.of("clinic", new byte[500], Priority.ROUTINE))
+                .sendMessage(NoteRequest.of("clinic", new byte[60_000], Priority.ROUTINE))
                 .path("message_id")
                 .asText());
       }

@@ -53,7 +53,8 @@ final class UtilityPolicy implements CachePolicy {
     boolean needed =
         confinedAtPeer
             || (weights.importFactor() > 0 && !knowledge.getEvidence().isKnownInVillage(slot))
-            || (open != null && (open.firstHand() || open.urgency() == Demand.MAX_URGENCY));
+            || (open != null
+                && ((open.firstHand() && !open.local()) || open.urgency() == Demand.MAX_URGENCY));
     if (!needed
         && priority < weights.minimumGainPerMegabyte()
         && !knowledge.canCacheWholeCatalog()) {
@@ -98,7 +99,8 @@ final class UtilityPolicy implements CachePolicy {
       return gain;
     }
     // The longer a request waits, the more devices help, so it cannot stall behind a high rank.
-    double copiesAhead = seenCopies + (open.firstHand() ? 0 : weights.demandDecay() * rank);
+    double copiesAhead =
+        seenCopies + (open.firstHand() && !open.local() ? 0 : weights.demandDecay() * rank);
     double remainingShare = 1 - open.urgency() / (double) Demand.MAX_URGENCY;
     return gain
         + weights.demandGain() * (firstCopyFactor + StrictMath.exp(-copiesAhead * remainingShare));

@@ -2,8 +2,8 @@ package org.vikela.core.file.local;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.model.FileEvent;
 import org.vikela.core.file.storage.Copies;
@@ -12,7 +12,7 @@ import org.vikela.core.kernel.DeviceSettings;
 
 /** Admits writes to the cache. It evicts only when the write at hand does not fit. */
 public final class CacheSpace {
-  /** The eviction limit of a request or a publish, which may evict any unprotected copy. */
+  /** The eviction limit of a request or a repair, which may evict any unprotected copy. */
   static final double EVICT_ANY = Double.POSITIVE_INFINITY;
 
   private record Victim(Copy copy, double retentionValue) {}
@@ -22,6 +22,8 @@ public final class CacheSpace {
   private final Requests requests;
   private final Custody custody;
   private final long reserveBytes;
+  private List<Victim> recentRanking = List.of();
+  private long rankedMicros = Long.MIN_VALUE;
 
   CacheSpace(FileStore store, Requests requests, Custody custody) {
     this.store = store;
@@ -36,43 +38,32 @@ public final class CacheSpace {
    */
   public boolean canFit(Download download, long promisedBytes) {
     long requiredBytes = copies.getMissingBytes(download.title()) + promisedBytes;
-    return requiredBytes <= getFreeBytes()
-        || requiredBytes
-            <= getAvailableBytes(download.valuation().evictionLimit(), download.title());
+    long shortfallBytes = requiredBytes - getFreeBytes();
+    return shortfallBytes <= 0
+        || shortfallBytes <= sumBytes(selectVictims(getRecentRanking(), download));
   }
 
   /** Evicts until {@code requiredBytes} of {@code download} fit, and returns whether they do. */
   public boolean allocateBytes(Download download, long requiredBytes) {
-    return allocateBytes(requiredBytes, download.valuation().evictionLimit(), download.title());
+    return requiredBytes <= getFreeBytes()
+        || evictUntilFree(selectVictims(rankVictims(), download), requiredBytes);
   }
 
-  boolean allocateBytes(long requiredBytes, double evictionLimit, @Nullable Title keptTitle) {
-    if (requiredBytes <= getFreeBytes()) {
-      return true;
-    }
-    for (Victim victim : listVictims(evictionLimit, keptTitle)) {
-      evictCopy(victim.copy(), requiredBytes);
-      if (requiredBytes <= getFreeBytes()) {
-        return true;
-      }
-    }
-    return false;
+  /** Makes room for an upload, which may evict any unprotected copy. */
+  void allocateUploadBytes(long requiredBytes) {
+    evictUntilFree(rankVictims(), requiredBytes);
   }
 
-  /** Returns the nominal bytes that are free or can be freed. */
-  long getAvailableBytes(double evictionLimit, @Nullable Title keptTitle) {
-    long availableBytes = getFreeBytes();
-    for (Victim victim : listVictims(evictionLimit, keptTitle)) {
-      availableBytes += victim.copy().getHeldBytes();
-    }
-    return Math.max(0, availableBytes);
+  /** Returns the nominal bytes that are free or that an upload can free. */
+  long getAvailableBytes() {
+    return Math.max(0, getFreeBytes() + sumBytes(rankVictims()));
   }
 
   /** Evicts one copy if notes have used half of their reserve, or the cache is over its size. */
   void relievePressure() {
     if (copies.getRows().getFreeFlashBytes() < reserveBytes / 2
         || copies.getUsedBytes() > store.kernel().getSettings().cacheBytes()) {
-      listVictims(EVICT_ANY, null).stream()
+      rankVictims().stream()
           .findFirst()
           .ifPresent(victim -> evictCopy(victim.copy(), -getFreeBytes()));
     }
@@ -87,24 +78,52 @@ public final class CacheSpace {
   }
 
   /** Returns the copies that may be evicted, the least valuable first. */
-  private List<Victim> listVictims(double evictionLimit, @Nullable Title keptTitle) {
+  private List<Victim> rankVictims() {
     List<Victim> victims = new ArrayList<>();
-    if (evictionLimit <= 0) {
-      return victims;
-    }
     for (Copy copy : copies.getAll()) {
       Title title = copy.getTitle();
-      if (!title.equals(keptTitle)
-          && !custody.isProtected(copy)
-          && !requests.isHeldForApp(title.getId())) {
-        double value = store.policy().getRetentionValue(store.createCacheItem(title));
-        if (value < evictionLimit) {
-          victims.add(new Victim(copy, value));
-        }
+      if (!custody.isProtected(copy) && !requests.isHeldForApp(title.getId())) {
+        victims.add(
+            new Victim(copy, store.policy().getRetentionValue(store.createCacheItem(title))));
       }
     }
     victims.sort(Comparator.comparingDouble(Victim::retentionValue));
     return victims;
+  }
+
+  /** One ranking serves all the estimates of a step. An eviction never relies on it. */
+  private List<Victim> getRecentRanking() {
+    long nowMicros = store.kernel().getClock().getMonotonicMicros();
+    if (rankedMicros != nowMicros) {
+      rankedMicros = nowMicros;
+      recentRanking = rankVictims();
+    }
+    return recentRanking;
+  }
+
+  private static List<Victim> selectVictims(List<Victim> ranking, Download download) {
+    List<Victim> victims = new ArrayList<>();
+    for (Victim victim : ranking) {
+      if (victim.retentionValue() >= download.valuation().evictionLimit()) {
+        break;
+      }
+      if (!victim.copy().getTitle().equals(download.title())) {
+        victims.add(victim);
+      }
+    }
+    return victims;
+  }
+
+  private static long sumBytes(List<Victim> victims) {
+    return victims.stream().mapToLong(victim -> victim.copy().getHeldBytes()).sum();
+  }
+
+  private boolean evictUntilFree(List<Victim> victims, long requiredBytes) {
+    Iterator<Victim> remaining = victims.iterator();
+    while (requiredBytes > getFreeBytes() && remaining.hasNext()) {
+      evictCopy(remaining.next().copy(), requiredBytes);
+    }
+    return requiredBytes <= getFreeBytes();
   }
 
   private void evictCopy(Copy copy, long requiredBytes) {

@@ -61,7 +61,7 @@ public final class Publisher {
     }
     long requiredBytes = upload.getRequiredBytes(bytes.length);
     requireSpace(requiredBytes);
-    space.allocateBytes(requiredBytes, CacheSpace.EVICT_ANY, null);
+    space.allocateUploadBytes(requiredBytes);
     upload.appendBytes(bytes);
   }
 
@@ -167,7 +167,7 @@ public final class Publisher {
   }
 
   private void requireSpace(long requiredBytes) {
-    long availableBytes = space.getAvailableBytes(CacheSpace.EVICT_ANY, null);
+    long availableBytes = space.getAvailableBytes();
     if (requiredBytes > availableBytes) {
       throw new RequestRejectedException(
           Reason.NO_SPACE,

@@ -62,7 +62,12 @@ final class SummaryExchange {
   List<Download> onSummary(ByteReader message) {
     FileSummary summary = FileSummary.read(message, index);
     DemandTable demand = store.knowledge().getDemand();
-    summary.demands().forEach(news -> demand.recordDemand(news, sameVillage));
+    if (inCrowd && !sameVillage) {
+      // This device is unlikely to meet the peer's village again in time to help.
+      summary.demands().forEach(demand::countRequester);
+    } else {
+      summary.demands().forEach(news -> demand.recordDemand(news, sameVillage));
+    }
     demand.removeSatisfied(
         peerIndex, summary.held(), slot -> store.catalog().getTitle(slot).getKey());
     return sameVillage ? onLocalSummary(summary) : onForeignSummary(summary);

@@ -6,10 +6,12 @@ import static org.vikela.core.testing.TestApp.getStatistics;
 import static org.vikela.core.testing.TestApp.getTokenCount;
 import static org.vikela.core.testing.TestApp.readTexts;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.platform.Frame;
 import org.vikela.core.testing.TestApp;
 
 class DeliveryTest extends NoteFixture {
@@ -54,6 +56,20 @@ class DeliveryTest extends NoteFixture {
     network.runSessions(sender, destination);
     assertThat(getState(sender, messageId)).isEqualTo(OutboxState.DELIVERED);
     assertThat(readTexts(destination)).containsExactly("referral");
+  }
+
+  @Test
+  void secondNoteOfStreamReachesCarrierWithoutItsKey() {
+    List<Frame> frames = recordFramesTo(carrier);
+    for (String text : List.of("one", "two")) {
+      sendNote(text);
+      network.runSessions(sender, carrier);
+    }
+    List<Integer> sizes =
+        frames.stream().filter(frame -> frame.payloadBytes() > 0).map(Frame::getAirBytes).toList();
+    assertThat(sizes.get(1)).isLessThan(sizes.get(0) - 20);
+    network.runSessions(carrier, destination);
+    assertThat(readTexts(destination)).containsExactly("one", "two");
   }
 
   @Test

@@ -10,9 +10,12 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.incarnation.Announcement;
+import org.vikela.core.message.note.IdIndex;
 import org.vikela.core.message.note.NoteCipher;
 import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.ReceiptHash;
@@ -66,8 +69,11 @@ class HostileCarrierTest extends NoteFixture {
     byte[] note = ScriptedPeer.readSealedNote(sender, messageId);
     ScriptedPeer forger = new ScriptedPeer(network, carrier);
     for (int offset = 0; offset < note.length; offset++) {
-      forger.addReceipt(
-          Arrays.copyOfRange(note, offset, offset + ReceiptHash.RECEIPT_BYTES), sender);
+      ByteWriter guess =
+          new ByteWriter()
+              .writeInt(IdIndex.getPrefix(messageId))
+              .writeRaw(note, offset, note.length - offset);
+      forger.addReceipt(Arrays.copyOf(guess.toByteArray(), ReceiptHash.RECEIPT_BYTES), sender);
     }
     forger.runSession(sender);
     assertThat(getState(sender, messageId)).isEqualTo(OutboxState.SAVED);
@@ -89,6 +95,21 @@ class HostileCarrierTest extends NoteFixture {
           .runSession(sender);
     }
     assertThat(getState(sender, messageId)).isEqualTo(OutboxState.UNDELIVERABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 20})
+  void falseKeyInCachesDoesNotBlockDelivery(int alteredKeyIndex) {
+    byte[] altered = ScriptedPeer.readSealedNote(sender, sendNote("first"));
+    altered[SealedNote.KEY_OFFSET + alteredKeyIndex] ^= 1;
+    for (TestDevice victim : List.of(secondCarrier, destination)) {
+      new ScriptedPeer(network, carrier).addTransfer(altered, 0).runSession(victim);
+    }
+    network.runSessions(sender, secondCarrier, destination);
+    // A difference within the 5-byte reference is found, and the note is sent again with its key.
+    assertThat(readTexts(destination)).hasSize(alteredKeyIndex < 5 ? 1 : 0);
+    network.runSessions(sender, thirdCarrier, destination);
+    assertThat(readTexts(destination)).containsExactly("first");
   }
 
   private boolean canOpen(TestDevice device, byte[] note) {

@@ -45,9 +45,9 @@ final class ScriptedPeer {
     message
         .writeVarint(tokenCount * 4L + 1)
         .writeVarint(0)
-        .writeVarint((sealedNote.length - 64) * 2L + 1);
-    message.writeRaw(sealedNote, 0, 48).writeFixed(0xffff, Short.BYTES);
-    script.add(message.writeRaw(sealedNote, 48, sealedNote.length - 48));
+        .writeVarint((sealedNote.length - 60) * 3L + 2);
+    message.writeRaw(sealedNote, 0, 44).writeFixed(0xffff, Short.BYTES);
+    script.add(message.writeRaw(sealedNote, 44, sealedNote.length - 44));
     return this;
   }
 

@@ -17,11 +17,12 @@ record ExchangeContext(
     Discovery discovery,
     Routing routing,
     Relay relay,
-    NoteIntake intake) {
+    NoteIntake intake,
+    KeyCache keys) {
   /** The limit on an age in a message, a little over the longest time to live. */
   private static final int MAX_AGE_SECONDS = 1 << 25;
 
-  /** Up to this many copies, a 32-bit id prefix matches the wrong one in a million offers. */
+  /** Up to this many copies, an id prefix rarely matches the wrong one. */
   private static final int MAX_SMALL_BUFFER_COPIES = 4_096;
 
   boolean isBufferLarge() {

@@ -45,7 +45,8 @@ public final class MessageProtocol implements Protocol, RelayListener {
             discovery,
             routing,
             relay,
-            new NoteIntake(kernel, membership, relay));
+            new NoteIntake(kernel, membership, relay),
+            new KeyCache());
   }
 
   public void setCopyListener(Consumer<Copy> listener) {

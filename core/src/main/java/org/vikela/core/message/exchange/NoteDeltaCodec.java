@@ -3,54 +3,89 @@ package org.vikela.core.message.exchange;
 import static org.vikela.core.message.note.SealedNote.HEADER_OFFSET;
 import static org.vikela.core.message.note.SealedNote.KEY_OFFSET;
 
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.PublicKeys;
+import org.vikela.core.message.note.IdPrefix;
 import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
 /**
- * Encodes the notes of one message. A note omits the encapsulated key if it is the previous note's,
- * and a bit mask selects the header bytes that differ from that note's.
+ * Encodes the notes of one message. A note omits an encapsulated key that the peer has, and a bit
+ * mask selects the header bytes that differ from the previous note's.
  */
 final class NoteDeltaCodec {
   private static final int TAIL_OFFSET = HEADER_OFFSET + Short.SIZE;
 
-  private byte[] previous = new byte[TAIL_OFFSET];
+  /** The key's tag, and two more bytes that reveal a collision of tags. */
+  private static final int REFERENCE_BYTES = 5;
 
-  void writeNote(ByteWriter writer, SealedNote note) {
+  /** The key bytes that are sent: for the previous note's key, a cached one, and a new one. */
+  private static final List<Integer> KEY_LENGTHS =
+      List.of(0, REFERENCE_BYTES, PublicKeys.KEY_BYTES);
+
+  private final KeyCache keys;
+  private byte[] previous = new byte[TAIL_OFFSET];
+  private byte @Nullable [] previousKey;
+
+  NoteDeltaCodec(KeyCache keys) {
+    this.keys = keys;
+  }
+
+  void writeNote(ByteWriter writer, SealedNote note, boolean peerHasKey) {
     byte[] bytes = note.bytes();
-    boolean withKey = compareWithPrevious(bytes, KEY_OFFSET, HEADER_OFFSET) != 0;
-    writer.writeVarint(((long) (bytes.length - TAIL_OFFSET) << 1) | (withKey ? 1 : 0));
-    writer.writeRaw(bytes, 0, withKey ? HEADER_OFFSET : KEY_OFFSET);
-    writer.writeFixed(compareWithPrevious(bytes, HEADER_OFFSET, TAIL_OFFSET), Short.BYTES);
+    byte[] key = note.getKey();
+    int keyLength = peerHasKey ? REFERENCE_BYTES : key.length;
+    if (Arrays.equals(key, previousKey)) {
+      keyLength = 0;
+    }
+    writer.writeVarint(
+        (long) (bytes.length - TAIL_OFFSET) * KEY_LENGTHS.size() + KEY_LENGTHS.indexOf(keyLength));
+    writer.writeRaw(bytes, 0, KEY_OFFSET + keyLength);
+    ByteWriter changed = new ByteWriter(Short.SIZE);
+    int mask = 0;
     for (int index = HEADER_OFFSET; index < TAIL_OFFSET; index++) {
       if (bytes[index] != previous[index]) {
-        writer.writeByte(bytes[index]);
+        mask |= 1 << (index - HEADER_OFFSET);
+        changed.writeByte(bytes[index]);
       }
     }
+    writer.writeFixed(mask, Short.BYTES).writeRaw(changed.toByteArray());
     writer.writeRaw(bytes, TAIL_OFFSET, bytes.length - TAIL_OFFSET);
+    keys.addKey(key);
+    previousKey = key;
     previous = bytes;
   }
 
-  SealedNote readNote(ByteReader reader) {
-    int sizeAndFlag = reader.readBounded(reader.getRemainingBytes() << 1);
-    int tailBytes = sizeAndFlag >>> 1;
-    int sentBytes = (sizeAndFlag & 1) != 0 ? HEADER_OFFSET : KEY_OFFSET;
-    ByteWriter note = new ByteWriter(TAIL_OFFSET + tailBytes).writeRaw(reader.readRaw(sentBytes));
-    note.writeRaw(previous, sentBytes, HEADER_OFFSET - sentBytes);
+  /** Returns null if the note refers to a key that this device lacks. */
+  @Nullable SealedNote readNote(ByteReader reader) {
+    int code = reader.readBounded(reader.getRemainingBytes() * KEY_LENGTHS.size());
+    int tailBytes = code / KEY_LENGTHS.size();
+    ByteWriter note = new ByteWriter(TAIL_OFFSET + tailBytes).writeRaw(reader.readRaw(KEY_OFFSET));
+    byte[] key = resolveKey(reader.readRaw(KEY_LENGTHS.get(code % KEY_LENGTHS.size())));
+    note.writeRaw(key != null ? key : new byte[PublicKeys.KEY_BYTES]);
     long mask = reader.readFixed(Short.BYTES);
     for (int index = HEADER_OFFSET; index < TAIL_OFFSET; index++, mask >>>= 1) {
       note.writeByte((mask & 1) == 0 ? previous[index] : reader.readByte());
     }
     previous = note.writeRaw(reader.readRaw(tailBytes)).toByteArray();
+    previousKey = key;
+    if (key == null) {
+      return null;
+    }
+    keys.addKey(key);
     return SealedNote.decode(previous);
   }
 
-  /** Returns a mask of the bytes from {@code start} to {@code end} that differ. */
-  private long compareWithPrevious(byte[] bytes, int start, int end) {
-    long mask = 0;
-    for (int index = start; index < end; index++) {
-      mask |= bytes[index] == previous[index] ? 0 : 1L << (index - start);
+  private byte @Nullable [] resolveKey(byte[] sent) {
+    if (sent.length != REFERENCE_BYTES) {
+      return sent.length == 0 ? previousKey : sent;
     }
-    return mask;
+    byte[] cached = keys.findKey(IdPrefix.readKeyTag(sent));
+    return cached != null && Arrays.equals(Arrays.copyOf(cached, sent.length), sent)
+        ? cached
+        : null;
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.note.IdIndex;
+import org.vikela.core.message.note.IdPrefix;
 import org.vikela.core.message.relay.Reply;
 import org.vikela.core.routing.PeerRoute;
 import org.vikela.core.session.Channel;
@@ -70,11 +71,14 @@ final class OfferSender {
       boolean backlogged = !trafficClass.isUrgent() && transfers.getQueueSize() >= MAX_PAGE_SIZE;
       List<Copy> copies = takeCopies(trafficClass, backlogged ? 0 : MAX_PAGE_SIZE - page.size());
       message.writeVarint(copies.size());
+      int previousPrefix = 0;
       for (Copy copy : copies) {
         if (wholeIds || trafficClass.isDirect()) {
           message.writeLong(copy.getMessageId());
         } else {
-          message.writeInt(IdIndex.getPrefix(copy.getMessageId()));
+          int prefix = IdIndex.getPrefix(copy.getMessageId());
+          IdPrefix.write(message, prefix, previousPrefix);
+          previousPrefix = prefix;
         }
       }
 

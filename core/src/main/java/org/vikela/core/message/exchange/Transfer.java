@@ -40,7 +40,8 @@ record Transfer(
         inherited && tokenCount > 0 ? copy.getPriorityStartMicros() : NOT_INHERITED);
   }
 
-  static Transfer read(ByteReader reader, ExchangeContext context, NoteDeltaCodec codec) {
+  /** Returns null if the note refers to a key that this device lacks. */
+  static @Nullable Transfer read(ByteReader reader, ExchangeContext context, NoteDeltaCodec codec) {
     long flags = reader.readVarint();
     int tokenCount = (int) Math.min(Integer.MAX_VALUE, flags >>> TOKEN_SHIFT);
     long inheritedMicros =
@@ -50,10 +51,12 @@ record Transfer(
     }
     long createdMicros = context.readStartMicros(reader);
     SealedNote note = codec.readNote(reader);
-    return new Transfer(note.getMessageId(), note, createdMicros, tokenCount, inheritedMicros);
+    return note == null
+        ? null
+        : new Transfer(note.getMessageId(), note, createdMicros, tokenCount, inheritedMicros);
   }
 
-  void write(ByteWriter writer, ExchangeContext context, NoteDeltaCodec codec) {
+  void write(ByteWriter writer, ExchangeContext context, NoteDeltaCodec codec, boolean peerHasKey) {
     boolean inherited = inheritedMicros != NOT_INHERITED;
     int flags = (inherited ? INHERITED_FLAG : 0) | (note != null ? NOTE_FLAG : 0);
     writer.writeVarint(((long) tokenCount << TOKEN_SHIFT) | flags);
@@ -64,7 +67,7 @@ record Transfer(
       writer.writeLong(messageId);
     } else {
       context.writeAge(writer, createdMicros);
-      codec.writeNote(writer, note);
+      codec.writeNote(writer, note, peerHasKey);
     }
   }
 

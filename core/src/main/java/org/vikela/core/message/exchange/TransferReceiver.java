@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.Set;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.incarnation.Announcement;
+import org.vikela.core.message.note.IdPrefix;
 import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.message.note.StreamId;
 import org.vikela.core.message.relay.NoteIntake;
@@ -39,12 +40,18 @@ final class TransferReceiver {
       int count = message.readBounded(remainingCount);
       remainingCount -= count;
       boolean affordable = count > 0 && context.hasEnergyFor(trafficClass);
+      int prefix = 0;
       for (int index = 0; index < count; index++) {
-        Reply reply =
-            trafficClass.isDirect()
-                ? intake.answerDirectOffer(message.readLong())
-                : answerRelayOffer(message, wholeIds);
-        (affordable || reply.kind() != Reply.Kind.ACCEPTED ? reply : Reply.REFUSED).write(answer);
+        Reply reply;
+        if (trafficClass.isDirect()) {
+          reply = intake.answerDirectOffer(message.readLong());
+        } else if (wholeIds) {
+          reply = intake.answerRelayOffer(message.readLong());
+        } else {
+          prefix = IdPrefix.read(message, prefix);
+          reply = answerPrefix(prefix);
+        }
+        (affordable || !reply.isAcceptance() ? reply : Reply.REFUSED).write(answer);
       }
     }
     session.send(Channel.MESSAGE, answer);
@@ -54,12 +61,13 @@ final class TransferReceiver {
   void onTransfer(ByteReader message) {
     boolean resultNeeded = message.readBoolean();
     ByteWriter result = MessageType.RESULT.createMessage().writeVarint(receivedCount++);
-    NoteDeltaCodec codec = new NoteDeltaCodec();
+    NoteDeltaCodec codec = new NoteDeltaCodec(context.keys());
     for (int index = 0; message.hasRemaining(); index++) {
       if (index == OfferSender.MAX_PAGE_SIZE) {
         throw new MalformedDataException("a message has more than " + index + " transfers");
       }
-      Reply reply = receive(Transfer.read(message, context, codec));
+      Transfer transfer = Transfer.read(message, context, codec);
+      Reply reply = transfer == null ? Reply.REFUSED : receive(transfer);
       if (reply.kind() != Reply.Kind.ACCEPTED) {
         reply.write(result.writeVarint(index));
         resultNeeded = true;
@@ -80,10 +88,13 @@ final class TransferReceiver {
     }
   }
 
-  private Reply answerRelayOffer(ByteReader offer, boolean wholeIds) {
-    return wholeIds
-        ? intake.answerRelayOffer(offer.readLong())
-        : intake.answerRelayOfferByPrefix(offer.readInt());
+  /** Only carriers use cached keys, so a false key cannot keep a note from its destination. */
+  private Reply answerPrefix(int prefix) {
+    Reply reply = intake.answerRelayOfferByPrefix(prefix);
+    return reply.equals(Reply.ACCEPTED)
+            && context.keys().findKey(IdPrefix.getKeyTag(prefix)) != null
+        ? Reply.KEY_KNOWN
+        : reply;
   }
 
   private Reply receive(Transfer transfer) {

@@ -9,6 +9,7 @@ import org.vikela.core.message.api.NoteEvent.CopyHeld.Cause;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.gossip.Rumor;
+import org.vikela.core.message.note.ReceiptHash;
 import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.message.relay.Reply;
 import org.vikela.core.routing.PeerRoute;
@@ -33,10 +34,11 @@ final class TransferSender {
   /** Bounds the notes in doubt at a cut, and the heap that is kept for refunds. */
   private static final int WINDOW_BYTES = 4 * BATCH_BYTES;
 
-  private record Candidate(Copy copy, int peerTokenCount) {}
+  private record Candidate(Copy copy, int peerTokenCount, boolean peerHasKey) {}
 
   /** A sent transfer, with what a refund needs. */
-  private record Handover(Transfer transfer, Copy copy, SealedNote note, int debitedCount) {}
+  private record Handover(
+      Transfer transfer, Copy copy, SealedNote note, int debitedCount, boolean peerHasKey) {}
 
   private record SentMessage(long number, List<@Nullable Handover> handovers, int noteBytes) {}
 
@@ -66,9 +68,14 @@ final class TransferSender {
   }
 
   void onOfferAnswered(Copy copy, Reply reply) {
-    if (reply.kind() == Reply.Kind.ACCEPTED) {
+    if (reply.isAcceptance()) {
       int peerTokenCount = Math.min(reply.tokenCount(), context.intake().getMaxTokenCount());
-      candidates.getQueue(TrafficClass.of(copy, session)).add(new Candidate(copy, peerTokenCount));
+      candidates
+          .getQueue(TrafficClass.of(copy, session))
+          .add(new Candidate(copy, peerTokenCount, reply.kind() == Reply.Kind.KEY_KNOWN));
+    } else if (reply.receipt().length > 0
+        && !ReceiptHash.compute(reply.receipt()).equals(copy.getHash())) {
+      enqueueInFull(copy);
     } else {
       purgeIfFinished(copy, reply);
     }
@@ -107,18 +114,29 @@ final class TransferSender {
       Reply reply = Reply.read(message);
       if (handover == null) {
         throw new MalformedDataException("transfer message " + number + " has a repeated reply");
-      } else if (reply.kind() == Reply.Kind.REFUSED && handover.debitedCount() > 0) {
-        context
-            .intake()
-            .refundTokens(
-                handover.copy(),
-                handover.note(),
-                handover.debitedCount(),
-                session.getPeer().index());
+      } else if (reply.kind() == Reply.Kind.REFUSED) {
+        onRefused(handover);
       } else {
         purgeIfFinished(handover.copy(), reply);
       }
     }
+  }
+
+  private void onRefused(Handover handover) {
+    if (handover.debitedCount() > 0) {
+      int peerIndex = session.getPeer().index();
+      context
+          .intake()
+          .refundTokens(handover.copy(), handover.note(), handover.debitedCount(), peerIndex);
+    }
+    if (handover.peerHasKey() || handover.transfer().note() == null) {
+      enqueueInFull(handover.copy());
+    }
+  }
+
+  /** Sends {@code copy} with its key and body, as the peer's answer was about another note. */
+  private void enqueueInFull(Copy copy) {
+    candidates.getQueue(TrafficClass.of(copy, session)).add(new Candidate(copy, 0, false));
   }
 
   private void sendMessage(Deque<Candidate> queue, boolean direct) {
@@ -140,10 +158,10 @@ final class TransferSender {
     unconfirmedBytes += noteBytes;
     ByteWriter message = new ByteWriter(capacity).writeByte(MessageType.TRANSFER.ordinal());
     message.writeBoolean(unconfirmedBytes >= BATCH_BYTES);
-    NoteDeltaCodec codec = new NoteDeltaCodec();
+    NoteDeltaCodec codec = new NoteDeltaCodec(context.keys());
     int payloadBytes = 0;
     for (Handover handover : handovers) {
-      handover.transfer().write(message, context, codec);
+      handover.transfer().write(message, context, codec, handover.peerHasKey());
       payloadBytes += handover.transfer().getPayloadBytes();
     }
     session.send(Channel.MESSAGE, message, payloadBytes, 0);
@@ -166,7 +184,7 @@ final class TransferSender {
           copy, copy.getTokenCount() - debitedCount, Cause.GIVEN, session.getPeer().index());
     }
     Transfer transfer = Transfer.of(copy, note, tokenCount, candidate.peerTokenCount() == 0);
-    return new Handover(transfer, copy, note, debitedCount);
+    return new Handover(transfer, copy, note, debitedCount, candidate.peerHasKey());
   }
 
   private void purgeIfFinished(Copy copy, Reply reply) {

@@ -6,8 +6,8 @@ import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
 /**
- * A fact on its way to a target device. Its id is the start of the SHA-256 of its content. Tokens
- * limit how many devices push it at once; they bound traffic only, so they are not durable.
+ * A fact on its way to a target device. Its id is made like that of a receipt. Tokens limit how
+ * many devices push it at once; they bound traffic only, so they are not durable.
  */
 public final class Rumor {
   public static final int NO_PEER = -1;

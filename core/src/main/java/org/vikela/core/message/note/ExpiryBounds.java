@@ -19,18 +19,22 @@ public record ExpiryBounds(List<Step> steps) {
   /** No note from the previous step's successor on outlives {@code expirySeconds}. */
   public record Step(long lastSequence, long expirySeconds) {}
 
-  public static ExpiryBounds read(ByteReader reader) {
+  public static ExpiryBounds read(ByteReader reader, long nextSequence) {
     int stepCount = reader.readBounded(MAX_STEPS);
     List<Step> steps = new ArrayList<>(stepCount);
     for (int index = 0; index < stepCount; index++) {
-      steps.add(new Step(reader.readVarint(), reader.readBounded(Integer.MAX_VALUE)));
+      steps.add(
+          new Step(nextSequence - reader.readVarint(), reader.readBounded(Integer.MAX_VALUE)));
     }
     return new ExpiryBounds(steps);
   }
 
-  public ByteWriter write(ByteWriter writer) {
+  /** Writes each sequence as its distance below {@code nextSequence}. */
+  public ByteWriter write(ByteWriter writer, long nextSequence) {
     writer.writeVarint(steps.size());
-    steps.forEach(step -> writer.writeVarint(step.lastSequence).writeVarint(step.expirySeconds));
+    steps.forEach(
+        step ->
+            writer.writeVarint(nextSequence - step.lastSequence).writeVarint(step.expirySeconds));
     return writer;
   }
 

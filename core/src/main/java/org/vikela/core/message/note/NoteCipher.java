@@ -26,8 +26,9 @@ import org.vikela.core.wire.MalformedDataException;
  */
 public final class NoteCipher {
   static final String RECEIPT_PURPOSE = "receipt ";
+  static final int SECRET_BYTES = ReceiptHash.RECEIPT_BYTES - Integer.BYTES;
 
-  private static final long CONTEXT_LIFETIME_MICROS = 3 * Micros.DAY;
+  private static final long CONTEXT_LIFETIME_MICROS = 30 * Micros.DAY;
   private static final int MAX_CONTEXTS = 4_096;
 
   private record Encapsulation(byte[] ephemeralKey, HpkeContext context, long expiryMicros) {}
@@ -52,13 +53,17 @@ public final class NoteCipher {
   /** Seals a note whose sequence is higher than that of every earlier call for its stream. */
   public SealedNote seal(NoteHeader header, Member destination, byte[] content) {
     Encapsulation current = outbound.get(header.stream());
-    if (current == null || isExpired(current)) {
+    if (current == null
+        || isExpired(current)
+        || header.sequence() % IdPrefix.MAX_NOTES_PER_KEY == 0) {
       current = encapsulate(membership.getKeys(destination).agreementKey());
       putBounded(outbound, header.stream(), current);
     }
     ReceiptHash hash = ReceiptHash.compute(exportReceipt(current, header));
     byte[] associated =
-        header.write(hash.write(new ByteWriter()).writeRaw(current.ephemeralKey())).toByteArray();
+        header
+            .write(hash.writeDigest(new ByteWriter()).writeRaw(current.ephemeralKey()))
+            .toByteArray();
     byte[] bytes =
         Arrays.copyOf(associated, associated.length + content.length + HpkeContext.TAG_BYTES);
     try {
@@ -74,8 +79,7 @@ public final class NoteCipher {
   /** Returns null unless {@code sender} sealed exactly this well-formed note for this handset. */
   public @Nullable Plaintext open(SealedNote note, Member sender) {
     byte[] bytes = note.bytes();
-    byte[] ephemeralKey =
-        Arrays.copyOfRange(bytes, SealedNote.KEY_OFFSET, SealedNote.HEADER_OFFSET);
+    byte[] ephemeralKey = note.getKey();
     try {
       Encapsulation current = inboundBySenderVersion.get(sender.version());
       if (current == null || !Arrays.equals(current.ephemeralKey(), ephemeralKey)) {
@@ -139,9 +143,12 @@ public final class NoteCipher {
   }
 
   private static byte[] exportReceipt(Encapsulation encapsulation, NoteHeader header) {
-    return encapsulation
-        .context()
-        .exportSecret(RECEIPT_PURPOSE + header.sequence(), ReceiptHash.RECEIPT_BYTES);
+    byte[] secret =
+        encapsulation.context().exportSecret(RECEIPT_PURPOSE + header.sequence(), SECRET_BYTES);
+    return new ByteWriter(ReceiptHash.RECEIPT_BYTES)
+        .writeInt(IdPrefix.create(encapsulation.ephemeralKey(), header.sequence()))
+        .writeRaw(secret)
+        .toByteArray();
   }
 
   private static byte[] computeAgreement(byte[] ownKey, byte[] peerKey) {

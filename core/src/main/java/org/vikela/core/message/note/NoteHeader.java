@@ -32,13 +32,18 @@ public record NoteHeader(
     int ttlAndUrgency = reader.readBounded((MAX_TTL_SECONDS << 1) | 1);
     Priority priority = (ttlAndUrgency & 1) != 0 ? Priority.URGENT : Priority.ROUTINE;
     return new NoteHeader(
-        stream, sequence, firstSequence, priority, ttlAndUrgency >>> 1, ExpiryBounds.read(reader));
+        stream,
+        sequence,
+        firstSequence,
+        priority,
+        ttlAndUrgency >>> 1,
+        ExpiryBounds.read(reader, sequence));
   }
 
   public ByteWriter write(ByteWriter writer) {
     stream.write(writer).writeVarint(sequence).writeVarint(firstSequence);
     writer.writeVarint(((long) ttlSeconds << 1) | (priority == Priority.URGENT ? 1 : 0));
-    return predecessors.write(writer);
+    return predecessors.write(writer, sequence);
   }
 
   /** Returns the age at which the note has expired. */

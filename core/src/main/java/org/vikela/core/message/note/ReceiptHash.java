@@ -4,13 +4,25 @@ import org.vikela.core.identity.Hashes;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
-/** The first 128 bits of the SHA-256 of a receipt. Its first half is the note's id. */
+/**
+ * What identifies and verifies a receipt: the note's public 32-bit {@link IdPrefix}, then 96 bits
+ * of the receipt's SHA-256. The first half is the note's id.
+ */
 public record ReceiptHash(long messageId, long suffix) {
-  /** The size of a receipt: a secret that only the sender and the destination can derive. */
+  /** A receipt is the id prefix, then a secret that only sender and destination can derive. */
   public static final int RECEIPT_BYTES = 16;
 
+  static final int DIGEST_BYTES = 12;
+
   public static ReceiptHash compute(byte[] receipt) {
-    return read(new ByteReader(Hashes.computeSha256(receipt)));
+    return of(new ByteReader(receipt).readInt(), Hashes.computeSha256(receipt));
+  }
+
+  /** Joins {@code idPrefix} with the first {@link #DIGEST_BYTES} of {@code digest}. */
+  static ReceiptHash of(int idPrefix, byte[] digest) {
+    ByteReader reader = new ByteReader(digest);
+    return new ReceiptHash(
+        ((long) idPrefix << Integer.SIZE) | reader.readFixed(Integer.BYTES), reader.readLong());
   }
 
   public static ReceiptHash read(ByteReader reader) {
@@ -19,5 +31,9 @@ public record ReceiptHash(long messageId, long suffix) {
 
   public ByteWriter write(ByteWriter writer) {
     return writer.writeLong(messageId).writeLong(suffix);
+  }
+
+  ByteWriter writeDigest(ByteWriter writer) {
+    return writer.writeInt((int) messageId).writeLong(suffix);
   }
 }

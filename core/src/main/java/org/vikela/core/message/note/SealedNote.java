@@ -1,5 +1,6 @@
 package org.vikela.core.message.note;
 
+import java.util.Arrays;
 import org.vikela.core.identity.PublicKeys;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.wire.ByteReader;
@@ -8,11 +9,11 @@ import org.vikela.core.wire.MalformedDataException;
 /**
  * A note as every carrier stores it.
  *
- * @param bytes the receipt hash, HPKE's encapsulated key, the header and the ciphertext
+ * @param bytes the receipt's digest, HPKE's encapsulated key, the header and the ciphertext
  * @param associatedBytes the size of the first three
  */
 public record SealedNote(ReceiptHash hash, NoteHeader header, byte[] bytes, int associatedBytes) {
-  public static final int KEY_OFFSET = 2 * Long.BYTES;
+  public static final int KEY_OFFSET = ReceiptHash.DIGEST_BYTES;
   public static final int HEADER_OFFSET = KEY_OFFSET + PublicKeys.KEY_BYTES;
 
   private static final int MAX_CONTENT_BYTES =
@@ -20,15 +21,20 @@ public record SealedNote(ReceiptHash hash, NoteHeader header, byte[] bytes, int 
 
   public static SealedNote decode(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
-    ReceiptHash hash = ReceiptHash.read(reader);
-    reader.readRaw(PublicKeys.KEY_BYTES);
+    byte[] digest = reader.readRaw(ReceiptHash.DIGEST_BYTES);
+    byte[] key = reader.readRaw(PublicKeys.KEY_BYTES);
     NoteHeader header = NoteHeader.read(reader);
+    ReceiptHash hash = ReceiptHash.of(IdPrefix.create(key, header.sequence()), digest);
     int contentBytes = reader.getRemainingBytes() - HpkeContext.TAG_BYTES;
     if (contentBytes < 1 || contentBytes > MAX_CONTENT_BYTES) {
       throw new MalformedDataException(
           "a note's content must have 1 to " + MAX_CONTENT_BYTES + " bytes, got " + contentBytes);
     }
     return new SealedNote(hash, header, bytes, bytes.length - reader.getRemainingBytes());
+  }
+
+  public byte[] getKey() {
+    return Arrays.copyOfRange(bytes, KEY_OFFSET, HEADER_OFFSET);
   }
 
   public long getMessageId() {

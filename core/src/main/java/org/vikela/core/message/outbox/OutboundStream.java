@@ -26,12 +26,12 @@ record OutboundStream(StreamId id, long firstSequence, long nextSequence, Expiry
       return new OutboundStream(current, 1, 1, ExpiryBounds.NONE);
     }
     ByteReader reader = new ByteReader(row);
+    StreamId id = StreamId.read(reader);
+    long firstSequence = reader.readVarint();
+    long nextSequence = reader.readVarint();
     OutboundStream stored =
         new OutboundStream(
-            StreamId.read(reader),
-            reader.readVarint(),
-            reader.readVarint(),
-            ExpiryBounds.read(reader));
+            id, firstSequence, nextSequence, ExpiryBounds.read(reader, nextSequence));
     if (stored.id.senderIncarnation() != current.senderIncarnation()) {
       return new OutboundStream(current, 1, 1, ExpiryBounds.NONE);
     }
@@ -59,7 +59,7 @@ record OutboundStream(StreamId id, long firstSequence, long nextSequence, Expiry
   void advance(Transaction transaction, long expiryMicros) {
     ByteWriter row = id.write(new ByteWriter()).writeVarint(firstSequence);
     row.writeVarint(nextSequence + 1);
-    expiries.append(nextSequence, roundUpToSeconds(expiryMicros)).write(row);
+    expiries.append(nextSequence, roundUpToSeconds(expiryMicros)).write(row, nextSequence + 1);
     transaction.put(MessageTables.OUTBOUND_STREAM, encodeKey(id), row.toByteArray());
   }
 

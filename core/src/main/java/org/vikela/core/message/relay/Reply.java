@@ -17,6 +17,7 @@ public record Reply(Kind kind, int tokenCount, byte[] receipt) {
 
   public static final Reply REFUSED = new Reply(Kind.REFUSED, 0, NO_RECEIPT);
   public static final Reply NOT_NEEDED = new Reply(Kind.NOT_NEEDED, 0, NO_RECEIPT);
+  public static final Reply KEY_KNOWN = new Reply(Kind.KEY_KNOWN, 0, NO_RECEIPT);
   public static final Reply ACCEPTED = ofTokenCount(0);
 
   /** The wire code is the ordinal, plus the token count for the last kind. */
@@ -28,6 +29,8 @@ public record Reply(Kind kind, int tokenCount, byte[] receipt) {
     RECEIPT,
     /** A receipt that the note's sender is known to have. */
     RETURNED_RECEIPT,
+    /** An offer is accepted by a device that has no token but has the encapsulated key. */
+    KEY_KNOWN,
     ACCEPTED
   }
 
@@ -48,8 +51,13 @@ public record Reply(Kind kind, int tokenCount, byte[] receipt) {
       case NOT_NEEDED -> NOT_NEEDED;
       case RECEIPT, RETURNED_RECEIPT ->
           new Reply(kind, 0, reader.readRaw(ReceiptHash.RECEIPT_BYTES));
+      case KEY_KNOWN -> KEY_KNOWN;
       case ACCEPTED -> ofTokenCount(code - kind.ordinal());
     };
+  }
+
+  public boolean isAcceptance() {
+    return kind == Kind.ACCEPTED || kind == Kind.KEY_KNOWN;
   }
 
   public void write(ByteWriter writer) {

@@ -67,7 +67,9 @@ public final class ResetNotices implements Topic {
 
   @Override
   public void accept(Rumor notice) {
-    Announcement announcement = Announcement.read(new ByteReader(notice.getContent()));
+    ByteReader content = new ByteReader(notice.getContent());
+    content.readInt();
+    Announcement announcement = Announcement.read(content);
     acceptAnnouncement(announcement);
     Announcement verified = incarnations.findAnnouncement(announcement.deviceIndex());
     Member target = membership.findMember(notice.getTarget());
@@ -129,7 +131,9 @@ public final class ResetNotices implements Topic {
     log.add(new Rumor(encodeNotice(announcement, target), target.index(), true));
   }
 
+  /** A notice starts with an id prefix that is specific to the announcement and the village. */
   private static byte[] encodeNotice(Announcement announcement, Member target) {
-    return announcement.write(new ByteWriter()).writeVarint(target.villageIndex()).toByteArray();
+    int idPrefix = new ByteReader(announcement.signature()).readInt() ^ target.villageIndex();
+    return announcement.write(new ByteWriter().writeInt(idPrefix)).toByteArray();
   }
 }

@@ -22,7 +22,8 @@ class ExpiryBoundsTest {
         expiries.add(random.nextLong(1, 5) + (decreasing ? 100 - 3 * sequence : 0));
         bounds = bounds.append(sequence, expiries.get(sequence));
       }
-      bounds = ExpiryBounds.read(new ByteReader(bounds.write(new ByteWriter()).toByteArray()));
+      bounds =
+          ExpiryBounds.read(new ByteReader(bounds.write(new ByteWriter(), 30).toByteArray()), 30);
       for (int first = 0; first < expiries.size(); first++) {
         long expected = Collections.max(expiries.subList(first, expiries.size()));
         assertThat(bounds.getExpirySeconds(first))

@@ -20,6 +20,7 @@ import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
 import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
 
 class NoteCipherTest {
   private final TestNetwork network = new TestNetwork(2);
@@ -45,10 +46,15 @@ class NoteCipherTest {
     // Advances the context from message number 0 to the note's sequence, 1.
     context.seal(new byte[0], new byte[0]);
     byte[] content = context.open(associatedData, reader.readRaw(reader.getRemainingBytes()));
-    byte[] receipt =
+    byte[] secret =
         context.export(
             (NoteCipher.RECEIPT_PURPOSE + 1).getBytes(StandardCharsets.US_ASCII),
-            ReceiptHash.RECEIPT_BYTES);
+            NoteCipher.SECRET_BYTES);
+    byte[] receipt =
+        new ByteWriter()
+            .writeInt(IdIndex.getPrefix(note.getMessageId()))
+            .writeRaw(secret)
+            .toByteArray();
 
     assertThat(NoteContent.decode(content).body()).asString().isEqualTo("referral");
     assertThat(ReceiptHash.compute(receipt)).isEqualTo(note.hash());
@@ -64,7 +70,7 @@ class NoteCipherTest {
     keys.add(sealNoteAndGetKey());
     sender.boot();
     keys.add(sealNoteAndGetKey());
-    network.runFor(4 * Micros.DAY);
+    network.runFor(31 * Micros.DAY);
     keys.add(sealNoteAndGetKey());
     assertThat(keys).doesNotHaveDuplicates();
   }

@@ -76,10 +76,15 @@ class SendTest extends NoteFixture {
     assertThat(repeated.sequence()).isOne();
     assertThat(repeated.state()).isEqualTo(OutboxState.SAVED);
     assertThat(getState(sender, repeated.messageId())).isEqualTo(OutboxState.DELIVERED);
-    assertRejected(
-        new NoteRequest("device-4", new byte[1], Priority.URGENT, Micros.DAY, "", "key"),
-        Reason.CONFLICT,
-        MessageIds.format(repeated.messageId()));
+    for (NoteRequest other :
+        List.of(
+            new NoteRequest("device-3", BODY, Priority.URGENT, Micros.DAY, "", "key"),
+            new NoteRequest("device-4", new byte[1], Priority.URGENT, Micros.DAY, "", "key"),
+            new NoteRequest("device-4", BODY, Priority.ROUTINE, Micros.DAY, "", "key"),
+            new NoteRequest("device-4", BODY, Priority.URGENT, Micros.HOUR, "", "key"),
+            new NoteRequest("device-4", BODY, Priority.URGENT, Micros.DAY, "text/plain", "key"))) {
+      assertRejected(other, Reason.CONFLICT, MessageIds.format(repeated.messageId()));
+    }
     assertThat(getStatistics(sender).outboxCount()).isOne();
   }
 

@@ -63,7 +63,7 @@ record OutboundStream(StreamId id, long firstSequence, long nextSequence, Expiry
     transaction.put(MessageTables.OUTBOUND_STREAM, encodeKey(id), row.toByteArray());
   }
 
-  private static long roundUpToSeconds(long micros) {
+  static long roundUpToSeconds(long micros) {
     return (micros + Micros.SECOND - 1) / Micros.SECOND;
   }
 

@@ -67,10 +67,11 @@ public final class Outbox {
   /** Saves a note and passes its copy to {@code onSaved}, unless {@code request} is a repeat. */
   public OutboxEntry send(NoteRequest request, Consumer<Copy> onSaved) {
     RequestValidator.requireWithinLimits(request);
+    byte[] content = new NoteContent(request.contentType(), request.body()).encode();
     String key = request.idempotencyKey();
     SentNote earlier = key == null ? null : log.findByIdempotencyKey(key);
     if (earlier != null) {
-      return repeatAnswer(request, earlier);
+      return repeatAnswer(request, content, earlier);
     }
     Member destination = RequestValidator.resolveDestination(request.destination(), membership);
     if (buffer.getOwnCount() >= CopyBuffer.MAX_COPIES) {
@@ -80,7 +81,7 @@ public final class Outbox {
     }
     long nowMicros = kernel.getClock().getAgeMicros();
     OutboundStream stream = loadStream(destination);
-    byte[] content = new NoteContent(request.contentType(), request.body()).encode();
+
     SealedNote note = cipher.seal(stream.createHeader(request, nowMicros), destination, content);
     OutboxEntry entry = log.toEntry(log.append(request, note, content));
     Copy copy = new Copy(note, nowMicros);
@@ -106,15 +107,17 @@ public final class Outbox {
     reportOutcome(readNote(ownCopy), OutboxState.UNDELIVERABLE, reason);
   }
 
-  private OutboxEntry repeatAnswer(NoteRequest request, SentNote earlier) {
+  private OutboxEntry repeatAnswer(NoteRequest request, byte[] content, SentNote earlier) {
     OutboxEntry entry = log.toEntry(earlier.withState(OutboxState.SAVED, null));
     if (!entry.destination().enrolment().deviceId().equals(request.destination())
-        || earlier.bodyDigest() != NoteEvent.computeBodyDigest(request.body())) {
+        || entry.priority() != request.priority()
+        || earlier.header().ttlSeconds() != OutboundStream.roundUpToSeconds(request.ttlMicros())
+        || earlier.contentDigest() != NoteEvent.computeBodyDigest(content)) {
       throw new RequestRejectedException(
           RequestRejectedException.Reason.CONFLICT,
           "Idempotency-Key was used for message "
               + MessageIds.format(entry.messageId())
-              + ", which has another destination or body");
+              + ", which has another destination, body, priority, ttl_s or content_type");
     }
     return entry;
   }

@@ -85,7 +85,7 @@ public final class OutboxLog {
             sealed.hash(),
             header,
             request.body().length,
-            NoteEvent.computeBodyDigest(request.body()),
+            NoteEvent.computeBodyDigest(content),
             kernel.getClock().getReading().wallMillis(),
             kernel.getClock().getAgeMicros(),
             OutboxState.SAVED,
@@ -110,7 +110,7 @@ public final class OutboxLog {
             header.priority(),
             request.ttlMicros(),
             header.priority().getCopyLimit(kernel.getSettings()),
-            note.bodyDigest()));
+            NoteEvent.computeBodyDigest(request.body())));
     return note;
   }
 

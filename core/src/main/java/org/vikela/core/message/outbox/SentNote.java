@@ -15,7 +15,7 @@ record SentNote(
     ReceiptHash hash,
     NoteHeader header,
     int sizeBytes,
-    long bodyDigest,
+    long contentDigest,
     long savedWallMillis,
     long savedMicros,
     OutboxState state,
@@ -42,7 +42,7 @@ record SentNote(
     if (reason != null) {
       row.writeByte(reason.ordinal());
     }
-    header.write(hash.write(row)).writeVarint(sizeBytes).writeLong(bodyDigest);
+    header.write(hash.write(row)).writeVarint(sizeBytes).writeLong(contentDigest);
     return row.writeLong(savedWallMillis).writeVarint(savedMicros).toByteArray();
   }
 
@@ -52,7 +52,7 @@ record SentNote(
         hash,
         header,
         sizeBytes,
-        bodyDigest,
+        contentDigest,
         savedWallMillis,
         savedMicros,
         nextState,

@@ -28,6 +28,9 @@ final class LocalDriver implements HandsetDriver {
   /** How long a caller waits for its helpers, so that its encounter does not queue for a thread. */
   private static final long JOIN_SPIN_NANOS = 1_000_000;
 
+  /** How long a helper waits for the next batch, while most of the threads are free. */
+  private static final long HELPER_SPIN_NANOS = 1_000_000;
+
   private final List<Handset> handsets;
   private final Executor executor;
   private final int threadCount;
@@ -64,7 +67,13 @@ final class LocalDriver implements HandsetDriver {
   }
 
   private void runHelper() {
-    helpSharedBatch();
+    long deadlineNanos = System.nanoTime() + HELPER_SPIN_NANOS;
+    do {
+      if (helpSharedBatch()) {
+        deadlineNanos = System.nanoTime() + HELPER_SPIN_NANOS;
+      }
+      Thread.onSpinWait();
+    } while (helperCount.get() <= threadCount / 2 - 2 && System.nanoTime() - deadlineNanos < 0);
     helperCount.decrementAndGet();
   }
 

@@ -1,5 +1,6 @@
 package org.vikela.core.crowd;
 
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -39,6 +40,10 @@ final class CrowdMode implements Protocol, PartnerPolicy, UnicastGate {
   private final Crowd.Features features;
   private final CrowdDetector detector;
   private final Set<Session> unscheduledDownloads = new LinkedHashSet<>();
+
+  /** The peers that were dialed from outside a crowd, and whose sessions have not opened. */
+  private final Set<Integer> dialedPeers = new HashSet<>();
+
   private final Timers.Timer downloadTimer;
   private @Nullable Participation participation;
 
@@ -83,12 +88,18 @@ final class CrowdMode implements Protocol, PartnerPolicy, UnicastGate {
 
   @Override
   public boolean shouldConnect(Neighbor neighbor, boolean reopening) {
-    return participation == null && !detector.isScanning();
+    if (context.sessions().getLinkCount() == 0) {
+      dialedPeers.clear();
+    }
+    if (isOutsideCrowd()) {
+      dialedPeers.add(neighbor.member().index());
+    }
+    return isOutsideCrowd();
   }
 
   @Override
   public boolean shouldDownload(Session session, FileInterest interest) {
-    if (participation == null && !detector.isScanning()) {
+    if (isOutsideCrowd()) {
       unscheduledDownloads.add(session);
       return true;
     }
@@ -109,6 +120,12 @@ final class CrowdMode implements Protocol, PartnerPolicy, UnicastGate {
   @Override
   public Conversation open(Session session) {
     sendInvitation(session);
+    // Many devices that arrive together dial each other before they have counted their neighbors.
+    if (dialedPeers.remove(session.getPeer().index())
+        && session.isInitiator()
+        && !isOutsideCrowd()) {
+      session.close();
+    }
     return new Conversation() {
       @Override
       public void onMessage(ByteReader message) {
@@ -151,6 +168,10 @@ final class CrowdMode implements Protocol, PartnerPolicy, UnicastGate {
       downloadTimer.scheduleAfter(DOWNLOAD_TIMEOUT_MICROS);
     }
     return joined;
+  }
+
+  private boolean isOutsideCrowd() {
+    return participation == null && !detector.isScanning();
   }
 
   private void leaveCrowd() {

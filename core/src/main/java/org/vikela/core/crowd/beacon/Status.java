@@ -23,7 +23,7 @@ public record Status(
     int backlogSeconds,
     int receiptCount,
     int[] spareJoules) {
-  public static final int MAX_INTERVAL_ROUNDS = 90;
+  public static final int MAX_INTERVAL_ROUNDS = 48;
 
   /** The status of a device that offers nothing. */
   public static final Status MINIMAL =

@@ -1,0 +1,51 @@
+package org.vikela.cli.blackbox;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.vikela.cli.blackbox.judge.Judge;
+import org.vikela.cli.blackbox.judge.Violation;
+import org.vikela.cli.blackbox.log.Event;
+import org.vikela.cli.blackbox.log.EventLog;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** The black-box test for longer runs and several machines; see journal/black-box-faults.md. */
+@Command(name = "black-box", subcommands = CommandLine.HelpCommand.class)
+public final class BlackBoxMain {
+  private BlackBoxMain() {}
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new BlackBoxMain()).execute(arguments));
+  }
+
+  @Command(
+      name = "record",
+      showDefaultValues = true,
+      description = "Run this machine's cluster and clients. Needs -Dvikela.executable=PATH.")
+  void recordRun(
+      @Parameters(paramLabel = "RUN_DIRECTORY") Path directory,
+      @Parameters(paramLabel = "RECORD_FILE") Path recordFile,
+      @Mixin RunPlan plan)
+      throws IOException, InterruptedException {
+    BlackBoxRun.recordRun(plan, directory, recordFile);
+  }
+
+  @Command(name = "judge", description = "Check the records of all machines of a run.")
+  int judgeRecords(@Parameters(paramLabel = "RECORD_FILE", arity = "1..*") List<Path> recordFiles)
+      throws IOException {
+    List<Event> events = new ArrayList<>();
+    for (Path recordFile : recordFiles) {
+      events.addAll(EventLog.readEvents(recordFile));
+    }
+    Judge judge = new Judge(events);
+    List<Violation> violations = judge.findViolations();
+    violations.forEach(System.out::println);
+    judge.computeStatistics().forEach((name, value) -> System.out.println(name + " " + value));
+    System.out.println("violation_count " + violations.size());
+    return violations.isEmpty() ? 0 : 1;
+  }
+}

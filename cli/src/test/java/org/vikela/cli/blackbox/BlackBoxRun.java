@@ -1,0 +1,79 @@
+package org.vikela.cli.blackbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.vikela.cli.blackbox.log.Event;
+import org.vikela.cli.blackbox.log.EventLog;
+import org.vikela.cli.run.ClusterProcess;
+
+/** One machine's part of a run: its cluster, its clients and its process faults. */
+final class BlackBoxRun {
+  private static final String OUTPUT_DIRECTORY = "run";
+  private static final long EXIT_TIMEOUT_SECONDS = 240;
+
+  private BlackBoxRun() {}
+
+  /**
+   * Runs the cluster in {@code directory} to the end of the scenario, and appends to {@code
+   * recordFile}. Repeating the call after a power loss resumes the cluster and the clients.
+   */
+  static void recordRun(RunPlan plan, Path directory, Path recordFile)
+      throws IOException, InterruptedException {
+    FaultScenario scenario = new FaultScenario(plan);
+    scenario.writeFiles(directory.resolve("scenario"));
+    Path clusterFile = directory.resolve(OUTPUT_DIRECTORY).resolve("cluster.json");
+    // After a power loss, the file names processes and ports that no longer exist.
+    Files.deleteIfExists(clusterFile);
+    long launchMillis = System.currentTimeMillis();
+    try (EventLog log = new EventLog(recordFile);
+        ClusterProcess cluster =
+            new ClusterProcess(directory, plan.formatReplayCommand(OUTPUT_DIRECTORY));
+        TaskGroup tasks = new TaskGroup()) {
+      List<Event> earlierEvents = EventLog.readEvents(recordFile);
+      cluster.awaitClusterFile();
+      long startMillis =
+          plan.startEpochSeconds == null
+              ? System.currentTimeMillis()
+              : TimeUnit.SECONDS.toMillis(plan.startEpochSeconds);
+      RecordingClient client = new RecordingClient(clusterFile, log);
+      LoadContext context =
+          new LoadContext(
+              plan, client, log, tasks, scenario.listDevices(), earlierEvents, startMillis);
+      Process launcher = cluster.getProcess();
+      startClients(context, launchMillis);
+      tasks.startTask(new FaultInjector(context, launcher.toHandle())::injectFaults);
+      long timeoutSeconds = plan.loadSeconds + plan.recoverySeconds + EXIT_TIMEOUT_SECONDS;
+      assertThat(launcher.waitFor(timeoutSeconds, TimeUnit.SECONDS))
+          .as(() -> "the launcher exits within " + timeoutSeconds + " s:\n" + cluster.readLog())
+          .isTrue();
+      log.appendEvent(new Event.RunEnded(launcher.exitValue(), cluster.readLog()));
+    }
+  }
+
+  private static void startClients(LoadContext context, long launchMillis) {
+    RunPlan plan = context.plan();
+    Event started =
+        new Event.RunStarted(
+            plan.speed,
+            plan.urgentCopyLimit,
+            plan.routineCopyLimit,
+            context.devices(),
+            context.getLoadEndMillis());
+    context.log().appendEvent(started);
+    for (String device : context.listLocalDevices()) {
+      if (plan.replaced && context.earlierEvents().isEmpty()) {
+        context.log().appendEvent(new Event.DiskReplaced(device, launchMillis));
+      }
+      context.tasks().startTask(new DevicePoller(context, device)::pollDevice);
+    }
+    FileLoad files = new FileLoad(context);
+    context.tasks().startTask(new NoteLoad(context)::sendNotes);
+    context.tasks().startTask(files::publishTitles);
+    context.tasks().startTask(files::requestAndFetchTitles);
+  }
+}

@@ -1,0 +1,134 @@
+package org.vikela.cli.blackbox;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.vikela.cli.blackbox.log.Event;
+
+/** Reads one device's inbox, outbox and catalog, one call at a time, until it is interrupted. */
+final class DevicePoller {
+  private static final int POLL_MILLIS = 500;
+
+  /** The inbox is read from its start after this many polls, and after every failed call. */
+  private static final int FULL_READ_PERIOD = 60;
+
+  /** Omits the entries that equal those of the previous listing, unless one has disappeared. */
+  private static final class DeltaEncoder<T> {
+    private @Nullable Map<String, T> previous;
+
+    Event encodeListing(
+        Map<String, T> current, BiFunction<Boolean, Map<String, T>, Event> factory) {
+      boolean full = previous == null || !current.keySet().containsAll(previous.keySet());
+      Map<String, T> entries = new HashMap<>(current);
+      if (!full) {
+        previous.forEach(entries::remove);
+      }
+      previous = current;
+      return factory.apply(full, entries);
+    }
+  }
+
+  private interface ReplyParser {
+    Event parseReply(Event.Call call, JsonNode json) throws IOException;
+  }
+
+  private final LoadContext context;
+  private final String device;
+  private final DeltaEncoder<Event.OutboxEntry> outbox = new DeltaEncoder<>();
+  private final DeltaEncoder<Event.CatalogEntry> catalog = new DeltaEncoder<>();
+  private long afterIndex;
+
+  DevicePoller(LoadContext context, String device) {
+    this.context = context;
+    this.device = device;
+  }
+
+  void pollDevice() throws IOException, InterruptedException {
+    for (int pollCount = 0; ; pollCount++) {
+      if (pollCount % FULL_READ_PERIOD == 0) {
+        afterIndex = 0;
+      }
+      recordListing("/v1/inbox?after=" + afterIndex, this::parseInbox);
+      recordListing("/v1/messages", this::parseOutbox);
+      recordListing("/v1/files", this::parseCatalog);
+      Thread.sleep(POLL_MILLIS);
+    }
+  }
+
+  private void recordListing(String path, ReplyParser parser)
+      throws IOException, InterruptedException {
+    RecordingClient.Reply reply =
+        context.client().sendRequest(device, path, RecordingClient.createRequest());
+    if (reply.isSuccess()) {
+      context.log().appendEvent(parser.parseReply(reply.call(), reply.parseJson()));
+    } else {
+      afterIndex = 0;
+    }
+  }
+
+  private Event parseInbox(Event.Call call, JsonNode json) throws IOException {
+    List<Event.InboxEntry> entries = new ArrayList<>();
+    for (JsonNode entry : json.required("entries")) {
+      boolean gap = entry.required("kind").asText().equals("gap");
+      entries.add(
+          new Event.InboxEntry(
+              entry.required("index").asLong(),
+              gap,
+              entry.required("sender").asText(),
+              entry.required("incarnation").asLong(),
+              entry.required("sequence").asLong(),
+              entry.required(gap ? "last_sequence" : "sequence").asLong(),
+              gap ? "" : entry.required("message_id").asText(),
+              gap ? "" : Payloads.computeSha256(entry.required("body_base64").binaryValue()),
+              Instant.parse(entry.required("received_at").asText()).toEpochMilli()));
+    }
+    long incarnation = json.required("device_incarnation").asLong();
+    long lastIndex = json.required("last_index").asLong();
+    Event read = new Event.InboxRead(call, incarnation, afterIndex, lastIndex, entries);
+    afterIndex = lastIndex;
+    return read;
+  }
+
+  private Event parseOutbox(Event.Call call, JsonNode json) {
+    Map<String, Event.OutboxEntry> current =
+        indexEntries(
+            json.required("messages"),
+            "message_id",
+            entry ->
+                new Event.OutboxEntry(
+                    entry.required("state").asText(),
+                    entry.path("reason").asText(),
+                    Instant.parse(entry.required("saved_at").asText()).toEpochMilli()));
+    return outbox.encodeListing(
+        current, (full, entries) -> new Event.OutboxRead(call, full, entries));
+  }
+
+  private Event parseCatalog(Event.Call call, JsonNode json) {
+    Map<String, Event.CatalogEntry> current =
+        indexEntries(
+            json.required("files"),
+            "sha256",
+            entry ->
+                new Event.CatalogEntry(
+                    entry.required("file_state").asText(),
+                    entry.required("request_state").asText()));
+    return catalog.encodeListing(
+        current, (full, entries) -> new Event.CatalogRead(call, full, entries));
+  }
+
+  /** Throws, which fails the run, if {@code array} repeats a value of {@code keyField}. */
+  private static <T> Map<String, T> indexEntries(
+      JsonNode array, String keyField, Function<JsonNode, T> parser) {
+    return array
+        .valueStream()
+        .collect(Collectors.toMap(entry -> entry.required(keyField).asText(), parser));
+  }
+}

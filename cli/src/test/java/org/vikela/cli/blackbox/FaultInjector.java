@@ -1,0 +1,160 @@
+package org.vikela.cli.blackbox;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import org.vikela.cli.blackbox.log.Event;
+import org.vikela.cli.run.ClusterProcess;
+
+/** Kills, pauses and freezes processes. It signals only {@code launcher} and its children. */
+final class FaultInjector {
+  private static final int TICK_MILLIS = 20;
+
+  /** Twice the failure timeout of a paced run, so that about half of the pauses exceed it. */
+  private static final int MAX_PAUSE_MILLIS = 6_000;
+
+  /** Time for a system call that was in progress at SIGSTOP to return. */
+  private static final int STOP_DELAY_MILLIS = 200;
+
+  /** Long enough for the freezes of several machines to overlap. */
+  private static final int MIN_FREEZE_MILLIS = 1_500;
+
+  enum Kind {
+    KILL_DEVICE("KILL", "devices"),
+    STOP_REPLAYER("STOP", "replayers"),
+    STOP_DEVICE("STOP", "devices"),
+    KILL_REPLAYER("KILL", "replayers");
+
+    private final String signal;
+    private final String clusterField;
+
+    Kind(String signal, String clusterField) {
+      this.signal = signal;
+      this.clusterField = clusterField;
+    }
+  }
+
+  private static final List<Kind> CYCLE =
+      List.of(
+          Kind.KILL_DEVICE,
+          Kind.STOP_REPLAYER,
+          Kind.KILL_DEVICE,
+          Kind.STOP_DEVICE,
+          Kind.KILL_REPLAYER,
+          Kind.KILL_DEVICE);
+
+  private final LoadContext context;
+  private final ProcessHandle launcher;
+  private final Random random;
+  private final Map<ProcessHandle, Long> resumeMillisByProcess = new HashMap<>();
+  private int faultCount;
+
+  FaultInjector(LoadContext context, ProcessHandle launcher) {
+    this.context = context;
+    this.launcher = launcher;
+    random = context.createRandom("faults");
+  }
+
+  /** Returns at the end of the load, with no process stopped. */
+  void injectFaults() throws IOException, InterruptedException {
+    LoadContext.sleepUntil(context.startMillis());
+    long faultMillis = drawFaultMillis();
+    long snapshotMillis = findSnapshotMillis();
+    try {
+      while (context.isLoadRunning()) {
+        long nowMillis = System.currentTimeMillis();
+        if (nowMillis >= snapshotMillis) {
+          takeSnapshot();
+          snapshotMillis = findSnapshotMillis();
+        } else if (nowMillis >= faultMillis && injectFault(CYCLE.get(faultCount % CYCLE.size()))) {
+          faultCount++;
+          faultMillis = drawFaultMillis();
+        }
+        resumeProcesses(System.currentTimeMillis());
+        Thread.sleep(TICK_MILLIS);
+      }
+    } finally {
+      resumeProcesses(Long.MAX_VALUE);
+    }
+  }
+
+  private long drawFaultMillis() {
+    int interval = context.plan().faultIntervalMillis;
+    return interval == 0
+        ? Long.MAX_VALUE
+        : System.currentTimeMillis() + random.nextInt(2 * interval);
+  }
+
+  /** Returns the next multiple of the interval since the start, which all machines agree on. */
+  private long findSnapshotMillis() {
+    int interval = context.plan().snapshotIntervalMillis;
+    long nowMillis = System.currentTimeMillis();
+    return interval == 0
+        ? Long.MAX_VALUE
+        : nowMillis + interval - (nowMillis - context.startMillis()) % interval;
+  }
+
+  /** Returns false if the drawn process has already ended. */
+  private boolean injectFault(Kind kind) throws IOException {
+    List<JsonNode> pids =
+        context.client().reloadClusterFile().required(kind.clusterField).findValues("pid");
+    long pid = pids.get(random.nextInt(pids.size())).asLong();
+    Optional<ProcessHandle> process =
+        launcher.children().filter(child -> child.pid() == pid).findAny();
+    if (process.isEmpty()) {
+      return false;
+    }
+    long nowMillis = System.currentTimeMillis();
+    sendSignal(kind.signal, process.get());
+    if (kind.signal.equals("STOP")) {
+      resumeMillisByProcess.put(process.get(), nowMillis + random.nextInt(MAX_PAUSE_MILLIS));
+    }
+    context.log().appendEvent(new Event.FaultInjected(nowMillis, kind.name(), pid));
+    return true;
+  }
+
+  /** Stops the launcher first, so that it cannot start a process that the freeze would miss. */
+  private void takeSnapshot() throws IOException, InterruptedException {
+    freezeProcess(launcher);
+    for (ProcessHandle child : launcher.children().toList()) {
+      freezeProcess(child);
+    }
+    Thread.sleep(STOP_DELAY_MILLIS);
+    long startMillis = System.currentTimeMillis();
+    Map<String, Event.Flash> flash =
+        FlashInspector.inspectDevices(context.client().reloadClusterFile());
+    LoadContext.sleepUntil(startMillis + MIN_FREEZE_MILLIS);
+    context.log().appendEvent(new Event.Snapshot(startMillis, System.currentTimeMillis(), flash));
+  }
+
+  private void freezeProcess(ProcessHandle process) throws IOException {
+    resumeMillisByProcess.putIfAbsent(process, 0L);
+    sendSignal("STOP", process);
+  }
+
+  private void resumeProcesses(long nowMillis) throws IOException {
+    for (ProcessHandle process : List.copyOf(resumeMillisByProcess.keySet())) {
+      if (resumeMillisByProcess.get(process) <= nowMillis) {
+        resumeMillisByProcess.remove(process);
+        sendSignal("CONT", process);
+      }
+    }
+  }
+
+  private static void sendSignal(String signal, ProcessHandle process) throws IOException {
+    try {
+      if (process.isAlive()) {
+        ClusterProcess.sendSignal(signal, process.pid());
+      }
+    } catch (AssertionError e) {
+      // A killed process can be reaped between the check and the signal.
+      if (process.isAlive()) {
+        throw e;
+      }
+    }
+  }
+}

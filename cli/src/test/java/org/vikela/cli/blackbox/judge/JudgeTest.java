@@ -1,0 +1,208 @@
+package org.vikela.cli.blackbox.judge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.vikela.cli.blackbox.judge.SampleRecord.createCall;
+import static org.vikela.cli.blackbox.judge.SampleRecord.createCarrierFlash;
+import static org.vikela.cli.blackbox.judge.SampleRecord.createGap;
+import static org.vikela.cli.blackbox.judge.SampleRecord.createMessage;
+import static org.vikela.cli.blackbox.judge.SampleRecord.createSenderFlash;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.vikela.cli.blackbox.log.Event;
+import org.vikela.cli.blackbox.log.Event.InboxEntry;
+import org.vikela.cli.blackbox.log.EventLog;
+
+/** Every rule is reported, and no other, for records that break only that rule. */
+class JudgeTest {
+  private static final String EXPIRED = "expired_unconfirmed";
+  private static final InboxEntry FIRST = createMessage(1, 1);
+  private static final InboxEntry GAP = createGap(2, 2, 15);
+  private static final InboxEntry THIRD = createMessage(3, 3);
+
+  @ParameterizedTest
+  @EnumSource(Rule.class)
+  void reportsBrokenRecords(Rule rule) {
+    assertThat(listCorruptions(rule))
+        .isNotEmpty()
+        .allSatisfy(corruption -> assertThat(findBrokenRules(corruption)).containsOnly(rule));
+  }
+
+  @Test
+  void acceptsCorrectRecords() {
+    List<Consumer<SampleRecord>> variations =
+        List.of(
+            sample -> {},
+            // A late receipt.
+            sample -> sample.setSend(1, 1, 2, true).setOutbox(6, EXPIRED, "saved", "saved"),
+            // A note whose answer was lost.
+            sample ->
+                sample
+                    .setSend(4, 4, 99, false)
+                    .setInbox(30, 0, FIRST, GAP, THIRD, createMessage(4, 4)),
+            // Machines that were frozen at different times can both list one token.
+            sample -> sample.setSnapshot(7, Map.of("c", createCarrierFlash(2))),
+            // A listing with no changes.
+            sample -> sample.addEvent(new Event.OutboxRead(createCall("a", 30), false, Map.of())),
+            sample ->
+                sample.setTitleTtl(9).setCatalog("a", 20, "expired", "none").setContent(409, ""),
+            sample ->
+                sample
+                    .replaceDisk("b", 8)
+                    .setInbox(20, 1)
+                    .setOutbox(20, "delivered", EXPIRED, "undeliverable"));
+    assertThat(variations)
+        .allSatisfy(variation -> assertThat(findBrokenRules(variation)).isEmpty());
+  }
+
+  @Test
+  void readsLogThatWasResumedAfterTornLine(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("record.jsonl");
+    List<Event> events = new SampleRecord().listEvents();
+    for (Event event : events) {
+      try (EventLog log = new EventLog(file)) {
+        log.appendEvent(event);
+      }
+      Files.writeString(file, "{\"type\":\"Note", StandardOpenOption.APPEND);
+    }
+    assertThat(EventLog.readEvents(file)).isEqualTo(events);
+  }
+
+  private static List<Rule> findBrokenRules(Consumer<SampleRecord> change) {
+    SampleRecord sample = new SampleRecord();
+    change.accept(sample);
+    return new Judge(sample.listEvents()).findViolations().stream().map(Violation::rule).toList();
+  }
+
+  private static List<Consumer<SampleRecord>> listCorruptions(Rule rule) {
+    return switch (rule) {
+      case SAVED_NOTE_LOST ->
+          List.of(
+              sample -> sample.setOutbox(6, "saved", "saved"),
+              sample -> sample.setOutbox(30, "delivered"),
+              sample -> sample.setSnapshot(5, Map.of("a", createCarrierFlash(1))));
+      case SAVED_FILE_LOST ->
+          List.of(
+              sample -> sample.setCatalog("a", 30, "partial", "none"),
+              sample ->
+                  sample
+                      .setSnapshot(5, Map.of("a", createSenderFlash(false)))
+                      .setSnapshot(5, Map.of("c", createCarrierFlash(1))));
+      case SAVED_REQUEST_LOST -> List.of(sample -> sample.setCatalog("b", 20, "complete", "none"));
+      case IDEMPOTENCY_BROKEN ->
+          List.of(
+              sample ->
+                  sample.addEvent(new Event.NoteSaved(createCall("a", 9), "key1", "id4", 0, 4)));
+      case COPY_LIMIT_EXCEEDED ->
+          List.of(
+              sample -> sample.setSnapshot(5, Map.of("c", createCarrierFlash(2))),
+              sample ->
+                  sample.setSnapshot(
+                      5, Map.of("c", createCarrierFlash(0), "d", createCarrierFlash(0))));
+      case LAST_COPY_DROPPED ->
+          List.of(sample -> sample.setSnapshot(5, Map.of("a", createSenderFlash(false))));
+      case WRONG_FILE_CONTENT ->
+          List.of(
+              sample -> sample.setContent(200, "truncated"),
+              sample -> sample.setContent(206, "altered"),
+              sample -> sample.setReturnedHash("other"));
+      case RECEIVED_FILE_LOST ->
+          List.of(
+              sample -> sample.setContent(409, ""),
+              sample -> sample.setCatalog("b", 30, "partial", "complete"));
+      default -> listInboxCorruptions(rule);
+    };
+  }
+
+  private static List<Consumer<SampleRecord>> listInboxCorruptions(Rule rule) {
+    InboxEntry fourth = createMessage(4, 4);
+    InboxEntry wrongId = new InboxEntry(3, false, "a", 0, 3, 3, "other", "body3", 0);
+    return switch (rule) {
+      case REFUSED_NOTE_SHOWN ->
+          List.of(
+              sample ->
+                  sample
+                      .setSend(4, 4, 99, false)
+                      .addEvent(new Event.NoteRefused("key4"))
+                      .setInbox(30, 0, FIRST, GAP, THIRD, fourth));
+      case WRONG_INCARNATION ->
+          List.of(
+              sample -> sample.setInbox(30, 1, FIRST, GAP, THIRD),
+              sample -> sample.replaceDisk("b", 25).setInbox(30, 0));
+      case NOTE_SHOWN_TWICE ->
+          List.of(sample -> sample.replaceDisk("b", 25).setInbox(30, 1, FIRST));
+      case WRONG_NOTE_SHOWN ->
+          List.of(
+              sample -> sample.setInbox(30, 0, FIRST, GAP, THIRD, fourth),
+              sample -> sample.setInbox(20, 0, FIRST, GAP, wrongId));
+      case INBOX_NOT_APPEND_ONLY ->
+          List.of(
+              sample ->
+                  sample
+                      .setSend(4, 4, 99, false)
+                      .setInbox(30, 0, FIRST, GAP, THIRD, fourth)
+                      .setInbox(31, 0, FIRST, GAP, THIRD),
+              sample -> sample.setInbox(30, 0, FIRST, createMessage(2, 2), THIRD),
+              sample -> sample.setInbox(20, 0, FIRST, GAP, createMessage(4, 3)));
+      case OUT_OF_ORDER ->
+          List.of(
+              sample -> sample.setInbox(20, 0, FIRST, createMessage(2, 3)),
+              sample -> sample.setInbox(20, 0, createMessage(1, 3), GAP, createMessage(3, 1)),
+              sample -> sample.setSend(1, 4, 99, true));
+      case EARLY_GAP ->
+          List.of(
+              sample -> sample.setInbox(6, 0, FIRST, GAP),
+              sample -> sample.setInbox(20, 0, FIRST, createGap(2, 2, 10), THIRD));
+      default -> listReportCorruptions(rule);
+    };
+  }
+
+  private static List<Consumer<SampleRecord>> listReportCorruptions(Rule rule) {
+    return switch (rule) {
+      case FALSE_DELIVERY_REPORT ->
+          List.of(
+              sample -> sample.setOutbox(20, "delivered", "delivered", "delivered"),
+              sample -> sample.setOutbox(6, "delivered", "saved", "saved").moveFirstInboxRead(7));
+      case FALSE_UNDELIVERABLE_REPORT ->
+          List.of(
+              sample -> sample.setOutbox(20, "delivered", "undeliverable", "delivered"),
+              sample -> sample.setCatalog("b", 20, "available", "undeliverable"));
+      case EARLY_EXPIRY ->
+          List.of(
+              sample -> sample.setOutbox(6, "saved", EXPIRED, "saved"),
+              sample -> sample.setTitleTtl(21).setCatalog("a", 20, "expired", "none"),
+              sample -> sample.setCatalog("b", 20, "available", "expired"));
+      case OUTCOME_CHANGED ->
+          List.of(
+              sample ->
+                  sample
+                      .setOutbox(30, "saved", EXPIRED, "delivered")
+                      .setOutbox(31, "delivered", EXPIRED, "delivered"),
+              sample -> sample.setRequestTtl(5).setCatalog("b", 30, "complete", "expired"));
+      case UNEXPECTED_STATUS ->
+          List.of(
+              sample ->
+                  sample.addEvent(
+                      new Event.CallFailed(createCall("a", 9), "POST /v1/messages", 500, "")));
+      case DEVICE_UNRESPONSIVE ->
+          List.of(
+              sample -> sample.setDevices("a", "b", "c"), sample -> sample.setSend(4, 4, 99, true));
+      case NOTE_UNRESOLVED ->
+          List.of(sample -> sample.setOutbox(20, "delivered", "saved", "delivered"));
+      case FILE_UNRESOLVED ->
+          List.of(
+              sample -> sample.setCatalog("b", 20, "partial", "open"),
+              sample -> sample.setTitleTtl(9));
+      default -> List.of();
+    };
+  }
+}

@@ -1,0 +1,68 @@
+package org.vikela.cli.blackbox.judge;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.vikela.cli.blackbox.judge.ClientRecord.Disk;
+import org.vikela.cli.blackbox.log.Event;
+import org.vikela.cli.blackbox.log.Event.InboxEntry;
+import org.vikela.cli.blackbox.log.Event.InboxRead;
+import org.vikela.cli.blackbox.log.Event.NoteSaved;
+import org.vikela.cli.blackbox.log.Event.NoteSent;
+
+/** Joins sends, answers and inbox entries. Bodies are unique, so their hash identifies a note. */
+final class NoteIndex {
+  /** A note with the earliest answer that confirmed it. */
+  record SavedNote(NoteSent sent, NoteSaved saved) {}
+
+  /** An inbox entry with the first call that returned it. */
+  record ShownEntry(Event.Call call, InboxEntry entry) {}
+
+  final Map<String, NoteSent> sentByBody = new HashMap<>();
+  final Map<String, SavedNote> savedByBody = new LinkedHashMap<>();
+  final Map<String, List<ShownEntry>> shownByBody = new HashMap<>();
+  final Map<Disk, NavigableMap<Long, ShownEntry>> inboxByDisk = new HashMap<>();
+  final Map<Disk, List<InboxRead>> readsByDisk;
+  final Map<String, List<NoteSaved>> answersByKey;
+  final Timelines<Event.OutboxEntry> outboxes;
+
+  NoteIndex(ClientRecord record) {
+    outboxes = new Timelines<>(record, Event.OutboxRead.class);
+    answersByKey = record.groupEvents(NoteSaved.class, NoteSaved::key);
+    for (NoteSent sent : record.selectEvents(NoteSent.class)) {
+      sentByBody.put(sent.bodySha256(), sent);
+      answersByKey.getOrDefault(sent.key(), List.of()).stream()
+          .min(Comparator.comparingLong(saved -> saved.call().endMillis()))
+          .ifPresent(saved -> savedByBody.put(sent.bodySha256(), new SavedNote(sent, saved)));
+    }
+    readsByDisk = record.groupEvents(InboxRead.class, read -> record.findDisk(read.call()));
+    readsByDisk.forEach(this::indexInbox);
+  }
+
+  List<ShownEntry> listShownEntries(NoteSent note) {
+    return shownByBody.getOrDefault(note.bodySha256(), List.of());
+  }
+
+  Optional<Event.OutboxEntry> findFinalEntry(SavedNote note) {
+    return outboxes.findFinalValue(note.saved().call(), note.saved().messageId());
+  }
+
+  private void indexInbox(Disk disk, List<InboxRead> reads) {
+    NavigableMap<Long, ShownEntry> inbox = new TreeMap<>();
+    for (InboxRead read : reads) {
+      for (InboxEntry entry : read.entries()) {
+        ShownEntry shown = new ShownEntry(read.call(), entry);
+        if (inbox.putIfAbsent(entry.index(), shown) == null && !entry.gap()) {
+          shownByBody.computeIfAbsent(entry.bodySha256(), body -> new ArrayList<>()).add(shown);
+        }
+      }
+    }
+    inboxByDisk.put(disk, inbox);
+  }
+}

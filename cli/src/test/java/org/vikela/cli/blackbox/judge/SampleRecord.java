@@ -1,0 +1,153 @@
+package org.vikela.cli.blackbox.judge;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.vikela.cli.blackbox.log.Event;
+import org.vikela.cli.blackbox.log.Event.Call;
+import org.vikela.cli.blackbox.log.Event.CatalogEntry;
+import org.vikela.cli.blackbox.log.Event.Flash;
+import org.vikela.cli.blackbox.log.Event.InboxEntry;
+import org.vikela.cli.blackbox.log.Event.OutboxEntry;
+
+/**
+ * A correct record at speed 1 whose events a test can replace. Device a sends notes 1 to 3 to b and
+ * publishes a title, which b requests. Note 2 expires after 10 s, and the rest arrive. Times are in
+ * seconds: everything is sent by 4, inspected at 5, and read at 6 and at 20.
+ */
+final class SampleRecord {
+  private static final long LONG_TTL_SECONDS = 1_000;
+  private static final String TITLE = "title";
+
+  private final Map<String, Event> eventsByName = new LinkedHashMap<>();
+
+  SampleRecord() {
+    setDevices("a", "b");
+    for (int number = 1; number <= 3; number++) {
+      setSend(number, number, number == 2 ? 10 : LONG_TTL_SECONDS, true);
+      addEvent(
+          new Event.NoteSaved(createCall("a", number), "key" + number, "id" + number, 0, number));
+    }
+    setTitleTtl(0).setRequestTtl(LONG_TTL_SECONDS).setReturnedHash(TITLE);
+    setSnapshot(5, Map.of("a", createSenderFlash(true)));
+    setInbox(6, 0).setInbox(20, 0, createMessage(1, 1), createGap(2, 2, 15), createMessage(3, 3));
+    addEvent(new Event.InboxRead(createCall("a", 20), 0, 0, 0, List.of()));
+    setOutbox(6, "saved", "saved", "saved");
+    setOutbox(20, "delivered", "expired_unconfirmed", "delivered");
+    addEvent(new Event.OutboxRead(createCall("b", 20), true, Map.of()));
+    setCatalog("a", 20, "saved", "none").setCatalog("b", 20, "complete", "complete");
+    setContent(200, TITLE);
+  }
+
+  static Call createCall(String device, long seconds) {
+    return new Call(device, toMillis(seconds), toMillis(seconds) + 1);
+  }
+
+  static InboxEntry createMessage(int index, int number) {
+    return new InboxEntry(index, false, "a", 0, number, number, "id" + number, "body" + number, 0);
+  }
+
+  static InboxEntry createGap(int index, int number, int deviceClockSeconds) {
+    return new InboxEntry(
+        index, true, "a", 0, number, number, "", "", toMillis(deviceClockSeconds));
+  }
+
+  static Flash createSenderFlash(boolean hasTitle) {
+    return new Flash(Map.of("id1", 1, "id2", 1, "id3", 1), hasTitle ? Set.of(TITLE) : Set.of());
+  }
+
+  static Flash createCarrierFlash(int tokenCount) {
+    return new Flash(Map.of("id1", tokenCount), Set.of(TITLE));
+  }
+
+  List<Event> listEvents() {
+    return List.copyOf(eventsByName.values());
+  }
+
+  SampleRecord addEvent(Event event) {
+    return setEvent(event.toString(), event);
+  }
+
+  SampleRecord setDevices(String... devices) {
+    return setEvent("start", new Event.RunStarted(1, 5, 2, List.of(devices), toMillis(10)));
+  }
+
+  SampleRecord setSend(int number, int seconds, long ttlSeconds, boolean retried) {
+    String key = "key" + number;
+    return setEvent(
+        key,
+        new Event.NoteSent(
+            key, toMillis(seconds), "a", "b", false, ttlSeconds, 1, "body" + number, retried));
+  }
+
+  SampleRecord setInbox(int seconds, int incarnation, InboxEntry... entries) {
+    Call call = createCall("b", seconds);
+    return setEvent(
+        "inbox" + call,
+        new Event.InboxRead(call, incarnation, 0, entries.length, List.of(entries)));
+  }
+
+  SampleRecord moveFirstInboxRead(int seconds) {
+    Event read = new Event.InboxRead(createCall("b", seconds), 0, 0, 0, List.of());
+    return setEvent("inbox" + createCall("b", 6), read);
+  }
+
+  SampleRecord setOutbox(int seconds, String... states) {
+    Map<String, OutboxEntry> entries = new HashMap<>();
+    for (int number = 1; number <= states.length; number++) {
+      String state = states[number - 1];
+      String reason = state.equals("undeliverable") ? "destination_reset" : "";
+      entries.put("id" + number, new OutboxEntry(state, reason, toMillis(number)));
+    }
+    Call call = createCall("a", seconds);
+    return setEvent("outbox" + call, new Event.OutboxRead(call, true, entries));
+  }
+
+  SampleRecord setTitleTtl(long ttlSeconds) {
+    return setEvent("publish", new Event.FileSent(TITLE, 0, ttlSeconds));
+  }
+
+  SampleRecord setReturnedHash(String sha256) {
+    return setEvent("published", new Event.FileSaved(createCall("a", 1), TITLE, sha256));
+  }
+
+  SampleRecord setRequestTtl(long ttlSeconds) {
+    Event.RequestSent sent = new Event.RequestSent("b", TITLE, 0, ttlSeconds);
+    return setEvent("request", new Event.RequestSaved(createCall("b", 1), sent));
+  }
+
+  SampleRecord setCatalog(String device, int seconds, String fileState, String requestState) {
+    Call call = createCall(device, seconds);
+    CatalogEntry entry = new CatalogEntry(fileState, requestState);
+    return setEvent("catalog" + call, new Event.CatalogRead(call, true, Map.of(TITLE, entry)));
+  }
+
+  SampleRecord setContent(int status, String receivedSha256) {
+    return setEvent(
+        "content",
+        new Event.ContentRead(createCall("b", 21), TITLE, status, TITLE, receivedSha256));
+  }
+
+  /** Sets one machine's snapshot, which lasts half a second. */
+  SampleRecord setSnapshot(int seconds, Map<String, Flash> flashByDevice) {
+    return setEvent(
+        "snapshot" + flashByDevice.keySet(),
+        new Event.Snapshot(toMillis(seconds), toMillis(seconds) + 500, flashByDevice));
+  }
+
+  SampleRecord replaceDisk(String device, int seconds) {
+    return addEvent(new Event.DiskReplaced(device, toMillis(seconds)));
+  }
+
+  private SampleRecord setEvent(String name, Event event) {
+    eventsByName.put(name, event);
+    return this;
+  }
+
+  private static long toMillis(long seconds) {
+    return TimeUnit.SECONDS.toMillis(seconds);
+  }
+}

@@ -1,0 +1,5 @@
+/** Checks a client record against the promises. It uses no class of the product. */
+@NullMarked
+package org.vikela.cli.blackbox.judge;
+
+import org.jspecify.annotations.NullMarked;

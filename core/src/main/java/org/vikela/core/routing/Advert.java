@@ -9,7 +9,7 @@ import org.vikela.core.wire.ByteWriter;
 /**
  * What a device tells a peer about its reach.
  *
- * @param contactsPerDay how many sessions a day the device has outside crowds
+ * @param contactsPerDay meetings a day outside crowds, weighted towards the next few hours
  * @param keys the targets, in increasing order
  * @param costs the cost of each target, averaged over the day
  * @param forecasts the next 24 hours of the targets that most notes are for

@@ -59,7 +59,7 @@ final class AdvertBuilder {
       keys[index] = entry.getKey();
       encodedCosts[index++] = entry.getValue().byteValue();
     }
-    return new Advert(table.getContactsPerDay(), keys, encodedCosts, Collections.emptyList());
+    return new Advert(table.getContactsPerDay(0), keys, encodedCosts, Collections.emptyList());
   }
 
   /** Returns {@code summary} with forecasts for the first of {@code demandedKeys} that it has. */
@@ -74,7 +74,8 @@ final class AdvertBuilder {
         forecasts.add(forecast);
       }
     }
-    return new Advert(summary.contactsPerDay(), summary.keys(), summary.costs(), forecasts);
+    return new Advert(
+        table.getContactsPerDay(hourOfDay), summary.keys(), summary.costs(), forecasts);
   }
 
   /** Returns the part of another village's {@code advert} that means the same here. */

@@ -56,6 +56,7 @@ final class ReachRouter implements Router {
       }
       return new ReachRoute(
           routeContext,
+          new CarrierScorer(kernel, radioPlan.isOverridden()),
           new AdvertisedReach(membership, membership.getSelf(), ownAdvert),
           new AdvertisedReach(membership, peer, peerAdvert));
     };
@@ -73,7 +74,10 @@ final class ReachRouter implements Router {
   public IntUnaryOperator getReachCosts() {
     Advert advert = createAdvert(kernel.getClock().getHabitMicros());
     AdvertisedReach reach = new AdvertisedReach(membership, membership.getSelf(), advert);
-    return destination -> reach.computeCost(reach.chooseKey(destination));
+    return destination -> {
+      AdvertisedReach.Route route = reach.findRoute(destination);
+      return route.cost() + (route.resident() ? 0 : CarrierScorer.CROWD_OUTSIDER_COST);
+    };
   }
 
   private Advert createAdvert(long nowMicros) {

@@ -16,14 +16,13 @@ final class ReachSolver {
 
   private static final float MIN_MEETING_PROBABILITY = 0.001f;
   private static final float MAX_MEETING_PROBABILITY = 0.95f;
-  private static final float PRIOR_CONTACTS_PER_DAY = 3;
 
   /** The days solved; the last one starts from nearly the right boundary values. */
   private static final int SOLVED_DAY_COUNT = 3;
 
   private final int[] keys;
   private final List<Carrier> carriers = new ArrayList<>();
-  private final float contactsPerDay;
+  private final ContactRate contactRate;
 
   ReachSolver(Collection<PeerHabit> habits, long nowMicros) {
     int[] union = {};
@@ -32,15 +31,15 @@ final class ReachSolver {
     }
     keys = union;
     float observedDays = MeetingHistory.computeObservedDays(nowMicros);
-    float totalWeight = 0;
+
     for (PeerHabit habit : habits) {
       float weight = habit.getWeight(nowMicros);
-      totalWeight += weight;
+
       float repeatWeight =
           Math.max(weight - CHANCE_MEETING_WEIGHT, weight * (1 - CHANCE_MEETING_WEIGHT));
       carriers.add(new Carrier(habit, repeatWeight / observedDays, keys));
     }
-    contactsPerDay = (totalWeight + PRIOR_CONTACTS_PER_DAY) / (observedDays + 1);
+    contactRate = new ContactRate(habits, nowMicros);
   }
 
   ReachTable solve(double discountHours, boolean timeOfDay) {
@@ -57,7 +56,7 @@ final class ReachSolver {
       }
       System.arraycopy(reach, 0, reachByHour[hour], 0, reach.length);
     }
-    return new ReachTable(keys, reachByHour, contactsPerDay);
+    return new ReachTable(keys, reachByHour, contactRate);
   }
 
   private static int[] mergeKeys(int[] first, int[] second) {

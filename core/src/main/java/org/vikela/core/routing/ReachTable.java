@@ -10,12 +10,12 @@ final class ReachTable {
   private final int[] keys;
   private final float[][] reachByHour;
   private final float[] means;
-  private final float contactsPerDay;
+  private final ContactRate contactRate;
 
-  ReachTable(int[] keys, float[][] reachByHour, float contactsPerDay) {
+  ReachTable(int[] keys, float[][] reachByHour, ContactRate contactRate) {
     this.keys = keys;
     this.reachByHour = reachByHour;
-    this.contactsPerDay = contactsPerDay;
+    this.contactRate = contactRate;
     means = new float[keys.length];
     for (float[] row : reachByHour) {
       for (int index = 0; index < means.length; index++) {
@@ -24,8 +24,8 @@ final class ReachTable {
     }
   }
 
-  float getContactsPerDay() {
-    return contactsPerDay;
+  float getContactsPerDay(float hourOfDay) {
+    return contactRate.estimateContactsPerDay(hourOfDay);
   }
 
   /** Returns the daily mean cost of every target that can be reached, by key. */

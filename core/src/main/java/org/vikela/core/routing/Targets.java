@@ -40,6 +40,10 @@ final class Targets {
     return key < LOCAL_KEY_COUNT;
   }
 
+  static boolean isDeviceKey(int key) {
+    return key >= FIRST_DEVICE_KEY;
+  }
+
   static boolean isVillageKey(int key) {
     return key >= FIRST_VILLAGE_KEY && key < FIRST_DEVICE_KEY;
   }

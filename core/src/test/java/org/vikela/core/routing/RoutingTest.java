@@ -3,6 +3,7 @@ package org.vikela.core.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,7 +83,7 @@ class RoutingTest {
     ByteWriter encoded = new ByteWriter();
 
     new AdvertBuilder(membership)
-        .summarize(new ReachTable(keys, reachByHour, 5), false)
+        .summarize(new ReachTable(keys, reachByHour, new ContactRate(List.of(), 0)), false)
         .write(encoded);
 
     assertThat(encoded.size()).isLessThan(200);

@@ -110,6 +110,21 @@ class TransferTest {
   }
 
   @Test
+  void prefetchInTheOppositeDirectionWaitsForARequest() {
+    TestFile requested = fixture.publishFile(publisher, 10 * CHUNK_BYTES);
+    TestFile prefetched = fixture.publishFile(requester, 10 * CHUNK_BYTES);
+    requestFile(requester, requested);
+
+    network.getRadio().openLink(requester, publisher);
+    network.runUntil(
+        () -> getInfo(requester, requested).state() == FileState.COMPLETE, Micros.MINUTE);
+    assertThat(getInfo(publisher, prefetched).receivedBytes()).isZero();
+
+    network.runUntilLinksClose();
+    assertContent(publisher, prefetched);
+  }
+
+  @Test
   void twoSimultaneousHoldersSendEachChunkOnce() {
     TestFile file = fixture.publishFile(publisher, 30 * CHUNK_BYTES);
     network.runSessions(publisher, holder);

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.catalog.TitleIndex;
 import org.vikela.core.file.content.Block;
@@ -62,6 +63,11 @@ final class ChunkReceiver {
 
   boolean isWaiting() {
     return !outstanding.isEmpty();
+  }
+
+  /** Returns whether the current fetch is of a class above {@code use}; never true at both ends. */
+  boolean isReceivingAbove(EnergyUse use) {
+    return isWaiting() && getOldest().fetch().use().compareTo(use) < 0;
   }
 
   /** Returns how many copies this session has made whole. */

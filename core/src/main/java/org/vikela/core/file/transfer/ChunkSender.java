@@ -3,7 +3,9 @@ package org.vikela.core.file.transfer;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.content.Block;
 import org.vikela.core.file.content.BlockTree;
@@ -46,8 +48,12 @@ final class ChunkSender {
     fetches.add(fetch);
   }
 
-  /** Sends the next batch, and returns whether it has any content. */
-  boolean sendBatch() {
+  /**
+   * Sends the next batch, and returns whether it has any content.
+   *
+   * @param preempted whether a class must leave the shared channel to the opposite direction
+   */
+  boolean sendBatch(Predicate<EnergyUse> preempted) {
     long nowMicros = store.kernel().getClock().getMonotonicMicros();
     if (lastBatchBytes > 0) {
       measuredBytesPerSecond =
@@ -59,7 +65,9 @@ final class ChunkSender {
       return false;
     }
     long batchBytes = chooseBatchBytes(fetches.element());
-    while (!fetches.isEmpty() && lastBatchBytes < batchBytes) {
+    while (!fetches.isEmpty()
+        && lastBatchBytes < batchBytes
+        && !preempted.test(fetches.element().use())) {
       continueFetch(fetches.element());
     }
     return lastBatchBytes > 0;

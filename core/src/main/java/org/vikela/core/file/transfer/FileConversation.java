@@ -71,7 +71,7 @@ final class FileConversation implements Conversation {
 
   @Override
   public boolean sendBulk() {
-    return sender.sendBatch();
+    return sender.sendBatch(use -> receiver != null && receiver.isReceivingAbove(use));
   }
 
   /** An idle receiver would acknowledge each batch, which costs the sender a step. */

@@ -42,6 +42,7 @@ class JudgeTest {
     List<Consumer<SampleRecord>> variations =
         List.of(
             sample -> {},
+            JudgeTest::skipNotesOnNewDisk,
             // A late receipt.
             sample -> sample.setSend(1, 1, 2, true).setOutbox(6, EXPIRED, "saved", "saved"),
             // A note whose answer was lost.
@@ -75,6 +76,14 @@ class JudgeTest {
       Files.writeString(file, "{\"type\":\"Note", StandardOpenOption.APPEND);
     }
     assertThat(EventLog.readEvents(file)).isEqualTo(events);
+  }
+
+  private static SampleRecord skipNotesOnNewDisk(SampleRecord sample) {
+    return sample
+        .replaceDisk("b", 8)
+        .setInbox(9, 1, createMessage(1, 3))
+        .setInbox(20, 1, createMessage(1, 3))
+        .setOutbox(20, "undeliverable", "undeliverable", "delivered");
   }
 
   private static List<Rule> findBrokenRules(Consumer<SampleRecord> change) {
@@ -157,6 +166,7 @@ class JudgeTest {
           List.of(
               sample -> sample.setInbox(20, 0, FIRST, createMessage(2, 3)),
               sample -> sample.setInbox(20, 0, createMessage(1, 3), GAP, createMessage(3, 1)),
+              sample -> skipNotesOnNewDisk(sample).setOutbox(10, "saved", "saved", "saved"),
               sample -> sample.setSend(1, 4, 99, true));
       case EARLY_GAP ->
           List.of(

@@ -53,6 +53,13 @@ final class NoteIndex {
     return outboxes.findFinalValue(note.saved().call(), note.saved().messageId());
   }
 
+  /** Whether an outbox listing that started after {@code timeMillis} shows no outcome. */
+  boolean isPendingAfter(SavedNote note, long timeMillis) {
+    Event.Call instant = new Event.Call(note.sent().sender(), timeMillis, timeMillis);
+    return outboxes.listChanges(instant, note.saved().messageId()).stream()
+        .anyMatch(change -> change.value() != null && change.value().state().equals("saved"));
+  }
+
   private void indexInbox(Disk disk, List<InboxRead> reads) {
     NavigableMap<Long, ShownEntry> inbox = new TreeMap<>();
     for (InboxRead read : reads) {

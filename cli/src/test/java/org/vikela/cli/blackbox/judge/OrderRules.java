@@ -27,10 +27,10 @@ record OrderRules(ClientRecord record, NoteIndex notes) {
               .collect(Collectors.groupingBy(OrderRules::getShownStream));
       entriesByStream.forEach(
           (stream, entries) -> {
-            checkSequences(entries);
+            checkSequences(disk, entries, notesByStream.getOrDefault(stream, List.of()));
             checkSendOrder(entries);
             for (SavedNote note : notesByStream.getOrDefault(stream, List.of())) {
-              checkGaps(disk, note, entries);
+              checkGaps(note, entries);
             }
           });
     }
@@ -45,8 +45,12 @@ record OrderRules(ClientRecord record, NoteIndex notes) {
     return new StreamId(shown.entry().sender(), shown.entry().incarnation(), shown.call().device());
   }
 
-  private void checkSequences(List<ShownEntry> entries) {
+  private void checkSequences(Disk disk, List<ShownEntry> entries, List<SavedNote> stream) {
     long expectedSequence = 1;
+    if (disk.generation() > 0) {
+      expectedSequence = entries.get(0).entry().sequence();
+      stream.forEach(note -> checkSkippedNote(note, entries.get(0)));
+    }
     for (ShownEntry shown : entries) {
       InboxEntry entry = shown.entry();
       record.checkRule(
@@ -74,15 +78,12 @@ record OrderRules(ClientRecord record, NoteIndex notes) {
     }
   }
 
-  private void checkGaps(Disk disk, SavedNote note, List<ShownEntry> entries) {
+  private void checkGaps(SavedNote note, List<ShownEntry> entries) {
     Event.NoteSent sent = note.sent();
     long sequence = note.saved().sequence();
     for (ShownEntry shown : entries) {
       InboxEntry gap = shown.entry();
-      if (gap.gap()
-          && gap.sequence() <= sequence
-          && sequence <= gap.lastSequence()
-          && isAddressedTo(disk, note)) {
+      if (gap.gap() && gap.sequence() <= sequence && sequence <= gap.lastSequence()) {
         long savedMillis =
             notes.findFinalEntry(note).map(Event.OutboxEntry::deviceClockMillis).orElse(0L);
         boolean expiredOnDevices =
@@ -97,15 +98,14 @@ record OrderRules(ClientRecord record, NoteIndex notes) {
   }
 
   /**
-   * Sequences restart when a sender learns that the destination's disk was replaced. A note that it
-   * sent in between is for the old disk, and by then has expired or becomes undeliverable.
+   * A replaced destination shows no gap for the notes to its old disk. Its first entry may
+   * therefore skip notes, but only those whose sender has already reported an outcome.
    */
-  private boolean isAddressedTo(Disk disk, SavedNote note) {
-    return disk.equals(record.findDisk(disk.device(), note.saved().call().endMillis()))
-        && (disk.generation() == 0
-            || notes
-                .findFinalEntry(note)
-                .filter(entry -> entry.state().equals("undeliverable"))
-                .isEmpty());
+  private void checkSkippedNote(SavedNote note, ShownEntry first) {
+    Event.Call call = first.call();
+    boolean skippedWhilePending =
+        note.saved().sequence() < first.entry().sequence()
+            && notes.isPendingAfter(note, call.endMillis() + ClientRecord.CLOCK_TOLERANCE_MILLIS);
+    record.checkRule(Rule.OUT_OF_ORDER, !skippedWhilePending, first, "skips", note);
   }
 }

@@ -1,10 +1,10 @@
 package org.vikela.cli.blackbox.judge;
 
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.vikela.cli.blackbox.log.Event;
 import org.vikela.cli.blackbox.log.Event.Call;
@@ -22,7 +22,7 @@ final class SampleRecord {
   private static final long LONG_TTL_SECONDS = 1_000;
   private static final String TITLE = "title";
 
-  private final Map<String, Event> eventsByName = new LinkedHashMap<>();
+  private final Map<String, Event> eventsByName = new TreeMap<>();
 
   SampleRecord() {
     setDevices("a", "b");
@@ -68,7 +68,8 @@ final class SampleRecord {
   }
 
   SampleRecord addEvent(Event event) {
-    return setEvent(event.toString(), event);
+    // The prefix sorts an added event after the named ones.
+    return setEvent("~" + event, event);
   }
 
   SampleRecord setDevices(String... devices) {
@@ -86,13 +87,13 @@ final class SampleRecord {
   SampleRecord setInbox(int seconds, int incarnation, InboxEntry... entries) {
     Call call = createCall("b", seconds);
     return setEvent(
-        "inbox" + call,
+        formatName("inbox", call),
         new Event.InboxRead(call, incarnation, 0, entries.length, List.of(entries)));
   }
 
   SampleRecord moveFirstInboxRead(int seconds) {
     Event read = new Event.InboxRead(createCall("b", seconds), 0, 0, 0, List.of());
-    return setEvent("inbox" + createCall("b", 6), read);
+    return setEvent(formatName("inbox", createCall("b", 6)), read);
   }
 
   SampleRecord setOutbox(int seconds, String... states) {
@@ -103,7 +104,7 @@ final class SampleRecord {
       entries.put("id" + number, new OutboxEntry(state, reason, toMillis(number)));
     }
     Call call = createCall("a", seconds);
-    return setEvent("outbox" + call, new Event.OutboxRead(call, true, entries));
+    return setEvent(formatName("outbox", call), new Event.OutboxRead(call, true, entries));
   }
 
   SampleRecord setTitleTtl(long ttlSeconds) {
@@ -122,7 +123,8 @@ final class SampleRecord {
   SampleRecord setCatalog(String device, int seconds, String fileState, String requestState) {
     Call call = createCall(device, seconds);
     CatalogEntry entry = new CatalogEntry(fileState, requestState);
-    return setEvent("catalog" + call, new Event.CatalogRead(call, true, Map.of(TITLE, entry)));
+    return setEvent(
+        formatName("catalog", call), new Event.CatalogRead(call, true, Map.of(TITLE, entry)));
   }
 
   SampleRecord setContent(int status, String receivedSha256) {
@@ -145,6 +147,11 @@ final class SampleRecord {
   private SampleRecord setEvent(String name, Event event) {
     eventsByName.put(name, event);
     return this;
+  }
+
+  /** Returns a name that sorts listings by time, as in a real record. */
+  private static String formatName(String kind, Call call) {
+    return "%s %09d %s".formatted(kind, call.startMillis(), call.device());
   }
 
   private static long toMillis(long seconds) {

@@ -85,11 +85,9 @@ record SnapshotRules(ClientRecord record, NoteIndex notes, FileRules files) {
     String messageId = note.saved().messageId();
     Optional<Flash> flash = findFlashAfter(snapshot, note.saved().call());
     if (flash.isPresent() && !flash.get().tokensByMessageId().containsKey(messageId)) {
-      Call freeze = new Call(note.sent().sender(), snapshot.startMillis(), snapshot.endMillis());
-      boolean pending =
-          notes.outboxes.listChanges(freeze, messageId).stream()
-              .anyMatch(change -> change.value() != null && change.value().state().equals("saved"));
-      record.checkRule(Rule.SAVED_NOTE_LOST, !pending, note, "not on flash", freeze);
+      boolean pending = notes.isPendingAfter(note, snapshot.endMillis());
+      record.checkRule(
+          Rule.SAVED_NOTE_LOST, !pending, note, "not on flash", snapshot.startMillis());
     }
   }
 

@@ -15,7 +15,7 @@ public final class Capacity {
   private static final double HOST_MEMORY_SHARE = 0.6;
   private static final long SINGLE_DEVICE_PROCESS_BYTES = 110L << 20;
   private static final long PACKED_PROCESS_BYTES = 300L << 20;
-  private static final long PACKED_DEVICE_BYTES = 3L << 20;
+  private static final long PACKED_DEVICE_BYTES = 4L << 20;
   private static final int DEVICES_PER_REPLAYER = 750;
   private static final int CORES_PER_REPLAYER = 8;
 

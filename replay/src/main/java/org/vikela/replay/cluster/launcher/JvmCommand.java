@@ -18,7 +18,8 @@ final class JvmCommand {
 
   private static final int ROSTER_ENTRIES_PER_MEGABYTE = 1_000;
   private static final int MIN_YOUNG_MEGABYTES = 8;
-  private static final int MAX_YOUNG_MEGABYTES = 128;
+  private static final int MAX_YOUNG_MEGABYTES = 1_024;
+  private static final int DEVICES_PER_COLLECTOR_THREAD = 100;
 
   private JvmCommand() {}
 
@@ -26,20 +27,28 @@ final class JvmCommand {
     return createCommand(
         Replayer.class,
         layout,
+        "-XX:+UseSerialGC",
         "-XX:MaxRAMPercentage=50",
         "-Xms256m",
-        "-Xmn" + MAX_YOUNG_MEGABYTES + "m");
+        "-Xmn128m");
   }
 
+  /** A collection pauses every device of the process, and so every encounter that one is in. */
   static ProcessBuilder createHostCommand(RunLayout layout, int deviceCount, int rosterSize) {
     int heapMegabytes =
         DEVICE_HEAP_MEGABYTES
             + (deviceCount - 1) * HEAP_MEGABYTES_PER_FURTHER_DEVICE
             + Math.max(0, rosterSize - INCLUDED_ROSTER_SIZE) / ROSTER_ENTRIES_PER_MEGABYTE;
-    int youngMegabytes = Math.min(MAX_YOUNG_MEGABYTES, MIN_YOUNG_MEGABYTES + deviceCount / 2);
+    int youngMegabytes = Math.min(MAX_YOUNG_MEGABYTES, MIN_YOUNG_MEGABYTES + deviceCount);
+    int threadCount =
+        Math.min(
+            Runtime.getRuntime().availableProcessors(),
+            1 + deviceCount / DEVICES_PER_COLLECTOR_THREAD);
     return createCommand(
         DeviceHost.class,
         layout,
+        threadCount == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
+        "-XX:ParallelGCThreads=" + threadCount,
         "-Xmx" + heapMegabytes + "m",
         "-Xms" + 2 * youngMegabytes + "m",
         "-Xmn" + youngMegabytes + "m");
@@ -52,7 +61,6 @@ final class JvmCommand {
     Collections.addAll(command, heapOptions);
     Collections.addAll(
         command,
-        "-XX:+UseSerialGC",
         "-XX:+ExitOnOutOfMemoryError",
         // Every process compiles the same code again, so compiling must be cheap.
         "-XX:CICompilerCount=2",

@@ -1,0 +1,59 @@
+# Recovery in the replay cluster
+
+The cluster must carry on without any process or machine, and the checker must still know what every
+disk held at every instant. The options below were compared on paper unless a figure is given.
+
+## Who may step a device
+
+An encounter's arbiter can be on another machine. If it dialled the device's host directly, a step
+would save one local hop, but a paused arbiter could wake up and drive a device that its home had
+already taken back, and a market's arbiter would need a connection to each of 400 processes. Every
+step therefore passes through the home, and a loan dies with its TCP connection. That needs no lease
+timer, epoch number or retransmission: the radio model already has a meaning for a lost message,
+which is that the device went out of range.
+
+## History that survives a kill
+
+| option | cost | verdict |
+| --- | --- | --- |
+| Write the history after the commit | none | A kill in between hides a copy from the checker. |
+| Sync a history file before each commit | 2 fsyncs a commit, on a disk that does 21,000 a second | Halves the rate, and records commits that never happened. |
+| A history table in each store, exported at the end | A growing table in 3,000 stores; must be rescued before each wipe | Correct, but the demo could not follow a note. |
+| One row with the records that the process's file has not synced yet | One small row a commit; 4 syncs a second for each process | Chosen. Opening a store appends the row again, and the checker ignores duplicates. |
+
+## Where a restarted replayer resumes
+
+The first design was a durable high-water mark: no step beyond a time that is on disk, and a restart
+at that time. At full speed, devices are not in step: one with no more contacts runs to the end at
+once. The mark would then either put a whole replayer out of range for the rest of the run, or act as
+the barrier that the scheduler avoids. Each device now resumes from its own checkpoint, and the
+guarantee moved to the host, which stores the time with each commit and refuses anything earlier.
+
+The energy of a device that is lent out is not in its home's state for up to two hours. The home sees
+the battery reading in each step that it forwards, and corrects the ledger from that. Energy spent
+after a charge that falls inside the lost interval is not recovered.
+
+## Dead or slow
+
+- A timeout on a clock blames the peer for our own pause: after `SIGCONT` every deadline has passed.
+  Timeouts are counted in read intervals and ticks instead.
+- A long garbage collection stops heartbeats. For a process on the same machine, growing CPU time
+  counts as a heartbeat. Runs at load 76 on 32 cores had equal commit digests, so nobody was timed out.
+- Putting a killed host out of range at once is right when clients are waiting. At full speed a
+  two-second restart is hours of virtual time, so an unpaced run waits for one timeout first.
+
+## HTTP writes
+
+Running a call at the time of the device's last step is causally safe, but an idle device's last step
+can be hours old, and the note would expire that much too early. A write therefore asks the replayer
+for a step at the present.
+
+Wrong guess: after two timeouts, the call was allowed into any step, on the assumption that a lagging
+device is being stepped anyway. With 401 devices in one encounter at a speed that four machines could
+not hold, only 1,070 of 12,100 posts were saved. A late call now wakes its device at its own time.
+
+## What only real machines found
+
+An arbiter wrote the energy record of a borrowed device into its own machine's history, and that
+machine's check rejected it. It takes a charge during a remote encounter, which did not happen in
+`tiny`. The record now goes to the home, and the equality test uses two-hour charge periods.

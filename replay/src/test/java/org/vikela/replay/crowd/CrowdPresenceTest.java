@@ -107,6 +107,21 @@ class CrowdPresenceTest {
     assertShownBetween(run, 59, 1_100, 1_400);
   }
 
+  @Test
+  void aSenderFetchesTheReceiptOfANoteThatACarrierDelivered() {
+    CrowdScenario scenario = new CrowdScenario(60, 1_200);
+    scenario.setAttendance(0, 700, 1_200);
+    scenario.setAttendance(1, 1_190, 1_200);
+    scenario.setAttendance(2, 750, 1_200);
+    scenario.addNote(1, 0, 2, false);
+    scenario.addGroup(0, 2, 10, 200);
+    scenario.addGroup(1, 3, 300, 500);
+
+    assertThat(runScenario(scenario).listEventSeconds(0, CommitEvent.OutboxChanged.class))
+        .singleElement()
+        .matches(seconds -> seconds > 750 && seconds < 1_100);
+  }
+
   private static CrowdRun runScenario(CrowdScenario scenario) {
     return new CrowdRun(scenario.buildScenario(), Map.of());
   }

@@ -131,7 +131,7 @@ public final class PartnerSelector {
         (index, copies) -> {
           Attendee destination = directory.findAttendee(index);
           if (destination != null) {
-            utilities.addDestination(destination, copies);
+            utilities.addDestination(destination, copies, context.getOwnIndex());
           } else {
             copies.removeIf(copy -> buffer.isOwn(copy) && copy.getTokenCount() == 1);
             addRelays(utilities, index, ownCosts, copies);

@@ -21,7 +21,7 @@ final class PartnerUtilities {
   private static final Parameter DELIVERY = new Parameter("crowd.delivery_utility", 3, 0, 1e6);
 
   /** The value of moving a new urgent note to the best carrier. */
-  private static final Parameter CARRIER = new Parameter("crowd.carrier_utility", 1.5, 0, 1e6);
+  private static final Parameter CARRIER = new Parameter("crowd.carrier_utility", 8, 0, 1e6);
 
   /** The value of offering a note to any attendee of its destination's village. */
   private static final Parameter RESIDENT = new Parameter("crowd.resident_utility", 1.5, 0, 1e6);
@@ -52,11 +52,15 @@ final class PartnerUtilities {
     return utilities;
   }
 
-  void addDestination(Attendee destination, List<Copy> copies) {
+  /** A note that {@code destination} lists as received is worth a session to its sender only. */
+  void addDestination(Attendee destination, List<Copy> copies, int ownIndex) {
     long meetingMicros = meetings.getMeetingMicros(destination.getIndex());
     for (Copy copy : copies) {
-      if (meetings.getChangeMicros(copy) > meetingMicros
-          && !destination.hasEntry(Field.RECEIVED, copy.getMessageId())) {
+      boolean useful =
+          destination.hasEntry(Field.RECEIVED, copy.getMessageId())
+              ? copy.getSender() == ownIndex
+              : meetings.getChangeMicros(copy) > meetingMicros;
+      if (useful) {
         utilities.merge(destination.getIndex(), policies.getValue(DELIVERY), Double::sum);
       }
     }

@@ -1,0 +1,51 @@
+# Custody of the last copy
+
+## Problem
+
+A cache that evicts by popularity drops the last copy of a rare form. A device sees about six peers
+a day, so it cannot count copies. Custodians can be wiped, and two custodians can each believe that
+the other has taken over.
+
+## Who is a custodian
+
+| option | verdict |
+| --- | --- |
+| The publisher alone | One wipe loses the title. |
+| A fixed number of custody tokens | Wipes destroy tokens and nobody notices. An old disk revives them. |
+| Any holder with no recent evidence of a custodian in its village (chosen) | Repairs itself, and needs nothing but a village's own gossip. |
+
+The chosen rule pays twice. "No custodian in my village" is also the signal that tells a traveller
+what to bring home, and a village never loses a title that cost market airtime to import.
+
+Evidence is an age, rounded up at each hop. Counters that each device advances at its own daily tick
+were rejected on paper: two devices that meet between their ticks keep each other's evidence young
+for ever. Sending a 4-bit age for every title costs 300 bytes each way. A device sends one bit for
+"under 4 days old", and the peer answers with ages only where that bit is clear.
+
+A phone may have been off for months, and its age clock does not count that. Evidence from before a
+restart therefore steers prefetching, but never permits an eviction.
+
+## Release
+
+A market broadcast gives a village about three custodians of each title. Without release they would
+fill the quota: on `district` seed 1, custody was taken for 2,010 GB and released for 1,118 GB, against
+509 GB of distinct titles in villages.
+
+Transfer ids with acknowledgements, as notes use, need durable state for each handover and a rule
+for crossed ones. A total order needs neither: custody only moves to a device that is earlier in a
+pseudorandom order of the title, so the earliest custodian never releases. An old disk can only add
+custodians, so fencing drops nothing.
+
+Releasing on second-hand evidence would merge duplicates faster. It was rejected because a chain of
+releases could then rest on a custodian that had been wiped for longer than the 7 days promised.
+
+A wrong guess, caught by a test: three crossed sessions do not always leave exactly one custodian.
+A device can release to an earlier peer and, in the same second, accept a later peer's offer. That
+errs on the safe side and merges at the next meeting.
+
+## What it cannot do
+
+A title is lost if its publisher is wiped before any peer has a whole copy. With 638 old or empty
+disks among the 375 devices of `clinic`, 9 of 75 titles were lost to disk faults, with no violation.
+That run left files almost no energy in the first three days. Copies of a title that has not left
+its village now use the custody energy class, not the prefetch class.

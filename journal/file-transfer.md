@@ -1,0 +1,65 @@
+# Catalog, pieces and verification
+
+## Problem
+
+600 titles of 5-200 MB move through contacts of 20-300 s, and through broadcast frames of 64 KiB
+from senders that nobody has authenticated. Three budgets pull against each other: a few hundred
+control bytes a session, a 64 MB heap, and a simulation in which every piece costs a frame, a row
+and its hashes whatever the file scale. `district` completes about 9 TB of downloads, so a piece
+size of 64 KiB would mean 140 million pieces.
+
+The figures in the option tables are computed, not measured.
+
+## Catalog
+
+| option | signature checks in `district` | bytes when one title is new |
+| --- | --- | --- |
+| A signature per title, lists of hashes | 1.8 million, 234 CPU-s | 4,800 with 8-byte keys |
+| A signature per title, checked on first use | about 0.3 million | the same |
+| A hash-chained log per publisher, whole version vector | at most 0.45 million | 350; 3,500 in `province` |
+| The same, comparing 2√n buckets first (chosen) | the same | 110; 310 in `province` |
+
+Checking on first use would store and relay forgeries. An invertible Bloom table needs no
+publisher order, but keeps a signature per title. A log per incarnation means that a restored disk
+starts a new log and cannot fork the old one.
+
+Equal catalogs give both ends the same numbering of titles, so any set of titles costs at most 75
+bytes. That makes transfer depend on convergence, which a hidden rollback can prevent for ever. The
+responder then sends its keys outright, 8 bytes a title, and files still move.
+
+## Pieces
+
+| chunk | control bytes per MB | mean loss at a cut | pieces in `district` |
+| --- | --- | --- | --- |
+| 64 KiB with its own hash | 550 | 16 ms | 140 million |
+| 1 MB | 36 | 0.25 s | 9 million |
+| 2 MB, the largest that fits a frame (chosen) | 18 | 0.5 s | 4.5 million |
+
+Broadcast needs small pieces that verify alone: with 10% loss, a chunk of 32 frames arrives whole
+3% of the time, and one forged frame would spoil it. So a chunk's hash is the root of a Merkle tree
+over 32 blocks, and a block carries an 80-byte path (0.12%). The price is 63 digests a chunk in
+place of one: 6.5% of the CPU samples of `ward` without notes at scale 1024, and nothing noticeable
+at scale 1. Blocks also serve links on which a 2 MB frame never arrives.
+
+## Filling the link
+
+The roofline is the frame overhead and 18 bytes per MB: 99.98%. What is lost is the handshake and
+summaries, one step between batches, and the chunk in flight at the cut. Fetches are pipelined three
+batches ahead, and a batch is 4 s of the measured rate. Measured `link_utilisation`: 0.97 on
+`ward` and `district`.
+
+A batch of 4 s in each direction would make each round trip about notes take up to 16 s of a 20 s
+contact. So content waits until the peer has acknowledged every message of the other channels.
+
+Partial content does not commit by itself until 1 MiB is pending, or 32 MiB nominal. At scale 1 that
+is every chunk. At scale 1024 it is every fourth batch.
+
+## Bugs found on the way
+
+- After a corrupt chunk the whole title was queued again while its later chunks were still in
+  flight, so they were sent twice. Now only the rejected blocks are fetched.
+- The fallback to blocks needed 8 s of evidence, so contacts shorter than one chunk never made
+  progress. A link that is cut before its first piece now counts as slow.
+- The checker found three requests under `lfu` that completed with no whole copy: the next download
+  of the same batch had evicted the file. Two requests could do the same under any policy. A
+  delivered file is now kept for a day.

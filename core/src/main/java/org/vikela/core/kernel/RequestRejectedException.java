@@ -11,7 +11,9 @@ public final class RequestRejectedException extends RuntimeException {
     FORBIDDEN,
     CONFLICT,
     TOO_LARGE,
-    NO_SPACE
+    NO_SPACE,
+    /** The same call may succeed when it is repeated. */
+    UNAVAILABLE
   }
 
   private final Reason reason;

@@ -111,7 +111,7 @@ class PublishTest {
     TestFile next = fixture.publishFile(publisher, CHUNK_BYTES);
 
     assertRefused(
-        publisher, files -> files.finishPublish(uploadId), Reason.CONFLICT, "interrupted");
+        publisher, files -> files.finishPublish(uploadId), Reason.UNAVAILABLE, "interrupted");
     assertThat(FileInspector.listFiles(publisher.getStore()))
         .containsExactly(new StoredFile(next.id(), true, true));
     assertThat(listRows(publisher, CHUNKS)).hasSize(1);

@@ -59,6 +59,7 @@ public final class HttpException extends RuntimeException {
       case CONFLICT -> Status.CONFLICT;
       case TOO_LARGE -> Status.CONTENT_TOO_LARGE;
       case NO_SPACE -> Status.INSUFFICIENT_STORAGE;
+      case UNAVAILABLE -> Status.SERVICE_UNAVAILABLE;
     };
   }
 }

@@ -44,7 +44,8 @@ public final class Publisher {
     }
     if (uploads.size() >= MAX_OPEN_UPLOADS) {
       throw new RequestRejectedException(
-          Reason.CONFLICT, MAX_OPEN_UPLOADS + " uploads are in progress; retry when one has ended");
+          Reason.UNAVAILABLE,
+          MAX_OPEN_UPLOADS + " uploads are in progress; retry when one has ended");
     }
     requireSpace(options.sizeBytes());
     // The commit number keeps an id from before a restart from naming a later upload.
@@ -147,7 +148,7 @@ public final class Publisher {
     Upload upload = uploads.get(uploadId);
     if (upload == null) {
       throw new RequestRejectedException(
-          Reason.CONFLICT, "upload " + uploadId + " was interrupted; publish the file again");
+          Reason.UNAVAILABLE, "upload " + uploadId + " was interrupted; publish the file again");
     }
     return upload;
   }

@@ -52,6 +52,10 @@ Wrong guess: after two timeouts, the call was allowed into any step, on the assu
 device is being stepped anyway. With 401 devices in one encounter at a speed that four machines could
 not hold, only 1,070 of 12,100 posts were saved. A late call now wakes its device at its own time.
 
+That device later catches up faster than the pace, and clients saw 91 lifetimes end early by the wall
+clock in one run. Setting the paced clock back to the slowest device would have fixed it, but blocks
+writes on every device that is already ahead. The lag is added to the lifetime instead.
+
 ## What only real machines found
 
 An arbiter wrote the energy record of a borrowed device into its own machine's history, and that

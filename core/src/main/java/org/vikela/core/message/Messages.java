@@ -51,7 +51,17 @@ public final class Messages {
    *     for another note, or finds the outbox full
    */
   public OutboxEntry send(NoteRequest request) {
-    return relay.outbox().send(request, copy -> relay.onCopyAdded(copy, Rumor.NO_PEER));
+    return send(request, 0);
+  }
+
+  /**
+   * Saves a note whose time to live is {@code extensionMicros} longer than requested. A repeat of
+   * the request may have another extension.
+   */
+  public OutboxEntry send(NoteRequest request, long extensionMicros) {
+    return relay
+        .outbox()
+        .send(request, extensionMicros, copy -> relay.onCopyAdded(copy, Rumor.NO_PEER));
   }
 
   public @Nullable OutboxEntry findOutboxEntry(long messageId) {

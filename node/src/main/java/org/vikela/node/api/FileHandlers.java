@@ -30,7 +30,8 @@ final class FileHandlers {
   static Response publishFile(Request request) throws IOException {
     DeviceAccess device = request.getDevice();
     PublishOptions options = parseOptions(request);
-    long uploadId = device.call(services -> services.files().beginPublish(options));
+    long uploadId =
+        device.call(services -> services.files().beginPublish(extendTtl(options, device)));
     try {
       InputStream body = request.exchange().getRequestBody();
       byte[] buffer = new byte[UPLOAD_BUFFER_BYTES];
@@ -83,7 +84,8 @@ final class FileHandlers {
             .parseJsonBody("ttl_s")
             .findMicros("ttl_s")
             .orElse(FileLibrary.DEFAULT_REQUEST_TTL_MICROS);
-    return changeFile(request, files -> files.requestFile(id, ttlMicros));
+    return changeFile(
+        request, files -> files.requestFile(id, extendTtl(ttlMicros, request.getDevice())));
   }
 
   static Response cancelRequest(Request request) {
@@ -130,6 +132,21 @@ final class FileHandlers {
   private static Response changeFile(Request request, Function<FileLibrary, FileInfo> change) {
     FileInfo file = request.getDevice().call(services -> change.apply(services.files()));
     return Response.fromJson(Status.OK, encodeFile(request, file));
+  }
+
+  private static PublishOptions extendTtl(PublishOptions options, DeviceAccess device) {
+    return new PublishOptions(
+        options.name(),
+        extendTtl(options.ttlMicros(), device),
+        options.sizeBytes(),
+        options.replaces());
+  }
+
+  /** Leaves an infinite or invalid lifetime as it is. */
+  private static long extendTtl(long ttlMicros, DeviceAccess device) {
+    return ttlMicros > 0 && ttlMicros < PublishOptions.MAX_TTL_MICROS
+        ? Math.min(PublishOptions.MAX_TTL_MICROS, ttlMicros + device.getLagMicros())
+        : ttlMicros;
   }
 
   private static FileId getFileId(Request request) {

@@ -26,7 +26,10 @@ final class MessageHandlers {
 
   static Response sendMessage(Request request) throws IOException {
     NoteRequest note = parseNote(request);
-    OutboxEntry entry = request.getDevice().call(services -> services.messages().send(note));
+    OutboxEntry entry =
+        request
+            .getDevice()
+            .call(services -> services.messages().send(note, request.getDevice().getLagMicros()));
     return Response.fromJson(Status.CREATED, MessageJson.encodeSaved(entry))
         .setHeader(
             "Location",

@@ -14,6 +14,15 @@ public interface DeviceAccess {
    */
   <T> T call(Function<Services, T> action);
 
+  /**
+   * Returns how far the device's time is behind the caller's, during the action of a {@link #call}.
+   * A lifetime is extended by this much, so that it never ends early for the caller. Only a device
+   * in an overloaded replay lags.
+   */
+  default long getLagMicros() {
+    return 0;
+  }
+
   /** Like {@link #call} for an {@code action} with no result. */
   default void run(Consumer<Services> action) {
     call(

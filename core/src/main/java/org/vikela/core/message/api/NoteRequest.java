@@ -23,6 +23,13 @@ public record NoteRequest(
   public static final int MAX_CONTENT_TYPE_LENGTH = 255;
   public static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
 
+  /** Returns this request with a longer time to live, of at most {@link #MAX_TTL_MICROS}. */
+  public NoteRequest extendTtl(long extensionMicros) {
+    long extendedMicros = Math.min(MAX_TTL_MICROS, ttlMicros + extensionMicros);
+    return new NoteRequest(
+        destination, body, priority, extendedMicros, contentType, idempotencyKey);
+  }
+
   /** Returns a request with the default time to live, no content type and no idempotency key. */
   public static NoteRequest of(String destination, byte[] body, Priority priority) {
     return new NoteRequest(destination, body, priority, priority.getDefaultTtlMicros(), "", null);

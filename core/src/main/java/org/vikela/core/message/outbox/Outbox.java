@@ -65,7 +65,7 @@ public final class Outbox {
   }
 
   /** Saves a note and passes its copy to {@code onSaved}, unless {@code request} is a repeat. */
-  public OutboxEntry send(NoteRequest request, Consumer<Copy> onSaved) {
+  public OutboxEntry send(NoteRequest request, long extensionMicros, Consumer<Copy> onSaved) {
     RequestValidator.requireWithinLimits(request);
     byte[] content = new NoteContent(request.contentType(), request.body()).encode();
     String key = request.idempotencyKey();
@@ -82,7 +82,8 @@ public final class Outbox {
     long nowMicros = kernel.getClock().getAgeMicros();
     OutboundStream stream = loadStream(destination);
 
-    SealedNote note = cipher.seal(stream.createHeader(request, nowMicros), destination, content);
+    NoteRequest extended = request.extendTtl(extensionMicros);
+    SealedNote note = cipher.seal(stream.createHeader(extended, nowMicros), destination, content);
     OutboxEntry entry = log.toEntry(log.append(request, note, content));
     Copy copy = new Copy(note, nowMicros);
     // The last token is set aside for the destination.
@@ -111,7 +112,8 @@ public final class Outbox {
     OutboxEntry entry = log.toEntry(earlier.withState(OutboxState.SAVED, null));
     if (!entry.destination().enrolment().deviceId().equals(request.destination())
         || entry.priority() != request.priority()
-        || earlier.header().ttlSeconds() != OutboundStream.roundUpToSeconds(request.ttlMicros())
+        || log.readRequestedTtlSeconds(request)
+            != OutboundStream.roundUpToSeconds(request.ttlMicros())
         || earlier.contentDigest() != NoteEvent.computeBodyDigest(content)) {
       throw new RequestRejectedException(
           RequestRejectedException.Reason.CONFLICT,

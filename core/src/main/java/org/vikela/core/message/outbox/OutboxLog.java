@@ -22,6 +22,7 @@ import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.platform.Table;
 import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
 
 /** The stored outbox, read from flash on demand, and what an app sees of it. */
 public final class OutboxLog {
@@ -74,7 +75,20 @@ public final class OutboxLog {
   }
 
   @Nullable SentNote findByIdempotencyKey(String key) {
-    return findIndexed(MessageTables.IDEMPOTENCY_KEY, key.getBytes(StandardCharsets.UTF_8));
+    byte[] row = findIdempotencyRow(key);
+    return row == null ? null : readNote(new ByteReader(row).readLong());
+  }
+
+  /** Returns the time to live that the first request with this idempotency key stated. */
+  long readRequestedTtlSeconds(NoteRequest repeated) {
+    byte[] row = findIdempotencyRow(Objects.requireNonNull(repeated.idempotencyKey()));
+    ByteReader reader = new ByteReader(Objects.requireNonNull(row));
+    reader.readLong();
+    return reader.readVarint();
+  }
+
+  private byte @Nullable [] findIdempotencyRow(String key) {
+    return transaction.get(MessageTables.IDEMPOTENCY_KEY, key.getBytes(StandardCharsets.UTF_8));
   }
 
   SentNote append(NoteRequest request, SealedNote sealed, byte[] content) {
@@ -96,9 +110,13 @@ public final class OutboxLog {
     transaction.put(MessageTables.OUTBOX_CONTENT, key, content);
     transaction.put(
         MessageTables.OUTBOX_INDEX, MessageTables.encodeKey(sealed.getMessageId()), key);
+    long requestedSeconds = OutboundStream.roundUpToSeconds(request.ttlMicros());
     if (request.idempotencyKey() != null) {
       byte[] idempotencyKey = request.idempotencyKey().getBytes(StandardCharsets.UTF_8);
-      transaction.put(MessageTables.IDEMPOTENCY_KEY, idempotencyKey, key);
+      transaction.put(
+          MessageTables.IDEMPOTENCY_KEY,
+          idempotencyKey,
+          new ByteWriter().writeLong(entryCount).writeVarint(requestedSeconds).toByteArray());
     }
     transaction.audit(
         new NoteEvent.NoteSaved(
@@ -108,7 +126,7 @@ public final class OutboxLog {
             header.stream().senderIncarnation(),
             header.sequence(),
             header.priority(),
-            request.ttlMicros(),
+            request.ttlMicros() + (header.ttlSeconds() - requestedSeconds) * Micros.SECOND,
             header.priority().getCopyLimit(kernel.getSettings()),
             NoteEvent.computeBodyDigest(request.body())));
     return note;

@@ -29,7 +29,7 @@ final class CallQueue {
   private final Consumer<Message> replayer;
   private final int attemptCount;
   private long lastTicket;
-  private boolean overloaded;
+  private long lagMicros;
 
   CallQueue(int device, Consumer<Message> replayer, int failureTimeoutMillis) {
     this.device = device;
@@ -60,6 +60,11 @@ final class CallQueue {
     throw new DeviceUnavailableException("the device is not running; nothing was changed");
   }
 
+  /** Returns how far behind the present the calls last taken are run. */
+  synchronized long getLagMicros() {
+    return lagMicros;
+  }
+
   synchronized void scheduleCalls(long lastScheduledTicket, long dueMicros) {
     callsByTicket
         .headMap(lastScheduledTicket, true)
@@ -73,8 +78,8 @@ final class CallQueue {
     List<Runnable> tasks = new ArrayList<>();
     for (Iterator<Call> calls = callsByTicket.values().iterator(); calls.hasNext(); ) {
       Call call = calls.next();
-      if (call.expedited() || call.dueMicros() <= timeMicros) {
-        overloaded = call.dueMicros() > timeMicros;
+      if (call.dueMicros() <= timeMicros || (call.expedited() && call.dueMicros() != UNSCHEDULED)) {
+        lagMicros = Math.max(tasks.isEmpty() ? 0 : lagMicros, call.dueMicros() - timeMicros);
         tasks.add(call.task());
         calls.remove();
       }
@@ -88,7 +93,7 @@ final class CallQueue {
   }
 
   private synchronized boolean expediteIfLate(long ticket, int attempt) {
-    boolean late = attempt >= (overloaded ? 1 : attemptCount);
+    boolean late = attempt >= (lagMicros > 0 ? 1 : attemptCount);
     callsByTicket.computeIfPresent(
         ticket, (key, call) -> new Call(call.task(), call.dueMicros(), late));
     return late;

@@ -79,6 +79,11 @@ final class HostedDevice implements DeviceAccess {
     return call(action);
   }
 
+  @Override
+  public long getLagMicros() {
+    return calls.getLagMicros();
+  }
+
   synchronized void close() {
     closed = true;
     try {

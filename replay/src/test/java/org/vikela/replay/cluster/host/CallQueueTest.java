@@ -22,6 +22,7 @@ class CallQueueTest {
     assertThat(callAt(PRESENT_MICROS)).containsExactly(false);
     assertThat(callAt(PRESENT_MICROS - 1)).containsExactly(false, false, false, false, true);
     assertThat(callAt(PRESENT_MICROS - 1)).containsExactly(false, true);
+    assertThat(queue.getLagMicros()).isEqualTo(1);
     assertThat(callAt(PRESENT_MICROS)).containsExactly(false);
     assertThat(callAt(PRESENT_MICROS - 1)).hasSize(5);
   }

@@ -20,7 +20,8 @@ final class RecordingClient {
   /** Longer than the time after which a device that does not run answers 503. */
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
 
-  private static final int RETRY_MILLIS = 500;
+  private static final int MIN_BACKOFF_MILLIS = 250;
+  private static final int MAX_BACKOFF_MILLIS = 8_000;
 
   record Reply(Event.Call call, int status, byte[] body) {
     boolean isSuccess() {
@@ -95,8 +96,10 @@ final class RecordingClient {
   Reply retryUntilSuccess(String device, String path, HttpRequest.Builder builder)
       throws IOException, InterruptedException {
     Reply reply = sendRequest(device, path, builder);
+    int backoffMillis = MIN_BACKOFF_MILLIS;
     while (!reply.isSuccess()) {
-      Thread.sleep(RETRY_MILLIS);
+      Thread.sleep(backoffMillis);
+      backoffMillis = Math.min(MAX_BACKOFF_MILLIS, 2 * backoffMillis);
       reply = sendRequest(device, path, builder);
     }
     return reply;

@@ -104,7 +104,7 @@ final class Traffic {
         receiver.onAssignment(assignment, startMicros);
       }
     }
-    if (schedule.partnerRound()) {
+    if (schedule.partnerRound() || partners.hasCatalogSource()) {
       partners.dialPartner();
     }
   }

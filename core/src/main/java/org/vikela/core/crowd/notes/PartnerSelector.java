@@ -69,6 +69,10 @@ public final class PartnerSelector {
     meetings.dropDeletedCopies(buffer);
   }
 
+  public boolean hasCatalogSource() {
+    return catalogSource != null;
+  }
+
   public void dialPartner() {
     double probability =
         Math.min(MAX_DIAL_PROBABILITY, MAX_DIALS_PER_ROUND / directory.getListedSize());

@@ -27,6 +27,11 @@ final class TitleDemand {
   /** While broadcasts wait for late arrivals, unicast makes up to this many senders. */
   private static final int TARGET_SENDER_COUNT = 3;
 
+  /**
+   * A longer broadcast first gets a second sender, which shares the work and survives the first.
+   */
+  private static final int MAX_SINGLE_SENDER_SEGMENTS = 8;
+
   /** A burst is assumed to have ended this long after the window that announced it. */
   private static final long MAX_BURST_END_MICROS = 3 * CrowdHeader.ROUND_MICROS - Micros.SECOND;
 
@@ -144,6 +149,7 @@ final class TitleDemand {
     double requiredJoules =
         segmentCount * segments.getBroadcastSeconds() * segments.radio().power().transmitWatts();
     return (round.growing() && holders.size() < Math.min(segmentCount, TARGET_SENDER_COUNT))
+        || (holders.size() == 1 && segmentCount > MAX_SINGLE_SENDER_SEGMENTS)
         || holders.stream().mapToInt(TitleDemand::getRequestJoules).sum() < requiredJoules;
   }
 

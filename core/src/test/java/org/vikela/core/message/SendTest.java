@@ -66,6 +66,14 @@ class SendTest extends NoteFixture {
   }
 
   @Test
+  void repeatedRequestMayHaveAnotherLifetimeExtension() {
+    NoteRequest request = new NoteRequest("device-4", BODY, Priority.URGENT, Micros.DAY, "", "key");
+    OutboxEntry first = sender.call(services -> services.messages().send(request, Micros.HOUR));
+    assertThat(first.ttlMicros()).isEqualTo(Micros.DAY + Micros.HOUR);
+    assertThat(sendRequest(request).messageId()).isEqualTo(first.messageId());
+  }
+
+  @Test
   void idempotencyKeySurvivesCrashBeforeTheReply() {
     NoteRequest request = new NoteRequest("device-4", BODY, Priority.URGENT, Micros.DAY, "", "key");
     sender.getStore().scheduleCrash(1);

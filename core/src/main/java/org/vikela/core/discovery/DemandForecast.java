@@ -23,9 +23,6 @@ final class DemandForecast {
   /** A device that rarely meets anyone loses more with each missed contact. */
   private static final double RARITY_EXPONENT = 0.3;
 
-  /** The share of a device's meetings with other villages that need a much wider window. */
-  private static final double REMOTE_SHARE = 1;
-
   /** The share of verified clocks that, once lost, have drifted just outside their windows. */
   private static final double DRIFTED_SHARE = 0.9;
 
@@ -63,8 +60,8 @@ final class DemandForecast {
         policies.isEnabled(ListeningParameters.SILENCE_SEARCH)
             ? synchronizer.estimatePartitionProbability()
             : 0;
-    remoteShare =
-        REMOTE_SHARE * outsideShare * outsideShare + PARTITION_REMOTE_SHARE * partitionProbability;
+    // Squaring widens the windows of couriers and hospitals, not those of occasional travellers.
+    remoteShare = outsideShare * outsideShare + PARTITION_REMOTE_SHARE * partitionProbability;
     double prior = synchronizer.getLossPrior();
     double silenceLikelihood =
         policies.isEnabled(ListeningParameters.SILENCE_SEARCH)

@@ -34,6 +34,7 @@ final class EnergyController {
 
   private static final double SESSION_SHARE = 0.015;
 
+  /** A share of the sustainable power; see {@link #getProtectedWatts}. */
   private static final double PROTECTED_SHARE = 0.65;
 
   private final DeviceClock clock;

@@ -110,7 +110,11 @@ final class SlotClock {
         election.getView(activity));
   }
 
-  /** Merges the state that {@code peer} has at the time of the last {@link #advanceTo}. */
+  /**
+   * Merges the state that {@code peer} has at the time of the last {@link #advanceTo}.
+   *
+   * @param independence from 0 to 1; low if the two met recently and so share their errors
+   */
   void mergeState(ClockState peer, SkewEstimator.@Nullable Skew skew, double independence) {
     ClockState own = getState();
     if (skew != null && options.rawSkew()) {
@@ -142,7 +146,6 @@ final class SlotClock {
     double odds = StrictMath.pow(ratio, STALENESS_EXPONENT);
     if (options.root() && !own.election().root() && !peer.election().root()) {
       int lead = peer.election().compareProximity(own.election());
-
       odds *= StrictMath.pow(rootOdds, Integer.signum(lead));
     }
     return odds / (1 + odds);

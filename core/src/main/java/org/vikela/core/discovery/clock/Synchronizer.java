@@ -141,7 +141,6 @@ public final class Synchronizer {
   /** Resumes after a boot. The wall clock bridges the downtime until a peer verifies the result. */
   public void restoreState(ByteReader reader) {
     long elapsedMicros = getWallMicros() - reader.readLong();
-
     ClockState saved = ClockState.read(reader);
     agreement = ClockAgreement.read(reader);
     boolean plausible = elapsedMicros >= 0 && elapsedMicros <= MAX_DOWNTIME_MICROS;

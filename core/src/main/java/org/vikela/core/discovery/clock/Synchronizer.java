@@ -30,6 +30,12 @@ public final class Synchronizer {
   private static final double RESTORED_LOSS_PRIOR = 0.2;
   private static final long FORMER_DECAY_MICROS = 9 * Micros.HOUR;
 
+  /** The former share after about three hours. */
+  private static final double RECENT_FORMER_SHARE = 0.35;
+
+  /** A step that this much drift cannot explain leaves the device's usual peers behind. */
+  private static final double OWN_DRIFT_RATE = 3e-6;
+
   private final DeviceClock clock;
   private final ClockOptions options;
   private final SlotClock slotClock;
@@ -204,17 +210,26 @@ public final class Synchronizer {
       agreement =
           agreement.addAlignedMeeting(
               differenceMicros, (own.stalenessMicros() + peer.stalenessMicros()) / 2, independence);
+      // A market moves a clock in several steps; the peers at home still have the first phase.
+      if (Math.abs(stepMicros) > MAX_ALIGNED_MICROS + OWN_DRIFT_RATE * own.stalenessMicros()
+          && getFormerShare(0) < RECENT_FORMER_SHARE) {
+        keepFormerWindow(own);
+      }
     } else {
       ClockState replaced = stepMicros == 0 ? peer : own;
       // A peer on the former timescale was expected, and is no reason to search for others.
       if (stepMicros != 0 || replaced.originMillis() != formerOriginMillis) {
         agreement = agreement.addUnalignedMeeting();
       }
-      if (options.formerWindow()) {
-        formerPhase =
-            new SlotPhase(clock.getMonotonicMicros(), replaced.slotMicros(), getPhase().rate());
-        formerOriginMillis = replaced.originMillis();
-      }
+      keepFormerWindow(replaced);
+    }
+  }
+
+  private void keepFormerWindow(ClockState replaced) {
+    if (options.formerWindow()) {
+      formerPhase =
+          new SlotPhase(clock.getMonotonicMicros(), replaced.slotMicros(), getPhase().rate());
+      formerOriginMillis = replaced.originMillis();
     }
   }
 }

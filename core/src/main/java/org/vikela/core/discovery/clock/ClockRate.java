@@ -26,6 +26,10 @@ final class ClockRate {
   private static final double TRANSIENT_GAIN = 0.8;
   private static final long TRANSIENT_DECAY_MICROS = 40 * Micros.HOUR;
   private static final double MAX_CORRECTION_MICROS = 300_000;
+
+  /** A correction sooner than this after the last, as in a market, is not caused by drift. */
+  private static final double MIN_DRIFT_INTERVAL_MICROS = 30.0 * Micros.MINUTE;
+
   private static final double PHASE_NOISE_MICROS = 600_000;
 
   /** A rate variance of this size causes as much error as wander does. */
@@ -105,6 +109,7 @@ final class ClockRate {
     variance -= excessVariance * gainPerMicro * intervalMicros;
     double rateError =
         Estimates.clamp(residualMicros, -MAX_CORRECTION_MICROS, MAX_CORRECTION_MICROS)
+            * Math.min(1, intervalMicros / MIN_DRIFT_INTERVAL_MICROS)
             / (Micros.DAY + intervalMicros / 2.0);
     setSteadyRate(steadyRate + gainPerMicro * correctionMicros + STEADY_GAIN * rateError);
     transientRate =

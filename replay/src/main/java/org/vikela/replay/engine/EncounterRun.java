@@ -1,6 +1,5 @@
 package org.vikela.replay.engine;
 
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,6 +24,7 @@ import org.vikela.scenario.Micros;
  */
 public final class EncounterRun {
   private static final long CHECKPOINT_INTERVAL_MICROS = Micros.PER_HOUR;
+  private static final int REQUEST_WORK_MICROS = 4;
 
   private final RunContext run;
   private final StayListener listener;
@@ -42,7 +42,7 @@ public final class EncounterRun {
   public EncounterRun(RunContext run, Encounter encounter, StayListener listener) {
     this.run = run;
     this.listener = listener;
-    medium = new Medium(new RadioContext(run.settings(), queue, run.history()));
+    medium = new Medium(new RadioContext(run.settings(), queue, run.history(), run.loop()));
     steps = new StepQueue(run.settings());
     lookaheadMicros = Math.max(0, run.settings().radio().channel().latencyMicros() - 1);
     nextCheckpointMicros = encounter.stays().get(0).startMicros() + CHECKPOINT_INTERVAL_MICROS;
@@ -118,8 +118,13 @@ public final class EncounterRun {
           (stay, participant) -> listener.onCheckpoint(stay, participant.exportState()));
     }
     pendingSteps = steps.takeBatch(nowMicros, horizonMicros);
-    List<HandsetRequest> requests = new ArrayList<>(pendingSteps.size());
-    pendingSteps.forEach(step -> requests.add(step.participant().beginStep(step.timeMicros())));
+    pendingSteps.forEach(step -> step.participant().prepareBoot(step.timeMicros()));
+    List<HandsetRequest> requests =
+        run.loop()
+            .mapItems(
+                pendingSteps,
+                pendingSteps.size() * REQUEST_WORK_MICROS,
+                step -> step.participant().beginStep(step.timeMicros()));
     return new Demand.Steps(requests);
   }
 

@@ -66,7 +66,7 @@ final class Participant {
     busyUntilMicros = process.busyUntilMicros();
     peakStateBytes = process.peakStateBytes();
     sensors = new Sensors(run, stay.device(), process.clockOriginMicros());
-    radio = medium.attachRadio(handover.state(), sensors.getClock(), this::addEvent);
+    radio = medium.attachRadio(handover.state(), sensors.getClock(), this::addEvents);
   }
 
   /** Starts the stay. The totals are also recorded at {@code warmupMicros}, if it is within. */
@@ -93,13 +93,17 @@ final class Participant {
     updateDueTime();
   }
 
-  /** Takes the events that have arrived by {@code timeMicros} as the input of a step. */
-  HandsetRequest beginStep(long timeMicros) {
+  /** Restarts the clock and the radio if the step at {@code timeMicros} is a boot. */
+  void prepareBoot(long timeMicros) {
     if (!booted) {
       sensors.restartClock(timeMicros);
       radio.restartWithClock(sensors.getClock());
       events.clear();
     }
+  }
+
+  /** Takes the events that have arrived by {@code timeMicros}. Touches no other participant. */
+  HandsetRequest beginStep(long timeMicros) {
     List<RadioEvent> arrived = new ArrayList<>(events.size());
     while (arrived.size() < events.size()
         && events.get(arrived.size()).timeMicros() <= timeMicros) {
@@ -160,12 +164,13 @@ final class Participant {
         radio.settleLedger().exportState());
   }
 
-  private void addEvent(TimedEvent event) {
+  /** Adds events that have one arrival time. */
+  private void addEvents(List<TimedEvent> added) {
     int index = events.size();
-    while (index > 0 && events.get(index - 1).timeMicros() > event.timeMicros()) {
+    while (index > 0 && events.get(index - 1).timeMicros() > added.get(0).timeMicros()) {
       index--;
     }
-    events.add(index, event);
+    events.addAll(index, added);
     if (index == 0) {
       updateDueTime();
     }

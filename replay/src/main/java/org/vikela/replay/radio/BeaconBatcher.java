@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.vikela.replay.state.TimedEvent;
 
 /**
  * Resolves the beacons of a large gathering periodically. It sorts the period's beacons once, and
@@ -14,6 +15,7 @@ final class BeaconBatcher {
   private static final long PERIOD_PER_ATTENDEE_MICROS = 10_000;
   private static final long MIN_PERIOD_MICROS = 250_000;
   private static final long MAX_PERIOD_MICROS = 4_000_000;
+  private static final int RECEIVER_WORK_MICROS = 5;
 
   private final RadioContext context;
   private final Airtime airtime;
@@ -58,21 +60,37 @@ final class BeaconBatcher {
   private void resolveBatch() {
     long nowMicros = context.getNowMicros();
     List<Beacon> beacons = new ArrayList<>();
-    for (Range.Presence presence : presences) {
-      long startMicros = Math.max(presence.startMicros(), previousMicros - beaconMicros);
-      Radio radio = presence.radio();
-      radio.timeline.collectBeacons(radio.address, startMicros, nowMicros - beaconMicros, beacons);
-    }
+    context
+        .loop()
+        .mapItems(presences, presences.size(), this::listSentBeacons)
+        .forEach(beacons::addAll);
     if (!beacons.isEmpty()) {
       beacons.sort(Comparator.comparingLong(Beacon::timeMicros));
-      presences.forEach(presence -> receiveBeacons(presence, beacons));
+      List<List<TimedEvent>> reports =
+          context
+              .loop()
+              .mapItems(
+                  presences,
+                  presences.size() * RECEIVER_WORK_MICROS,
+                  presence -> receiveBeacons(presence, beacons));
+      for (int index = 0; index < reports.size(); index++) {
+        presences.get(index).radio().deliverEvents(reports.get(index));
+      }
     }
     beaconDuty = (double) beacons.size() * beaconMicros / (nowMicros - previousMicros);
     airtime.invalidateShares();
     scheduleBatch();
   }
 
-  private void receiveBeacons(Range.Presence presence, List<Beacon> beacons) {
+  private List<Beacon> listSentBeacons(Range.Presence presence) {
+    long startMicros = Math.max(presence.startMicros(), previousMicros - beaconMicros);
+    Radio radio = presence.radio();
+    return radio.timeline.listBeacons(
+        radio.address, startMicros, context.getNowMicros() - beaconMicros);
+  }
+
+  private List<TimedEvent> receiveBeacons(Range.Presence presence, List<Beacon> beacons) {
+    List<TimedEvent> reports = new ArrayList<>();
     Radio radio = presence.radio();
     LongList bounds =
         radio.timeline.listListeningIntervals(
@@ -85,10 +103,11 @@ final class BeaconBatcher {
         if (beacon.address() != radio.address
             && beacon.timeMicros() >= radio.beaconReceiver.getFilterEndMicros(beacon.address())
             && !radio.beaconReceiver.isLost(beacon.address(), beacon.timeMicros())) {
-          radio.beaconReceiver.reportBeacon(beacon);
+          reports.add(radio.beaconReceiver.receiveBeacon(beacon));
         }
       }
     }
+    return reports;
   }
 
   private static int countBefore(List<Beacon> beacons, long timeMicros) {

@@ -9,6 +9,7 @@ import java.util.List;
 import org.vikela.core.platform.RadioEvent;
 import org.vikela.replay.settings.RandomStream;
 import org.vikela.replay.state.RadioState;
+import org.vikela.replay.state.TimedEvent;
 import org.vikela.replay.time.EventQueue;
 import org.vikela.replay.time.MonotonicClock;
 import org.vikela.scenario.Micros;
@@ -54,7 +55,8 @@ final class BeaconReceiver {
         < context.profile().channel().broadcastLoss();
   }
 
-  void reportBeacon(Beacon beacon) {
+  /** Accounts for {@code beacon}, and returns its report. Touches no other radio. */
+  TimedEvent receiveBeacon(Beacon beacon) {
     long beaconMicros = context.profile().channel().beaconMicros();
     long heardMicros = Math.max(context.getNowMicros(), beacon.timeMicros() + beaconMicros);
     long arrivalMicros = heardMicros + context.profile().channel().latencyMicros();
@@ -68,7 +70,7 @@ final class BeaconReceiver {
             contact.heardMicros = Math.min(contact.heardMicros, heardMicros);
           }
         });
-    radio.deliverEvent(
+    return new TimedEvent(
         arrivalMicros,
         new RadioEvent.BeaconHeard(
             beacon.address(),

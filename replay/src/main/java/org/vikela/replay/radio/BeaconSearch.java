@@ -62,8 +62,8 @@ final class BeaconSearch {
     long nowMicros = context.getNowMicros();
     if (nowMicros == scheduledMicros) {
       if (findNextEventMicros() == nowMicros) {
-        receiver.beaconReceiver.reportBeacon(
-            sender.timeline.getCurrent().createBeacon(sender.address, nowMicros));
+        Beacon beacon = sender.timeline.getCurrent().createBeacon(sender.address, nowMicros);
+        receiver.deliverEvents(List.of(receiver.beaconReceiver.receiveBeacon(beacon)));
       }
       restartSearch();
     }

@@ -6,11 +6,15 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.vikela.core.platform.Frame;
 import org.vikela.core.platform.RadioEvent;
+import org.vikela.replay.energy.EnergyLedger;
 import org.vikela.replay.energy.RadioMode;
 import org.vikela.replay.settings.RandomStream;
+import org.vikela.replay.state.TimedEvent;
 
 /** A radio's broadcast bursts. Each is resolved at its end, as one event for each receiver. */
 final class BroadcastFlow extends Flow {
+  private static final int RECEIVER_WORK_MICROS = 5;
+
   private record SentFrame(byte[] bytes, long startMicros, long endMicros, double airMicros) {}
 
   private final List<SentFrame> sentFrames = new ArrayList<>();
@@ -49,21 +53,29 @@ final class BroadcastFlow extends Flow {
 
   /** Delivers the current burst's whole frames since {@code rangeStartMicros} to one radio. */
   void deliverSentFrames(Radio receiver, long rangeStartMicros) {
-    if (sentFrames.isEmpty()) {
-      return;
+    deliverBurst(receiver, receiveBurst(receiver, rangeStartMicros));
+  }
+
+  private static void deliverBurst(Radio receiver, List<TimedEvent> events) {
+    receiver.scheduleBatteryCheck();
+    receiver.deliverEvents(events);
+  }
+
+  /** Charges {@code receiver}, and returns its event, if any. Changes no other radio. */
+  private List<TimedEvent> receiveBurst(Radio receiver, long rangeStartMicros) {
+    if (sentFrames.isEmpty() || receiver == sender) {
+      return List.of();
     }
     long startMicros = Math.max(rangeStartMicros, sentFrames.get(0).startMicros());
     if (context.profile().channel().broadcastNeedsLink()) {
       LinkEnd link = sender.findLink(receiver.address);
       if (link == null || !link.isOpen()) {
-        return;
+        return List.of();
       }
       startMicros = Math.max(startMicros, link.getReadyMicros());
     }
     LongList bounds = receiver.timeline.listListeningIntervals(startMicros, context.getNowMicros());
-    if (!bounds.isEmpty()) {
-      receiveFrames(receiver, bounds);
-    }
+    return bounds.isEmpty() ? List.of() : receiveFrames(receiver, bounds);
   }
 
   @Override
@@ -89,17 +101,23 @@ final class BroadcastFlow extends Flow {
   }
 
   private void endBurst() {
-    for (Radio receiver : sender.range.listRadios()) {
-      if (receiver != sender) {
-        deliverSentFrames(receiver, sender.range.findRangeStart(receiver));
-      }
+    List<Radio> receivers = sender.range.listRadios();
+    List<List<TimedEvent>> events =
+        context
+            .loop()
+            .mapItems(
+                receivers,
+                receivers.size() * RECEIVER_WORK_MICROS,
+                receiver -> receiveBurst(receiver, sender.range.findRangeStart(receiver)));
+    for (int index = 0; index < events.size(); index++) {
+      deliverBurst(receivers.get(index), events.get(index));
     }
     sentFrames.clear();
     sender.updateMode();
   }
 
-  /** Charges for each frame within {@code bounds}, lost or not, and delivers those not lost. */
-  private void receiveFrames(Radio receiver, LongList bounds) {
+  /** Charges for each frame within {@code bounds}, lost or not, and reports those not lost. */
+  private List<TimedEvent> receiveFrames(Radio receiver, LongList bounds) {
     SplittableRandom random =
         new SplittableRandom(
             RandomStream.BROADCAST_LOSS.drawLong(
@@ -119,11 +137,17 @@ final class BroadcastFlow extends Flow {
         }
       }
     }
-    receiver.chargeAirtime(context.profile().power().receiveWatts(), airMicros);
-    if (!received.isEmpty() && !receiver.settleLedger().isEmpty()) {
-      receiver.beaconReceiver.addKnownAddress(sender.address);
-      receiver.deliverEvent(
-          context.getArrivalMicros(), new RadioEvent.BroadcastReceived(sender.address, received));
+    EnergyLedger ledger = receiver.settleLedger();
+    ledger.chargeTransfer(
+        ledger.computeExtraJoules(
+            context.profile().power().receiveWatts(), airMicros, receiver.getMode()));
+    if (received.isEmpty() || ledger.isEmpty()) {
+      return List.of();
     }
+    receiver.beaconReceiver.addKnownAddress(sender.address);
+    return List.of(
+        new TimedEvent(
+            context.getArrivalMicros(),
+            new RadioEvent.BroadcastReceived(sender.address, received)));
   }
 }

@@ -35,7 +35,7 @@ public final class Medium {
 
   /** Adds a radio, which is off until {@link Radio#setPowered}. */
   public Radio attachRadio(
-      DeviceState state, MonotonicClock clock, Consumer<TimedEvent> eventSink) {
+      DeviceState state, MonotonicClock clock, Consumer<List<TimedEvent>> eventSink) {
     Radio radio = new Radio(context, airtime, state, clock, eventSink);
     radios.put(radio.address, radio);
     return radio;
@@ -64,9 +64,8 @@ public final class Medium {
     Radio first = radios.get(contact.deviceA());
     Radio second = radios.get(contact.deviceB());
     if (first != null && second != null) {
-      Range.ActiveContact active = new Range.ActiveContact(contact);
-      first.range.contacts.put(second, active);
-      second.range.contacts.put(first, active);
+      first.range.contacts.put(second, new Range.ActiveContact(contact));
+      second.range.contacts.put(first, new Range.ActiveContact(contact));
       airtime.handleRangeChange(first);
       airtime.handleRangeChange(second);
       BeaconSearch.startPair(context, first, second, contact.endMicros());
@@ -78,8 +77,10 @@ public final class Medium {
     Radio second = radios.get(contact.deviceB());
     long heardMicros = HistoryRecord.NEVER;
     if (first != null && second != null) {
-      heardMicros = Objects.requireNonNull(first.range.contacts.remove(second)).heardMicros;
-      second.range.contacts.remove(first);
+      heardMicros =
+          Math.min(
+              Objects.requireNonNull(first.range.contacts.remove(second)).heardMicros,
+              Objects.requireNonNull(second.range.contacts.remove(first)).heardMicros);
       airtime.handleRangeChange(first);
       airtime.handleRangeChange(second);
       separateIfOutOfRange(first, second, contact.startMicros());

@@ -36,7 +36,7 @@ public final class Radio {
   final List<BeaconSearch> searches = new ArrayList<>();
 
   private final RadioContext context;
-  private final Consumer<TimedEvent> eventSink;
+  private final Consumer<List<TimedEvent>> eventSink;
   private RadioCommand.SetSchedule program;
   private long nextLinkId;
   private boolean powered;
@@ -51,7 +51,7 @@ public final class Radio {
       Airtime airtime,
       DeviceState state,
       MonotonicClock clock,
-      Consumer<TimedEvent> eventSink) {
+      Consumer<List<TimedEvent>> eventSink) {
     this.context = context;
     this.eventSink = eventSink;
     address = state.device();
@@ -116,7 +116,14 @@ public final class Radio {
   }
 
   void deliverEvent(long timeMicros, RadioEvent event) {
-    eventSink.accept(new TimedEvent(timeMicros, event));
+    deliverEvents(List.of(new TimedEvent(timeMicros, event)));
+  }
+
+  /** Delivers events that have one arrival time. */
+  void deliverEvents(List<TimedEvent> events) {
+    if (!events.isEmpty()) {
+      eventSink.accept(events);
+    }
   }
 
   void setSchedule(RadioCommand.SetSchedule next) {
@@ -215,7 +222,7 @@ public final class Radio {
    * Ensures a check at the next charge, or at the earliest time that the battery could be empty. A
    * full battery therefore costs one event in several hours.
    */
-  private void scheduleBatteryCheck() {
+  void scheduleBatteryCheck() {
     long dueMicros = ledger.getNextChargeMicros();
     if (getMode() != RadioMode.OFF || !ledger.isEmpty()) {
       double safeMicros = ledger.getRemainingJoules() / maxWatts * Micros.PER_SECOND;

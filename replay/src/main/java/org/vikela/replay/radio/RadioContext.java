@@ -5,10 +5,11 @@ import org.vikela.core.platform.RadioProfile;
 import org.vikela.history.HistoryRecord;
 import org.vikela.replay.settings.RunSettings;
 import org.vikela.replay.time.EventQueue;
+import org.vikela.replay.time.ParallelLoop;
 
 /** What every part of one encounter's radio model uses. */
 public record RadioContext(
-    RunSettings settings, EventQueue queue, Consumer<HistoryRecord> history) {
+    RunSettings settings, EventQueue queue, Consumer<HistoryRecord> history, ParallelLoop loop) {
   RadioProfile profile() {
     return settings.radio();
   }

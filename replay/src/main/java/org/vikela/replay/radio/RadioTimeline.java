@@ -81,8 +81,9 @@ final class RadioTimeline {
     return bounds;
   }
 
-  /** Adds the beacons that start within the interval to {@code beacons}. */
-  void collectBeacons(int address, long startMicros, long endMicros, List<Beacon> beacons) {
+  /** Returns the beacons that start within the interval. */
+  List<Beacon> listBeacons(int address, long startMicros, long endMicros) {
+    List<Beacon> beacons = new ArrayList<>();
     for (int index = findSegmentIndex(startMicros); index < segments.size(); index++) {
       Segment segment = segments.get(index);
       long limitMicros = Math.min(endMicros, getEndMicros(index));
@@ -92,6 +93,7 @@ final class RadioTimeline {
         beacons.add(segment.createBeacon(address, timeMicros));
       }
     }
+    return beacons;
   }
 
   private int findSegmentIndex(long timeMicros) {

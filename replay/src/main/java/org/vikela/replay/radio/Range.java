@@ -1,7 +1,6 @@
 package org.vikela.replay.radio;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,7 +13,7 @@ import org.vikela.scenario.Contact;
 
 /** The contacts and gatherings that a radio is in now. Iteration is in order of entry. */
 final class Range {
-  /** A pairwise contact that has begun. */
+  /** A pairwise contact that has begun, and when this radio first heard the peer. */
   static final class ActiveContact {
     final Contact contact;
     long heardMicros = HistoryRecord.NEVER;
@@ -57,13 +56,13 @@ final class Range {
   }
 
   /** Returns each radio in range once, and this one too if it is in a gathering. */
-  Collection<Radio> listRadios() {
+  List<Radio> listRadios() {
     if (isOneVenue()) {
       return presences.get(0).venue().getRadios();
     }
     Set<Radio> radios = new LinkedHashSet<>(contacts.keySet());
     presences.forEach(presence -> radios.addAll(presence.venue().getRadios()));
-    return radios;
+    return List.copyOf(radios);
   }
 
   private long findSharedVenueStart(Radio peer) {

@@ -51,7 +51,7 @@ public final class Scheduler {
   public Scheduler(Scenario scenario, RunSettings settings, EnginePorts ports, RemotePort remote) {
     this.scenario = scenario;
     this.remote = remote;
-    RunContext run = new RunContext(scenario.header(), settings, ports.history());
+    RunContext run = new RunContext(scenario.header(), settings, ports.history(), ports.loop());
     host =
         new EncounterTask.Host(
             run, ports, new Listener(), this::handleBlocked, new CompletableFuture<>());

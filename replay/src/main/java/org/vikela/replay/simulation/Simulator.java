@@ -55,9 +55,9 @@ public final class Simulator {
     ForkJoinPool pool =
         new ForkJoinPool(threadCount, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
     try {
+      CooperativeLoop loop = new CooperativeLoop(pool, threadCount);
       EnginePorts ports =
-          new EnginePorts(
-              new LocalDriver(handsets, pool, threadCount), pool, Pacer.UNLIMITED, history);
+          new EnginePorts(new LocalDriver(handsets, loop), pool, Pacer.UNLIMITED, history, loop);
       Scheduler scheduler = new Scheduler(scenario, settings, ports, new SingleReplayer());
       CompletableFuture<Void> completion = scheduler.start(List.of(), 0);
       while (!awaitCompletion(completion)) {

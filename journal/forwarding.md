@@ -56,8 +56,8 @@ The copy limits explain most of the rest (first fitted split):
 
 Earlier work found no gain from the time of day. It gains here when it is kept *for each peer* and the
 peer's own forecast is read at the hour of the meeting: the supervisor is worth much before 13:00 and
-little after. Forecasts for all targets instead of the busiest gained nothing (0.843 against 0.846 for
-the two other variants of that run), so an advert has four.
+little after. Forecasts for all targets instead of the busiest gained nothing (0.862 against 0.861 with
+the final split), so an advert has four.
 
 ## Failed ideas
 

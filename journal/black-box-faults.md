@@ -1,0 +1,148 @@
+# Checking the promises from outside
+
+## Problem
+
+`vikela check` reads what devices record about themselves, in virtual time. It cannot see what an
+HTTP client is told, or when. That gap was real: `check` reported no violation in any of the runs in
+which clients found the defects below.
+
+## Design
+
+The test is in `cli/src/test/java/org/vikela/cli/blackbox`. Clients write every send and answer to a
+record. The judge reads only that record and imports no product class.
+
+| Decision | Reason |
+| --- | --- |
+| Open-loop load, Zipf senders and destinations | With a fixed pool, one paused hub would block every client and stop the load. |
+| A send is recorded before its first attempt | A power loss kills the client too. Its successor retries the open keys. |
+| 80% of notes are retried after a 2 s timeout; 20% never | Retries overlap inside a paused process. A refused single attempt must never be shown. |
+| TTLs of 2, 6 or 15 wall seconds, or 300 days | With no early expiry allowed, "no note is still `saved` at the end" then requires both delivery and reporting. |
+| After the load, all devices but one meet in short markets | A missing outcome cannot be attributed to missing contacts. |
+| Copy limits of 5 and 3 (8 and 4 on four machines) | The defaults exceed the number of devices. |
+| Machines freeze at agreed wall times | Snapshots whose intervals overlap are one global state, with no channel between clients. |
+| Gaps are judged by the handsets' clocks and by the client's | The first is exact to a second. Only the second trusts nothing, and it found the main defect. |
+
+## Defects found
+
+| Symptom | Frequency | Cause and fix |
+| --- | --- | --- |
+| Expiry and gaps came early by the client's clock: a request with 5 wall seconds to live expired after 1.2. | 91 violations in a run with no faults, 67 in one with faults, and 10 of 20 runs on two cores | A lagging device applied the call at a stale time, then caught up faster than `--speed`. The lag is now added to the lifetime (`6f0df27`). |
+| A shown note stayed `saved` for the last 1,430 s, while both ends shared markets. | 1 of 4,340 notes | In a crowd, the sender skipped a destination whose beacon listed the note (`d73bf88`). |
+| An upload that a reboot interrupted got 409, which clients do not retry. | 3 of 20 runs | It is now 503 (`d64340b`). |
+| An overloaded run starved writes and answered "not running". | 1,070 answers to 12,100 notes in 150 s (401 devices, speed 30) | An overdue call woke its device at the present, which was minutes ahead. It now wakes it at its own time. That size was not rerun. |
+| A used idempotency key with another priority, TTL or content type got 201, so an "urgent" note stayed routine. | Always; found by trying the API page's statements, not by this test | Every field is now compared. |
+
+## Results at `6f0df27`
+
+| Run | Confirmed notes | Signals | Freezes of all devices | Violations |
+| --- | --- | --- | --- | --- |
+| Two cores: default size, seeds 1-9; larger size, seeds 4, 5, 8; 117-121 s each | 5,276 | 170 | 48 | 0 |
+| One shared machine: larger size, 360 s of load, seed 3 | 5,278 | 124 | 32 | 0 |
+| Four machines, with the faults below | 4,415 | 24 | 6, and 6 partial | 0 |
+
+### Four machines
+
+Four virtual machines of 6 cores ran 81 devices at speed 10, with 20 notes a wall second and 16
+unscaled titles. The load lasted 240 s, and 80 devices were in one market from 80 to 160 s.
+
+| Wall second | Fault |
+| --- | --- |
+| 26 | Power loss on machine 1, which drops unsynced writes; restarted 3 s later |
+| 41-56 | Partition between machines 0, 1 and 2, 3 |
+| 66-116 | Full disk on machine 2 |
+| 98-106 | Machine 3 paused |
+| 119 | Power loss on machine 0 |
+| 134-146 | Machine 1 receives but cannot send |
+| 148-196 | Machine 3 lost, and replaced by one with an empty disk |
+| 150 | Power loss on machine 2 |
+
+On surviving disks 1,990 notes ended `delivered`, 1,243 `expired_unconfirmed`, 439 `undeliverable`
+and none `saved`. The lost disk held 426 confirmed notes with no outcome. `check` on the full
+histories passed and independently counted the same 426. That needs the lost machine's history,
+copied before the replacement; without it the verdict is `INCOMPLETE`, with no violation.
+
+### Cost in delay
+
+Waits run from the first attempt until a poll sees the note, for shown notes that cannot expire.
+
+| p50 / p90 / p99 | No faults, `7914228` | Faults, `7914228` | Faults, `6f0df27` |
+| --- | --- | --- | --- |
+| Urgent wait, virtual s | 192 / 643 / 912 | 537 / 1,339 / 2,174 | 334 / 880 / 1,267 |
+| Routine wait, virtual s | 356 / 870 / 1,208 | 618 / 1,513 / 2,460 | 409 / 1,003 / 1,451 |
+| Time to `saved`, wall ms | 12 / 172 / 6,413 | 21 / 3,826 / 17,706 | 14 / 1,712 / 26,644 |
+| Notes shown / confirmed | 3,344 / 4,804 | 1,913 / 4,340 | 2,069 / 4,415 |
+
+Only the first two columns compare one build: the faults added about 6 virtual minutes to the median
+urgent wait and 21 to its p99. Each column is one run, and the fault-free one was on other machines
+of the same size, whose speed can differ twofold. The cost is that of all faults together, signals
+and freezes included. It omits the notes that the replacement erased or made undeliverable.
+
+## Does the test detect defects?
+
+`JudgeTest` breaks each of the 23 rules in a small record. These changes were also made to a
+temporary copy of the product:
+
+| Mutation | Result |
+| --- | --- |
+| No fsync of the commit log, and one power loss | 87 `SAVED_NOTE_LOST`, 29 `INBOX_NOT_APPEND_ONLY`, 3 `LAST_COPY_DROPPED`, and more |
+| Two extra tokens | 727 `COPY_LIMIT_EXCEEDED` |
+| Idempotency keys ignored | 85 `IDEMPOTENCY_BROKEN`, 406 `NOTE_SHOWN_TWICE` |
+| Gaps released at once | 24 `EARLY_GAP` |
+| Gaps released after half the wait | **Not detected** in two runs. Probably a successor seldom arrives alone in the second half of a short lifetime. |
+
+## Mistakes in the test
+
+- The first judge assumed that sequences restart after a destination is reset, and reported one
+  false `OUT_OF_ORDER`. They continue. The first entry on a new disk may now skip only notes whose
+  sender already shows an outcome. This passes vacuously if the sender is not polled between the
+  skip and the expiry.
+- The first size (now "larger") took 119-225 s on two cores, with a median of up to 108 s to save a
+  note, and retried every 500 ms. With exponential backoff and the fixes above, three of its failing
+  seeds took 118 s and passed. The smaller default still failed in 4 of 9 seeds before the fixes.
+- Four machines could not hold the pace with 401 devices at speed 30, or 101 at speed 20, even with
+  no faults. These contacts overlap, so each cycle is probably one encounter whose steps are serial
+  round trips. A 400-device market under HTTP load is therefore unmeasured.
+
+## Not covered
+
+Caches never fill here, so eviction of a last copy is not exercised. Nor are rollbacks, clock steps,
+revocation, withdrawal or the energy budget. The burn test and `check` cover those. A seed fixes the
+contacts and the order of faults, but not their timing against the processes.
+
+## Repeating the runs
+
+```sh
+# The default size, as in CI:
+mvn -pl cli -am verify -Dtest=JudgeTest -Dit.test=BlackBoxIT \
+  -Dsurefire.failIfNoSpecifiedTests=false -Dfailsafe.failIfNoSpecifiedTests=false
+
+mvn -q -Dquick -Dmaven.test.skip=false -DskipTests package dependency:copy-dependencies
+TARGET=$PWD/cli/target
+run_black_box() {
+  java -Dvikela.executable="$TARGET/vikela/bin/vikela" \
+    -cp "$TARGET/test-classes:$TARGET/classes:$TARGET/dependency/*" \
+    org.vikela.cli.blackbox.BlackBoxMain "$@"
+}
+
+# The larger size. Use a new directory for each run: an existing record is resumed.
+run_black_box record runs/long runs/long/record.jsonl --seed 3 --load-s 360 --speed 60 \
+  --village-size 5 --notes-per-s 15 --titles 12 --fault-interval-ms 2500
+run_black_box judge runs/long/record.jsonl
+```
+
+On several machines, copy `cli/target` to each, and put a [hosts file](../docs/replay.md) named
+`hosts` in `$RUN`, on the disk that will fail. Keep `$RECORD` on another disk. Wall clocks must agree
+within 250 ms. About 8 s before the Unix time `$START`, run on machine `$I`:
+
+```sh
+run_black_box record "$RUN" "$RECORD" --hosts hosts --host-index "$I" --start-epoch-s "$START" \
+  --villages 4 --village-size 20 --devices-per-process 7 --replayers 1 --speed 10 \
+  --load-s 240 --recovery-s 150 --notes-per-s 5 --titles 16 \
+  --urgent-copy-limit 8 --routine-copy-limit 4 \
+  --fault-interval-ms 30000 --snapshot-interval-ms 20000   # both 0 for the fault-free run
+```
+
+After a power loss, repeat the command. Before replacing a machine, power it off and copy its record
+and `$RUN/run/history`; on the new one, add `--replaced` and start a new record. At the end, pass all
+five records to `run_black_box judge`. Add the lost machine's `*.part` files to its successor's
+`history/`, and pass the four `run` directories to `vikela check`.

@@ -18,7 +18,7 @@ final class DemandForecast {
   private static final double OUTSIDE_LINK_PER_HOUR = 0.5;
 
   /** No predictor foresees rare contacts, so no hour counts as emptier than this. */
-  private static final double MIN_PER_HOUR = 0.07;
+  private static final double MIN_PER_HOUR = 0.04;
 
   /** A device that rarely meets anyone loses more with each missed contact. */
   private static final double RARITY_EXPONENT = 0.3;
@@ -27,7 +27,7 @@ final class DemandForecast {
   private static final double DRIFTED_SHARE = 0.9;
 
   /** The value of the contacts that a drifted group misses, relative to those that it catches. */
-  private static final double PARTITION_REMOTE_SHARE = 0.2;
+  private static final double PARTITION_REMOTE_SHARE = 0.1;
 
   private final double remoteShare;
   private final Synchronizer synchronizer;

@@ -25,7 +25,12 @@ final class ClockRate {
 
   private static final double TRANSIENT_GAIN = 0.8;
   private static final long TRANSIENT_DECAY_MICROS = 40 * Micros.HOUR;
-  private static final double MAX_CORRECTION_MICROS = 300_000;
+
+  /** More of a correction than this is a step that a peer took, not drift. */
+  private static final double MAX_CORRECTION_MICROS = 200_000;
+
+  /** The limit in an isolated village, which drifts for days between corrections. */
+  private static final double MAX_ISOLATED_CORRECTION_MICROS = 340_000;
 
   /** A correction sooner than this after the last, as in a market, is not caused by drift. */
   private static final double MIN_DRIFT_INTERVAL_MICROS = 30.0 * Micros.MINUTE;
@@ -97,7 +102,8 @@ final class ClockRate {
   }
 
   /** Learns from a phase correction that became necessary over {@code intervalMicros}. */
-  void applyCorrection(long correctionMicros, long intervalMicros, Estimate peer) {
+  void applyCorrection(
+      long correctionMicros, long intervalMicros, Estimate peer, double isolation) {
     // Where the peer is better calibrated, a Kalman gain attributes the correction to the rate.
     double excessVariance = Math.max(0, variance - peer.variance());
     double gainPerMicro =
@@ -107,8 +113,10 @@ final class ClockRate {
                 + PHASE_NOISE_MICROS * PHASE_NOISE_MICROS);
     double residualMicros = correctionMicros * (1 - gainPerMicro * intervalMicros);
     variance -= excessVariance * gainPerMicro * intervalMicros;
+    double limitMicros =
+        Estimates.interpolate(MAX_CORRECTION_MICROS, MAX_ISOLATED_CORRECTION_MICROS, isolation);
     double rateError =
-        Estimates.clamp(residualMicros, -MAX_CORRECTION_MICROS, MAX_CORRECTION_MICROS)
+        Estimates.clamp(residualMicros, -limitMicros, limitMicros)
             * Math.min(1, intervalMicros / MIN_DRIFT_INTERVAL_MICROS)
             / (Micros.DAY + intervalMicros / 2.0);
     setSteadyRate(steadyRate + gainPerMicro * correctionMicros + STEADY_GAIN * rateError);

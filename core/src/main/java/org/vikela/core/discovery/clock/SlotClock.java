@@ -31,6 +31,9 @@ final class SlotClock {
   /** The mean absolute rate error per unit of standard deviation, less what staleness covers. */
   private static final double OWN_DRIFT_FACTOR = 0.6;
 
+  private static final long RECENT_MERGE_DECAY_MICROS = 20 * Micros.MINUTE;
+  private static final double CROWD_MERGE_COUNT = 2;
+
   private final ClockRate rate = new ClockRate();
   private final RootElection election;
   private final ClockOptions options;
@@ -40,8 +43,9 @@ final class SlotClock {
   private boolean verified;
   private double stalenessMicros;
   private long lastMergeMicros;
-  private double rootOdds = ROOT_ODDS;
+  private double isolation;
   private int activity;
+  private double recentMergeCount;
 
   /** Starts from the wall clock, so that devices with accurate ones share windows at once. */
   SlotClock(ClockOptions options, long monotonicMicros, long wallMicros) {
@@ -86,6 +90,13 @@ final class SlotClock {
         * Math.max(GROUP_DRIFT_MICROS, OWN_DRIFT_FACTOR * (atMicros - lastMergeMicros));
   }
 
+  /**
+   * Returns whether merges are so frequent that the peers have already averaged with each other.
+   */
+  boolean isInCrowd() {
+    return countRecentMerges() > CROWD_MERGE_COUNT;
+  }
+
   boolean isVerified() {
     return verified;
   }
@@ -97,7 +108,7 @@ final class SlotClock {
   /** Sets how busy the device is, and from 0 to 1 how isolated its village is. */
   void setSituation(double contactsPerDay, double isolation) {
     activity = (int) Math.min(RootElection.MAX_ACTIVITY, contactsPerDay);
-    rootOdds = Estimates.interpolate(ROOT_ODDS, ISOLATED_ROOT_ODDS, isolation);
+    this.isolation = isolation;
   }
 
   ClockState getState() {
@@ -129,11 +140,17 @@ final class SlotClock {
     }
     if (sameTimescale && verified && options.phaseFeedback()) {
       rate.applyCorrection(
-          slotMicros - own.slotMicros(), monotonicMicros - lastMergeMicros, peer.rate());
+          slotMicros - own.slotMicros(), monotonicMicros - lastMergeMicros, peer.rate(), isolation);
     }
     election.mergeView(own.election(), peer.election(), peerPrevails, slotMicros);
     verified = true;
+    recentMergeCount = countRecentMerges() + 1;
     lastMergeMicros = monotonicMicros;
+  }
+
+  private double countRecentMerges() {
+    return recentMergeCount
+        * Estimates.computeDecay(monotonicMicros - lastMergeMicros, RECENT_MERGE_DECAY_MICROS);
   }
 
   private double computePeerWeight(ClockState own, ClockState peer) {
@@ -146,6 +163,7 @@ final class SlotClock {
     double odds = StrictMath.pow(ratio, STALENESS_EXPONENT);
     if (options.root() && !own.election().root() && !peer.election().root()) {
       int lead = peer.election().compareProximity(own.election());
+      double rootOdds = Estimates.interpolate(ROOT_ODDS, ISOLATED_ROOT_ODDS, isolation);
       odds *= StrictMath.pow(rootOdds, Integer.signum(lead));
     }
     return odds / (1 + odds);

@@ -182,7 +182,10 @@ public final class Synchronizer {
   private void mergeClock(ClockReport report, int peerIndex, int offsetMicros) {
     ClockState own = captureState();
     ClockState peer = report.state().advanceTime(computeTransitMicros(report, offsetMicros));
-    double independence = skews.computeIndependence(peerIndex, clock.getMonotonicMicros());
+    double independence =
+        slotClock.isInCrowd()
+            ? 0
+            : skews.computeIndependence(peerIndex, clock.getMonotonicMicros());
     slotClock.mergeState(
         peer,
         skews.measureSkew(peerIndex, report.bootId(), clock.getMonotonicMicros(), offsetMicros),

@@ -9,8 +9,8 @@ public sealed interface RadioCommand {
    *
    * @param repeatFilterMicros after reporting a beacon, the radio reports no other from the same
    *     address for this long
-   * @param coalescingMicros the radio may hold link events other than {@code SendCompleted} for up
-   *     to this long, so that several share one step and one commit
+   * @param coalescingMicros the radio may hold link events for up to this long, so that several
+   *     share one step and one commit; not the {@code SendCompleted} of a batch that took longer
    */
   record SetSchedule(List<WakeCycle> cycles, long repeatFilterMicros, long coalescingMicros)
       implements RadioCommand {

@@ -43,7 +43,7 @@ final class BroadcastFlow extends Flow {
     if (reported) {
       double completionMicros = (double) context.getArrivalMicros();
       for (Batch burst : batches) {
-        completionMicros += burst.frames().stream().mapToDouble(this::computeAirMicros).sum();
+        completionMicros += computeAirMicros(burst);
         sender.deliverEvent((long) completionMicros + 1, new RadioEvent.BroadcastCompleted());
       }
     }

@@ -50,6 +50,10 @@ abstract class Flow {
     return context.profile().channel().frameOverheadMicros() + toMicros(frame.getAirBytes());
   }
 
+  final double computeAirMicros(Batch batch) {
+    return batch.frames().stream().mapToDouble(this::computeAirMicros).sum();
+  }
+
   final void enqueueBatch(Batch batch) {
     batches.add(batch);
     startFrame();

@@ -164,8 +164,17 @@ final class LinkEnd extends Flow {
     if (closing && isIdle()) {
       cutLink();
     } else if (lastInBatch && batch.reportCompletion() && !closing) {
-      sender.deliverEvent(context.getNowMicros(), new RadioEvent.SendCompleted(linkId));
+      reportCompletion(batch);
     }
+  }
+
+  /** A long batch's completion is not coalesced, so that a bulk transfer has no gaps. */
+  private void reportCompletion(Batch batch) {
+    long nowMicros = context.getNowMicros();
+    boolean coalesced = computeAirMicros(batch) < sender.getCoalescingMicros();
+    sender.deliverEvent(
+        coalesced ? sender.roundUpToReportTick(nowMicros) : nowMicros,
+        new RadioEvent.SendCompleted(linkId));
   }
 
   /** Runs for the initiator first, which opens both ends. */

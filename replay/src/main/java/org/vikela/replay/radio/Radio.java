@@ -106,6 +106,10 @@ public final class Radio {
     return program.repeatFilterMicros();
   }
 
+  long getCoalescingMicros() {
+    return program.coalescingMicros();
+  }
+
   /** Applies the device's coalescing interval. Ticks are in true time, so devices step together. */
   long roundUpToReportTick(long timeMicros) {
     return timeMicros + Math.floorMod(-timeMicros, Math.max(1, program.coalescingMicros()));

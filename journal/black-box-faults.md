@@ -106,7 +106,7 @@ temporary copy of the product:
 ## Not covered
 
 Caches never fill here, so eviction of a last copy is not exercised. Nor are rollbacks, clock steps,
-revocation, withdrawal or the energy budget. The burn test and `check` cover those. A seed fixes the
+revocation, withdrawal or the energy budget. A seed fixes the
 contacts and the order of faults, but not their timing against the processes.
 
 ## Repeating the runs

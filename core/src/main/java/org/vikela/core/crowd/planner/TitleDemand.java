@@ -38,6 +38,16 @@ final class TitleDemand {
   /** Bounds the airtime that is reserved for a transfer that keeps failing. */
   private static final int MAX_UNICAST_ATTEMPTS = 3;
 
+  /** A title that this many attendees request, or this share of them, is valued by its bytes. */
+  private static final int POPULAR_REQUEST_COUNT = 40;
+
+  private static final double POPULAR_REQUEST_SHARE = 0.25;
+
+  /**
+   * A broadcast must be worth this many times its best claim, or unicast serves that claim first.
+   */
+  private static final double MIN_BROADCAST_VALUE_RATIO = 3;
+
   private final int titleTag;
   private final Segments segments;
   private final List<Attendee> holders = new ArrayList<>();
@@ -46,6 +56,7 @@ final class TitleDemand {
   private final Map<Integer, Integer> unicastCounts = new HashMap<>();
   private boolean confined = true;
   private boolean broadcast;
+  private boolean popular;
 
   TitleDemand(int titleTag, Segments segments) {
     this.titleTag = titleTag;
@@ -84,6 +95,12 @@ final class TitleDemand {
     }
   }
 
+  void updatePopularity(int attendeeCount) {
+    popular =
+        claims.stream().filter(claim -> claim.getUse() == EnergyUse.REQUESTED_FILES).count()
+            >= Math.min(POPULAR_REQUEST_COUNT, POPULAR_REQUEST_SHARE * attendeeCount);
+  }
+
   /** Leaves the requests, and one other claim of each village that lacks the title, their value. */
   void devalueDuplicateClaims() {
     claims.removeIf(claim -> claim.getSegments().isEmpty());
@@ -118,7 +135,7 @@ final class TitleDemand {
                 Comparator.comparingInt(claim -> getRequestJoules(claim.getAttendee())),
                 valuePerSecond)
             : null;
-    return seeding != null || round.growing()
+    return seeding != null || isWaitingForArrivals(round)
         ? seeding
         : proposeBroadcast(round, bestSegment, valuePerSecond);
   }
@@ -130,9 +147,11 @@ final class TitleDemand {
     }
     double[] values = new double[segments.getCount()];
     int[] counts = new int[values.length];
+    double maxValue = 0;
     for (Claim claim : claims) {
       if (claim.canReceiveBroadcast() && claim.isEssential()) {
-        double value = claim.getPopularSegmentValue();
+        double value = popular ? claim.getPopularSegmentValue() : claim.getSegmentValue();
+        maxValue = Math.max(maxValue, value);
         claim.getSegments().stream()
             .forEach(
                 segment -> {
@@ -141,15 +160,25 @@ final class TitleDemand {
                 });
       }
     }
-    Arrays.setAll(values, segment -> counts[segment] < minReceivers ? 0 : values[segment]);
+    double minValue = popular || broadcast ? 0 : MIN_BROADCAST_VALUE_RATIO * maxValue;
+    Arrays.setAll(
+        values,
+        segment ->
+            counts[segment] < minReceivers || values[segment] < minValue ? 0 : values[segment]);
     return values;
+  }
+
+  /** Other titles need only one receiver from each village, so they do not wait. */
+  private boolean isWaitingForArrivals(RoundState round) {
+    return popular && round.growing();
   }
 
   private boolean isSenderNeeded(RoundState round, int segmentCount) {
     double requiredJoules =
         segmentCount * segments.getBroadcastSeconds() * segments.radio().power().transmitWatts();
-    return (round.growing() && holders.size() < Math.min(segmentCount, TARGET_SENDER_COUNT))
-        || (holders.size() == 1 && segmentCount > MAX_SINGLE_SENDER_SEGMENTS)
+    return (isWaitingForArrivals(round)
+            && holders.size() < Math.min(segmentCount, TARGET_SENDER_COUNT))
+        || (popular && holders.size() == 1 && segmentCount > MAX_SINGLE_SENDER_SEGMENTS)
         || holders.stream().mapToInt(TitleDemand::getRequestJoules).sum() < requiredJoules;
   }
 

@@ -39,6 +39,7 @@ final class TransferQueue {
       addOffers(attendee, Field.OFFERS);
     }
     attendees.forEach(this::addInterests);
+    demands.values().forEach(demand -> demand.updatePopularity(attendees.size()));
     log.getEntries().forEach(this::applyAssignment);
     demands.values().forEach(this::enqueueProposal);
   }

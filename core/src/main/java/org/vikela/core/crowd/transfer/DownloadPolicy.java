@@ -26,8 +26,11 @@ public final class DownloadPolicy {
 
   private static final int MARGIN_SEGMENTS = 3;
   private static final int REQUEST_WEIGHT = 8;
-  private static final int OPEN_DEMAND_WEIGHT = 8;
+
   private static final int PAST_REQUESTER_WEIGHT = 2;
+
+  /** What receiving for others leaves, so that a visitor can still send what only it holds. */
+  private static final double SENDING_RESERVE_JOULES = 250;
 
   private final CrowdContext context;
   private final TitleCatalog catalog;
@@ -117,7 +120,10 @@ public final class DownloadPolicy {
     Segments segments = title.segments();
     BitSet missing = listMissingSegments(title);
     boolean requested = use == EnergyUse.REQUESTED_FILES;
-    double spareJoules = requested ? context.budget().getOwnRequestJoules() : getSpareJoules(use);
+    double spareJoules =
+        requested
+            ? context.budget().getOwnRequestJoules()
+            : getSpareJoules(use) - SENDING_RESERVE_JOULES;
     double unicastJoules = computeJoules(title, candidate.missingBytes(), true);
     if (missing.isEmpty() || spareJoules < unicastJoules) {
       return null;
@@ -134,7 +140,7 @@ public final class DownloadPolicy {
     return new Interest(
         TitleTags.toTag(title.key()),
         use,
-        computeWeight(candidate),
+        computeWeight(title, candidate),
         !segments.isBroadcastPossible() || spareJoules < requiredJoules,
         firstSegment,
         missing.nextClearBit(firstSegment) - firstSegment,
@@ -153,15 +159,25 @@ public final class DownloadPolicy {
     return segmentCount * segmentSeconds * context.getRadio().power().receiveWatts();
   }
 
-  /** The first copy in a village also serves the village's other and future requests. */
-  private static int computeWeight(FileInterest interest) {
-    int weight = interest.use() == EnergyUse.REQUESTED_FILES ? REQUEST_WEIGHT : 0;
-    if (interest.absentFromVillage()) {
-      weight +=
-          1
-              + PAST_REQUESTER_WEIGHT * interest.requesterCount()
-              + (interest.openDemand() ? OPEN_DEMAND_WEIGHT : 0);
+  /**
+   * The first copy in a village also serves the village's other and future requests. A request for
+   * a title that the village has will probably be met at home. A request that is half received is
+   * finished first.
+   */
+  private static int computeWeight(TitleCatalog.Entry title, FileInterest interest) {
+    boolean requested = interest.use() == EnergyUse.REQUESTED_FILES;
+    if (requested && 2 * interest.missingBytes() < title.segments().layout().sizeBytes()) {
+      return Interest.MAX_WEIGHT;
     }
-    return Math.min(Interest.MAX_WEIGHT, weight);
+    return switch (interest.villageCopy()) {
+      case UNKNOWN -> requested ? REQUEST_WEIGHT : 0;
+      case PRESENT -> requested ? 1 : 0;
+      case ABSENT ->
+          Math.min(
+              Interest.MAX_WEIGHT,
+              1
+                  + PAST_REQUESTER_WEIGHT * interest.requesterCount()
+                  + (requested || interest.openDemand() ? REQUEST_WEIGHT : 0));
+    };
   }
 }

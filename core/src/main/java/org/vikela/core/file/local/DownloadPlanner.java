@@ -80,8 +80,7 @@ public final class DownloadPlanner {
         title.getKey(),
         store.copies().getMissingBytes(title),
         download.valuation().use(),
-        store.policy().usesCustody()
-            && !store.knowledge().getEvidence().isKnownInVillage(title.getSlot()),
+        getVillageCopy(title),
         demand.getRequesterCount(title.getSlot()),
         demand.hasOpenDemand(title.getSlot()));
   }
@@ -95,5 +94,14 @@ public final class DownloadPlanner {
   /** Stops downloads of a title whose signed manifest contradicts its hash, until a restart. */
   void markInconsistent(Title title) {
     inconsistentSlots.set(title.getSlot());
+  }
+
+  private FileInterest.VillageCopy getVillageCopy(Title title) {
+    if (!store.policy().usesCustody()) {
+      return FileInterest.VillageCopy.UNKNOWN;
+    }
+    return store.knowledge().getEvidence().isKnownInVillage(title.getSlot())
+        ? FileInterest.VillageCopy.PRESENT
+        : FileInterest.VillageCopy.ABSENT;
   }
 }

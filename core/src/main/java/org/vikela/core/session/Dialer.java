@@ -14,12 +14,24 @@ final class Dialer {
   /**
    * After a complete session, a neighbor that stays in range is contacted again this much later.
    */
-  private static final long RESYNC_MICROS = 10 * Micros.MINUTE;
+  static final long RESYNC_MICROS = 10 * Micros.MINUTE;
+
+  /** A beacon after this much silence starts a new contact, which gets its own session. */
+  private static final long ABSENCE_MICROS = 90 * Micros.SECOND;
 
   private static final long FIRST_RETRY_MICROS = Micros.SECOND;
 
   /** No beacon causes a connection for {@code durationMicros}; after a failure it doubles. */
-  private record Backoff(long startMicros, long durationMicros, boolean failed) {}
+  private record Backoff(long startMicros, long durationMicros, boolean failed, long heardMicros) {
+    boolean isOver(long nowMicros) {
+      return nowMicros - startMicros >= durationMicros
+          || (!failed && nowMicros - heardMicros >= ABSENCE_MICROS);
+    }
+
+    Backoff withBeacon(long nowMicros) {
+      return new Backoff(startMicros, durationMicros, failed, nowMicros);
+    }
+  }
 
   private final Kernel kernel;
   private final Set<Integer> pendingAddresses = new HashSet<>();
@@ -37,11 +49,15 @@ final class Dialer {
     return pendingAddresses.contains(address);
   }
 
-  boolean isDue(int address) {
+  /** Records a beacon from {@code address}, and returns whether a session with it is due. */
+  boolean recordBeacon(int address) {
     Backoff backoff = backoffs.get(address);
-    return backoff == null
-        || kernel.getClock().getMonotonicMicros() - backoff.startMicros()
-            >= backoff.durationMicros();
+    long nowMicros = kernel.getClock().getMonotonicMicros();
+    if (backoff == null || backoff.isOver(nowMicros)) {
+      return true;
+    }
+    backoffs.put(address, backoff.withBeacon(nowMicros));
+    return false;
   }
 
   void dial(int address) {
@@ -73,6 +89,7 @@ final class Dialer {
             ? Math.min(RESYNC_MICROS, 2 * previous.durationMicros())
             : FIRST_RETRY_MICROS;
     backoffs.put(
-        address, new Backoff(nowMicros, complete ? RESYNC_MICROS : retryMicros, !complete));
+        address,
+        new Backoff(nowMicros, complete ? RESYNC_MICROS : retryMicros, !complete, nowMicros));
   }
 }

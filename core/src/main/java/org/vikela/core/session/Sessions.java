@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.vikela.core.identity.Member;
@@ -20,6 +21,7 @@ public final class Sessions {
   private final RadioPlan radioPlan;
   private final Neighborhood neighborhood;
   private final Dialer dialer;
+  private final RecentPeers recentPeers;
   private final Map<Channel, Protocol> protocols = new EnumMap<>(Channel.class);
   private final Map<Long, Connection> connections = new LinkedHashMap<>();
   private final Map<Integer, Session> sessionsByPeer = new LinkedHashMap<>();
@@ -36,6 +38,7 @@ public final class Sessions {
     radioPlan = new RadioPlan(kernel, membership);
     neighborhood = new Neighborhood(kernel.getClock(), membership);
     dialer = new Dialer(kernel);
+    recentPeers = new RecentPeers(kernel.getClock());
     register(Channel.ROSTER, session -> new RosterSync(membership, session));
     membership.addListener(this::onMemberChanged);
   }
@@ -94,6 +97,14 @@ public final class Sessions {
     dialer.markDue(neighbor.beacon().address());
   }
 
+  /**
+   * Connects to the peers of recent sessions, heard or not, except {@code excludedIndexes}. A peer
+   * that has left costs one failed connection.
+   */
+  public void reopenRecentSessions(Set<Integer> excludedIndexes) {
+    recentPeers.listAddresses(excludedIndexes).forEach(this::connect);
+  }
+
   /** Handles a beacon or link event. Only the device calls this. */
   public void onEvent(RadioEvent event) {
     if (event instanceof RadioEvent.BeaconHeard beacon) {
@@ -111,6 +122,7 @@ public final class Sessions {
       withConnection(closed.linkId(), this::remove);
     } else if (event instanceof RadioEvent.ConnectFailed failed) {
       dialer.onAttemptEnded(failed.address(), false);
+      recentPeers.removePeer(failed.address());
     }
   }
 
@@ -133,7 +145,7 @@ public final class Sessions {
     Neighbor neighbor = neighborhood.recordBeacon(beacon);
     int address = beacon.address();
     if (neighbor != null
-        && dialer.isDue(address)
+        && dialer.recordBeacon(address)
         && canConnect(address)
         && partnerPolicy.shouldConnect(neighbor, false)) {
       dialer.dial(address);
@@ -176,6 +188,9 @@ public final class Sessions {
             && !connection.isAborted()
             && session.getAcknowledgedCount() == session.getSentCount();
     dialer.onAttemptEnded(connection.getLink().getAddress(), complete);
+    if (session != null && complete) {
+      recentPeers.recordSession(session.getPeer().index(), connection.getLink().getAddress());
+    }
     connection.onClosed();
   }
 

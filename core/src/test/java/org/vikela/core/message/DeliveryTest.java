@@ -13,6 +13,7 @@ import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.platform.Frame;
 import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestDevice;
 
 class DeliveryTest extends NoteFixture {
   @Test
@@ -106,6 +107,28 @@ class DeliveryTest extends NoteFixture {
   }
 
   @Test
+  void urgentNoteReopensSessionWithPeerWhoseBeaconsAreLost() {
+    network
+        .getRadio()
+        .setBeaconFilter((source, payload) -> source.equals(sender) ? payload : new byte[0]);
+    network.getRadio().startContact(sender, destination);
+    network.runFor(3 * Micros.MINUTE);
+    TestApp.sendNote(sender, destination, "urgent", Priority.URGENT);
+    network.runFor(10 * Micros.SECOND);
+    assertThat(readTexts(destination)).containsExactly("urgent");
+  }
+
+  @Test
+  void secondContactSoonAfterTheFirstGetsItsOwnSession() {
+    runContact(carrier, secondCarrier);
+    long messageId = sendNote("routine");
+    network.runSessions(sender, carrier);
+    network.runFor(2 * Micros.MINUTE);
+    runContact(carrier, secondCarrier);
+    assertThat(getTokenCount(secondCarrier, messageId)).isPositive();
+  }
+
+  @Test
   void urgentNoteIsSentBeforeRoutineBacklog() {
     for (int index = 0; index < 100; index++) {
       TestApp.sendNote(sender, carrier, "r".repeat(20_000));
@@ -114,5 +137,11 @@ class DeliveryTest extends NoteFixture {
     network.getRadio().openLink(sender, carrier);
     network.runUntil(() -> getTokenCount(carrier, urgentId) > 0, Micros.MINUTE);
     assertThat(readTexts(carrier)).isEmpty();
+  }
+
+  private void runContact(TestDevice first, TestDevice second) {
+    network.getRadio().startContact(first, second);
+    network.runFor(30 * Micros.SECOND);
+    network.getRadio().endContact(first, second);
   }
 }

@@ -93,6 +93,9 @@ final class Reconnector {
         sessions.reopenWhenHeard(neighbor);
       }
     }
+    if (targets.containsValue(true) && neighbors.size() <= MAX_GROUP_SIZE) {
+      sessions.reopenRecentSessions(sources);
+    }
     targets.clear();
     sources.clear();
     carriersNeeded = false;

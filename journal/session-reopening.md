@@ -1,0 +1,27 @@
+# When a pair gets another session
+
+A device did not connect to a peer for ten minutes after a complete session. Generated scenarios hid
+the cost, since a pair seldom meets twice in that time. Small scenarios showed two faults:
+
+1. A contact ten minutes after the last one counted as captured, and moved nothing. The device with a
+   new note lifted its backoff, but only the other device heard a beacon.
+2. During one long contact, an urgent note waited 233 s. Its holder called back only neighbours heard
+   in the last 90 s.
+
+Both are consistent with one-sided hearing, which the radio of `core`'s tests does not have.
+
+| Change | Long contacts, urgent p50 / p90 | Repeated contacts, urgent p50 / p90 | `clinic` seed 1, urgent 24 h / 72 h | Its sessions | InVS, urgent 72 h |
+| --- | --- | --- | --- | --- | --- |
+| None | 6 / 383 s | 449 / 758 s | 58.32 / 99.28% | 29,664 | 54.76% |
+| A beacon after 90 s of silence ends the backoff | 6 / 269 s | 169 / 261 s | 58.56 / 99.52% | 29,998 | 55.65% |
+| Also: an urgent note dials the peers of recent sessions, until a connection fails | 6 / 6 s | 169 / 259 s | 58.63 / 99.45% | 29,890 | 55.36% |
+
+The first two columns are a line of four devices with a note between its ends every 800 s, for a day.
+Neighbours are in range all day, or for 30 s every two minutes (oracle p90: 229 s). Each figure is one
+run of `vikela simulate`, so the differences on `clinic` and InVS may be noise.
+
+Both changes are in. On `clinic` and InVS, mean power is the same to 0.1 mW. Pairs that meet every two
+minutes pay for it: transfer power rose from 1.0 to 3.4 mW, and their capture fell from 98% to 92%. With
+contacts every five minutes, the routine median halved, but the urgent p99 rose from 1,588 to 2,376 s.
+
+Routine notes and receipts still wait up to ten minutes a hop during a long contact.

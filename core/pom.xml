@@ -50,7 +50,6 @@
             <configuration>
               <groups>jazzer</groups>
               <reportNameSuffix>fuzz</reportNameSuffix>
-              <redirectTestOutputToFile>true</redirectTestOutputToFile>
             </configuration>
           </execution>
         </executions>

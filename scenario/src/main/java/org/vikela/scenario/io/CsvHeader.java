@@ -9,7 +9,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.vikela.scenario.ScenarioException;
+import org.vikela.scenario.Spelling;
 
 /**
  * The header row of a table: the first line that names all required columns. It fixes the
@@ -21,6 +23,9 @@ record CsvHeader(int lineNumber, char delimiter, List<String> columns) {
   /** Lines above the header, such as a title, are skipped up to this limit. */
   private static final int MAX_LINE_NUMBER = 20;
 
+  /** Units, which unrelated columns have in common. */
+  private static final List<String> UNIT_WORDS = List.of("s", "bytes");
+
   /** Consumes {@code reader} up to the end of the header row. */
   static CsvHeader readHeader(BufferedReader reader, Path file, CsvSchema schema)
       throws IOException {
@@ -31,6 +36,7 @@ record CsvHeader(int lineNumber, char delimiter, List<String> columns) {
         CsvHeader header = parseLine(line, lineNumber, DELIMITERS.charAt(index));
         if (header.findMissingColumns(schema).isEmpty()) {
           header.rejectDuplicateColumns(file, schema);
+          header.rejectMisspeltColumns(file, schema);
           return header;
         }
         if (header.findMissingColumns(schema).size() < best.findMissingColumns(schema).size()) {
@@ -62,6 +68,31 @@ record CsvHeader(int lineNumber, char delimiter, List<String> columns) {
 
   private List<String> findMissingColumns(CsvSchema schema) {
     return schema.getRequiredColumns().stream().filter(name -> !columns.contains(name)).toList();
+  }
+
+  /** Ignoring such a column would silently replace its values with the default. */
+  private void rejectMisspeltColumns(Path file, CsvSchema schema) {
+    List<String> knownColumns = schema.getAllColumns();
+    for (String column : columns) {
+      for (String expected : knownColumns) {
+        if (!knownColumns.contains(column)
+            && !columns.contains(expected)
+            && isSimilarName(column, expected)) {
+          throw new ScenarioException(
+              file,
+              lineNumber,
+              "unknown column '%.60s' resembles the optional column %s; rename or remove it"
+                  .formatted(column, expected));
+        }
+      }
+    }
+  }
+
+  private static boolean isSimilarName(String column, String expected) {
+    List<String> expectedWords = List.of(expected.split("_"));
+    return Spelling.findSimilarName(column, List.of(expected)).isPresent()
+        || Stream.of(column.split("\\P{L}+"))
+            .anyMatch(word -> expectedWords.contains(word) && !UNIT_WORDS.contains(word));
   }
 
   private void rejectDuplicateColumns(Path file, CsvSchema schema) {

@@ -1,8 +1,9 @@
 package org.vikela.scenario.io;
 
 import de.siegmar.fastcsv.reader.CsvRecord;
-import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.vikela.scenario.Micros;
 import org.vikela.scenario.ScenarioException;
 
@@ -13,12 +14,12 @@ public final class CsvRow {
 
   private static final int MAX_QUOTED_LENGTH = 60;
 
-  private final Path file;
+  private final CsvFile file;
   private final CsvHeader header;
   private final CsvRecord fields;
   private final int rowIndex;
 
-  CsvRow(Path file, CsvHeader header, CsvRecord fields, int rowIndex) {
+  CsvRow(CsvFile file, CsvHeader header, CsvRecord fields, int rowIndex) {
     this.file = file;
     this.header = header;
     this.fields = fields;
@@ -48,6 +49,14 @@ public final class CsvRow {
     return text;
   }
 
+  String getName(String column, int maxLength) {
+    String text = getText(column);
+    if (text.length() > maxLength) {
+      throw createFieldError(column, "has more than " + maxLength + " characters");
+    }
+    return text;
+  }
+
   /** Returns the element of {@code choices} whose string form the field equals, ignoring case. */
   public <T> T getChoice(String column, List<T> choices) {
     String text = getText(column);
@@ -60,9 +69,14 @@ public final class CsvRow {
   }
 
   double getNumber(String column, long minimum, long maximum) {
+    return parseNumber(column, minimum, maximum, file::findDecimalMark);
+  }
+
+  private double parseNumber(
+      String column, long minimum, long maximum, Supplier<Optional<Character>> decimalMark) {
     double value;
     try {
-      value = Numbers.parseNumber(getText(column), header.delimiter() == ';' ? ',' : '.');
+      value = Numbers.parseNumber(getText(column), header.delimiter(), decimalMark);
     } catch (NumberFormatException exception) {
       throw createFieldError(column, String.valueOf(exception.getMessage()));
     }
@@ -73,7 +87,10 @@ public final class CsvRow {
   }
 
   long getInteger(String column, long minimum, long maximum) {
-    double value = getNumber(column, minimum, maximum);
+    // In an integer column, the mark in a value like 1,500 or 1.500 can only group thousands.
+    double value =
+        parseNumber(
+            column, minimum, maximum, () -> Optional.of(getText(column).contains(",") ? '.' : ','));
     if (value != Math.rint(value)) {
       throw createFieldError(column, "is not an integer");
     }
@@ -98,7 +115,7 @@ public final class CsvRow {
 
   private ScenarioException createError(String problem) {
     return new ScenarioException(
-        file, header.lineNumber() + fields.getStartingLineNumber(), problem);
+        file.getPath(), header.lineNumber() + fields.getStartingLineNumber(), problem);
   }
 
   boolean isBlank() {

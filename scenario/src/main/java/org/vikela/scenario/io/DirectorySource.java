@@ -112,6 +112,9 @@ final class DirectorySource implements ScenarioSource {
 
   private static void forEachRow(Path directory, Table table, Consumer<CsvRow> consumer) {
     Optional<Path> file = table.findFile(directory);
+    if (file.isEmpty()) {
+      table.rejectMisnamedFile(directory);
+    }
     if (file.isPresent() || table.isRequired()) {
       table.getSchema().forEachRow(file.orElse(directory.resolve(table.getFileName())), consumer);
     }

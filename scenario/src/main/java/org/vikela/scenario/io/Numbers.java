@@ -1,9 +1,12 @@
 package org.vikela.scenario.io;
 
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** Parses numbers as programs and spreadsheets write them. */
-final class Numbers {
+public final class Numbers {
+  private static final char MINUS_SIGN = '−';
   private static final Pattern PLAIN =
       Pattern.compile("[-+]?(\\d++\\.?\\d*+|\\.\\d++)([eE][-+]?\\d++)?");
   private static final Pattern COMMA_GROUPED =
@@ -16,26 +19,53 @@ final class Numbers {
   private Numbers() {}
 
   /**
-   * Parses {@code text} with either decimal mark and optional digit grouping.
+   * Parses {@code text} with either decimal mark and optional digit grouping. A value like 1.234 is
+   * accepted only with the decimal mark that {@code delimiter} implies.
    *
-   * @param decimalMark the mark implied by the file's delimiter; it decides values like 1.234
    * @throws NumberFormatException if {@code text} is not a number or has two readings
    */
-  static double parseNumber(String text, char decimalMark) {
-    char groupingMark = decimalMark == '.' ? ',' : '.';
-    if (text.indexOf(groupingMark) >= 0 && AMBIGUOUS.matcher(text).matches()) {
-      throw new NumberFormatException(
-          "is ambiguous: remove '%s' if it groups thousands, or write the decimal mark as '%s'"
-              .formatted(groupingMark, decimalMark));
+  public static double parseNumber(String text, char delimiter) {
+    return parseNumber(text, delimiter, Optional::empty);
+  }
+
+  /** As above, but {@code knownDecimalMark} takes precedence. It is called only if needed. */
+  static double parseNumber(
+      String text, char delimiter, Supplier<Optional<Character>> knownDecimalMark) {
+    String number = text.replace(MINUS_SIGN, '-');
+    if (AMBIGUOUS.matcher(number).matches()) {
+      return parseAmbiguous(number, delimiter, knownDecimalMark.get());
     }
-    if (PLAIN.matcher(text).matches()) {
-      return Double.parseDouble(text);
+    if (PLAIN.matcher(number).matches()) {
+      return Double.parseDouble(number);
     }
-    String normalized = removeGrouping(text).replace(',', '.');
+    String normalized = removeGrouping(number).replace(',', '.');
     if (!PLAIN.matcher(normalized).matches()) {
       throw new NumberFormatException("is not a number");
     }
     return Double.parseDouble(normalized);
+  }
+
+  /** Returns the decimal mark if {@code text} is a number with one of the two only. */
+  static Optional<Character> inferDecimalMark(String text) {
+    boolean fitsPoint = PLAIN.matcher(text).matches() || COMMA_GROUPED.matcher(text).matches();
+    boolean fitsComma =
+        (text.indexOf('.') < 0 && PLAIN.matcher(text.replace(',', '.')).matches())
+            || POINT_GROUPED.matcher(text).matches();
+    return fitsPoint == fitsComma ? Optional.empty() : Optional.of(fitsPoint ? '.' : ',');
+  }
+
+  private static double parseAmbiguous(
+      String text, char delimiter, Optional<Character> knownDecimalMark) {
+    char decimalMark = knownDecimalMark.orElse(delimiter == ';' ? ',' : '.');
+    if (text.indexOf(decimalMark) >= 0) {
+      return Double.parseDouble(text.replace(',', '.'));
+    }
+    if (knownDecimalMark.isEmpty()) {
+      throw new NumberFormatException(
+          "is ambiguous: remove '%s' if it groups thousands, or write the decimal mark as '%s'"
+              .formatted(decimalMark == '.' ? ',' : '.', decimalMark));
+    }
+    return Double.parseDouble(removeGrouping(text));
   }
 
   private static String removeGrouping(String text) {

@@ -17,9 +17,19 @@ import org.vikela.scenario.Publication;
 /** Converts and validates the rows of each table. */
 final class RowParser {
   private static final long MAX_BYTES = 1L << 50;
-  private static final long MAX_DRIFT_PPM = 100_000;
+
+  // The limits of a device, checked here so that the error names the line.
+  private static final long MAX_DRIFT_PPM = 400;
+  private static final int MAX_NAME_LENGTH = 128;
+  private static final long MAX_NOTE_TTL_DAYS = 365;
+  private static final long MAX_FILE_TTL_DAYS = 36_500;
+
   private static final List<String> PRIORITIES = List.of("urgent", "routine");
   private static final List<FaultKind> FAULT_KINDS = List.of(FaultKind.values());
+
+  /** The faults that have an effect with no duration. */
+  private static final List<FaultKind> INSTANT_KINDS =
+      List.of(FaultKind.CRASH, FaultKind.CLOCK_STEP, FaultKind.DISK_WIPE, FaultKind.DISK_ROLLBACK);
 
   private final Map<String, Integer> deviceIndexes = new HashMap<>();
 
@@ -29,8 +39,8 @@ final class RowParser {
 
   static DeviceSpec parseDevice(CsvRow row) {
     return new DeviceSpec(
-        row.getText("device_id"),
-        row.getOptionalText("village"),
+        row.getName("device_id", MAX_NAME_LENGTH),
+        row.getName("village", MAX_NAME_LENGTH),
         row.getOptionalText("role"),
         row.hasValue("clock_drift_ppm")
             ? row.getNumber("clock_drift_ppm", -MAX_DRIFT_PPM, MAX_DRIFT_PPM)
@@ -78,7 +88,7 @@ final class RowParser {
         destination,
         (int) row.getInteger("size_bytes", 0, Note.MAX_SIZE_BYTES),
         row.getChoice("priority", PRIORITIES).equals("urgent"),
-        getTtlMicros(row));
+        getTtlMicros(row, MAX_NOTE_TTL_DAYS));
   }
 
   Publication parsePublication(CsvRow row) {
@@ -88,7 +98,9 @@ final class RowParser {
         row.getText("file_id"),
         getDevice(row, "publisher"),
         row.getInteger("size_bytes", 1, MAX_BYTES),
-        row.hasValue("ttl_s") ? OptionalLong.of(getTtlMicros(row)) : OptionalLong.empty());
+        row.hasValue("ttl_s")
+            ? OptionalLong.of(getTtlMicros(row, MAX_FILE_TTL_DAYS))
+            : OptionalLong.empty());
   }
 
   FileRequest parseRequest(CsvRow row) {
@@ -97,7 +109,7 @@ final class RowParser {
         row.getMicros("time_s"),
         getDevice(row, "device_id"),
         row.getText("file_id"),
-        getTtlMicros(row));
+        getTtlMicros(row, MAX_FILE_TTL_DAYS));
   }
 
   Fault parseFault(CsvRow row) {
@@ -109,7 +121,7 @@ final class RowParser {
           default -> 0;
         };
     long durationMicros =
-        kind == FaultKind.CLOCK_STEP && !row.hasValue("duration_s")
+        INSTANT_KINDS.contains(kind) && !row.hasValue("duration_s")
             ? 0
             : row.getMicros("duration_s");
     return new Fault(
@@ -137,10 +149,13 @@ final class RowParser {
     return endMicros;
   }
 
-  private static long getTtlMicros(CsvRow row) {
+  private static long getTtlMicros(CsvRow row, long maxDays) {
     long ttlMicros = row.getMicros("ttl_s");
     if (ttlMicros == 0) {
       throw row.createFieldError("ttl_s", "is not positive");
+    }
+    if (ttlMicros > maxDays * Micros.PER_DAY) {
+      throw row.createFieldError("ttl_s", "exceeds " + maxDays + " days");
     }
     return ttlMicros;
   }

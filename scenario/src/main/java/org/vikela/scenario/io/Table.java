@@ -4,8 +4,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.vikela.scenario.ScenarioException;
+import org.vikela.scenario.Spelling;
 
 /** The CSV files of a scenario and their columns. */
 enum Table {
@@ -16,6 +20,9 @@ enum Table {
   FILES(false, "time_s,file_id,publisher,size_bytes", "ttl_s"),
   REQUESTS(false, "time_s,device_id,file_id,ttl_s", ""),
   FAULTS(false, "time_s,device_id,kind,duration_s", "value");
+
+  private static final Pattern TABLE_FILE_NAME =
+      Pattern.compile("([^.]+)(\\.(csv|tsv|xlsx?|ods|gz))+", Pattern.CASE_INSENSITIVE);
 
   private final boolean required;
   private final String requiredColumns;
@@ -53,5 +60,19 @@ enum Table {
           files.get(0).toString(), getFileName() + ".gz exists too; remove one of them");
     }
     return files.stream().findFirst();
+  }
+
+  /** Throws if a file of {@code directory} was probably meant to be this absent table. */
+  void rejectMisnamedFile(Path directory) {
+    List<String> expectedStems = List.of(name().toLowerCase(Locale.ROOT));
+    for (String fileName : Objects.requireNonNullElse(directory.toFile().list(), new String[0])) {
+      Matcher matcher = TABLE_FILE_NAME.matcher(fileName);
+      if (matcher.matches()
+          && Spelling.findSimilarName(matcher.group(1), expectedStems).isPresent()) {
+        throw new ScenarioException(
+            directory.resolve(fileName).toString(),
+            "not a table name; save it as " + getFileName() + " or move it elsewhere");
+      }
+    }
   }
 }

@@ -51,7 +51,7 @@ record TomlFile(Path file, Map<String, String> values, Map<String, String> locat
     String text = values.getOrDefault(key, "0");
     double seconds;
     try {
-      seconds = Numbers.parseNumber(text, '.');
+      seconds = Numbers.parseNumber(text, ',');
     } catch (NumberFormatException exception) {
       throw createError(key, "'" + text + "' " + exception.getMessage());
     }

@@ -1,18 +1,21 @@
 package org.vikela.scenario.trace;
 
+import de.siegmar.fastcsv.reader.CsvReader;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.vikela.scenario.Micros;
 import org.vikela.scenario.ScenarioException;
+import org.vikela.scenario.io.Numbers;
 
-/** A non-blank line, split at commas, semicolons or white space. */
-record TraceLine(Path file, long lineNumber, List<String> fields) {
-  private static final Pattern DELIMITER = Pattern.compile("[,;]\\s*+|\\s++(?:[,;]\\s*+)?");
-  private static final Pattern SECONDS = Pattern.compile("\\d++(\\.\\d*+)?([eE][-+]?\\d++)?");
+/** A non-blank line, split at white space and at its semicolons, or else its tabs or commas. */
+record TraceLine(Path file, long lineNumber, char delimiter, List<String> fields) {
+  private static final Pattern WHITE_SPACE = Pattern.compile("\\s++");
+  private static final Pattern SECONDS = Pattern.compile("\\d[\\d.,\\h]*+([eE][-+]?\\d++)?");
 
   /** Excludes the characters that start a spreadsheet formula. */
   private static final Pattern DEVICE_ID = Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{N}_.:-]*+");
@@ -21,8 +24,25 @@ record TraceLine(Path file, long lineNumber, List<String> fields) {
   private static final double MAX_SECONDS = 4e9;
 
   static TraceLine splitLine(Path file, long lineNumber, String text) {
+    char delimiter = chooseDelimiter(text);
+    Stream<String> cells =
+        delimiter == ' '
+            ? Stream.of(text)
+            : CsvReader.builder().fieldSeparator(delimiter).ofCsvRecord(text).stream()
+                .flatMap(record -> record.getFields().stream());
     return new TraceLine(
-        file, lineNumber, List.of(DELIMITER.split(text.replace("\"", "").strip(), -1)));
+        file,
+        lineNumber,
+        delimiter,
+        cells.flatMap(cell -> WHITE_SPACE.splitAsStream(cell.replace("\"", "").strip())).toList());
+  }
+
+  /** Between semicolons or tabs, a comma is part of a number. */
+  private static char chooseDelimiter(String text) {
+    if (text.contains(";")) {
+      return ';';
+    }
+    return text.contains(text.strip().contains("\t") ? ",\t" : ",") ? ',' : ' ';
   }
 
   boolean isTime(int index) {
@@ -48,10 +68,16 @@ record TraceLine(Path file, long lineNumber, List<String> fields) {
 
   long getMicros(int index) {
     String text = getField(index);
-    if (!isTime(index) || Double.parseDouble(text) > MAX_SECONDS) {
+    double seconds;
+    try {
+      seconds = isTime(index) ? Numbers.parseNumber(text, delimiter) : -1;
+    } catch (NumberFormatException exception) {
+      throw createFieldError(index, String.valueOf(exception.getMessage()));
+    }
+    if (seconds < 0 || seconds > MAX_SECONDS) {
       throw createFieldError(index, "is not a time in seconds from 0 to " + (long) MAX_SECONDS);
     }
-    return Micros.fromSeconds(Double.parseDouble(text));
+    return Micros.fromSeconds(seconds);
   }
 
   String getDeviceId(int index) {

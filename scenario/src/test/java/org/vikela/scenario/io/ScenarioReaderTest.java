@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.scenario.Contact;
+import org.vikela.scenario.DeviceSpec;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.ScenarioException;
 import org.vikela.scenario.ScenarioHeader;
@@ -56,6 +57,9 @@ class ScenarioReaderTest {
   @ValueSource(
       strings = {
         "\uFEFFstart_s,end_s,device_a,device_b\r\n1.5,2000,a,b\r\n,,,\r\n",
+        "start_s,end_s,device_a,device_b\n1.5,\"2,000\",a,b\n",
+        "start_s\tend_s\tdevice_a\tdevice_b\n1,5\t2.000\ta\tb\n",
+        "start_s;end_s;device_a;device_b\n1.500;2000.000;a;b\n",
         "sep=;\nstart_s;end_s;device_a;device_b\n1,5;2.000,00;a;b",
         "Contacts,,\n\n Device B ,device_a,END_S,start_s,comment,\n a ,b,2E+03,1.50,x,\n",
         "\"start_s\",\"end_s\",\"device_a\",\"device_b\"\r\"1.5\",\"2,000.0\",\"a\",\"b\"\r",
@@ -64,6 +68,22 @@ class ScenarioReaderTest {
   void readsFilesSavedBySpreadsheets(String text) throws IOException {
     writeFile("contacts.csv", text);
     assertThat(loadScenario().contacts()).containsExactly(EXPECTED_CONTACT);
+  }
+
+  @Test
+  void readsGroupedIntegersAndTypographicMinusSigns() throws IOException {
+    writeFile(
+        "devices.csv",
+        "device_id;village;role;cache_bytes;clock_drift_ppm\na;v;r;1.500;−20\nb;v;r;;\n");
+    DeviceSpec device = loadScenario().devices().get(0);
+    assertThat(device.cacheBytes()).hasValue(1_500);
+    assertThat(device.clockDriftPpm()).isEqualTo(-20);
+  }
+
+  @Test
+  void rejectsAnIdThatNoRosterHolds() throws IOException {
+    writeFile("devices.csv", "device_id,village,role\n" + "a".repeat(129) + ",v,r\n");
+    assertRejected("has more than 128 characters");
   }
 
   @Test
@@ -104,6 +124,9 @@ class ScenarioReaderTest {
       CONTACTS | 1,5,2,a,b | :3: 5 fields, but the header has 4
       CONTACTS | 1,2,a,"b/3,4,a,b | :3: field 4 has a line break or an unclosed quote
       DEVICES | a,v,r/a,v,r | :4: device_id 'a' is a duplicate
+      DEVICES | a,v,r/Total,, | :4: village is empty
+      NOTES | 1,a,b,1,urgent,1e9 | :3: ttl_s '1e9' exceeds 365 days
+      FAULTS | 0,a,disk_wipe,/0,a,pause, | :4: duration_s is empty
       NOTES | 1,a,b,65537,urgent,9 | :3: size_bytes '65537' is not between 0 and 65536
       NOTES | 1,a,b,1.5,urgent,9 | :3: size_bytes '1.5' is not an integer
       NOTES | 1,a,b,1,high,9 | :3: priority 'high' is not one of [urgent, routine]
@@ -127,6 +150,12 @@ class ScenarioReaderTest {
       textBlock =
           """
       contacts.csv | start_s,device_a,device_b | :1: missing column end_s;
+      contacts.csv | start_s,end_s,device_a,device_b,bytes_per_second | :1: unknown column
+      devices.csv | device_id,village,role,Drift (ppm) | :1: unknown column 'drift_(ppm)' resembles
+      devices.csv | device_id,village,role,cahce_bytes | :1: unknown column 'cahce_bytes' resembles
+      files.csv | time_s,file_id,publisher,size_bytes,ttl | :1: unknown column 'ttl' resembles
+      note.csv | time_s | : not a table name; save it as notes.csv
+      faults.csv.csv | time_s | : not a table name; save it as faults.csv
       scenario.toml | warmup_s = 0 | : duration_s is required
       scenario.toml | duration_s = 1/warmup_s = 2 | :2: warmup_s exceeds
       scenario.toml | duration_s = 1/routing = | :2: Unexpected

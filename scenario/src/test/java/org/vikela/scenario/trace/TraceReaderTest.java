@@ -31,6 +31,8 @@ class TraceReaderTest {
         "40 7 8\n60 7 8\n",
         "# comment\n60\t8\t7\tNUR\tPAT\r\n40\t7\t8\tPAT\tNUR\r\n40\t7\t7\tPAT\tPAT\r\n",
         ",contact_time,day,id1,id2\n0,40,1,7,8\n1,60,1,7,8\n",
+        "t;i;j\n40,0;7;8\n60,0;7;8\n",
+        "\"1,372,032,040\", 7, 8\n\"1,372,032,060\", 7, 8\n",
         "t,i,j\n1372032040,7,8\n1372032060,7,8\n"
       })
   void mergesSocioPatternsSlots(String text) throws IOException {
@@ -88,6 +90,8 @@ class TraceReaderTest {
       20 1 2 2013/40 1 2 2013 | :1: column 4 '2013' is a Haggle end time or
       1 CONN 1 2 open | :1: column 5 'open' is not
       20 1 2/1372032040 1 2 | : spans more than
+      "28,820",1,2 | :1: column 1 '28,820' is ambiguous
+      28.820;1;2 | :1: column 1 '28.820' is ambiguous
       t i j | : no contacts
       """)
   void rejectsMalformedOrAmbiguousTraces(String text, String expected) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.vikela.analysis.check.CheckedHistory;
 import org.vikela.analysis.figure.Measurement;
+import org.vikela.analysis.figure.RefusedRow;
 import org.vikela.analysis.output.CsvFiles;
 import org.vikela.analysis.output.Details;
 import org.vikela.analysis.output.Digest;
@@ -39,6 +40,7 @@ public final class RunAnalysis {
     CsvFiles csvFiles = new CsvFiles(outputDirectory);
     csvFiles.writeRequests(measurement.getRequests());
     csvFiles.writeErasedNotes(checked);
+    csvFiles.writeRefusedRows(RefusedRow.collectRows(checked.getHistory()));
     if (!checked.getHistory().isWholeRun()) {
       csvFiles.writeDevices(reduction.devices());
       return writeReduction(reduction, Reduction.resolveFile(outputDirectory));

@@ -40,8 +40,9 @@ class MissingHistoryTest extends CheckFixture {
     history.records.removeIf(
         record -> record instanceof Commit commit && commit.device() == SENDER);
     history.records.add(Commit.of(SENDER, toMicros(210), 1, List.of(new Fenced(9, true))));
-    assertIncomplete(
-        HistoryBuilder.checkOutputs(history.reduceOutputs(directory)), "depend on missing history");
+    RunVerdict verdict = HistoryBuilder.checkOutputs(history.reduceOutputs(directory));
+    assertIncomplete(verdict, "depend on missing history");
+    assertThat(verdict.digest()).contains("erased at least 0 saved notes");
   }
 
   @Test

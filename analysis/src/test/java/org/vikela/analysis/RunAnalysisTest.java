@@ -65,6 +65,8 @@ class RunAnalysisTest {
         2,refused,,,,0
         3,saved,720000,756036,,1
         """);
+    assertThat(output.resolve("refused_rows.csv"))
+        .hasContent("table,row_index,reason\nnotes.csv,2,disk full");
     assertThat(output.resolve("request_results.csv"))
         .hasContent("row_index,state,completed_s\n0,complete,759600\n1,expired,");
     assertThat(output.resolve("gathering_results.csv"))

@@ -64,6 +64,7 @@ public final class Measurement {
         Metric.REFUSED_NOTES,
         Tally.ALL,
         getNotes().stream().filter(note -> note.savedMicros() == NEVER).count());
+    tally.addCount(Metric.REFUSED_PUBLICATIONS, Tally.ALL, RefusedRow.countPublications(history));
     for (LateNote late : lateNotes) {
       tally.addCount(Metric.LATE_NOTES, late.cause().getKey(), 1);
       tally.addCount(

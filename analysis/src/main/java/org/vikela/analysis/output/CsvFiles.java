@@ -19,6 +19,7 @@ import org.vikela.analysis.check.CheckedHistory;
 import org.vikela.analysis.figure.GatheringResult;
 import org.vikela.analysis.figure.LateNote;
 import org.vikela.analysis.figure.NoteResult;
+import org.vikela.analysis.figure.RefusedRow;
 import org.vikela.analysis.figure.RequestResult;
 import org.vikela.analysis.load.RunHistory;
 import org.vikela.analysis.scan.DeviceResult;
@@ -123,6 +124,14 @@ public final class CsvFiles {
                 Long.toString(note.getSaved().sequence()),
                 formatTime(note.getSavedMicros()),
                 formatTime(note.getErasedMicros())));
+  }
+
+  public void writeRefusedRows(Collection<RefusedRow> rows) {
+    writeTable(
+        "refused_rows.csv",
+        "table,row_index,reason",
+        rows,
+        row -> List.of(row.table(), Integer.toString(row.rowIndex()), escapeText(row.reason())));
   }
 
   /** Writes objects of scalars, with one column for each key that any of them has. */

@@ -93,11 +93,19 @@ public final class Digest {
     if (!summary.path("copy_limit_checked").asBoolean()) {
       caveats.add("Not checked: the copy limit, which epidemic routing does not have.");
     }
+    if (summary.path("refused_publication_count").asLong() > 0) {
+      caveats.add(
+          FigureTemplate.fillTemplate(
+              "Publishers refused {refused_publication_count:count} rows of files.csv (refused_rows.csv).",
+              summary));
+    }
     if (summary.path("fence_count").asLong() + summary.path("erased_note_count").asLong() > 0) {
       caveats.add(
           FigureTemplate.fillTemplate(
               "Old or empty disks: {fence_count:count} ({unexplained_fence_count:count} with no recorded "
-                  + "fault); they erased {erased_note_count:count} saved notes (erased_notes.csv).",
+                  + "fault); they erased "
+                  + (summary.path("history_complete").asBoolean() ? "" : "at least ")
+                  + "{erased_note_count:count} saved notes (erased_notes.csv).",
               summary));
     }
     return caveats;

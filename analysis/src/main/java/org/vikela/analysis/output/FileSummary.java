@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.vikela.analysis.figure.Metric;
 import org.vikela.analysis.figure.TitleDemand;
 import org.vikela.analysis.figure.TitleReplicas;
 import org.vikela.analysis.reduce.MergedRun;
@@ -21,6 +22,7 @@ final class FileSummary {
             .filter(ending -> ending != TitleHistory.Ending.HELD)
             .toList();
     summary.put("title_count", merged.titles().size());
+    summary.put("refused_publication_count", merged.tally().getCount(Metric.REFUSED_PUBLICATIONS));
     summary.put("lost_title_count", losses.size());
     summary.put(
         "lost_title_by_disk_fault_count",

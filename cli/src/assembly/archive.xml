@@ -4,10 +4,20 @@
   <formats>
     <format>tar.gz</format>
   </formats>
+  <fileSets>
+    <fileSet>
+      <directory>..</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes>
+        <include>LICENSE</include>
+        <include>README.md</include>
+        <include>CHANGELOG.md</include>
+        <include>docs/**</include>
+        <include>journal/**</include>
+      </includes>
+    </fileSet>
+  </fileSets>
   <files>
-    <file>
-      <source>../LICENSE</source>
-    </file>
     <file>
       <source>${project.build.directory}/vikela.bash</source>
       <outputDirectory>completion</outputDirectory>

@@ -71,6 +71,14 @@ final class ErrorHandler implements IParameterExceptionHandler, IExecutionExcept
             || exception instanceof ExecutionException
             || exception instanceof CompletionException;
     Throwable cause = exception.getCause();
-    return isWrapper && cause != null ? unwrapCause(cause) : exception;
+    return cause != null && (isWrapper || isCopyOf(exception, cause))
+        ? unwrapCause(cause)
+        : exception;
+  }
+
+  /** A parallel stream rethrows another thread's exception as such a copy. */
+  private static boolean isCopyOf(Throwable exception, Throwable cause) {
+    return exception.getClass().equals(cause.getClass())
+        && cause.toString().equals(exception.getMessage());
   }
 }

@@ -29,7 +29,7 @@ public abstract class ClientCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
-    DeviceClient client = address.createClient();
+    DeviceClient client = address.createClient(this::printNotice);
     try {
       return runCommand(client);
     } catch (ApiException e) {

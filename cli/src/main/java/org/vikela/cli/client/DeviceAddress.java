@@ -8,11 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.node.client.DeviceClient;
 import org.vikela.node.http.Json;
-import org.vikela.node.store.DataDirectory;
 import picocli.CommandLine.Option;
 
 /** The options that select a running device. */
@@ -46,7 +46,7 @@ final class DeviceAddress {
   @Option(names = "--device", paramLabel = "ID", description = "A device id of --cluster.")
   private @Nullable String deviceId;
 
-  DeviceClient createClient() throws IOException {
+  DeviceClient createClient(Consumer<String> notices) throws IOException, InterruptedException {
     if (Stream.of(dataDirectory, url, cluster).filter(Objects::nonNull).count() > 1) {
       throw new IllegalArgumentException("give only one of --data-directory, --url and --cluster");
     }
@@ -56,13 +56,13 @@ final class DeviceAddress {
     } else if (cluster != null || deviceId != null) {
       throw new IllegalArgumentException("--cluster and --device must be given together");
     } else if (dataDirectory != null) {
-      return fromDirectory(dataDirectory);
+      return LocalDevice.createClient(dataDirectory, notices);
     } else if (url != null) {
       return fromUrl(url);
     }
     Optional<String> directoryVariable = findVariable("VIKELA_DATA_DIRECTORY");
     if (directoryVariable.isPresent()) {
-      return fromDirectory(Path.of(directoryVariable.get()));
+      return LocalDevice.createClient(Path.of(directoryVariable.get()), notices);
     }
     return fromUrl(
         findVariable("VIKELA_URL")
@@ -85,18 +85,6 @@ final class DeviceAddress {
             .or(() -> findVariable("VIKELA_TOKEN"))
             .orElseThrow(
                 () -> new IllegalArgumentException("--url needs --token or VIKELA_TOKEN")));
-  }
-
-  private static DeviceClient fromDirectory(Path path) throws IOException {
-    DataDirectory directory = new DataDirectory(path);
-    URI deviceUrl =
-        directory
-            .readUrl()
-            .orElseThrow(
-                () ->
-                    new IllegalArgumentException(
-                        "no device has run in " + path + "; start one with 'vikela node'"));
-    return new DeviceClient(deviceUrl, directory.readToken());
   }
 
   private static DeviceClient fromCluster(Path file, String id) throws IOException {

@@ -118,10 +118,14 @@ public final class NodeCommand implements Callable<Integer> {
   }
 
   private static Path getDefaultCounterDirectory() {
-    return Optional.ofNullable(System.getenv("XDG_STATE_HOME"))
-        .map(Path::of)
-        .filter(Path::isAbsolute)
-        .orElse(Path.of(System.getProperty("user.home"), ".local", "state"))
+    // user.home ignores HOME, and a service account's own home directory may not exist.
+    Path homeDirectory = findPathVariable("HOME").orElse(Path.of(System.getProperty("user.home")));
+    return findPathVariable("XDG_STATE_HOME")
+        .orElse(homeDirectory.resolve(".local/state"))
         .resolve("vikela");
+  }
+
+  private static Optional<Path> findPathVariable(String name) {
+    return Optional.ofNullable(System.getenv(name)).map(Path::of).filter(Path::isAbsolute);
   }
 }

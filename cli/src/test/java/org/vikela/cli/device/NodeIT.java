@@ -68,6 +68,20 @@ class NodeIT {
   }
 
   @Test
+  void clientWaitsForANodeThatHasNotWrittenItsUrlYet() throws Exception {
+    startNode(AMINA);
+    Path urlFile = directory.resolve("program/devices/amina/api.url");
+    Path hiddenUrlFile = Files.move(urlFile, directory.resolve("api.url"));
+    Path log = directory.resolve("status.log");
+    Process client = startProcess("status" + AMINA, log);
+    await().atMost(1, TimeUnit.MINUTES).until(() -> Files.readString(log).contains("Waiting"));
+
+    Files.move(hiddenUrlFile, urlFile);
+
+    assertThat(client.waitFor()).isZero();
+  }
+
+  @Test
   void acknowledgedNotesAreOnTheFlashOfAFrozenOrKilledNode() throws Exception {
     Node amina = startNode(AMINA);
     assertThat(runCommand(2, "send --to nobody hello" + AMINA)).contains("destination 'nobody'");

@@ -32,6 +32,10 @@ public record DataDirectory(Path path) {
     return DirectoryLock.acquire(path);
   }
 
+  public boolean isEnrolled() {
+    return Files.exists(path.resolve(DEVICE_ID_FILE));
+  }
+
   public Path getStoreDirectory() {
     return path.resolve("store");
   }
@@ -122,7 +126,7 @@ public record DataDirectory(Path path) {
 
   /** Loads what enrolment wrote, and verifies the roster's signature. */
   public Identity readIdentity() throws IOException {
-    if (!Files.exists(path.resolve(DEVICE_ID_FILE))) {
+    if (!isEnrolled()) {
       throw new IllegalArgumentException(
           path + " holds no enrolled device; create one with 'vikela program enroll'");
     }

@@ -68,6 +68,13 @@ public final class CacheKnowledge {
     replicas.setConfined(slot, reader.readBoolean());
   }
 
+  /**
+   * Returns whether this device has no village to supply, and can only be a relay between others.
+   */
+  public boolean isAloneInVillage() {
+    return villageSize == 1;
+  }
+
   double getOwnRank(long titleKey) {
     return Placement.getRank(titleKey, memberIndex);
   }

@@ -18,7 +18,7 @@ import org.vikela.core.wire.ByteWriter;
  * The open requests that a device has heard of, and how popular and recently used each title is.
  */
 public final class DemandTable {
-  private static final Parameter LIFETIME_HOURS = new Parameter("caching.demand_hours", 48, 1, 240);
+  private static final Parameter LIFETIME_HOURS = new Parameter("caching.demand_hours", 30, 1, 240);
   private static final Parameter RELAY_COUNT = new Parameter("caching.relayed_demands", 12, 0, 64);
   static final List<Parameter> PARAMETERS = List.of(LIFETIME_HOURS, RELAY_COUNT);
 

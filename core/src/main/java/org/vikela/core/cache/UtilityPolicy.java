@@ -84,7 +84,9 @@ final class UtilityPolicy implements CachePolicy {
     double rank = knowledge.getOwnRank(item.key()) * rankScale;
     double seenCopies = HOLDER_SHARE_DECAY * replicas.getHolderShare(slot);
     double firstCopyFactor =
-        (knowledge.getEvidence().isKnownInVillage(slot) ? 0 : weights.importFactor())
+        (knowledge.getEvidence().isKnownInVillage(slot) || knowledge.isAloneInVillage()
+                ? 0
+                : weights.importFactor())
             + weights.exportFactor()
                 * Math.max(0, replicas.getForeignLackShare(slot) - CARRIER_SHARE);
     double expectedGain =

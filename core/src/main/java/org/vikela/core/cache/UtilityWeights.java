@@ -29,9 +29,9 @@ record UtilityWeights(
   private static final Parameter PLACEMENT_DECAY =
       new Parameter("caching.placement_decay", 20, 0, 100);
   private static final Parameter DEMAND_GAIN = new Parameter("caching.demand_gain", 6, 0, 100);
-  private static final Parameter DEMAND_DECAY = new Parameter("caching.demand_decay", 16, 0, 100);
+  private static final Parameter DEMAND_DECAY = new Parameter("caching.demand_decay", 6, 0, 100);
   private static final Parameter IMPORT_FACTOR = new Parameter("caching.import_factor", 8, 0, 100);
-  private static final Parameter EXPORT_FACTOR = new Parameter("caching.export_factor", 2, 0, 100);
+  private static final Parameter EXPORT_FACTOR = new Parameter("caching.export_factor", 8, 0, 100);
   private static final Parameter SPREAD_GAIN = new Parameter("caching.spread_gain", 20, 0, 1000);
 
   static final List<Parameter> PARAMETERS =

@@ -20,6 +20,9 @@ public final class Custody {
   /** Each handover reads the whole file, and delays the session's notes by that long. */
   private static final int MAX_HANDOVERS_PER_SESSION = 1;
 
+  /** A device that is alone in its village keeps more of its cache for titles in transit. */
+  private static final double RELAY_QUOTA_FACTOR = 0.2;
+
   private final FileStore store;
   private final Copies copies;
   private final CustodyEvidence evidence;
@@ -29,7 +32,9 @@ public final class Custody {
     this.store = store;
     copies = store.copies();
     evidence = store.knowledge().getEvidence();
-    custodyShare = store.kernel().getPolicies().getValue(FileSettings.CUSTODY_SHARE);
+    custodyShare =
+        store.kernel().getPolicies().getValue(FileSettings.CUSTODY_SHARE)
+            * (store.knowledge().isAloneInVillage() ? RELAY_QUOTA_FACTOR : 1);
   }
 
   /** Renews the evidence of this device's custody, and takes over where evidence has run out. */

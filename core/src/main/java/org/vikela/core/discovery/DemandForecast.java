@@ -23,8 +23,8 @@ final class DemandForecast {
   /** A device that rarely meets anyone loses more with each missed contact. */
   private static final double RARITY_EXPONENT = 0.3;
 
-  /** A silent device first widens its window; after this many missing contacts it only probes. */
-  private static final double MAX_DRIFTED_CONTACTS = 15;
+  /** The share of verified clocks that, once lost, have drifted just outside their windows. */
+  private static final double DRIFTED_SHARE = 0.9;
 
   /** The value of the contacts that a drifted group misses, relative to those that it catches. */
   private static final double PARTITION_REMOTE_SHARE = 0.1;
@@ -34,7 +34,6 @@ final class DemandForecast {
   private final ContactPredictor predictor;
   private final double wattsPerHourlyContact;
   private final double lossProbability;
-  private final double driftedShare;
   private final double outsideWatts;
   private final double linkedShare;
 
@@ -69,8 +68,6 @@ final class DemandForecast {
             ? StrictMath.pow(1 + missedContacts / SILENCE_SHAPE, -SILENCE_SHAPE)
             : 1;
     lossProbability = prior / (prior + (1 - prior) * silenceLikelihood);
-    driftedShare =
-        synchronizer.isVerified() ? Math.max(0, 1 - missedContacts / MAX_DRIFTED_CONTACTS) : 0;
     outsideWatts =
         policies.isEnabled(ListeningParameters.ISOLATION_SEARCH)
             ? watts * OUTSIDE_LINK_PER_HOUR * knowledge.getIsolation().getIsolation()
@@ -102,7 +99,7 @@ final class DemandForecast {
     double lostWatts = (watts - unalignedWatts) * lossProbability * unresolvedShare;
     double formerWatts =
         (watts - unalignedWatts - lostWatts) * synchronizer.getFormerShare(aheadMicros);
-    double driftedWatts = driftedShare * lostWatts;
+    double driftedWatts = synchronizer.isVerified() ? DRIFTED_SHARE * lostWatts : 0;
     return new Demand(
         watts - unalignedWatts - lostWatts - formerWatts,
         synchronizer.predictErrorMicros(uncorrectedMicros) / Micros.SECOND,

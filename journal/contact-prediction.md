@@ -15,7 +15,7 @@ after a gap of over an hour; and the share of time that holds 99% of the contact
 The combined predictor is best or equal on the first and third figures, so it is the default. Its
 burst term takes time from the first contact after a long gap, and no predictor reaches 99% while
 sleeping much more than half of the time. So the prediction only scales the window and the probes,
-and no hour counts as emptier than 0.07 contacts.
+and no hour counts as emptier than 0.04 contacts.
 
 ## Gain in the policy
 

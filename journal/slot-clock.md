@@ -60,3 +60,23 @@ and after that from 99.76% to 99.89%, for 0.07 mW (9.87 mW in all).
 Windows adapt to the oscillators. On `ward` after warm-up, with 0.5 ppm of wander the model gave
 99.99% at 4.2 mW, and with 6 ppm 99.23% at 9.0 mW. Over 91 days the district stayed at 99.97% and
 5.6 mW.
+
+## Markets
+
+The figures above come from a model without markets, and that hid a defect: `simulate` caught only
+99.3% to 99.7% on `district`. With eight sessions added for each attendee, the model showed it too
+(seed 1; a second clock seed in brackets). Attendees average with other catchments, so they go home
+with a different phase, a false rate and the highest confidence in their village.
+
+| Change, cumulative | Capture | mW |
+| --- | --- | --- |
+| None | 99.31% | 8.63 |
+| Former window after a large step; no rate feedback from corrections minutes apart | 99.90 (99.76) | 8.71 |
+| Merges in a crowd add no confidence | 99.95 | 8.82 |
+| Feedback limit 0.2 s, lower minimum rate at night (commit 21b77d8) | 99.95 (99.93) | 8.48 |
+
+Rejected: widening the window by the market's net step (99.90%, 8.89 mW), and ignoring reports in a
+crowd (99.99%, but 9.15 mW and a point less on the conference trace). A feedback limit of 0.09 s lost
+up to 2.3% of the contacts between villages. Probing every phase after a long silence (commit
+2bd4f7f) shortened the few long outages, but lowered capture in `simulate` from 99.93% to 99.89%,
+presumably because most silent devices are only quiet.

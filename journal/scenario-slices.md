@@ -28,7 +28,7 @@ That is paid once per run, so the simpler design stays.
 Machines must generate identical rows, so the generator uses `java.util.Random` and `StrictMath`,
 whose results are specified. Each table has its own random stream. With a single stream, removing
 files or adding faults would redraw whatever is generated later. That would hide small effects: two
-draws of the `district` model, by this generator and by its prototype, have 182,062 and 183,844
+draws of the `district` model, by two implementations of it, have 182,062 and 183,844
 contacts and oracle 24 h shares of 62.3% and 63.8%.
 
 The `waypoint` model tests whether policies depend on habits. It has none, yet is about as well

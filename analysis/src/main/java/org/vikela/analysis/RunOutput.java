@@ -107,6 +107,11 @@ public final class RunOutput {
 
   private ReportedRun loadResults(String label, @Nullable Path mergedDirectory) {
     if (run.hostCount() == 1) {
+      if (!Files.exists(firstDirectory.resolve(Summary.FILE_NAME))) {
+        throw new IllegalArgumentException(
+            firstDirectory
+                + " has no summary.json; if the run was interrupted, repeat its command");
+      }
       return new ReportedRun(
           label,
           Json.readFile(firstDirectory.resolve(Summary.FILE_NAME)),

@@ -76,6 +76,14 @@ class MissingHistoryTest extends CheckFixture {
   }
 
   @Test
+  void rejectsAReportOfAnInterruptedRun() {
+    List<RunOutput> runs = RunOutput.findRuns(history.writeOutputs(directory, 1));
+    assertThatThrownBy(() -> RunOutput.writeReport(runs, directory))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("repeat its command");
+  }
+
+  @Test
   void rejectsATruncatedReduction() throws IOException {
     List<Path> outputs = history.reduceOutputs(directory);
     Path file = outputs.get(0).resolve(Reduction.FILE_NAME);

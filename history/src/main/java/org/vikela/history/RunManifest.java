@@ -1,6 +1,7 @@
 package org.vikela.history;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,7 +22,8 @@ import java.util.TreeMap;
  */
 public record RunManifest(RunInfo run, int hostIndex, List<DeviceInfo> devices) {
   private static final String FILE_NAME = "run.json";
-  private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
 
   /**
    * What is equal on all machines of one run.

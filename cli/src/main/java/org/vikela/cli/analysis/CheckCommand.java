@@ -36,6 +36,11 @@ public final class CheckCommand implements Callable<Integer> {
     for (RunOutput run : RunOutput.findRuns(directories.paths)) {
       RunVerdict verdict = run.checkRun();
       spec.commandLine().getOut().println(verdict.digest());
+      if (!verdict.complete() && !allowIncomplete) {
+        spec.commandLine()
+            .getErr()
+            .println("--allow-incomplete accepts an interrupted run or a lost machine.");
+      }
       passed &= verdict.violationCount() == 0 && (verdict.complete() || allowIncomplete);
     }
     return passed ? ExitCode.OK : ExitCode.SOFTWARE;

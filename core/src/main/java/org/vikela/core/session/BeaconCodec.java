@@ -11,15 +11,19 @@ import org.vikela.core.wire.ByteWriter;
 /** The beacon format: a programme tag, the sender's index, then each section with its length. */
 final class BeaconCodec {
   private static final int TAG_BYTES = 3;
+  private static final byte[] EMPTY_SECTION = {};
 
   private BeaconCodec() {}
 
   static byte[] encode(Membership membership, Map<BeaconSection, byte[]> sections) {
     ByteWriter writer = new ByteWriter().writeFixed(getProgramTag(membership), TAG_BYTES);
     writer.writeVarint(membership.getSelf().index());
-    for (BeaconSection section : BeaconSection.values()) {
-      writer.writeBytes(sections.getOrDefault(section, new byte[0]));
-    }
+    byte[] crowd = sections.getOrDefault(BeaconSection.CROWD, EMPTY_SECTION);
+    writer.writeBytes(
+        crowd.length > 0
+            ? EMPTY_SECTION
+            : sections.getOrDefault(BeaconSection.INVITATIONS, EMPTY_SECTION));
+    writer.writeBytes(crowd);
     if (writer.size() > Frame.MAX_BEACON_BYTES) {
       throw new IllegalStateException(
           "a beacon of " + writer.size() + " bytes exceeds " + Frame.MAX_BEACON_BYTES);

@@ -6,8 +6,8 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
@@ -38,7 +38,7 @@ public final class Sessions {
     radioPlan = new RadioPlan(kernel, membership);
     neighborhood = new Neighborhood(kernel.getClock(), membership);
     dialer = new Dialer(kernel);
-    recentPeers = new RecentPeers(kernel.getClock());
+    recentPeers = new RecentPeers(kernel.getClock(), radioPlan);
     register(Channel.ROSTER, session -> new RosterSync(membership, session));
     membership.addListener(this::onMemberChanged);
   }
@@ -98,11 +98,15 @@ public final class Sessions {
   }
 
   /**
-   * Connects to the peers of recent sessions, heard or not, except {@code excludedIndexes}. A peer
-   * that has left costs one failed connection.
+   * Connects to peers of recent sessions, heard or not. One that has left costs a failed attempt.
    */
-  public void reopenRecentSessions(Set<Integer> excludedIndexes) {
-    recentPeers.listAddresses(excludedIndexes).forEach(this::connect);
+  public void reopenRecentSessions(IntPredicate memberFilter) {
+    recentPeers.listReachableAddresses(memberFilter).forEach(this::connect);
+  }
+
+  /** Makes peers of recent sessions connect when they next hear this device. */
+  public void inviteRecentPeers(IntPredicate memberFilter) {
+    recentPeers.invitePeers(memberFilter);
   }
 
   /** Handles a beacon or link event. Only the device calls this. */
@@ -122,7 +126,7 @@ public final class Sessions {
       withConnection(closed.linkId(), this::remove);
     } else if (event instanceof RadioEvent.ConnectFailed failed) {
       dialer.onAttemptEnded(failed.address(), false);
-      recentPeers.removePeer(failed.address());
+      recentPeers.markUnreachable(failed.address());
     }
   }
 
@@ -144,6 +148,9 @@ public final class Sessions {
   private void onBeacon(RadioEvent.BeaconHeard beacon) {
     Neighbor neighbor = neighborhood.recordBeacon(beacon);
     int address = beacon.address();
+    if (neighbor != null && neighbor.hasInvited(handshakeContext.membership().getSelf().index())) {
+      dialer.markDue(address);
+    }
     if (neighbor != null
         && dialer.recordBeacon(address)
         && canConnect(address)

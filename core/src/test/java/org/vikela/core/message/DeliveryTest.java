@@ -108,14 +108,22 @@ class DeliveryTest extends NoteFixture {
 
   @Test
   void urgentNoteReopensSessionWithPeerWhoseBeaconsAreLost() {
-    network
-        .getRadio()
-        .setBeaconFilter((source, payload) -> source.equals(sender) ? payload : new byte[0]);
-    network.getRadio().startContact(sender, destination);
-    network.runFor(3 * Micros.MINUTE);
+    startOneSidedContact();
     TestApp.sendNote(sender, destination, "urgent", Priority.URGENT);
     network.runFor(10 * Micros.SECOND);
     assertThat(readTexts(destination)).containsExactly("urgent");
+  }
+
+  @Test
+  void routineNoteInvitesPeerWhoseBeaconsAreLostOnce() {
+    startOneSidedContact();
+    sendNote("routine");
+    network.runFor(30 * Micros.SECOND);
+    assertThat(readTexts(destination)).containsExactly("routine");
+
+    List<Frame> laterFrames = recordFramesTo(sender);
+    network.runFor(5 * Micros.MINUTE);
+    assertThat(laterFrames).isEmpty();
   }
 
   @Test
@@ -137,6 +145,14 @@ class DeliveryTest extends NoteFixture {
     network.getRadio().openLink(sender, carrier);
     network.runUntil(() -> getTokenCount(carrier, urgentId) > 0, Micros.MINUTE);
     assertThat(readTexts(carrier)).isEmpty();
+  }
+
+  private void startOneSidedContact() {
+    network
+        .getRadio()
+        .setBeaconFilter((source, payload) -> source.equals(sender) ? payload : new byte[0]);
+    network.getRadio().startContact(sender, destination);
+    network.runFor(3 * Micros.MINUTE);
   }
 
   private void runContact(TestDevice first, TestDevice second) {

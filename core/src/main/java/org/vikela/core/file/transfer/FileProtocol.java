@@ -1,6 +1,7 @@
 package org.vikela.core.file.transfer;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.file.local.LocalFiles;
 import org.vikela.core.kernel.Micros;
@@ -36,6 +37,7 @@ public final class FileProtocol implements Protocol {
   public void announceChange() {
     appChangeCount++;
     listNotifiedNeighbors().forEach(sessions::reopen);
+    sessions.inviteRecentPeers(index -> true);
   }
 
   @Override
@@ -54,9 +56,12 @@ public final class FileProtocol implements Protocol {
     if (changeCount == 0) {
       return;
     }
+    IntPredicate missedChange =
+        index ->
+            index == session.getPeer().index() ? changeCount > completedCount : completedCount > 0;
+    sessions.inviteRecentPeers(missedChange);
     for (Neighbor neighbor : listNotifiedNeighbors()) {
-      boolean isPeer = neighbor.member().index() == session.getPeer().index();
-      if (isPeer ? changeCount > completedCount : completedCount > 0) {
+      if (missedChange.test(neighbor.member().index())) {
         sessions.reopenWhenHeard(neighbor);
       }
     }

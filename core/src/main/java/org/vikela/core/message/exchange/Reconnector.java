@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Timers;
@@ -93,11 +94,20 @@ final class Reconnector {
         sessions.reopenWhenHeard(neighbor);
       }
     }
-    if (targets.containsValue(true) && neighbors.size() <= MAX_GROUP_SIZE) {
-      sessions.reopenRecentSessions(sources);
+    if (neighbors.size() <= MAX_GROUP_SIZE) {
+      notifyRecentPeers();
     }
     targets.clear();
     sources.clear();
     carriersNeeded = false;
+  }
+
+  /** Reaches the peers that hear this device's beacons while it hears none of theirs. */
+  private void notifyRecentPeers() {
+    IntPredicate uninformed = index -> !sources.contains(index);
+    sessions.inviteRecentPeers(uninformed);
+    if (targets.containsValue(true)) {
+      sessions.reopenRecentSessions(uninformed);
+    }
   }
 }

@@ -24,4 +24,18 @@ Both changes are in. On `clinic` and InVS, mean power is the same to 0.1 mW. Pai
 minutes pay for it: transfer power rose from 1.0 to 3.4 mW, and their capture fell from 98% to 92%. With
 contacts every five minutes, the routine median halved, but the urgent p99 rose from 1,588 to 2,376 s.
 
-Routine notes and receipts still wait up to ten minutes a hop during a long contact.
+## Invitations
+
+Those changes were not enough. With 30 s contacts every minute, a carrier met an urgent note's
+destination ten times before a session. Its one call had failed between two contacts, and the peer was
+never silent for 90 s. The holder needs a way to ask that works without hearing, so its beacon now lists
+the recent peers that it has new data for.
+
+| Invited for | Long contacts, routine p50 / receipt p50 | Contacts every minute, urgent p90 / routine p50 | `clinic` seed 1, urgent 24 h / 72 h | Its sessions | InVS, urgent 72 h | SFHH, routine | Its sessions |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Nothing (a later build than above) | 220 / 327 s | 658 / 327 s | 58.49 / 99.38% | 29,974 | 55.36% | 86.52% | 21,553 |
+| Files, urgent and own notes, and data for that peer | 174 / 355 s | 115 / 357 s | 58.73 / 99.55% | 29,984 | 53.57% | 88.13% | 21,515 |
+| Any new note, receipt or file (chosen) | 35 / 38 s | 113 / 71 s | 58.39 / 99.55% | 30,405 | 54.46% | 88.46% | 23,963 |
+
+On the three large scenarios, mean transfer power is unchanged to 0.1 mW and the urgent figures show no
+clear gain or loss. The p99 of the small ones is still about ten minutes; its cause was not traced.

@@ -103,10 +103,10 @@ public record RunSettings(
       }
     }
     return new Policies(
-        values.readName("routing", Policies.OWN, Routing.POLICY_NAMES),
-        values.readName("listening", Policies.OWN, Discovery.POLICY_NAMES),
-        values.readName("caching", Policies.OWN, FileLibrary.POLICY_NAMES),
-        values.readName("crowd", Policies.OWN, Crowd.POLICY_NAMES),
+        values.readPolicyName("routing", Routing.POLICY_NAMES),
+        values.readPolicyName("listening", Discovery.POLICY_NAMES),
+        values.readPolicyName("caching", FileLibrary.POLICY_NAMES),
+        values.readPolicyName("crowd", Crowd.POLICY_NAMES),
         overrides);
   }
 

@@ -3,16 +3,18 @@ package org.vikela.replay.settings;
 import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.vikela.core.kernel.Policies;
 import org.vikela.scenario.ScenarioException;
 import org.vikela.scenario.ScenarioHeader;
+import org.vikela.scenario.Spelling;
 
 /** The settings that a user gave, and the effective value of every key that was read. */
 final class SettingValues {
   private static final String OVERRIDE_LOCATION = "--set";
+  private static final String OWN_POLICY_ALIAS = "ours";
 
   private final ScenarioHeader header;
   private final Map<String, String> overrides;
@@ -33,6 +35,11 @@ final class SettingValues {
 
   boolean isGiven(String key) {
     return given.containsKey(key);
+  }
+
+  String readPolicyName(String key, Collection<String> names) {
+    given.remove(key, OWN_POLICY_ALIAS);
+    return readName(key, Policies.OWN, names);
   }
 
   String readName(String key, String defaultName, Collection<String> names) {
@@ -74,13 +81,11 @@ final class SettingValues {
   Map<String, String> getEffectiveValues() {
     for (String key : given.keySet()) {
       if (!effective.containsKey(key)) {
-        String prefix = key.substring(0, key.indexOf('.') + 1);
-        List<String> related =
-            effective.keySet().stream().filter(known -> known.startsWith(prefix)).toList();
-        throw createError(
-            key,
-            "is an unknown setting; known settings: "
-                + String.join(", ", related.isEmpty() ? effective.keySet() : related));
+        String hint =
+            Spelling.findSimilarName(key, effective.keySet())
+                .map(known -> "did you mean " + known + "?")
+                .orElse("see docs/radio-model.md");
+        throw createError(key, "is an unknown setting; " + hint);
       }
     }
     return Collections.unmodifiableMap(effective);

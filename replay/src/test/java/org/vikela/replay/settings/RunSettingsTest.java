@@ -48,7 +48,7 @@ class RunSettingsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "radio.listen_w, 1, is an unknown setting",
+    "radio.listen_w, 1, is an unknown setting; did you mean radio.listen_mw?",
     "routing, fastest, must be one of",
     "radio.profile, lora, must be one of",
     "copy_limit.urgent, 1, must be from 2",

@@ -79,7 +79,7 @@ public final class CacheKnowledge {
     return Placement.getRank(titleKey, memberIndex);
   }
 
-  int getVillageSize() {
+  public int getVillageSize() {
     return villageSize;
   }
 

@@ -11,6 +11,7 @@ public final class ReplicaTable {
   private static final float SESSION_WEIGHT = 0.05f;
 
   private final BitSet confinedSlots = new BitSet();
+  private final BitSet foreignConfinedSlots = new BitSet();
   private float[] holderShares = new float[0];
   private float[] foreignSupplyShares = new float[0];
   private float foreignShare;
@@ -26,13 +27,16 @@ public final class ReplicaTable {
   }
 
   /** Records a session with a peer whose village has custodians of {@code villageSlots}. */
-  public void recordForeignPeer(BitSet heldSlots, BitSet villageSlots, boolean inCrowd) {
+  public void recordForeignPeer(
+      BitSet heldSlots, BitSet villageSlots, BitSet peerConfinedSlots, boolean inCrowd) {
     if (!inCrowd) {
       recordPeer(heldSlots);
       foreignShare += SESSION_WEIGHT;
       villageSlots.stream().forEach(slot -> foreignSupplyShares[slot] += SESSION_WEIGHT);
     }
     confinedSlots.andNot(villageSlots);
+    foreignConfinedSlots.andNot(villageSlots);
+    foreignConfinedSlots.or(peerConfinedSlots);
   }
 
   /** Marks a title that was published in this village and has no known custodian outside it. */
@@ -42,6 +46,11 @@ public final class ReplicaTable {
 
   public boolean isConfined(int slot) {
     return confinedSlots.get(slot);
+  }
+
+  /** Returns whether the title is believed to be confined to another village. */
+  public boolean isConfinedElsewhere(int slot) {
+    return foreignConfinedSlots.get(slot);
   }
 
   public BitSet listConfined() {

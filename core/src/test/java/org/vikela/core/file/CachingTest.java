@@ -80,11 +80,11 @@ class CachingTest {
 
   @Test
   void cacheShrinksToALowerLimit() {
-    FileFixture fixture = new FileFixture(2);
+    FileFixture fixture = new FileFixture(3);
     TestDevice publisher = fixture.getDevice(0);
     TestDevice holder = fixture.getDevice(1);
     IntStream.range(0, 4).forEach(index -> fixture.publishFile(publisher, CHUNK_BYTES));
-    fixture.network.runSessions(publisher, holder);
+    fixture.network.runSessions(publisher, fixture.getDevice(2), holder);
 
     holder.setSettings(createSettings(2 * CHUNK_BYTES));
     holder.boot();

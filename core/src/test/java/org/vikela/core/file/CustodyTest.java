@@ -13,12 +13,14 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.cache.Placement;
 import org.vikela.core.file.FileFixture.TestFile;
 import org.vikela.core.file.model.FileEvent;
 import org.vikela.core.file.model.FileState;
 import org.vikela.core.file.model.StoredFile;
+import org.vikela.core.identity.Enrolment;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.TestDevice;
@@ -27,11 +29,12 @@ import org.vikela.core.testing.TestNetwork;
 class CustodyTest {
   private static final long CACHE_BYTES = 10 * CHUNK_BYTES;
 
-  private final FileFixture fixture = new FileFixture(6, createSettings(CACHE_BYTES));
+  private final FileFixture fixture = new FileFixture(7, createSettings(CACHE_BYTES));
   private final TestNetwork network = fixture.network;
   private final TestDevice publisher = fixture.getDevice(0);
   private final TestDevice neighbor = fixture.getDevice(1);
-  private final TestDevice videoPublisher = fixture.getDevice(2);
+  private final TestDevice homeCustodian = fixture.getDevice(2);
+  private final TestDevice videoPublisher = fixture.getDevice(6);
   private final List<TestDevice> otherVillage = network.getDevices().subList(3, 6);
 
   /** Each member of the other village imports the title without knowing of the others. */
@@ -40,6 +43,13 @@ class CustodyTest {
     otherVillage.forEach(device -> network.runSessions(publisher, device));
     assertThat(listCustodians(file)).hasSize(3);
     return file;
+  }
+
+  private TestFile cacheOnNeighbor() {
+    TestFile form = fixture.publishFile(publisher, CHUNK_BYTES);
+    network.runSessions(publisher, homeCustodian, neighbor);
+    assertThat(getInfo(homeCustodian, form).custody()).isTrue();
+    return form;
   }
 
   private List<TestDevice> listCustodians(TestFile file) {
@@ -133,8 +143,7 @@ class CustodyTest {
 
   @Test
   void copyWithAKnownCustodianIsEvictedOnlyWhenNothingElseFits() {
-    TestFile form = fixture.publishFile(publisher, CHUNK_BYTES);
-    network.runSessions(publisher, neighbor);
+    TestFile form = cacheOnNeighbor();
 
     assertContent(neighbor, requestFullSizeVideo());
 
@@ -145,8 +154,7 @@ class CustodyTest {
 
   @Test
   void holderTakesCustodyAfterAWeekWithoutEvidence() {
-    TestFile form = fixture.publishFile(publisher, CHUNK_BYTES);
-    network.runSessions(publisher, neighbor);
+    TestFile form = cacheOnNeighbor();
     assertThat(getInfo(neighbor, form).custody()).isFalse();
 
     network.runFor(7 * Micros.DAY);
@@ -157,7 +165,7 @@ class CustodyTest {
 
   @Test
   void copyBeyondTheCustodyQuotaIsKeptWithoutEvidence() {
-    TestFile large = fixture.publishFile(publisher, 8 * CHUNK_BYTES);
+    TestFile large = fixture.publishFile(publisher, CACHE_BYTES);
     network.runSessions(publisher, neighbor);
 
     network.runFor(7 * Micros.DAY);
@@ -168,9 +176,8 @@ class CustodyTest {
 
   @Test
   void evidenceFromBeforeARestartPermitsNoEviction() {
-    TestFile form = fixture.publishFile(publisher, CHUNK_BYTES);
     network.runFor(2 * Micros.DAY);
-    network.runSessions(publisher, neighbor);
+    TestFile form = cacheOnNeighbor();
     requestFile(neighbor, form);
     neighbor.crash();
     network.runFor(30 * Micros.DAY);
@@ -183,22 +190,39 @@ class CustodyTest {
 
   @Test
   void relayingDoesNotKeepEvidenceAlive() {
-    TestFile form = fixture.publishFile(publisher, CHUNK_BYTES);
-    network.runSessions(publisher, neighbor);
+    TestFile form = cacheOnNeighbor();
 
     for (int hourCount = 0; hourCount < 7 * 24; hourCount++) {
       network.runFor(Micros.HOUR);
-      network.runSessions(neighbor, videoPublisher);
+      network.runSessions(neighbor, publisher);
     }
 
-    assertThat(List.of(neighbor, videoPublisher))
-        .anyMatch(device -> getInfo(device, form).custody());
+    assertThat(getInfo(neighbor, form).custody()).isTrue();
+  }
+
+  @Test
+  void onlyTheFirstCustodianOutsideAVillageMayExceedTheUsualQuota() {
+    List<Enrolment> enrolments =
+        IntStream.range(0, 60)
+            .mapToObj(
+                index -> new Enrolment("device-" + index, "Device", "village-" + index % 3, true))
+            .toList();
+    FileFixture villages =
+        new FileFixture(
+            new TestNetwork(1, enrolments, createSettings(CACHE_BYTES)), FileFixture.FILE_SCALE);
+    TestDevice origin = villages.getDevice(0);
+    TestFile large = villages.publishFile(origin, 8 * CHUNK_BYTES);
+
+    villages.network.runSessions(origin, villages.getDevice(1), origin, villages.getDevice(2));
+
+    assertContent(villages.getDevice(2), large);
+    assertThat(getInfo(villages.getDevice(1), large).custody()).isTrue();
+    assertThat(getInfo(villages.getDevice(2), large).custody()).isFalse();
   }
 
   @Test
   void wipedPublisherDownloadsItsTitleAgain() {
-    TestFile form = fixture.publishFile(publisher, CHUNK_BYTES);
-    network.runSessions(publisher, neighbor);
+    TestFile form = cacheOnNeighbor();
 
     publisher.restoreDisk(new MemoryStore());
     publisher.boot();

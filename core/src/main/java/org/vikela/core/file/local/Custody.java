@@ -23,6 +23,12 @@ public final class Custody {
   /** A device that is alone in its village keeps more of its cache for titles in transit. */
   private static final double RELAY_QUOTA_FACTOR = 0.2;
 
+  /** The quota for a title that only one other village has, which common titles cannot fill. */
+  private static final double SCARCE_CUSTODY_SHARE = 0.9;
+
+  /** A smaller village cannot spare a carrier whose cache is nearly all custody. */
+  private static final int MIN_SCARCE_VILLAGE_SIZE = 20;
+
   private final FileStore store;
   private final Copies copies;
   private final CustodyEvidence evidence;
@@ -91,7 +97,10 @@ public final class Custody {
       return;
     }
     int slot = copy.getTitle().getSlot();
-    if (copy.isPinned() || (!evidence.isKnownInVillage(slot) && fitsQuota(copy))) {
+    if (copy.isPublished()) {
+      // A publisher does not count as its village's custodian, so a second device becomes one.
+      evidence.recordAnywhere(slot, 0);
+    } else if (copy.isPinned() || (!evidence.isKnownInVillage(slot) && fitsQuota(copy))) {
       copies.setPinned(copy, true);
       evidence.recordInVillage(slot, 0);
     }
@@ -118,7 +127,13 @@ public final class Custody {
         custodyBytes += copy.getHeldBytes();
       }
     }
-    return custodyBytes <= sharedBytes * custodyShare;
+    int slot = candidate.getTitle().getSlot();
+    boolean scarce =
+        !evidence.isKnownInVillage(slot)
+            && store.knowledge().getReplicas().isConfinedElsewhere(slot)
+            && store.knowledge().getVillageSize() >= MIN_SCARCE_VILLAGE_SIZE;
+    return custodyBytes
+        <= sharedBytes * (scarce ? Math.max(SCARCE_CUSTODY_SHARE, custodyShare) : custodyShare);
   }
 
   private static boolean isEarlier(int memberIndex, int otherIndex, Copy copy) {

@@ -74,10 +74,11 @@ final class SummaryExchange {
   }
 
   void onEvidence(ByteReader message) {
+    boolean inVillage = message.readBoolean() && sameVillage;
     while (message.hasRemaining()) {
       int ageHours = message.readByte();
       for (int slot : index.readSlots(message).stream().toArray()) {
-        if (sameVillage) {
+        if (inVillage) {
           evidence.recordInVillage(slot, ageHours);
         } else {
           evidence.recordAnywhere(slot, ageHours);
@@ -95,7 +96,10 @@ final class SummaryExchange {
   private List<Download> onLocalSummary(FileSummary summary) {
     BitSet staleAtPeer = evidence.listRelayedInVillage();
     staleAtPeer.andNot(summary.inVillage());
-    sendEvidence(staleAtPeer);
+    sendEvidence(staleAtPeer, true);
+    BitSet unprotectedAtPeer = listUnprotectedAtPeer(summary);
+    unprotectedAtPeer.andNot(evidence.listKnownInVillage());
+    sendEvidence(unprotectedAtPeer, false);
     evidence.recordFreshInVillage(summary.inVillage());
     files.getCustody().releaseToPeer(peerIndex, summary.custody());
     BitSet takenSlots = files.getCustody().takeFromPeer(peerIndex, summary.custody());
@@ -112,26 +116,34 @@ final class SummaryExchange {
   }
 
   private List<Download> onForeignSummary(FileSummary summary) {
-    BitSet unprotectedAtPeer = evidence.listKnownAnywhere();
-    unprotectedAtPeer.and(summary.held());
-    unprotectedAtPeer.andNot(summary.inVillage());
-    sendEvidence(unprotectedAtPeer);
-    store.knowledge().getReplicas().recordForeignPeer(summary.held(), summary.inVillage(), inCrowd);
+    sendEvidence(listUnprotectedAtPeer(summary), false);
+    store
+        .knowledge()
+        .getReplicas()
+        .recordForeignPeer(summary.held(), summary.inVillage(), summary.confined(), inCrowd);
     summary.confined().andNot(evidence.listKnownInVillage());
     return files.getPlanner().planDownloads(summary.held(), summary.confined());
   }
 
+  /** Returns the peer's copies that it could evict only with this device's evidence. */
+  private BitSet listUnprotectedAtPeer(FileSummary summary) {
+    BitSet slots = evidence.listKnownAnywhere();
+    slots.and(summary.held());
+    slots.andNot(summary.inVillage());
+    return slots;
+  }
+
   /** Sends the titles grouped by the age of their evidence, rounded up. */
-  private void sendEvidence(BitSet slots) {
+  private void sendEvidence(BitSet slots, boolean inVillage) {
     Map<Integer, BitSet> slotsByAge = new TreeMap<>();
     for (int slot : slots.stream().toArray()) {
       int ageHours =
-          sameVillage ? evidence.getVillageAgeHours(slot) : evidence.getAnywhereAgeHours(slot);
+          inVillage ? evidence.getVillageAgeHours(slot) : evidence.getAnywhereAgeHours(slot);
       int roundedHours = ageHours + Math.floorMod(-ageHours, EVIDENCE_STEP_HOURS);
       slotsByAge.computeIfAbsent(roundedHours, hours -> new BitSet()).set(slot);
     }
     if (!slotsByAge.isEmpty()) {
-      ByteWriter message = MessageType.EVIDENCE.createMessage();
+      ByteWriter message = MessageType.EVIDENCE.createMessage().writeBoolean(inVillage);
       slotsByAge.forEach((ageHours, group) -> index.writeSlots(message.writeByte(ageHours), group));
       channel.sendControl(message);
     }

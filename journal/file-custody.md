@@ -43,6 +43,23 @@ A wrong guess, caught by a test: three crossed sessions do not always leave exac
 A device can release to an earlier peer and, in the same second, accept a later peer's offer. That
 errs on the safe side and merges at the next meeting.
 
+## Small caches
+
+`district` seed 2 without notes, with 500 MB caches and every publisher wiped on day 14, lost 9 of
+600 titles. Common titles had filled the custody quota (222 of 250 MB on average), so a rare video
+that left its village found no custodian and was evicted, and at home the publisher counted as the
+village's custodian. Two changes were made together and not measured apart: the publisher no longer
+counts, and a title that only one other village has may take the quota to 90%.
+
+| | titles lost | on 3 devices in 2 villages on day 14 | requests unmet, of 4,175 |
+| --- | --- | --- | --- |
+| Before | 9 | 90.7% | 1,029 |
+| After | 0 | 97.2% | 973 |
+
+The larger quota first applied everywhere. Two tests then failed for a real reason: in a small
+network, the publisher's only neighbour filled with custody that it could never pass on, and had no
+room for its own request. It now applies only in villages of 20 or more.
+
 ## What it cannot do
 
 A title is lost if its publisher is wiped before any peer has a whole copy. With 638 old or empty

@@ -38,8 +38,8 @@ responder then sends its keys outright, 8 bytes a title, and files still move.
 Broadcast needs small pieces that verify alone: with 10% loss, a chunk of 32 frames arrives whole
 3% of the time, and one forged frame would spoil it. So a chunk's hash is the root of a Merkle tree
 over 32 blocks, and a block carries an 80-byte path (0.12%). The price is 63 digests a chunk in
-place of one: 6.5% of the CPU samples of `ward` without notes at scale 1024, and nothing noticeable
-at scale 1. Blocks also serve links on which a 2 MB frame never arrives.
+place of one: 6.5% of the CPU samples of `ward` without notes at scale 1024. At scale 1 it
+adds 0.2% to the hashing. Blocks also serve links on which a 2 MB frame never arrives.
 
 ## Filling the link
 

@@ -1,0 +1,106 @@
+# What to cache and what to carry
+
+## Problem
+
+`district` scores about 4,200 requests for 600 titles (24 GB). Five villages that share a clinic
+form a catchment. Over 21 days of seed 1, contacts can move 36,500 GB inside villages, 1,380 GB
+between the villages of a catchment, and 28 GB through the hospital. The twelve markets can move 173
+GB by unicast or 35 GB by broadcast. So nearly everything that passes between catchments passes
+through a market, and space is not what binds.
+
+All figures are requests unmet after 7 days on seed 1, without notes, at file scale 1024. "Tail" is
+the less popular half of titles. Each variant ran once; differences under about 15 requests are noise.
+
+## Roofline
+
+`vikela scenario bound` gives 0 unmet on seeds 1-4. It knows every future request and gives each
+group of villages the whole airtime of its links, so it is loose: the distance to it is simply our
+unmet count. The title-level model below, with a central market scheduler that sees every cache but
+not the future, stayed near 9-10%.
+
+## A throwaway model
+
+One run took 10-25 s: whole titles, real contacts, idealized markets.
+
+| policy | markets | unmet % | tail % | TB moved |
+| --- | --- | --- | --- | --- |
+| Plain LFU | unicast, equal shares | 58.6 | 72.2 | 6.2 |
+| Plain LFU | broadcast of requests | 33.4 | 58.6 | 6.3 |
+| Utility | no files | 48.8 | 53.3 | 16.0 |
+| Utility | unicast, equal shares | 30.3 | 37.5 | 22.4 |
+| Utility | broadcast of what villages lack | 10.4 | 17.2 | 25.4 |
+| The same with true popularity | | 10.5 | 18.5 | 26.2 |
+| The same with placement by hash | | 12.9 | 17.2 | 8.8 |
+
+- True popularity gained nothing, which saved building a global sketch.
+- Counting replicas seen on peers, the first design, moved 25 TB. With six peers a day, a device
+  cannot tell a title on 2% of its village from one on 20%, so everyone fetched everything new and
+  evicted it again. A rank from a hash of title and device says how many copies come before one's
+  own, at no cost in bytes.
+- Relaying requests to other villages did not help (11.9% against 9.5%).
+- Serving partial files was worse (11.4% against 9.5%).
+- One unicast copy per catchment moves over twice as many new bytes as broadcast, but the copy
+  takes days to reach the other villages: 14.8% against 11.9%. A mix that knew the catchments
+  gained nothing over one that did not (10.0% and 10.1%). So devices do not learn regions.
+
+## Each term by itself
+
+`ward`, 1,004 requests, with the first weights. Transfer power is proportional to bytes moved.
+
+| change | unmet | tail, of 154 | titles on 3 devices in 2 villages | transfer mW |
+| --- | --- | --- | --- | --- |
+| None | 12 | 6 | 100% | 1.06 |
+| `placement_decay=0` | 7 | 4 | 100% | 1.97 |
+| `minimum_gain=0.03` | 12 | 7 | 100% | 0.95 |
+| `export_factor=0` | 10 | 5 | 100% | 1.05 |
+| `spread_gain=0` | 9 | 5 | 97.3% | 1.09 |
+| `demand_hours=24` | 12 | 6 | 100% | 0.89 |
+| `demand_hours=12` | 22 | 11 | 100% | 0.69 |
+| `demand_hours=24`, `relayed_demands=0` | 44 | 15 | 100% | 0.38 |
+| `lru` | 23 | 10 | 98.7% | 2.09 |
+| `lfu` | 31 | 15 | 96.0% | 1.83 |
+
+The three `demand_hours` rows ran after meeting a requester of one's own village had stopped
+overriding the rank. Before markets had a schedule, `ward` left 173 unmet: equal shares of unicast
+moved 8 GB a market, of which 0.5 GB was new to a catchment.
+
+## `district`
+
+| change, cumulative | unmet, of 4,201 | tail, of 512 |
+| --- | --- | --- |
+| First version | 602 | 129 |
+| Requests of strangers in a crowd start no downloads; neighbours' requests respect the rank | 580 | 115 |
+| Markets value every request by its bytes; a higher class gets both directions of a link | 585 | 158 |
+| Value by bytes only with 40 requesters; a request counts little if its village has the title | 558 | 119 |
+| Broadcast only if worth 3 times the best claim | 554 | 116 |
+| Only popular titles wait for late arrivals | 549 | 117 |
+| Visitors keep 250 J for sending | 538 | 108 |
+| A device alone in its village caches for others (hospital traffic 13 to 19 GB) | 550 | 114 |
+| `export_factor` 2 to 8 | 528 | 106 |
+| `demand_decay` 16 to 6, `demand_hours` 48 to 30 | 506 | 105 |
+| A custodian besides the publisher (see [custody](file-custody.md)) | 524 | 107 |
+
+No gain: broadcasting from 2 receivers up, a lower prior (tail 149), 40 relayed requests (575), six
+receivers a village, and visitors dividing titles among themselves. The last came from a wrong guess
+that visitors ran out of energy on the same titles; the history showed that 97% or more of the
+catchments that lacked a broadcast title got it. Another wrong guess was that titles were often
+broadcast twice; that happened in one market of twelve.
+
+## Baselines
+
+| baseline | unmet | tail |
+| --- | --- | --- |
+| Plain `lru`: fills free space, no relayed requests, no replacement, ignores size | 1,618 | 296 |
+| `lru` with relayed requests, replacement and ordering by size (the default) | 937 | 234 |
+| `lfu` with the same, under an earlier market schedule in which `lru` had 967 and 228 | 977 | 247 |
+
+The goal was half the better baseline's count. Against plain `lru` that is met with room to spare. Against
+the tuned one it is met for the tail and missed overall. The tuned one stays the default.
+
+## What remains
+
+Of 553 expired requests in one diagnosed run, 451 were for a title that never reached the
+requester's catchment (100 MB on average), 14 for one in the catchment but not the village, and 88
+for one in the village. At a market, 30-65% of such open requests have no holder present. The two
+central markets are out of airtime. A market completes about 1.9 GB by broadcast, with 23% parity,
+and 1.7 GB by unicast. Less parity, with a second round for those who need it, is untried.

@@ -1,11 +1,14 @@
 package org.vikela.history.codec;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 
-/** Reads what {@link ByteOutput} wrote. Callers verify a checksum first. */
+/** Reads what {@link ByteOutput} wrote. Malformed input throws an unchecked exception. */
 public final class ByteInput {
   private final byte[] bytes;
+  private final List<byte[]> arrays = new ArrayList<>();
   private int offset;
 
   public ByteInput(byte[] bytes) {
@@ -32,8 +35,28 @@ public final class ByteInput {
     return Math.toIntExact(readLong());
   }
 
+  /** Reads a number of elements, each of which takes at least one byte. */
+  int readCount() {
+    int count = readInt();
+    Objects.checkFromIndexSize(offset, count, bytes.length);
+    return count;
+  }
+
+  byte[] readArray() {
+    int lengthOrReference = readInt();
+    if (lengthOrReference < 0) {
+      return arrays.get(~lengthOrReference);
+    }
+    byte[] array = readRaw(lengthOrReference);
+    arrays.add(array);
+    return array;
+  }
+
   public byte[] readBytes() {
-    int length = readInt();
+    return readRaw(readInt());
+  }
+
+  private byte[] readRaw(int length) {
     Objects.checkFromIndexSize(offset, length, bytes.length);
     offset += length;
     return Arrays.copyOfRange(bytes, offset - length, offset);

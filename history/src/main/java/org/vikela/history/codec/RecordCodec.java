@@ -5,18 +5,14 @@ import java.util.List;
 
 /** Encodes a record as its type's list index, then its components in order. Thread-safe. */
 public final class RecordCodec<T> {
-  private final List<Class<? extends T>> types;
-  private final List<ValueCodec> codecs;
+  private final ValueCodec codec;
 
   public RecordCodec(List<Class<? extends T>> types) {
-    this.types = List.copyOf(types);
-    codecs = types.stream().map(ValueCodec::forType).toList();
+    codec = ValueCodec.forUnion(List.copyOf(types));
   }
 
   public void encode(T record, ByteOutput output) {
-    int typeIndex = types.indexOf(record.getClass());
-    output.writeLong(typeIndex);
-    codecs.get(typeIndex).encoder().accept(record, output);
+    codec.encoder().accept(record, output);
   }
 
   public byte[] encodeAll(List<? extends T> records) {
@@ -25,12 +21,12 @@ public final class RecordCodec<T> {
     return output.toByteArray();
   }
 
+  @SuppressWarnings("unchecked") // The codec creates only subtypes of T.
   public List<T> decodeAll(byte[] bytes) {
     ByteInput input = new ByteInput(bytes);
     List<T> records = new ArrayList<>();
     while (input.hasRemaining()) {
-      int typeIndex = input.readInt();
-      records.add(types.get(typeIndex).cast(codecs.get(typeIndex).decoder().apply(input)));
+      records.add((T) codec.decoder().apply(input));
     }
     return records;
   }

@@ -1,22 +1,28 @@
 package org.vikela.history.codec;
 
 import java.lang.invoke.MethodType;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Method;
+import java.lang.reflect.Array;
 import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
-/** The encoding of one Java type: a scalar, an enum, a record, a list or a map. */
-record ValueCodec(BiConsumer<Object, ByteOutput> encoder, Function<ByteInput, Object> decoder) {
+/**
+ * A positional binary encoding that follows from a type's declaration: scalars, enums, arrays,
+ * lists, maps, records and sealed interfaces, not recursive. It carries no names or versions, and
+ * creates only the declared types. Thread-safe.
+ */
+public record ValueCodec(
+    BiConsumer<Object, ByteOutput> encoder, Function<ByteInput, Object> decoder) {
   private static final Map<Type, ValueCodec> SCALARS =
       Map.of(
           long.class,
@@ -32,18 +38,28 @@ record ValueCodec(BiConsumer<Object, ByteOutput> encoder, Function<ByteInput, Ob
           double.class,
               new ValueCodec(
                   (value, output) ->
-                      output.writeLong(Long.reverse(Double.doubleToLongBits((Double) value))),
+                      output.writeLong(Long.reverse(Double.doubleToRawLongBits((Double) value))),
                   input -> Double.longBitsToDouble(Long.reverse(input.readLong()))),
           byte[].class,
               new ValueCodec(
-                  (value, output) -> output.writeBytes((byte[]) value), ByteInput::readBytes),
+                  (value, output) -> output.writeArray((byte[]) value), ByteInput::readArray),
+          OptionalLong.class,
+              new ValueCodec(
+                  (value, output) -> {
+                    output.writeLong(((OptionalLong) value).isPresent() ? 1 : 0);
+                    ((OptionalLong) value).ifPresent(output::writeLong);
+                  },
+                  input ->
+                      input.readLong() != 0
+                          ? OptionalLong.of(input.readLong())
+                          : OptionalLong.empty()),
           String.class,
               new ValueCodec(
                   (value, output) ->
                       output.writeBytes(((String) value).getBytes(StandardCharsets.UTF_8)),
                   input -> new String(input.readBytes(), StandardCharsets.UTF_8)));
 
-  static ValueCodec forType(Type type) {
+  public static ValueCodec forType(Type type) {
     if (type instanceof ParameterizedType generic) {
       List<ValueCodec> arguments =
           Arrays.stream(generic.getActualTypeArguments()).map(ValueCodec::forType).toList();
@@ -61,9 +77,51 @@ record ValueCodec(BiConsumer<Object, ByteOutput> encoder, Function<ByteInput, Ob
           (value, output) -> output.writeLong(((Enum<?>) value).ordinal()),
           input -> constants[input.readInt()]);
     }
+    if (type instanceof Class<?> sealedType && sealedType.isSealed()) {
+      return forUnion(
+          Arrays.stream(sealedType.getPermittedSubclasses())
+              .sorted(Comparator.comparing(Class::getName))
+              .toList());
+    }
+    if (type instanceof Class<?> arrayType && arrayType.isArray() && !SCALARS.containsKey(type)) {
+      return forArray(arrayType.getComponentType());
+    }
     Class<?> unboxedType = MethodType.methodType((Class<?>) type).unwrap().returnType();
     return Objects.requireNonNull(
         SCALARS.get(unboxedType), () -> "unsupported component type " + type);
+  }
+
+  /** Encodes a value as the index of its type in {@code types}, then as that type. */
+  static ValueCodec forUnion(List<? extends Class<?>> types) {
+    List<ValueCodec> codecs = types.stream().map(ValueCodec::forType).toList();
+    return new ValueCodec(
+        (value, output) -> {
+          int typeIndex = 0;
+          while (!types.get(typeIndex).isInstance(value)) {
+            typeIndex++;
+          }
+          output.writeLong(typeIndex);
+          codecs.get(typeIndex).encoder.accept(value, output);
+        },
+        input -> codecs.get(input.readInt()).decoder.apply(input));
+  }
+
+  private static ValueCodec forArray(Class<?> elementType) {
+    ValueCodec elementCodec = forType(elementType);
+    return new ValueCodec(
+        (array, output) -> {
+          output.writeLong(Array.getLength(array));
+          for (int index = 0; index < Array.getLength(array); index++) {
+            elementCodec.encoder.accept(Array.get(array, index), output);
+          }
+        },
+        input -> {
+          Object array = Array.newInstance(elementType, input.readCount());
+          for (int index = 0; index < Array.getLength(array); index++) {
+            Array.set(array, index, elementCodec.decoder.apply(input));
+          }
+          return array;
+        });
   }
 
   private static ValueCodec forList(ValueCodec elementCodec) {
@@ -74,9 +132,12 @@ record ValueCodec(BiConsumer<Object, ByteOutput> encoder, Function<ByteInput, Ob
           elements.forEach(element -> elementCodec.encoder.accept(element, output));
         },
         input -> {
-          Object[] elements = new Object[input.readInt()];
-          Arrays.setAll(elements, index -> elementCodec.decoder.apply(input));
-          return Arrays.asList(elements);
+          int count = input.readCount();
+          List<Object> elements = new ArrayList<>(count);
+          while (elements.size() < count) {
+            elements.add(elementCodec.decoder.apply(input));
+          }
+          return elements;
         });
   }
 
@@ -92,56 +153,10 @@ record ValueCodec(BiConsumer<Object, ByteOutput> encoder, Function<ByteInput, Ob
         },
         input -> {
           Map<Object, Object> entries = new LinkedHashMap<>();
-          for (int remaining = input.readInt(); remaining > 0; remaining--) {
+          for (int remaining = input.readCount(); remaining > 0; remaining--) {
             entries.put(keyCodec.decoder.apply(input), valueCodec.decoder.apply(input));
           }
           return entries;
         });
-  }
-
-  private static final class ComponentCodec {
-    private final Constructor<?> constructor;
-    private final Method[] accessors;
-    private final ValueCodec[] codecs;
-
-    ComponentCodec(Class<?> recordType) {
-      List<RecordComponent> components = List.of(recordType.getRecordComponents());
-      accessors = components.stream().map(RecordComponent::getAccessor).toArray(Method[]::new);
-      codecs =
-          components.stream()
-              .map(component -> forType(component.getGenericType()))
-              .toArray(ValueCodec[]::new);
-      try {
-        constructor =
-            recordType.getDeclaredConstructor(
-                components.stream().map(RecordComponent::getType).toArray(Class<?>[]::new));
-      } catch (NoSuchMethodException e) {
-        throw new IllegalArgumentException(recordType + " has no canonical constructor", e);
-      }
-      constructor.setAccessible(true);
-      Method.setAccessible(accessors, true);
-    }
-
-    void encode(Object record, ByteOutput output) {
-      try {
-        for (int index = 0; index < codecs.length; index++) {
-          codecs[index].encoder.accept(accessors[index].invoke(record), output);
-        }
-      } catch (ReflectiveOperationException e) {
-        throw new IllegalStateException("cannot encode " + constructor.getName(), e);
-      }
-    }
-
-    Object decode(ByteInput input) {
-      Object[] arguments = new Object[codecs.length];
-      for (int index = 0; index < codecs.length; index++) {
-        arguments[index] = codecs[index].decoder.apply(input);
-      }
-      try {
-        return constructor.newInstance(arguments);
-      } catch (ReflectiveOperationException e) {
-        throw new IllegalStateException("cannot decode " + constructor.getName(), e);
-      }
-    }
   }
 }

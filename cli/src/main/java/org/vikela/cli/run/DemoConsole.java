@@ -37,9 +37,9 @@ final class DemoConsole {
       -H 'Content-Type: application/json' \
       -d '{"destination":"%8$s","priority":"urgent","body_base64":"%9$s"}'
 
-        ./vikela send --cluster %10$s --device %7$s --to %8$s --urgent --wait '%11$s'
-        ./vikela inbox --cluster %10$s --device %8$s
-        ./vikela outbox --cluster %10$s --device %7$s
+        %12$s send --cluster %10$s --device %7$s --to %8$s --urgent --wait '%11$s'
+        %12$s inbox --cluster %10$s --device %8$s
+        %12$s outbox --cluster %10$s --device %7$s
 
       A first referral, in virtual time:
       """;
@@ -70,9 +70,14 @@ final class DemoConsole {
             DemoVillage.SENDER_ID,
             DemoVillage.DESTINATION_ID,
             Base64.getEncoder().encodeToString(EXAMPLE_NOTE.getBytes(StandardCharsets.UTF_8)),
-            outputDirectory,
-            EXAMPLE_NOTE));
+            quoteShellWord(outputDirectory.toString()),
+            EXAMPLE_NOTE,
+            quoteShellWord(System.getProperty("vikela.command", "vikela"))));
     output.flush();
+  }
+
+  private static String quoteShellWord(String word) {
+    return word.matches("[\\w./-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
   }
 
   /** Sends the referral through the sender's HTTP API, and returns its message id. */

@@ -125,7 +125,8 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
   @Override
   public long getStateBytes() {
     if (timeMicros >= nextSampleMicros) {
-      nextSampleMicros = timeMicros + STATE_SAMPLE_MICROS;
+      // The interval doubles at first, so that a short run has samples too.
+      nextSampleMicros = timeMicros + Math.min(STATE_SAMPLE_MICROS, timeMicros + Micros.PER_SECOND);
       stateBytes = 0;
       int firstTableId = 0;
       for (int tableId = 0; tableId <= RunRow.TABLE.id(); tableId++) {

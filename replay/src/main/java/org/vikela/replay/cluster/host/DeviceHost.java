@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
 import org.vikela.history.HistoryWriter;
+import org.vikela.node.host.DaemonThreads;
 import org.vikela.node.server.ApiServer;
 import org.vikela.node.server.DeviceEndpoint;
 import org.vikela.node.store.DataDirectory;
@@ -81,7 +82,7 @@ public final class DeviceHost {
             () -> launcher.resolveReplayer(config.topology(), assignment.replayer()),
             () -> true,
             client);
-    Threads.startDaemon("history", this::syncHistoryPeriodically);
+    DaemonThreads.startThread("history", this::syncHistoryPeriodically);
     launcher.sendReport(new Control.Listening(server.getPort(), endpoints));
     launcher.awaitStop();
     mapDevices(

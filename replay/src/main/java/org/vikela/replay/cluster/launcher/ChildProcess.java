@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.vikela.node.host.DaemonThreads;
 import org.vikela.replay.cluster.protocol.Control;
 import org.vikela.replay.cluster.protocol.ControlLines;
 import org.vikela.replay.cluster.protocol.LauncherChannel;
@@ -49,7 +50,7 @@ final class ChildProcess {
 
   /** Starts the process once it has a permit, which it holds until it is listening. */
   void start(Semaphore startPermits) {
-    Threads.startDaemon(
+    DaemonThreads.startThread(
         name,
         () -> {
           startPermits.acquireUninterruptibly();

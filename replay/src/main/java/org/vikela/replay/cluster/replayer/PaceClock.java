@@ -3,8 +3,8 @@ package org.vikela.replay.cluster.replayer;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
+import org.vikela.node.host.DaemonThreads;
 import org.vikela.replay.cluster.config.Timing;
-import org.vikela.replay.cluster.transport.Threads;
 import org.vikela.replay.engine.Pacer;
 
 /** Virtual time that follows the wall clock. It jumps forward on request, and never back. */
@@ -27,7 +27,7 @@ final class PaceClock implements Pacer {
   void start() {
     startNanos = System.nanoTime();
     started = true;
-    Threads.startDaemon(
+    DaemonThreads.startThread(
         "pacer",
         () -> {
           while (true) {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.vikela.node.host.DaemonThreads;
 import org.vikela.replay.cluster.config.ClusterConfig;
 import org.vikela.replay.cluster.config.Topology;
 import org.vikela.replay.cluster.protocol.Control;
@@ -45,7 +46,7 @@ public final class Replayer {
   public static void main(String[] arguments) throws IOException {
     LauncherChannel launcher = LauncherChannel.open();
     Replayer replayer = new Replayer(launcher.awaitAssignment(Control.RunReplayer.class), launcher);
-    Threads.startDaemon("stop", replayer::exitOnStop);
+    DaemonThreads.startThread("stop", replayer::exitOnStop);
     launcher.sendReport(new Control.Listening(replayer.openConnections(), List.of()));
     launcher.awaitMachineReady();
     replayer.runScenario();
@@ -75,7 +76,7 @@ public final class Replayer {
   private void runScenario() throws IOException {
     CompletableFuture<Void> completion = status.startDevices();
     components.peers().startExecutor();
-    Threads.startDaemon("ticks", this::countTicks);
+    DaemonThreads.startThread("ticks", this::countTicks);
     for (long tick = 1; !completion.isDone(); tick++) {
       Threads.sleepMillis(ProcessLink.TICK_MILLIS);
       if (tick % CHECKPOINT_TICKS == 0) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ProtocolException;
 import java.nio.channels.SocketChannel;
+import org.vikela.node.host.DaemonThreads;
 
 /**
  * Length-prefixed messages on an authenticated socket. Sending never blocks. Nothing is
@@ -60,7 +61,7 @@ public final class Connection<M> {
 
   /** Reads on the calling thread until the connection fails or is closed. */
   void readMessages(Listener<M> listener) {
-    Threads.startDaemon("heartbeat", () -> writer.sendHeartbeats(heartbeatMillis));
+    DaemonThreads.startThread("heartbeat", () -> writer.sendHeartbeats(heartbeatMillis));
     listener.onOpened(this);
     try (DataInputStream input =
         new DataInputStream(new BufferedInputStream(detector, BUFFER_BYTES))) {

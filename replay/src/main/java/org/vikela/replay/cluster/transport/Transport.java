@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.vikela.node.host.DaemonThreads;
 
 /** Accepts and dials the connections of one protocol. Each connection has two threads. */
 public final class Transport<M> {
@@ -60,14 +61,14 @@ public final class Transport<M> {
       server.close();
       throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
     }
-    Threads.startDaemon("acceptor", () -> runAcceptLoop(server, listener));
+    DaemonThreads.startThread("acceptor", () -> runAcceptLoop(server, listener));
     return server;
   }
 
   /** Keeps one connection open, and dials again after each failure while {@code isNeeded}. */
   public void maintainConnection(
       Resolver resolver, BooleanSupplier isNeeded, Connection.Listener<M> listener) {
-    Threads.startDaemon(
+    DaemonThreads.startThread(
         "dialer",
         () -> {
           long retryMillis = MIN_RETRY_MILLIS;
@@ -89,7 +90,7 @@ public final class Transport<M> {
       try {
         Socket socket = server.accept();
         handshakes.acquireUninterruptibly();
-        Threads.startDaemon(
+        DaemonThreads.startThread(
             "reader",
             () -> {
               Optional<Connection<M>> connection = openConnection(socket, false);

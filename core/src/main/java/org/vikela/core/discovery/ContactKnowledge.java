@@ -3,6 +3,7 @@ package org.vikela.core.discovery;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.discovery.clock.ClockAuthority;
 import org.vikela.core.discovery.clock.ClockOptions;
 import org.vikela.core.discovery.clock.Synchronizer;
 import org.vikela.core.discovery.predict.ContactPredictor;
@@ -77,8 +78,7 @@ final class ContactKnowledge {
   void advanceTime(double captureRatio) {
     predictor.advanceTo(kernel.getClock().getHabitMicros(), captureRatio);
     isolation.advanceTo(kernel.getClock().getMonotonicMicros());
-    synchronizer.setSituation(
-        predictor.getMeanPerHour() * Micros.DAY / Micros.HOUR, isolation.getEstablishedIsolation());
+    synchronizer.setActivity(predictor.getMeanPerHour() * Micros.DAY / Micros.HOUR);
     kernel.getTransaction().runBeforeNextCommit(rowWriter);
   }
 
@@ -88,8 +88,8 @@ final class ContactKnowledge {
   }
 
   void mergeReport(ByteReader report, Member peer, RadioEvent.@Nullable BeaconHeard beacon) {
-    isolation.mergeReport(report, peer);
-    synchronizer.mergeReport(report, peer.index(), beacon);
+    ClockAuthority authority = isolation.mergeReport(report, peer);
+    synchronizer.mergeReport(report, peer.index(), beacon, authority);
     frequentPeers.recordMeeting(peer.index(), kernel.getClock().getHabitMicros());
   }
 

@@ -2,6 +2,7 @@ package org.vikela.core.discovery;
 
 import org.vikela.core.discovery.clock.Synchronizer;
 import org.vikela.core.discovery.predict.ContactPredictor;
+import org.vikela.core.discovery.predict.VillageIsolation;
 import org.vikela.core.discovery.schedule.Demand;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Policies;
@@ -30,6 +31,7 @@ final class DemandForecast {
   private static final double PARTITION_REMOTE_SHARE = 0.1;
 
   private final double remoteShare;
+  private final VillageIsolation isolation;
   private final Synchronizer synchronizer;
   private final ContactPredictor predictor;
   private final double wattsPerHourlyContact;
@@ -45,7 +47,8 @@ final class DemandForecast {
    */
   DemandForecast(
       ContactKnowledge knowledge, Policies policies, double contactJoules, double missedContacts) {
-    linkedShare = knowledge.getIsolation().getLinkedShare();
+    isolation = knowledge.getIsolation();
+    linkedShare = isolation.getLinkedShare();
     synchronizer = knowledge.getSynchronizer();
     predictor = knowledge.getPredictor();
     double watts = contactJoules * Micros.SECOND / Micros.HOUR;
@@ -54,8 +57,7 @@ final class DemandForecast {
         watts
             * StrictMath.pow(
                 ContactPredictor.PRIOR_PER_HOUR / predictor.getMeanPerHour(), RARITY_EXPONENT);
-    double outsideShare =
-        Math.min(1, knowledge.getIsolation().getOutsidePerHour() / predictor.getMeanPerHour());
+    double outsideShare = Math.min(1, isolation.getOutsidePerHour() / predictor.getMeanPerHour());
     double partitionProbability =
         policies.isEnabled(ListeningParameters.SILENCE_SEARCH)
             ? synchronizer.estimatePartitionProbability()
@@ -70,7 +72,7 @@ final class DemandForecast {
     lossProbability = prior / (prior + (1 - prior) * silenceLikelihood);
     outsideWatts =
         policies.isEnabled(ListeningParameters.ISOLATION_SEARCH)
-            ? watts * OUTSIDE_LINK_PER_HOUR * knowledge.getIsolation().getIsolation()
+            ? watts * OUTSIDE_LINK_PER_HOUR * isolation.getIsolation()
             : 0;
   }
 
@@ -95,7 +97,9 @@ final class DemandForecast {
                 predictor.predictPerHour(predictor.getNowMicros() + aheadMicros, durationMicros));
     double unalignedShare = synchronizer.getUnalignedShare() * unresolvedShare;
     double unalignedWatts = watts * unalignedShare;
-    double unlinkedWatts = outsideWatts * (1 - linkedShare);
+    double visitWatts =
+        outsideWatts * isolation.predictVisitFactor(aheadMicros + durationMicros / 2);
+    double unlinkedWatts = visitWatts * (1 - linkedShare);
     double lostWatts = (watts - unalignedWatts) * lossProbability * unresolvedShare;
     double formerWatts =
         (watts - unalignedWatts - lostWatts) * synchronizer.getFormerShare(aheadMicros);
@@ -103,7 +107,7 @@ final class DemandForecast {
     return new Demand(
         watts - unalignedWatts - lostWatts - formerWatts,
         synchronizer.predictErrorMicros(uncorrectedMicros) / Micros.SECOND,
-        outsideWatts * linkedShare + driftedWatts + remoteShare * watts,
+        visitWatts * linkedShare + driftedWatts + remoteShare * watts,
         formerWatts,
         unalignedWatts + unlinkedWatts * unalignedShare,
         lostWatts - driftedWatts + unlinkedWatts * (1 - unalignedShare));

@@ -29,9 +29,6 @@ final class ClockRate {
   /** More of a correction than this is a step that a peer took, not drift. */
   private static final double MAX_CORRECTION_MICROS = 200_000;
 
-  /** The limit in an isolated village, which drifts for days between corrections. */
-  private static final double MAX_ISOLATED_CORRECTION_MICROS = 340_000;
-
   /** A correction sooner than this after the last, as in a market, is not caused by drift. */
   private static final double MIN_DRIFT_INTERVAL_MICROS = 30.0 * Micros.MINUTE;
 
@@ -39,6 +36,14 @@ final class ClockRate {
 
   /** A rate variance of this size causes as much error as wander does. */
   private static final double WANDER_VARIANCE = 16 * 1e-12;
+
+  /** Added to a reference sample's age, because phase noise dominates a short interval. */
+  private static final double REFERENCE_DAMPING_MICROS = 12.0 * Micros.HOUR;
+
+  private static final double REFERENCE_GAIN = 0.75;
+
+  /** A larger apparent rate error is a phase step of the reference, not drift. */
+  private static final double MAX_REFERENCE_RATE_ERROR = 30e-6;
 
   private static final double WIRE_UNIT = 1e-9;
   private static final int WIRE_BYTES = 3;
@@ -102,8 +107,7 @@ final class ClockRate {
   }
 
   /** Learns from a phase correction that became necessary over {@code intervalMicros}. */
-  void applyCorrection(
-      long correctionMicros, long intervalMicros, Estimate peer, double isolation) {
+  void applyCorrection(long correctionMicros, long intervalMicros, Estimate peer) {
     // Where the peer is better calibrated, a Kalman gain attributes the correction to the rate.
     double excessVariance = Math.max(0, variance - peer.variance());
     double gainPerMicro =
@@ -113,15 +117,21 @@ final class ClockRate {
                 + PHASE_NOISE_MICROS * PHASE_NOISE_MICROS);
     double residualMicros = correctionMicros * (1 - gainPerMicro * intervalMicros);
     variance -= excessVariance * gainPerMicro * intervalMicros;
-    double limitMicros =
-        Estimates.interpolate(MAX_CORRECTION_MICROS, MAX_ISOLATED_CORRECTION_MICROS, isolation);
     double rateError =
-        Estimates.clamp(residualMicros, -limitMicros, limitMicros)
+        Estimates.clamp(residualMicros, -MAX_CORRECTION_MICROS, MAX_CORRECTION_MICROS)
             * Math.min(1, intervalMicros / MIN_DRIFT_INTERVAL_MICROS)
             / (Micros.DAY + intervalMicros / 2.0);
     setSteadyRate(steadyRate + gainPerMicro * correctionMicros + STEADY_GAIN * rateError);
     transientRate =
         Estimates.clamp(transientRate + TRANSIENT_GAIN * rateError, -MAX_RATE, MAX_RATE);
+  }
+
+  /** Learns from the drift from a reference clock that was last sampled {@code ageMicros} ago. */
+  void applyReferenceCorrection(long correctionMicros, long ageMicros) {
+    double rateError = correctionMicros / (ageMicros + REFERENCE_DAMPING_MICROS);
+    if (Math.abs(rateError) <= MAX_REFERENCE_RATE_ERROR) {
+      setSteadyRate(steadyRate + REFERENCE_GAIN * rateError);
+    }
   }
 
   private void setSteadyRate(double rate) {

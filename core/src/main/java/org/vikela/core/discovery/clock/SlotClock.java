@@ -22,9 +22,6 @@ final class SlotClock {
   /** The extra weight of the clock that is nearer to the root. The root's own clock has none. */
   private static final double ROOT_ODDS = 3;
 
-  /** A hamlet must take each rare correction whole. A large network would oscillate with this. */
-  private static final double ISOLATED_ROOT_ODDS = 24;
-
   /** A group shares its rate error, and for about this long drifts from others unnoticed. */
   private static final double GROUP_DRIFT_MICROS = 3.0 * Micros.HOUR;
 
@@ -43,7 +40,6 @@ final class SlotClock {
   private boolean verified;
   private double stalenessMicros;
   private long lastMergeMicros;
-  private double isolation;
   private int activity;
   private double recentMergeCount;
 
@@ -105,10 +101,9 @@ final class SlotClock {
     return stalenessMicros + (atMicros - monotonicMicros) * rate.getStalenessFactor();
   }
 
-  /** Sets how busy the device is, and from 0 to 1 how isolated its village is. */
-  void setSituation(double contactsPerDay, double isolation) {
+  /** Sets how busy the device is. */
+  void setActivity(double contactsPerDay) {
     activity = (int) Math.min(RootElection.MAX_ACTIVITY, contactsPerDay);
-    this.isolation = isolation;
   }
 
   ClockState getState() {
@@ -126,21 +121,30 @@ final class SlotClock {
    *
    * @param independence from 0 to 1; low if the two met recently and so share their errors
    */
-  void mergeState(ClockState peer, SkewEstimator.@Nullable Skew skew, double independence) {
+  void mergeState(
+      ClockState peer,
+      SkewEstimator.@Nullable Skew skew,
+      double independence,
+      ClockAuthority authority) {
     ClockState own = getState();
-    if (skew != null && options.rawSkew()) {
+    boolean symmetric = authority.source() == ClockAuthority.Source.NEITHER;
+    if (symmetric && skew != null && options.rawSkew()) {
       rate.applySkew(peer.rate(), skew, independence);
     }
     boolean peerPrevails = peer.hasPrecedenceOver(own);
     boolean sameTimescale = originMillis != 0 && originMillis == peer.originMillis();
     if (sameTimescale && Math.abs(peer.slotMicros() - slotMicros) <= MAX_AVERAGED_MICROS) {
-      averagePhase(peer, computePeerWeight(own, peer), independence);
+      averagePhase(peer, computePeerWeight(own, peer, authority.source()), independence);
     } else {
       replacePhase(peerPrevails ? peer : own);
     }
     if (sameTimescale && verified && options.phaseFeedback()) {
-      rate.applyCorrection(
-          slotMicros - own.slotMicros(), monotonicMicros - lastMergeMicros, peer.rate(), isolation);
+      long correctionMicros = slotMicros - own.slotMicros();
+      if (symmetric) {
+        rate.applyCorrection(correctionMicros, monotonicMicros - lastMergeMicros, peer.rate());
+      } else if (authority.source() == ClockAuthority.Source.PEER) {
+        rate.applyReferenceCorrection(correctionMicros, authority.ownAgeMicros());
+      }
     }
     election.mergeView(own.election(), peer.election(), peerPrevails, slotMicros);
     verified = true;
@@ -153,9 +157,12 @@ final class SlotClock {
         * Estimates.computeDecay(monotonicMicros - lastMergeMicros, RECENT_MERGE_DECAY_MICROS);
   }
 
-  private double computePeerWeight(ClockState own, ClockState peer) {
+  private double computePeerWeight(ClockState own, ClockState peer, ClockAuthority.Source source) {
     if (own.verified() != peer.verified()) {
       return peer.verified() ? 1 : 0;
+    }
+    if (source != ClockAuthority.Source.NEITHER) {
+      return source == ClockAuthority.Source.PEER ? 1 : 0;
     }
     double ratio =
         (own.stalenessMicros() + MIN_STALENESS_MICROS)
@@ -163,8 +170,7 @@ final class SlotClock {
     double odds = StrictMath.pow(ratio, STALENESS_EXPONENT);
     if (options.root() && !own.election().root() && !peer.election().root()) {
       int lead = peer.election().compareProximity(own.election());
-      double rootOdds = Estimates.interpolate(ROOT_ODDS, ISOLATED_ROOT_ODDS, isolation);
-      odds *= StrictMath.pow(rootOdds, Integer.signum(lead));
+      odds *= StrictMath.pow(ROOT_ODDS, Integer.signum(lead));
     }
     return odds / (1 + odds);
   }

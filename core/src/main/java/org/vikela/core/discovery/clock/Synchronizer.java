@@ -107,9 +107,9 @@ public final class Synchronizer {
         + slotClock.predictDriftMicros(clock.getMonotonicMicros() + aheadMicros);
   }
 
-  /** Sets how busy the device is, and from 0 to 1 how isolated its village is. */
-  public void setSituation(double contactsPerDay, double isolation) {
-    slotClock.setSituation(contactsPerDay, isolation);
+  /** Sets how busy the device is. */
+  public void setActivity(double contactsPerDay) {
+    slotClock.setActivity(contactsPerDay);
   }
 
   /** Writes the report for a peer whose recent {@code beacon} this device may have heard. */
@@ -125,17 +125,20 @@ public final class Synchronizer {
 
   /** Reads a peer's report, and merges it if either device heard a recent beacon of the other. */
   public void mergeReport(
-      ByteReader reader, int peerIndex, RadioEvent.@Nullable BeaconHeard beacon) {
+      ByteReader reader,
+      int peerIndex,
+      RadioEvent.@Nullable BeaconHeard beacon,
+      ClockAuthority authority) {
     ClockReport report = ClockReport.read(reader);
     if (!options.merging()) {
       return;
     }
     OptionalInt heard = measureOffset(beacon);
     if (heard.isPresent() && isPlausible(report, heard.getAsInt())) {
-      mergeClock(report, peerIndex, heard.getAsInt());
+      mergeClock(report, peerIndex, heard.getAsInt(), authority);
     } else if (report.offsetMicros().isPresent()
         && isPlausible(report, -report.offsetMicros().getAsInt())) {
-      mergeClock(report, peerIndex, -report.offsetMicros().getAsInt());
+      mergeClock(report, peerIndex, -report.offsetMicros().getAsInt(), authority);
     }
   }
 
@@ -179,7 +182,8 @@ public final class Synchronizer {
     return transitMicros >= -MAX_TIMESTAMP_ERROR_MICROS && transitMicros <= MAX_TRANSIT_MICROS;
   }
 
-  private void mergeClock(ClockReport report, int peerIndex, int offsetMicros) {
+  private void mergeClock(
+      ClockReport report, int peerIndex, int offsetMicros, ClockAuthority authority) {
     ClockState own = captureState();
     ClockState peer = report.state().advanceTime(computeTransitMicros(report, offsetMicros));
     double independence =
@@ -189,7 +193,8 @@ public final class Synchronizer {
     slotClock.mergeState(
         peer,
         skews.measureSkew(peerIndex, report.bootId(), clock.getMonotonicMicros(), offsetMicros),
-        independence);
+        independence,
+        authority);
     long stepMicros = getPhase().slotMicros() - own.slotMicros();
     if (own.verified() && peer.verified()) {
       agreement = agreement.averageWith(report.agreement());

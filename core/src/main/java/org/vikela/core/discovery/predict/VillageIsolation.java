@@ -1,6 +1,7 @@
 package org.vikela.core.discovery.predict;
 
 import java.util.List;
+import org.vikela.core.discovery.clock.ClockAuthority;
 import org.vikela.core.discovery.numeric.Estimates;
 import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.Micros;
@@ -31,11 +32,30 @@ public final class VillageIsolation {
 
   private static final double INITIAL_MATURITY = 0.1;
 
+  /** Above this isolation a village copies the outside slot time instead of averaging with it. */
+  private static final double MIN_FOLLOWER_ISOLATION = 0.02;
+
+  /** Samples of the outside slot time whose ages differ by less than this are equally good. */
+  private static final long MIN_AGE_DIFFERENCE_MICROS = 12 * Micros.HOUR;
+
+  /** The von Mises concentration of outside meetings around the latest one's time of day. */
+  private static final double VISIT_CONCENTRATION = 2;
+
+  private static final double FULL_CONCENTRATION_ISOLATION = 0.25;
+
+  /** Keeps the window wide enough at other hours for neighbors that lack the latest correction. */
+  private static final double MIN_VISIT_FACTOR = 1;
+
+  private static final long MAX_AGE_MICROS = 30 * Micros.DAY;
+
   private final int villageIndex;
   private final int villageSize;
   private final boolean otherVillagesExist;
   private long updatedMicros;
   private double outsideCount;
+
+  /** The time since the latest outside meeting of the village that this device knows of. */
+  private long outsideAgeMicros = MAX_AGE_MICROS;
 
   /** The recent hours in which this device itself met another village. */
   private double ownOutsideHours;
@@ -63,6 +83,7 @@ public final class VillageIsolation {
 
   public void advanceTo(long nowMicros) {
     double decay = Estimates.computeDecay(nowMicros - updatedMicros, MEMORY_MICROS);
+    outsideAgeMicros = Math.min(MAX_AGE_MICROS, outsideAgeMicros + nowMicros - updatedMicros);
     outsideCount *= decay;
     ownOutsideHours *= decay;
     visitedIsolation *= decay;
@@ -83,6 +104,21 @@ public final class VillageIsolation {
             (outsideCount * villageSize - UNLINKED_TOTAL) / (LINKED_TOTAL - UNLINKED_TOTAL), 0, 1);
   }
 
+  /**
+   * Returns the relative rate of outside meetings {@code aheadMicros} from now. In an isolated
+   * village it peaks at the time of day of the latest one; with no such meeting it is 1.
+   */
+  public double predictVisitFactor(long aheadMicros) {
+    if (outsideAgeMicros >= MAX_AGE_MICROS - MIN_AGE_DIFFERENCE_MICROS
+        || getEstablishedIsolation() <= Math.max(MIN_FOLLOWER_ISOLATION, visitedIsolation)) {
+      return 1;
+    }
+    double angle = 2 * Math.PI * (outsideAgeMicros + aheadMicros) / Micros.DAY;
+    double concentration =
+        VISIT_CONCENTRATION * Math.min(1, getOwnIsolation() / FULL_CONCENTRATION_ISOLATION);
+    return Math.max(MIN_VISIT_FACTOR, StrictMath.exp(concentration * StrictMath.cos(angle)));
+  }
+
   /** Returns the share of hours in which this device itself meets another village. */
   public double getOutsidePerHour() {
     return ownOutsideHours * Micros.HOUR / (maturity * MEMORY_MICROS);
@@ -93,24 +129,54 @@ public final class VillageIsolation {
     return maturity > MIN_REPORTED_MATURITY ? getOwnIsolation() : 0;
   }
 
-  /** Writes the count for a neighbor, or the village's isolation for an outsider. */
+  /** Writes the count and age for a neighbor, or the village's isolation for an outsider. */
   public void writeReport(ByteWriter writer, Member peer) {
-    Estimates.writeMagnitude(
-        writer, peer.villageIndex() == villageIndex ? outsideCount : getEstablishedIsolation());
+    if (peer.villageIndex() == villageIndex) {
+      Estimates.writeMagnitude(writer, outsideCount);
+      Estimates.writeMagnitude(writer, (double) outsideAgeMicros);
+    } else {
+      Estimates.writeMagnitude(writer, getEstablishedIsolation());
+    }
   }
 
-  public void mergeReport(ByteReader reader, Member peer) {
+  /** Reads the report of {@code peer}, and returns which slot clock, if any, is the reference. */
+  public ClockAuthority mergeReport(ByteReader reader, Member peer) {
     double value = Estimates.readMagnitude(reader);
-    if (peer.villageIndex() == villageIndex) {
-      outsideCount = (outsideCount + value) / 2;
-    } else {
-      outsideCount++;
-      if (updatedMicros >= nextOutsideHourMicros) {
-        ownOutsideHours++;
-        nextOutsideHourMicros = updatedMicros + Micros.HOUR;
-      }
-      visitedIsolation = Estimates.clamp(value, visitedIsolation, 1);
+    long ownAgeMicros = outsideAgeMicros;
+    return new ClockAuthority(
+        peer.villageIndex() == villageIndex
+            ? mergeNeighbor(value, readAgeMicros(reader))
+            : mergeOutsider(value),
+        ownAgeMicros);
+  }
+
+  private ClockAuthority.Source mergeNeighbor(double peerCount, long peerAgeMicros) {
+    // The count of a device that just met an outsider overstates the village's total.
+    boolean isolated = computeIsolation(Math.min(outsideCount, peerCount)) > MIN_FOLLOWER_ISOLATION;
+    long differenceMicros = outsideAgeMicros - peerAgeMicros;
+    outsideCount = (outsideCount + peerCount) / 2;
+    outsideAgeMicros = Math.min(outsideAgeMicros, peerAgeMicros);
+    if (!isolated || Math.abs(differenceMicros) < MIN_AGE_DIFFERENCE_MICROS) {
+      return ClockAuthority.Source.NEITHER;
     }
+    return differenceMicros > 0 ? ClockAuthority.Source.PEER : ClockAuthority.Source.SELF;
+  }
+
+  private ClockAuthority.Source mergeOutsider(double peerIsolation) {
+    boolean isolated =
+        getOwnIsolation() > MIN_FOLLOWER_ISOLATION && outsideAgeMicros >= MIN_AGE_DIFFERENCE_MICROS;
+    boolean peerIsolated = peerIsolation > MIN_FOLLOWER_ISOLATION;
+    outsideCount++;
+    outsideAgeMicros = 0;
+    if (updatedMicros >= nextOutsideHourMicros) {
+      ownOutsideHours++;
+      nextOutsideHourMicros = updatedMicros + Micros.HOUR;
+    }
+    visitedIsolation = Estimates.clamp(peerIsolation, visitedIsolation, 1);
+    if (isolated == peerIsolated) {
+      return ClockAuthority.Source.NEITHER;
+    }
+    return isolated ? ClockAuthority.Source.PEER : ClockAuthority.Source.SELF;
   }
 
   public void saveState(ByteWriter writer) {
@@ -118,6 +184,7 @@ public final class VillageIsolation {
     Estimates.writeMagnitude(writer, visitedIsolation);
     Estimates.writeMagnitude(writer, maturity);
     Estimates.writeMagnitude(writer, ownOutsideHours);
+    Estimates.writeMagnitude(writer, (double) outsideAgeMicros);
   }
 
   public void restoreState(ByteReader reader) {
@@ -125,11 +192,20 @@ public final class VillageIsolation {
     visitedIsolation = Estimates.readMagnitude(reader);
     maturity = Estimates.readMagnitude(reader);
     ownOutsideHours = Estimates.readMagnitude(reader);
+    outsideAgeMicros = readAgeMicros(reader);
+  }
+
+  private static long readAgeMicros(ByteReader reader) {
+    return Math.min(MAX_AGE_MICROS, (long) Estimates.readMagnitude(reader));
   }
 
   private double getOwnIsolation() {
+    return computeIsolation(outsideCount);
+  }
+
+  private double computeIsolation(double meetingCount) {
     return otherVillagesExist
-        ? StrictMath.exp(-outsideCount * villageSize / (MEETING_SCALE * maturity))
+        ? StrictMath.exp(-meetingCount * villageSize / (MEETING_SCALE * maturity))
         : 0;
   }
 }

@@ -165,7 +165,8 @@ class SynchronizerTest {
 
     first
         .getSynchronizer()
-        .mergeReport(new ByteReader(second.createReport(null)), second.index, beacon);
+        .mergeReport(
+            new ByteReader(second.createReport(null)), second.index, beacon, ClockAuthority.NONE);
 
     assertThat(first.getSynchronizer().isVerified()).isFalse();
   }
@@ -182,7 +183,11 @@ class SynchronizerTest {
       try {
         first
             .getSynchronizer()
-            .mergeReport(new ByteReader(report), second.index, first.hearBeacon(second));
+            .mergeReport(
+                new ByteReader(report),
+                second.index,
+                first.hearBeacon(second),
+                ClockAuthority.NONE);
       } catch (MalformedDataException e) {
         refusedCount++;
       }
@@ -205,7 +210,10 @@ class SynchronizerTest {
     byte[] listenerReport = listener.createReport(beacon);
     listener
         .getSynchronizer()
-        .mergeReport(new ByteReader(sender.createReport(null)), sender.index, beacon);
-    sender.getSynchronizer().mergeReport(new ByteReader(listenerReport), listener.index, null);
+        .mergeReport(
+            new ByteReader(sender.createReport(null)), sender.index, beacon, ClockAuthority.NONE);
+    sender
+        .getSynchronizer()
+        .mergeReport(new ByteReader(listenerReport), listener.index, null, ClockAuthority.NONE);
   }
 }

@@ -79,6 +79,7 @@ isolation from the roster raised that to 103, and to 91 with the final, narrower
 save the whole network 0.2 mW. `periodic` catches almost all. The rest is mostly the first visit: the
 visitor listens for 0.2 s in 17, so a whole budget of probes finds it about one time in four. Windows
 of 2.5 to 7 s in every second slot did worse (88 to 92, against 103).
+[isolated-villages](isolated-villages.md) later found a larger cause, and fixed it.
 
 ## Energy controller
 

@@ -1,0 +1,77 @@
+# Isolated villages: follow the outside clock instead of averaging with it
+
+A hamlet of 12 gets one 30 s visit on six nights in ten. On `clinic --hamlet-size 12 --titles 0`,
+seeds 1 to 14, it caught 58 of 105 visits after warm-up. All runs here use the simulator with
+`listening.contact_value_j=2100`, no files and, unless stated, no notes.
+
+## Cause
+
+The first guess was that the hamlet listened too little. It already spent 18.8 of its 19.6 mW. The
+second guess, in [listening-schedule](listening-schedule.md), was the first visit, but most of the
+failing hamlets had caught one.
+
+Logging both slot clocks at each visit showed a rate error of 5 to 10 ppm that never shrank. One
+member took a clamped correction, and raw skew averaging diluted it among the twelve. A whole budget
+covers about ±1 s, so two nights without a visit could move the window out of range permanently.
+
+## Options
+
+Tuned on 2 villages with 70 devices, no markets and the hamlet, seeds 101 to 124. Seed 1 of `clinic`
+already caught every visit, and so could not rank anything.
+
+| Variant | Visits caught of 175 | Capture inside the hamlet |
+| --- | --- | --- |
+| Before | 106 | 99.8% |
+| A: copy the phase of the latest outside sample, and learn the rate from the step | 137 | 99.7 |
+| A with a rate gain of 0.7 instead of 1 | 141 | 99.7 |
+| A from an isolation of 0.02 instead of 0.1 | 146 | 99.7 |
+| A with the wide window kept until 10 days after a visit | 130 | 99.8 |
+| B: A with gain 0.75 and threshold 0.02 | 139 | 99.8 |
+| C: B with demand times exp(2 cos) around the latest visit's time of day | 152 | 99.1 |
+| C with the wide window kept for 14 days | 153 | 98.4 |
+| The same with exp(3.5 cos) | 146 | 96.4 |
+
+One missed visit often loses all later ones, so differences under about ten are noise. C narrows the
+daytime window, so the final policy never lets the factor fall below 1. On the first 19 seeds that
+caught 113 of 135, with 99.4% inside; a floor of 0.5 caught 109. The new rule replaces the 24:1
+heartbeat weight and the higher feedback limit that isolated villages had.
+
+## Results, commit b72ef8a
+
+No radio was exhausted in the runs of this table.
+
+| Scenario | Before | After |
+| --- | --- | --- |
+| Hamlet on `clinic`, seeds 1 to 14: visits caught of 105 | 58 | 90 |
+| Hamlets that caught every visit after warm-up | 6 of 14 | 11 of 14 |
+| `ward` seed 2 | 99.96% at 8.22 mW | 99.96% at 8.20 mW |
+| `ward` seed 3 | 99.93% at 8.52 mW | 99.94% at 8.62 mW |
+| `district` seed 2 | Not rerun | 99.97% at 8.64 mW |
+
+Fourteen of the 15 remaining misses are in seeds 6 and 8, which never catch a first visit. A whole
+budget finds a visitor at an unknown phase about one time in four. More would need every possible
+visitor to search too.
+
+Seeds 2 to 4 caught all 22 visits both before and after, and their delivery shows no gain. With only
+the notes from or to the hamlet, and `listening.urgent_factor=1`:
+
+| Policy | Urgent in 24 h, of 330 | In 72 h | All notes before expiry, of 2,043 |
+| --- | --- | --- | --- |
+| Before | 5 | 108 | 1,601 |
+| After | 6 | 101 | 1,618 |
+| `periodic` | 8 | 116 | 1,590 |
+
+We do not beat `periodic` on urgent notes here. Missed visits after warm-up cannot be the cause; we
+did not separate routing from noise. Delivery on the seeds whose visits improved was not measured.
+
+## Reboots and wipes leave little to gain
+
+A device that is down misses contacts under any policy. Capture on `clinic` seed 1, `--faults 1500`:
+
+| Faults | `periodic` | Before | After | `always-on`, budget lifted |
+| --- | --- | --- | --- | --- |
+| All kinds | 97.52% | 98.86% | 99.09% | 99.43% |
+| Crashes only | 97.15 | 99.16 | 99.17 | 99.24 |
+
+Ours uses 9.1 to 9.5 mW and `periodic` 19.4 mW. More listening after a boot could add at most 0.34
+points, so none was added.

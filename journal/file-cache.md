@@ -8,8 +8,8 @@ between the villages of a catchment, and 28 GB through the hospital. The twelve 
 GB by unicast or 35 GB by broadcast. So nearly everything that passes between catchments passes
 through a market, and space is not what binds.
 
-All figures are requests unmet after 7 days on seed 1, without notes, at file scale 1024. "Tail" is
-the less popular half of titles. Each variant ran once; differences under about 15 requests are noise.
+Unless stated, figures are requests unmet after 7 days on seed 1, without notes, at file scale 1024. "Tail" is
+the less popular half of titles. Each variant ran once; differences under about 20 requests may be noise.
 
 ## Roofline
 
@@ -86,6 +86,27 @@ that visitors ran out of energy on the same titles; the history showed that 97% 
 catchments that lacked a broadcast title got it. Another wrong guess was that titles were often
 broadcast twice; that happened in one market of twelve.
 
+## Requests against control bytes
+
+Each megabyte moved costs 17.5 control bytes, and a summary about 500. On seed 2 the median session
+has 3,119 control bytes without files, and the target is 4 KB. These runs include notes.
+
+| `demand_hours`, `minimum_gain`, `relayed_demands` | seed | unmet | tail | median control bytes | transfer mW |
+| --- | --- | --- | --- | --- | --- |
+| Eager: 30, 0.005, 12 (`91ca0e6`) | 1 | 485 | 113 | 4,543 | 1.68 |
+| 30, 0.06, 8 | 1 | 525 | 108 | 4,223 | 1.33 |
+| 12, 0.02, 12 | 1 | 581 | 111 | 3,999 | 1.07 |
+| Eager (`f9ee256`) | 2 | 572 | 127 | 4,575 | 1.6 |
+| Lean: 12, 0.04, 8, and 48 hours for old requests (`aeae0ac`) | 2 | 648 | 160 | 4,255 | 1.37 |
+| Tuned `lru` (`aeae0ac`) | 2 | 1,110 | 287 | 4,031 | 1.36 |
+
+The lean setting was extrapolated from the second and third rows, and the guess was wrong: keeping
+old requests for 48 hours appears to bring back many of the bytes. It misses 4 KB and also gives up
+the tail target. The eager setting is better for requests and costs 320 more bytes.
+
+Files barely affect notes. On seed 2 the urgent 24 h share is 53.24% without files, 53.08% eager and
+53.20% lean.
+
 ## Baselines
 
 | baseline | unmet | tail |
@@ -95,7 +116,8 @@ broadcast twice; that happened in one market of twelve.
 | `lfu` with the same, under an earlier market schedule in which `lru` had 967 and 228 | 977 | 247 |
 
 The goal was half the better baseline's count. Against plain `lru` that is met with room to spare. Against
-the tuned one it is met for the tail and missed overall. The tuned one stays the default.
+the tuned one the eager setting meets it for the tail and misses it overall (0.52), and the lean
+setting misses both (0.56 and 0.58). The tuned one stays the default baseline.
 
 ## What remains
 

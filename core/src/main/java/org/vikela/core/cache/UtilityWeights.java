@@ -24,7 +24,8 @@ record UtilityWeights(
     double importFactor,
     double exportFactor,
     double spreadGain) {
-  private static final Parameter MINIMUM_GAIN = new Parameter("caching.minimum_gain", 0.04, 0, 100);
+  private static final Parameter MINIMUM_GAIN =
+      new Parameter("caching.minimum_gain", 0.005, 0, 100);
   private static final Parameter PLACEMENT_DECAY =
       new Parameter("caching.placement_decay", 20, 0, 100);
   private static final Parameter DEMAND_GAIN = new Parameter("caching.demand_gain", 6, 0, 100);

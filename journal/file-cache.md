@@ -107,6 +107,26 @@ the tail target. The eager setting is better for requests and costs 320 more byt
 Files barely affect notes. On seed 2 the urgent 24 h share is 53.24% without files, 53.08% eager and
 53.20% lean.
 
+## A factorial sweep
+
+Ten settings took one of two values at random in each of 48 runs of seed 1, of which the 32 that
+finished first were read. Unmet counts ranged from 481 to 548. Mean effects, each about 6 in noise:
+
+| change | unmet | tail |
+| --- | --- | --- |
+| `import_factor` 8 to 24 | -13 | -3 |
+| `export_factor` 8 to 24 | -11 | -5 |
+| `minimum_gain` 0.005 to 0.0005 | -8 | -6 |
+| `demand_hours` 30 to 72 | -7 | +1 |
+| `custody_share` 0.5 to 0.7 | -4 | 0 |
+| `relayed_demands` 12 to 28; `demand_decay` 6 to 2 | 0; +1 | +2; +3 |
+| `crowd.copies_per_village` 3 to 5 | +6 | +5 |
+| `placement_decay` 20 to 40 | +8 | +8 |
+| `demand_gain` 6 to 20 | +10 | +8 |
+
+The default is the eager setting with the first three changes. It moves about a fifth more bytes.
+No setting matters much, which agrees with market airtime being the limit.
+
 ## Baselines
 
 | baseline | unmet | tail |

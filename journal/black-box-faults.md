@@ -103,10 +103,93 @@ temporary copy of the product:
   no faults. These contacts overlap, so each cycle is probably one encounter whose steps are serial
   round trips. A 400-device market under HTTP load is therefore unmeasured.
 
+## Second check, at `ea00b34`
+
+| Run | Confirmed notes | Signals | Freezes of all devices | Violations |
+| --- | --- | --- | --- | --- |
+| Two cores: default size, seeds 21-23 | 1,094 | 30 | 12 | 0 |
+| Four machines, seed 31 | 4,340 | 28 | 5, and 7 partial | 0 |
+
+The four machines had the same size and faults as before, each 10 to 16 s later, and machine 3 was
+away from 158 to 221 s. On surviving disks 1,986 notes ended `delivered`, 1,254
+`expired_unconfirmed`, 311 `undeliverable` and none `saved`. Clients saw 510 gaps, 1,802 correct
+file responses and 135 answers of 507. `check` passed, and counted 309 notes erased with the lost
+disk. Clients had no outcome for those and two more: one was sent, and one was due to expire, in the
+last second before the power loss. The urgent wait was 488 / 1,665 / 2,323 virtual seconds (p50 /
+p90 / p99). That is above the earlier run's, with another seed, other machines and a longer outage.
+
+### Open defect: early expiry after replayer restarts under overload
+
+In one of four runs on two cores shared with eight busy loops, four notes were
+`expired_unconfirmed` 1.3 to 2.6 wall seconds early by the client's clock. `check` passed, so
+virtual time was consistent. Both replayers had been killed, at 20 and 37 s, and the notes were saved
+at a virtual time 17 wall seconds behind the client's.
+
+The cause is inferred from the code, not confirmed. A restarted replayer's `PaceClock` is set in its
+constructor but runs only once start-up ends, so it is behind by the start-up time. Calls are
+scheduled by that clock, which later jumps to a peer's. The lag that `6f0df27` adds to a lifetime
+does not include this jump. Anchoring the pace to one wall time for the whole run should remove it.
+`vikela node` and `simulate` have no paced clock.
+
+### Faults that the test does not inject
+
+Temporary scripts, which are not in the repository, drove five paced replays over HTTP, with faults
+from `faults.csv`. They ran `inspect` on copies of all data directories, taken under SIGSTOP.
+
+- Notes, two seeds: 23 devices for 60 hours at speed 2,000, with copy limits of 4 and 2. Each run had
+  322 notes, 12 rollbacks, 15 clock steps of up to 400 days either way, and 17 freezes.
+- Files, three seeds: 13 devices for 14 days at speed 9,000. Ten workers' caches held three titles
+  each. One publisher was wiped at hour 44 and never met again; requests for a second one's titles
+  then forced evictions. Each run had 20 crashes, 20 clock steps, 2 rollbacks and 15 freezes.
+
+| Statement | Result |
+| --- | --- |
+| Clock steps cause no early expiry or gap | Held. A gap for a 20-hour note came after 20.1-20.2 hours, with carrier and destination stepped 30 days ahead. None of 73 notes was reported in a gap early. |
+| A rollback causes no duplicate, reordering or reused id | Held for 644 notes, 296 of them shown. 60 outbox entries were erased, all saved after their disk's snapshot. No note exceeded its copy limit. |
+| `overdue` | Never early or on a routine note; set on failure and cleared on delivery. An idle device showed it after 25-26 hours, because a replay answers reads from the last step, and one that had crashed after 28-29. |
+| Withdrawal and replacement | Reached all 12 connected devices, whose copies were deleted. An open request ended `undeliverable`; another device's `DELETE` got 403. A restored disk served the ended title again until its next contact, the publisher's too. |
+| A delivered file stays for a day | Held, to the hour, in 281 evictions. No cache exceeded `cache_bytes`, and all 568 downloads had the right hash. |
+| The last copy stays, with 6 titles from the wiped publisher | All 6 survived in both runs, through 230 evictions. One was a single copy for over a week. |
+| The same with 14 titles | **Full holders evicted the last copy of 5**, within 45 hours of the wipe. |
+
+The last row is the documented limit of promise 4, and `check` passes it. Custody may fill half of a
+cache, here one title. Ten workers therefore held custody of only six distinct titles, four of them
+in both villages, and the publisher was the only custodian of the rest. Holders trusted their evidence
+of it after the wipe, and evicted for their own requests.
+
+In all three runs, a rollback of the second publisher erased a new version before any peer had it.
+The replacement had already spread, so the old version was deleted too, and the new one stayed
+`available` with no copy anywhere.
+
+### Review of the smaller default (`707c1f2`)
+
+The commit changes no rule, tolerance, seed or required statistic, and retries remain unlimited.
+The judge is therefore as strict, but the workload is lighter: 13 devices for 16, 8 notes a second
+for 15, 8 titles for 12 and a signal every 3.5 s for 2.5. Backoff makes fewer attempts overlap.
+Progress is harder, with about 3 markets after the load for 6.
+
+The smaller size still detects two extra tokens (306 `COPY_LIMIT_EXCEEDED`), ignored idempotency
+keys (35 `IDEMPOTENCY_BROKEN`, 160 `NOTE_SHOWN_TWICE`) and gaps released at once (38 `EARLY_GAP`).
+It still misses gaps released after half the wait.
+
+| Size and CPU | Runs | Last note confirmed, wall s | Failed runs |
+| --- | --- | --- | --- |
+| Default, two cores | 11 | 50-84 | 0 |
+| Default, two cores with 2 busy loops | 4 | 71-94 | 0 |
+| Default, two cores with 4 busy loops | 8 | 76-135 | 0 |
+| Default, two cores with 8 busy loops | 4 | 114-137 | 1 unresolved, 1 early expiry (above) |
+| Default, one core | 5 | 122-185 | 3 unresolved |
+| Larger, two cores, seeds 1-4 | 4 | 94-145 | 1 unresolved |
+
+Default runs used seed 1, except for seeds 21-23 above. All nine unresolved items had a short
+lifetime and were confirmed after 107 s, against a scenario of 110 s. The lag is added to a lifetime,
+so theirs outlasted the scenario, and the judge requires an outcome anyway. The safe limit for a
+confirmation is 95 s, which leaves the slowest two-core machine a margin of 11 s.
+
 ## Not covered
 
-Caches never fill here, so eviction of a last copy is not exercised. Nor are rollbacks, clock steps,
-revocation, withdrawal or the energy budget. A seed fixes the
+No outside check covers revocation, corrupt chunks or the energy budget. Eviction, rollbacks, clock
+steps, withdrawal and `overdue` were checked once, above, and are not in `BlackBoxIT`. A seed fixes the
 contacts and the order of faults, but not their timing against the processes.
 
 ## Repeating the runs

@@ -161,6 +161,9 @@ In all three runs, a rollback of the second publisher erased a new version befor
 The replacement had already spread, so the old version was deleted too, and the new one stayed
 `available` with no copy anywhere.
 
+Prefetching became more eager after these runs, so three were repeated at `81b861b` with new seeds.
+The default size had no violation (seed 24, 359 notes), all of 6 titles survived, and 6 of 14 were lost.
+
 ### Review of the smaller default (`707c1f2`)
 
 The commit changes no rule, tolerance, seed or required statistic, and retries remain unlimited.

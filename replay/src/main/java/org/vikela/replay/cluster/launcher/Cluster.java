@@ -7,11 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.vikela.replay.cluster.config.ClusterConfig;
+import org.vikela.replay.cluster.config.PacedTime;
 import org.vikela.replay.cluster.config.Placement;
 import org.vikela.replay.cluster.config.RunLayout;
 import org.vikela.replay.cluster.config.Topology;
@@ -35,11 +35,11 @@ public final class Cluster implements AutoCloseable {
   private final List<ChildProcess> replayers = new ArrayList<>();
   private final List<ChildProcess> children = new ArrayList<>();
   private ClusterFile writtenFile = new ClusterFile(Map.of(), List.of());
-  private long reportedMicros;
-  private long reportedNanos;
+  private final PacedTime time;
 
   public Cluster(ClusterConfig config, Scenario scenario) {
     this.config = config;
+    time = new PacedTime(config.timing(), System::nanoTime);
     roster = scenario.devices();
     Topology topology = config.topology();
     Placement placement = topology.placeDevices(roster);
@@ -49,7 +49,9 @@ public final class Cluster implements AutoCloseable {
           new ChildProcess(
               "replayer " + replayer,
               JvmCommand.createReplayerCommand(config.getLayout()),
-              () -> new Control.RunReplayer(config, replayer, getPresentMicros())));
+              () ->
+                  new Control.RunReplayer(
+                      config, replayer, getPresentMicros(), System.currentTimeMillis())));
       addHosts(replayer, placement.packDevices(replayer, config.devicesPerProcess()), scenario);
     }
     children.addAll(0, replayers);
@@ -96,11 +98,8 @@ public final class Cluster implements AutoCloseable {
   }
 
   /** Returns the virtual time of a paced run; it also advances while every replayer is down. */
-  public synchronized long getPresentMicros() {
-    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - reportedNanos);
-    return reportedMicros == 0
-        ? 0
-        : reportedMicros + config.timing().toVirtualMicros((double) elapsedMillis);
+  public long getPresentMicros() {
+    return time.getPresentMicros();
   }
 
   /** Kills every process that is still running, and waits until they are gone. */
@@ -122,13 +121,8 @@ public final class Cluster implements AutoCloseable {
     }
   }
 
-  private synchronized void updatePresent() {
-    for (ChildProcess replayer : replayers) {
-      if (replayer.getProgress().presentMicros() > reportedMicros) {
-        reportedMicros = replayer.getProgress().presentMicros();
-        reportedNanos = System.nanoTime();
-      }
-    }
+  private void updatePresent() {
+    replayers.forEach(replayer -> time.advanceTo(replayer.getProgress().presentMicros()));
   }
 
   private void waitUntil(

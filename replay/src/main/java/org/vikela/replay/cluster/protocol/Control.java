@@ -7,8 +7,17 @@ import org.vikela.scenario.DeviceSpec;
 
 /** A message between the launcher and a child, on the child's standard input or output. */
 public sealed interface Control {
-  /** A replayer's first command; {@code presentMicros} is the launcher's paced clock. */
-  record RunReplayer(ClusterConfig config, int replayer, long presentMicros) implements Control {}
+  /**
+   * A replayer's first command, with the launcher's paced clock and wall clock when it was sent.
+   */
+  record RunReplayer(ClusterConfig config, int replayer, long sentMicros, long sentEpochMillis)
+      implements Control {
+    /** Returns the launcher's paced clock now, which ran on while the replayer was starting. */
+    public long computePresentMicros() {
+      long elapsedMillis = Math.max(0, System.currentTimeMillis() - sentEpochMillis);
+      return sentMicros == 0 ? 0 : sentMicros + config.timing().toVirtualMicros(elapsedMillis);
+    }
+  }
 
   /** A device host's first command. It is complete, so a host parses no scenario. */
   record RunHost(

@@ -4,29 +4,27 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import org.vikela.node.host.DaemonThreads;
+import org.vikela.replay.cluster.config.PacedTime;
 import org.vikela.replay.cluster.config.Timing;
 import org.vikela.replay.engine.Pacer;
 
 /** Virtual time that follows the wall clock. It jumps forward on request, and never back. */
 final class PaceClock implements Pacer {
-  private static final double NANOS_PER_MILLI = 1e6;
 
   private record Waiter(long timeMicros, Runnable callback) {}
 
   private final Timing timing;
   private final PriorityQueue<Waiter> waiters =
       new PriorityQueue<>(Comparator.comparingLong(Waiter::timeMicros));
-  private volatile long startNanos;
-  private volatile boolean started;
-  private volatile long offsetMicros;
+  private final PacedTime time;
 
   PaceClock(Timing timing) {
     this.timing = timing;
+    time = new PacedTime(timing, System::nanoTime);
   }
 
   void start() {
-    startNanos = System.nanoTime();
-    started = true;
+    time.start();
     DaemonThreads.startThread(
         "pacer",
         () -> {
@@ -38,17 +36,12 @@ final class PaceClock implements Pacer {
 
   /** Returns 0 in a run that is not paced, where each device has its own present. */
   long getPresentMicros() {
-    return offsetMicros
-        + (started
-            ? timing.toVirtualMicros((System.nanoTime() - startNanos) / NANOS_PER_MILLI)
-            : 0);
+    return time.getPresentMicros();
   }
 
   synchronized void advanceTo(long presentMicros) {
-    if (timing.isPaced()) {
-      offsetMicros += Math.max(0, presentMicros - getPresentMicros());
-      notifyAll();
-    }
+    time.advanceTo(presentMicros);
+    notifyAll();
   }
 
   @Override

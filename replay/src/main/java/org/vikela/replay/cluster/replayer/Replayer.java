@@ -37,7 +37,7 @@ public final class Replayer {
     int graceMillis =
         saved.isPresent() ? config.timing().failureTimeoutMillis() : FIRST_CONNECTION_MILLIS;
     components = Components.create(config, launcher, source, index, graceMillis);
-    components.clock().advanceTo(assignment.presentMicros());
+    components.clock().advanceTo(assignment.computePresentMicros());
     status =
         new RunStatus(components, index, source.getHeader().durationMicros(), saved.orElse(null));
   }

@@ -124,8 +124,20 @@ finished first were read. Unmet counts ranged from 481 to 548. Mean effects, eac
 | `placement_decay` 20 to 40 | +8 | +8 |
 | `demand_gain` 6 to 20 | +10 | +8 |
 
-The default is the eager setting with the first three changes. It moves about a fifth more bytes.
-No setting matters much, which agrees with market airtime being the limit.
+No setting matters much, which agrees with market airtime being the limit. The eager setting with the
+first three changes (`2148c4b`) then ran on the reporting seeds, with notes:
+
+| setting | unmet, seeds 2 / 3 / 4 | median control bytes | `market` seed 2: video whole |
+| --- | --- | --- | --- |
+| Lean | 714 / 668 / 792 | about 4,290 | 98.7% |
+| Eager | not run to the end / 572 / 713 | about 4,620 | 0% |
+| Eager with the sweep's changes | 619 / 569 / 691 | about 4,970 | 0% |
+
+The sweep's gain of 7% on seed 1 shrank to 0-3%, so much of it was noise. Worse, in one of six markets
+only a third of the usual bytes arrived and nobody got the new video. The probable cause, not traced,
+is that its publisher had spent its spare energy on speculative transfers that morning. Lean passed all
+six, so **lean is the default**. A reserve that prefetching cannot spend, large enough to broadcast one
+title, is untried and should allow both.
 
 ## Baselines
 

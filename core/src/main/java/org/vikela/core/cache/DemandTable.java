@@ -18,12 +18,15 @@ import org.vikela.core.wire.ByteWriter;
  * The open requests that a device has heard of, and how popular and recently used each title is.
  */
 public final class DemandTable {
-  private static final Parameter LIFETIME_HOURS = new Parameter("caching.demand_hours", 30, 1, 240);
-  private static final Parameter RELAY_COUNT = new Parameter("caching.relayed_demands", 12, 0, 64);
+  private static final Parameter LIFETIME_HOURS = new Parameter("caching.demand_hours", 12, 1, 240);
+  private static final Parameter RELAY_COUNT = new Parameter("caching.relayed_demands", 8, 0, 64);
   static final List<Parameter> PARAMETERS = List.of(LIFETIME_HOURS, RELAY_COUNT);
 
   /** In the choice of what to relay, one level of urgency outweighs this much age. */
   private static final int HOURS_PER_URGENCY = 8;
+
+  /** News of a request near its expiry lasts long enough to cross a chain of daily contacts. */
+  private static final int URGENT_LIFETIME_MINUTES = 2 * MinuteClock.DAY;
 
   private static final int TAGS_FORGOTTEN_DAILY = 2;
 
@@ -164,6 +167,7 @@ public final class DemandTable {
   }
 
   private boolean isExpired(OpenDemand demand) {
-    return clock.getMinute() - demand.minute() > lifetimeMinutes;
+    return clock.getMinute() - demand.minute()
+        > (demand.urgency() == Demand.MAX_URGENCY ? URGENT_LIFETIME_MINUTES : lifetimeMinutes);
   }
 }

@@ -118,17 +118,17 @@ disk. Clients had no outcome for those and two more: one was sent, and one was d
 last second before the power loss. The urgent wait was 488 / 1,665 / 2,323 virtual seconds (p50 /
 p90 / p99). That is above the earlier run's, with another seed, other machines and a longer outage.
 
-### Open defect: early expiry after replayer restarts under overload
+### Early expiry after replayer restarts under overload
 
 In one of four runs on two cores shared with eight busy loops, four notes were
 `expired_unconfirmed` 1.3 to 2.6 wall seconds early by the client's clock. `check` passed, so
 virtual time was consistent. Both replayers had been killed, at 20 and 37 s, and the notes were saved
 at a virtual time 17 wall seconds behind the client's.
 
-The cause is inferred from the code, not confirmed. A restarted replayer's `PaceClock` is set in its
-constructor but runs only once start-up ends, so it is behind by the start-up time. Calls are
-scheduled by that clock, which later jumps to a peer's. The lag that `6f0df27` adds to a lifetime
-does not include this jump. Anchoring the pace to one wall time for the whole run should remove it.
+The cause was inferred from the code. A restarted replayer's clock stood still until its start-up
+ended, and the launcher then adopted that lag. Calls were scheduled by that clock, which later jumped
+to a peer's. Since `f58f8e9` the launcher and the replayers use one `PacedTime`, which runs through a
+start-up and never goes back.
 `vikela node` and `simulate` have no paced clock.
 
 ### Faults that the test does not inject

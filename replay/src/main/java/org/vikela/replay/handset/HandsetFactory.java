@@ -43,10 +43,6 @@ public final class HandsetFactory {
     return new Handset(this, device, storage);
   }
 
-  public SeededProgram getProgram() {
-    return program;
-  }
-
   WorkloadContent getContent() {
     return content;
   }

@@ -129,6 +129,12 @@ The cause was inferred from the code. A restarted replayer's clock stood still u
 ended, and the launcher then adopted that lag. Calls were scheduled by that clock, which later jumped
 to a peer's. Since `f58f8e9` the launcher and the replayers use one `PacedTime`, which runs through a
 start-up and never goes back.
+
+The fix has unit tests, but is not confirmed from outside. At `f58f8e9`, one run on four machines
+(4,381 confirmed notes), three unloaded runs and ten overloaded ones had no early report. Nor did ten
+overloaded runs of the build before it, few of which killed both replayers. Seven of the ten overloaded
+runs ended with 13 items unresolved in all: nine outlived the scenario, and four expired in its last wall
+second, when no poll saw them.
 `vikela node` and `simulate` have no paced clock.
 
 ### Faults that the test does not inject

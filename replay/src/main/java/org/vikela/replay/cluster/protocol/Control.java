@@ -15,7 +15,9 @@ public sealed interface Control {
     /** Returns the launcher's paced clock now, which ran on while the replayer was starting. */
     public long computePresentMicros() {
       long elapsedMillis = Math.max(0, System.currentTimeMillis() - sentEpochMillis);
-      return sentMicros == 0 ? 0 : sentMicros + config.timing().toVirtualMicros(elapsedMillis);
+      return sentMicros == 0
+          ? 0
+          : sentMicros + config.timing().toVirtualMicros((double) elapsedMillis);
     }
   }
 

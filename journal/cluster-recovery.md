@@ -56,6 +56,21 @@ That device later catches up faster than the pace, and clients saw 91 lifetimes 
 clock in one run. Setting the paced clock back to the slowest device would have fixed it, but blocks
 writes on every device that is already ahead. The lag is added to the lifetime instead.
 
+## A clock that jumps
+
+A whole machine that restarts while partitioned has only its checkpoint, so its paced clock is behind
+by the downtime, and jumps when a peer answers. Its devices then ran through the skipped interval at
+full speed. In `ReplayFaultIT`, a request with 5 wall seconds to live expired after 0.25.
+
+| option | verdict |
+| --- | --- |
+| Store the wall clock in the checkpoint, and add the downtime | A machine that boots with a wrong date would move the whole run, and a run stopped overnight would resume at its end. |
+| Refuse writes until every peer has answered | One dead machine would block its neighbors' clients for good. |
+| Reboot the devices at the end of the jump | Chosen. An age clock does not count downtime, so it needs no wall clock and covers every cause of a jump. Lifetimes end late by at most the time since each device's last commit. |
+
+Replayers of a new run also start a few hundred milliseconds apart. Rebooting for that would make a
+paced run differ from `simulate`, so jumps count only after an HTTP write or a restart somewhere.
+
 ## What only real machines found
 
 An arbiter wrote the energy record of a borrowed device into its own machine's history, and that

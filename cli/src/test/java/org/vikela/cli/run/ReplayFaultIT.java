@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.node.client.DeviceClient;
+import org.vikela.node.http.Json;
 import org.vikela.replay.cluster.launcher.ClusterFile;
 import org.vikela.scenario.Micros;
 
@@ -76,6 +79,41 @@ class ReplayFaultIT {
             .isGreaterThan(oldIncarnation);
         awaitInbox(town);
         awaitOutboxState(hamlet, "delivered");
+      }
+    }
+  }
+
+  @Test
+  void machineThatRestartsWhilePartitionedExpiresNothingEarly() throws Exception {
+    ClusterProcess.writeCarrierScenario(directory.resolve("line"), LONG_DURATION_SECONDS);
+    ClusterProcess.writeHostsFile(directory.resolve("hosts"));
+    int speed = 20;
+    Duration lifetime = Duration.ofSeconds(5);
+    String command =
+        "replay line --speed " + speed + " --devices-per-process 2 --hosts hosts --host-index ";
+    try (ClusterProcess town = new ClusterProcess(directory, command + "1 --output town")) {
+      try (ClusterProcess hamlet = new ClusterProcess(directory, command + "0 --output hamlet")) {
+        sendNote(hamlet, "sender");
+        hamlet.stopLauncher("KILL");
+      }
+      // A paused replayer is unreachable, and its clock runs on.
+      long pausedPid = town.awaitClusterFile().replayers().get(0).pid();
+      ClusterProcess.sendSignal("STOP", pausedPid);
+      Thread.sleep(lifetime.toMillis());
+
+      try (ClusterProcess hamlet = new ClusterProcess(directory, command + "0 --output hamlet")) {
+        sendNote(hamlet, "sender");
+        DeviceClient client = hamlet.createClient("sender");
+        String path = "/v1/files/" + "ab".repeat(32);
+        long requestedNanos = System.nanoTime();
+        client.putJson(
+            path + "/request", Json.createObject().put("ttl_s", lifetime.toSeconds() * speed));
+        ClusterProcess.sendSignal("CONT", pausedPid);
+
+        hamlet
+            .createPoller()
+            .until(() -> client.getJson(path).path("state").asText(), "expired"::equals);
+        assertThat(Duration.ofNanos(System.nanoTime() - requestedNanos)).isGreaterThan(lifetime);
       }
     }
   }

@@ -80,8 +80,12 @@ public sealed interface Message {
   /** A home asks the arbiter to step a lent device, for HTTP calls or after a restart. */
   record Wake(Stay stay, long timeMicros) implements Message {}
 
-  /** The sender's paced clock; a receiver that is behind adopts it. */
-  record Clock(long presentMicros) implements Message {}
+  /**
+   * The sender's paced clock; a receiver that is behind adopts it.
+   *
+   * @param mayHaveClients whether a client may have started a lifetime anywhere in the run
+   */
+  record Clock(long presentMicros, boolean mayHaveClients) implements Message {}
 
   /** All of the sender's devices have reached the end of the scenario. */
   record Done() implements Message {}

@@ -86,21 +86,18 @@ final class Borrowings {
   }
 
   CompletableFuture<List<HandsetReply>> stepHandsets(List<HandsetRequest> requests) {
-    Set<Integer> revokedDevices = new HashSet<>();
-    for (HandsetRequest request : requests) {
-      Stay stay = staysByDevice.get(request.device());
-      if (stay == null
-          || request.timeMicros() < stay.startMicros()
-          || request.timeMicros() > stay.endMicros()) {
-        revokedDevices.add(request.device());
-      }
-    }
     HandsetDriver valid = link::stepHandsets;
     HandsetDriver revoked =
         part ->
             CompletableFuture.completedFuture(
                 Collections.nCopies(part.size(), new HandsetReply.Unavailable(durationMicros)));
-    return new RoutingDriver(device -> revokedDevices.contains(device) ? revoked : valid)
-        .stepHandsets(requests);
+    return new RoutingDriver(request -> hasLoan(request) ? valid : revoked).stepHandsets(requests);
+  }
+
+  private boolean hasLoan(HandsetRequest request) {
+    Stay stay = staysByDevice.get(request.device());
+    return stay != null
+        && request.timeMicros() >= stay.startMicros()
+        && request.timeMicros() <= stay.endMicros();
   }
 }

@@ -43,14 +43,14 @@ record Components(
     SharedHistory history =
         new SharedHistory(HistoryWriter.open(config.getLayout().getHistoryDirectory(), "replayer"));
     Consumer<HistoryRecord> recorder = record -> history.appendRecords(List.of(record));
-    LocalDevices devices = new LocalDevices(config.settings(), recorder);
+    LocalDevices devices = new LocalDevices(config.settings(), clock.getJumps(), recorder);
     placement
         .packDevices(replayer, config.devicesPerProcess())
         .forEach(packed -> devices.addHost(links.get(), packed));
     Peers peers = new Peers(replayer, placement, devices);
     EnginePorts ports =
         new EnginePorts(
-            new RoutingDriver(peers::getDriver),
+            new RoutingDriver(request -> peers.getDriver(request.device())),
             new InlineExecutor(),
             clock,
             record -> peers.routeRecord(record, recorder));

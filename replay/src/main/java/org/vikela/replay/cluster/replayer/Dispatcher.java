@@ -2,6 +2,7 @@ package org.vikela.replay.cluster.replayer;
 
 import java.io.IOException;
 import java.net.SocketTimeoutException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -67,6 +68,7 @@ final class Dispatcher implements Connection.Listener<Message> {
     if (message instanceof Message.StepReply reply) {
       link.completeStep(reply);
     } else if (message instanceof Message.CallsQueued queued) {
+      components.clock().getJumps().startRecording();
       long presentMicros = components.clock().getPresentMicros();
       connection.send(new Message.CallsScheduled(queued.device(), queued.ticket(), presentMicros));
       components.scheduler().wakeDevice(queued.device(), queued.expedited() ? 0 : presentMicros);
@@ -86,7 +88,17 @@ final class Dispatcher implements Connection.Listener<Message> {
   /** Wakes the devices, so that their radios stop now and they reboot when the host returns. */
   private void dropHost(int host, boolean timedOut) {
     components.devices().getHostLink(host).dropConnection(timedOut);
-    for (int device : components.devices().getHostDevices(host)) {
+    wakeDevices(components.devices().getHostDevices(host));
+  }
+
+  private void adoptClock(long presentMicros) {
+    if (components.clock().advanceTo(presentMicros)) {
+      components.peers().runWhenStarted(() -> wakeDevices(components.devices().getDevices()));
+    }
+  }
+
+  private void wakeDevices(Collection<Integer> devices) {
+    for (int device : devices) {
       components.scheduler().wakeDevice(device, components.clock().getPresentMicros());
     }
   }
@@ -94,7 +106,10 @@ final class Dispatcher implements Connection.Listener<Message> {
   private void handlePeerMessage(
       Connection<Message> connection, Message.PeerHello hello, Message message) {
     if (message instanceof Message.Clock clock) {
-      components.clock().advanceTo(clock.presentMicros());
+      if (clock.mayHaveClients()) {
+        components.clock().getJumps().startRecording();
+      }
+      adoptClock(clock.presentMicros());
     } else if (message instanceof Message.History history) {
       components.history().appendRecords(List.of(history.record()));
     } else if (message instanceof Message.PeerHello) {
@@ -116,6 +131,7 @@ final class Dispatcher implements Connection.Listener<Message> {
     if (components.config().topology().isLocal(hello.replayer())) {
       connection.watchProcess(hello.pid());
     }
+    adoptClock(hello.presentMicros());
     status.recordHello(hello);
     components
         .peers()

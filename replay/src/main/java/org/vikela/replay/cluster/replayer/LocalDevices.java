@@ -1,10 +1,12 @@
 package org.vikela.replay.cluster.replayer;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -20,14 +22,15 @@ final class LocalDevices implements HandsetDriver {
   private record Host(ProcessLink link, List<Integer> devices) {}
 
   private final RunSettings settings;
+  private final ClockJumps jumps;
   private final Consumer<HistoryRecord> history;
   private final List<Host> hosts = new ArrayList<>();
   private final Map<Integer, StepLog> logsByDevice = new HashMap<>();
   private final Map<Integer, HandsetDriver> driversByDevice = new HashMap<>();
-  private final HandsetDriver driver =
-      new RoutingDriver(device -> Objects.requireNonNull(driversByDevice.get(device)));
+  private final HandsetDriver driver = new RoutingDriver(this::routeRequest);
 
-  LocalDevices(RunSettings settings, Consumer<HistoryRecord> history) {
+  LocalDevices(RunSettings settings, ClockJumps jumps, Consumer<HistoryRecord> history) {
+    this.jumps = jumps;
     this.settings = settings;
     this.history = history;
   }
@@ -71,7 +74,6 @@ final class LocalDevices implements HandsetDriver {
 
   @Override
   public CompletableFuture<List<HandsetReply>> stepHandsets(List<HandsetRequest> requests) {
-    requests.forEach(request -> getLog(request.device()).recordRequest(request));
     return driver
         .stepHandsets(requests)
         .thenApply(
@@ -82,6 +84,17 @@ final class LocalDevices implements HandsetDriver {
               }
               return replies;
             });
+  }
+
+  /** Logs {@code request}, and returns its host, or a driver that refuses it after a clock jump. */
+  private HandsetDriver routeRequest(HandsetRequest request) {
+    long previousMicros = getLog(request.device()).recordRequest(request);
+    OptionalLong retryMicros = jumps.findRetryMicros(previousMicros, request);
+    if (retryMicros.isEmpty()) {
+      return Objects.requireNonNull(driversByDevice.get(request.device()));
+    }
+    HandsetReply refusal = new HandsetReply.Unavailable(retryMicros.getAsLong());
+    return part -> CompletableFuture.completedFuture(Collections.nCopies(part.size(), refusal));
   }
 
   private StepLog getLog(int device) {

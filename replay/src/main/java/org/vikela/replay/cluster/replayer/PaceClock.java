@@ -17,10 +17,12 @@ final class PaceClock implements Pacer {
   private final PriorityQueue<Waiter> waiters =
       new PriorityQueue<>(Comparator.comparingLong(Waiter::timeMicros));
   private final PacedTime time;
+  private final ClockJumps jumps;
 
   PaceClock(Timing timing) {
     this.timing = timing;
     time = new PacedTime(timing, System::nanoTime);
+    jumps = new ClockJumps(timing);
   }
 
   void start() {
@@ -39,9 +41,16 @@ final class PaceClock implements Pacer {
     return time.getPresentMicros();
   }
 
-  synchronized void advanceTo(long presentMicros) {
+  ClockJumps getJumps() {
+    return jumps;
+  }
+
+  /** Adopts {@code presentMicros} if it is later, and returns whether the devices must reboot. */
+  synchronized boolean advanceTo(long presentMicros) {
+    boolean recorded = timing.isPaced() && jumps.recordJump(getPresentMicros(), presentMicros);
     time.advanceTo(presentMicros);
     notifyAll();
+    return recorded;
   }
 
   @Override

@@ -65,6 +65,10 @@ final class Peers implements RemotePort {
     executor.start();
   }
 
+  void runWhenStarted(Runnable task) {
+    executor.execute(task);
+  }
+
   void runWithPeer(int index, Consumer<Peer> action) {
     Peer peer = Objects.requireNonNull(peersByReplayer.get(index), "a peer has different contacts");
     executor.execute(() -> action.accept(peer));

@@ -38,6 +38,9 @@ public final class Replayer {
         saved.isPresent() ? config.timing().failureTimeoutMillis() : FIRST_CONNECTION_MILLIS;
     components = Components.create(config, launcher, source, index, graceMillis);
     components.clock().advanceTo(assignment.computePresentMicros());
+    if (saved.isPresent()) {
+      components.clock().getJumps().startRecording();
+    }
     status =
         new RunStatus(components, index, source.getHeader().durationMicros(), saved.orElse(null));
   }
@@ -102,9 +105,9 @@ public final class Replayer {
       components.devices().countTick();
       components.peers().runWithEachPeer(Peer::countTick);
       if (presentMicros > 0) {
-        components
-            .peers()
-            .runWithEachPeer(peer -> peer.getLink().sendMessage(new Message.Clock(presentMicros)));
+        Message clock =
+            new Message.Clock(presentMicros, components.clock().getJumps().isRecording());
+        components.peers().runWithEachPeer(peer -> peer.getLink().sendMessage(clock));
       }
       components
           .launcher()

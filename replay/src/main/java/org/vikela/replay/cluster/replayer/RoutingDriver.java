@@ -6,23 +6,23 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 import org.vikela.replay.handset.HandsetDriver;
 import org.vikela.replay.handset.HandsetReply;
 import org.vikela.replay.handset.HandsetRequest;
 
 /** Divides a batch of requests by the process that runs each device, and merges the replies. */
-record RoutingDriver(IntFunction<HandsetDriver> driverByDevice) implements HandsetDriver {
+record RoutingDriver(Function<HandsetRequest, HandsetDriver> driverByRequest)
+    implements HandsetDriver {
   @Override
   public CompletableFuture<List<HandsetReply>> stepHandsets(List<HandsetRequest> requests) {
     if (requests.size() == 1) {
-      return driverByDevice.apply(requests.get(0).device()).stepHandsets(requests);
+      return driverByRequest.apply(requests.get(0)).stepHandsets(requests);
     }
     Map<HandsetDriver, List<Integer>> indexesByDriver = new LinkedHashMap<>();
     for (int index = 0; index < requests.size(); index++) {
       indexesByDriver
-          .computeIfAbsent(
-              driverByDevice.apply(requests.get(index).device()), key -> new ArrayList<>())
+          .computeIfAbsent(driverByRequest.apply(requests.get(index)), key -> new ArrayList<>())
           .add(index);
     }
     HandsetReply[] replies = new HandsetReply[requests.size()];

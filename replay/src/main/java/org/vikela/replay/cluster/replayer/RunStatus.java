@@ -51,7 +51,6 @@ final class RunStatus {
 
   void recordHello(Message.PeerHello hello) {
     firstHellos.putIfAbsent(hello.replayer(), hello);
-    components.clock().advanceTo(hello.presentMicros());
   }
 
   /** Blocks until the scheduler has started. */

@@ -18,9 +18,12 @@ final class StepLog {
   private double remainingJoules;
   private long outageStartMicros = NO_OUTAGE;
 
-  synchronized void recordRequest(HandsetRequest request) {
+  /** Returns the time of the previous request. */
+  synchronized long recordRequest(HandsetRequest request) {
+    long previousMicros = timeMicros;
     timeMicros = request.timeMicros();
     remainingJoules = request.reading().remainingJoules();
+    return previousMicros;
   }
 
   synchronized void beginOutage(long startMicros) {

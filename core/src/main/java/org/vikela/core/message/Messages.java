@@ -64,6 +64,11 @@ public final class Messages {
         .send(request, extensionMicros, copy -> relay.onCopyAdded(copy, Rumor.NO_PEER));
   }
 
+  /** Returns the answer that the first request with {@code idempotencyKey} got. */
+  public @Nullable OutboxEntry findFirstAnswer(String idempotencyKey) {
+    return relay.outbox().findFirstAnswer(idempotencyKey);
+  }
+
   public @Nullable OutboxEntry findOutboxEntry(long messageId) {
     return outboxLog.findEntry(messageId);
   }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,6 +43,7 @@ public final class DeviceClient {
     return createCall("DELETE", path, Map.of()).readJson();
   }
 
+  /** Saves {@code note}. Fails if its idempotency key was used for another note. */
   public JsonNode sendMessage(NoteRequest note) throws IOException {
     ObjectNode body =
         Json.createObject()
@@ -51,10 +53,14 @@ public final class DeviceClient {
             .put("ttl_s", (double) note.ttlMicros() / Micros.SECOND)
             .put("content_type", note.contentType());
     String key = note.idempotencyKey();
-    return createCall(
-            "POST", "/v1/messages", key == null ? Map.of() : Map.of("Idempotency-Key", key))
-        .sendJson(body)
-        .readJson();
+    HttpCall call =
+        createCall("POST", "/v1/messages", key == null ? Map.of() : Map.of("Idempotency-Key", key));
+    JsonNode answer = call.sendJson(body).readJson();
+    String conflict = call.findResponseHeader("Idempotency-Conflict");
+    if (conflict != null) {
+      throw new ApiException(HttpURLConnection.HTTP_CONFLICT, conflict);
+    }
+    return answer;
   }
 
   /** Streams {@code file}, which may be a pipe, as the request's body. */

@@ -10,6 +10,7 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.vikela.node.http.Json;
 
 /** One HTTP request. {@code HttpURLConnection} starts much sooner than {@code HttpClient}. */
@@ -88,6 +89,10 @@ final class HttpCall {
                 + " bytes");
       }
     }
+  }
+
+  @Nullable String findResponseHeader(String name) {
+    return connection.getHeaderField(name);
   }
 
   private String readProblemDetail(int status) throws IOException {

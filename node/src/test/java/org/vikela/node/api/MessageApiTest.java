@@ -2,6 +2,7 @@ package org.vikela.node.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,6 +16,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.Priority;
+import org.vikela.node.client.ApiException;
 import org.vikela.node.testing.Reply;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
@@ -90,8 +95,22 @@ class MessageApiTest {
 
     assertThat(repeated.getStatus()).isEqualTo(201);
     assertThat(repeated.getText()).isEqualTo(first.getText());
-    assertThat(different.getStatus()).isEqualTo(409);
+    assertThat(repeated.getHeader("Idempotency-Conflict")).isEmpty();
+    assertThat(different.getStatus()).isEqualTo(201);
+    assertThat(different.getText()).isEqualTo(first.getText());
+    assertThat(different.getHeader("Idempotency-Conflict")).contains(first.getField("message_id"));
     assertThat(amina.getOutboxCount()).isEqualTo(1);
+  }
+
+  @Test
+  void clientFailsWhenIdempotencyKeyIsReusedForAnotherNote() throws Exception {
+    amina.callApi("POST", "/v1/messages", encodeNote(3), "Idempotency-Key", "k");
+    NoteRequest other =
+        new NoteRequest("clinic", new byte[1], Priority.URGENT, Micros.DAY, "", "k");
+
+    assertThatThrownBy(() -> amina.client().sendMessage(other))
+        .isInstanceOf(ApiException.class)
+        .hasMessageContaining("Idempotency-Key was used");
   }
 
   @Test

@@ -96,6 +96,12 @@ public final class Outbox {
     return entry;
   }
 
+  /** Returns the answer that the first request with {@code idempotencyKey} got. */
+  public @Nullable OutboxEntry findFirstAnswer(String idempotencyKey) {
+    SentNote note = log.findByIdempotencyKey(idempotencyKey);
+    return note == null ? null : toFirstAnswer(note);
+  }
+
   /** Reports delivery if {@code hash} is that of the receipt for a note of this outbox. */
   public void reportDelivered(ReceiptHash hash) {
     SentNote note = log.findById(hash.messageId());
@@ -108,8 +114,12 @@ public final class Outbox {
     reportOutcome(readNote(ownCopy), OutboxState.UNDELIVERABLE, reason);
   }
 
+  private OutboxEntry toFirstAnswer(SentNote note) {
+    return log.toEntry(note.withState(OutboxState.SAVED, null));
+  }
+
   private OutboxEntry repeatAnswer(NoteRequest request, byte[] content, SentNote earlier) {
-    OutboxEntry entry = log.toEntry(earlier.withState(OutboxState.SAVED, null));
+    OutboxEntry entry = toFirstAnswer(earlier);
     if (!entry.destination().enrolment().deviceId().equals(request.destination())
         || entry.priority() != request.priority()
         || log.readRequestedTtlSeconds(request)

@@ -52,6 +52,16 @@ class CopyLimitCheckTest extends CheckFixture {
   }
 
   @Test
+  void acceptsAsManyTokensAsTheLimitAndDetectsOneMore() {
+    history.addCommit(SENDER, 201, createTokenChange(2, 4, TokenCause.CREATED));
+    history.addCommit(SENDER, 202, createTokenChange(3, 5, TokenCause.CREATED));
+
+    assertThat(history.checkRun(directory).digest())
+        .contains("has 5 tokens; the limit is 4")
+        .doesNotContain("has 4 tokens");
+  }
+
+  @Test
   void detectsARefundOfAnAcceptedTransfer() {
     history.giveTokens(1, 201, 2);
     history.addCommit(SENDER, 202, new TokensChanged(1, 3, TokenCause.REFUNDED, CARRIER));

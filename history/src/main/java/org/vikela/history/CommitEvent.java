@@ -33,8 +33,9 @@ public sealed interface CommitEvent {
       implements CommitEvent {}
 
   /**
-   * The device now holds {@code tokens} of a note; with 0 it has no copy. A destination that holds
-   * a note back uses the token reserved for it: {@code RECEIVED} from {@link #NO_PEER}.
+   * The device now holds {@code tokens} of a note; with 0 it has no copy. In a history of protocol
+   * version 1, a destination that holds a note back uses a reserved token: {@code RECEIVED} from
+   * {@link #NO_PEER}.
    */
   record TokensChanged(long messageId, int tokens, TokenCause cause, int peer)
       implements CommitEvent {}

@@ -9,7 +9,6 @@ import org.vikela.analysis.scan.Labels;
 import org.vikela.analysis.scan.NoteTrace;
 import org.vikela.analysis.scan.NoteTrace.Change;
 import org.vikela.analysis.scan.OutboxNote;
-import org.vikela.history.CommitEvent;
 import org.vikela.history.RunManifest.RunInfo;
 
 /**
@@ -80,16 +79,11 @@ public final class CopyCheck {
           complete,
           createViolation(
               messageId, change, "has " + ledger.holderCount + " copies; the limit is " + limit));
-    } else if (ledger.getCarrierTokens() >= limit) {
+    } else if (ledger.tokenCount > limit) {
       findings.addInferredViolation(
           complete,
           createViolation(
-              messageId,
-              change,
-              "has "
-                  + ledger.getCarrierTokens()
-                  + " tokens besides the destination's; the limit is "
-                  + limit));
+              messageId, change, "has " + ledger.tokenCount + " tokens; the limit is " + limit));
     } else if (ledger.tokensInFlight < 0) {
       findings.addInferredViolation(
           complete,
@@ -115,8 +109,7 @@ public final class CopyCheck {
     int holderCount;
     int totalCount;
     int tokensInFlight;
-    private int tokenCount;
-    private int reservedTokenHolder = CommitEvent.NO_PEER;
+    int tokenCount;
 
     void applyChange(Change change) {
       int gainedTokens = change.tokens() - change.previousTokens();
@@ -127,15 +120,6 @@ public final class CopyCheck {
       if (change.kind() == NoteTrace.Kind.LOCAL_TRANSFER) {
         tokensInFlight -= gainedTokens;
       }
-      if (change.kind() == NoteTrace.Kind.RESERVED_TOKEN) {
-        reservedTokenHolder = change.device();
-      } else if (change.device() == reservedTokenHolder) {
-        reservedTokenHolder = CommitEvent.NO_PEER;
-      }
-    }
-
-    int getCarrierTokens() {
-      return reservedTokenHolder == CommitEvent.NO_PEER ? tokenCount : tokenCount - 1;
     }
   }
 }

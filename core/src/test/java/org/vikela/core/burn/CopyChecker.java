@@ -6,6 +6,7 @@ import java.util.Map;
 import org.vikela.core.kernel.Fenced;
 import org.vikela.core.message.MessageInspector;
 import org.vikela.core.message.api.NoteEvent;
+import org.vikela.core.message.inbox.Inbox;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.AuditEvent;
 import org.vikela.core.platform.WriteBatch;
@@ -30,7 +31,8 @@ final class CopyChecker {
         comparable = true;
       } else if (event instanceof NoteEvent.CopyHeld held) {
         boolean wasHeld = audited.put(held.messageId(), held.tokenCount()) != null;
-        if (held.cause() == NoteEvent.CopyHeld.Cause.RECEIVED && held.peer() < 0) {
+        if (held.cause() == NoteEvent.CopyHeld.Cause.RECEIVED
+            && Inbox.readHeldBackIds(device.getStore()).contains(held.messageId())) {
           world.countEvent("note held back");
         }
         boolean deleted = audited.remove(held.messageId(), 0);

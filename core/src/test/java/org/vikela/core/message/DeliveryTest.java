@@ -28,7 +28,7 @@ class DeliveryTest extends NoteFixture {
   @Test
   void carrierDeliversNoteAndReturnsReceiptAfterReboot() {
     long messageId = sendNote("referral");
-    assertThat(getTokenCount(sender, messageId)).isEqualTo(COPY_LIMIT - 1);
+    assertThat(getTokenCount(sender, messageId)).isEqualTo(COPY_LIMIT);
     network.runSessions(sender, carrier, destination);
     assertThat(readTexts(destination)).containsExactly("referral");
     assertThat(getState(sender, messageId)).isEqualTo(OutboxState.SAVED);

@@ -15,7 +15,7 @@ import org.vikela.core.testing.TestSettings;
 
 /** A sender, three carriers and a destination that route by Spray and Wait. */
 abstract class NoteFixture {
-  static final int COPY_LIMIT = 9;
+  static final int COPY_LIMIT = 8;
   static final DeviceSettings SETTINGS =
       TestSettings.create(TestSettings.SPRAY_AND_WAIT, COPY_LIMIT);
 

@@ -28,7 +28,7 @@ class ReportedFaultsTest extends NoteFixture {
     carriers.forEach(peer -> network.getRadio().openLink(sender, peer));
     network.runUntilLinksClose();
     assertThat(carriers).allMatch(peer -> getTokenCount(peer, messageId) > 0);
-    assertThat(countTokens(messageId)).isEqualTo(COPY_LIMIT - 1);
+    assertThat(countTokens(messageId)).isEqualTo(COPY_LIMIT);
   }
 
   @ParameterizedTest
@@ -40,17 +40,17 @@ class ReportedFaultsTest extends NoteFixture {
     assertThat(changes)
         .extracting(CopyHeld::cause)
         .containsExactly(CopyHeld.Cause.GIVEN, CopyHeld.Cause.REFUNDED);
-    assertThat(getTokenCount(sender, messageId)).isEqualTo(COPY_LIMIT - 1);
+    assertThat(getTokenCount(sender, messageId)).isEqualTo(COPY_LIMIT);
   }
 
   @Test
   void handoverWithUnknownOutcomeIsNotRefunded() {
     long messageId = sendNote("referral");
     network.getRadio().openLink(sender, carrier);
-    network.runUntil(() -> getTokenCount(sender, messageId) < COPY_LIMIT - 1, Micros.MINUTE);
+    network.runUntil(() -> getTokenCount(sender, messageId) < COPY_LIMIT, Micros.MINUTE);
     network.getRadio().endContact(sender, carrier);
     network.runFor(Micros.HOUR);
-    assertThat(countTokens(messageId)).isEqualTo((COPY_LIMIT - 1) / 2);
+    assertThat(countTokens(messageId)).isEqualTo(COPY_LIMIT / 2);
   }
 
   @ParameterizedTest

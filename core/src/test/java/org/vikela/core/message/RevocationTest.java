@@ -80,6 +80,6 @@ class RevocationTest extends NoteFixture {
         .as("two hellos and an undecryptable confirmation at most")
         .hasSizeBetween(1, 3);
     assertThat(frames).allMatch(frame -> frame.bytes().length < 48);
-    assertThat(getTokenCount(sender, messageId)).isEqualTo(COPY_LIMIT - 1);
+    assertThat(getTokenCount(sender, messageId)).isEqualTo(COPY_LIMIT);
   }
 }

@@ -23,7 +23,7 @@ import org.vikela.core.wire.ByteWriter;
 
 class RoutingTest {
   @ParameterizedTest
-  @CsvSource({"direct,15,0", "spray-and-wait,8,7", "spray-and-focus,8,7", "prophet,15,0"})
+  @CsvSource({"direct,16,0", "spray-and-wait,8,8", "spray-and-focus,8,8", "prophet,16,0"})
   void baselineDividesTokensWithStranger(String routing, int expectedKept, int expectedGiven) {
     TestNetwork network = new TestNetwork(1, 3, TestSettings.create(routing, 16));
     TestDevice sender = network.getDevice(0);
@@ -39,7 +39,7 @@ class RoutingTest {
   @ParameterizedTest
   @ValueSource(strings = {Policies.OWN, "spray-and-focus"})
   void lastTokenMovesToTheLearnedCourierAndStaysAfterReboots(String routing) {
-    TestNetwork network = new TestNetwork(1, 4, TestSettings.create(routing, 3));
+    TestNetwork network = new TestNetwork(1, 4, TestSettings.create(routing, 2));
     TestDevice sender = network.getDevice(0);
     TestDevice neighbor = network.getDevice(1);
     TestDevice courier = network.getDevice(2);

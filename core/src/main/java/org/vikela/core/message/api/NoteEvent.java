@@ -33,8 +33,7 @@ public sealed interface NoteEvent extends AuditEvent {
    * The device now holds {@code tokenCount} tokens; 0 means that it deleted its copy. A destination
    * reports 1 while it holds a note back, and nothing for a note that it appends at once.
    *
-   * @param peer the other end of a handover; {@link #NO_PEER} for any other change, and for a
-   *     held-back note, which has the token that was set aside
+   * @param peer the other end of a handover; {@link #NO_PEER} for any other change
    */
   record CopyHeld(long messageId, int tokenCount, Cause cause, int peer) implements NoteEvent {
     public static final int NO_PEER = -1;

@@ -135,6 +135,17 @@ public final class CopyBuffer {
     transaction.audit(new CopyHeld(copy.getMessageId(), 0, Cause.DROPPED, CopyHeld.NO_PEER));
   }
 
+  /** Discards a relayed {@code copy}, or all but one token of an own one, with the next commit. */
+  public void discardSpareTokens(Copy copy) {
+    if (!isOwn(copy)) {
+      discardCopy(copy);
+    } else if (copy.getTokenCount() > 1) {
+      copy.setTokenCount(1);
+      transaction.writeDeferred(MessageTables.COPY, encodeKey(copy), copy.encodeRow());
+      transaction.audit(new CopyHeld(copy.getMessageId(), 1, Cause.DROPPED, CopyHeld.NO_PEER));
+    }
+  }
+
   private void deleteCopy(Copy copy) {
     List<Copy> copies = getCopies(copy.getStream());
     copies.remove(Collections.binarySearch(copies, copy, SEND_ORDER));

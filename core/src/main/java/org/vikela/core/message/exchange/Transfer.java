@@ -10,7 +10,7 @@ import org.vikela.core.wire.ByteWriter;
  * Tokens of one note on their way to a peer. Times are on the age clock of the device at hand.
  *
  * @param note null if the peer already holds the note
- * @param tokenCount 0 for the destination, which uses the token that was set aside for it
+ * @param tokenCount for the destination, 0 unless it has asked for a token to hold the note back
  * @param inheritedMicros when the copy inherited urgency, or {@link #NOT_INHERITED}
  */
 record Transfer(

@@ -34,11 +34,16 @@ final class TransferSender {
   /** Bounds the notes in doubt at a cut, and the heap that is kept for refunds. */
   private static final int WINDOW_BYTES = 4 * BATCH_BYTES;
 
-  private record Candidate(Copy copy, int peerTokenCount, boolean peerHasKey) {}
+  /** A note that the peer accepted; {@code blocked} if its destination needs a token to hold it. */
+  private record Candidate(Copy copy, int peerTokenCount, boolean peerHasKey, boolean blocked) {}
 
   /** A sent transfer, with what a refund needs. */
   private record Handover(
-      Transfer transfer, Copy copy, SealedNote note, int debitedCount, boolean peerHasKey) {}
+      Transfer transfer, Candidate candidate, SealedNote note, int debitedCount) {
+    Copy getCopy() {
+      return candidate.copy();
+    }
+  }
 
   private record SentMessage(long number, List<@Nullable Handover> handovers, int noteBytes) {}
 
@@ -72,7 +77,7 @@ final class TransferSender {
       int peerTokenCount = Math.min(reply.tokenCount(), context.intake().getMaxTokenCount());
       candidates
           .getQueue(TrafficClass.of(copy, session))
-          .add(new Candidate(copy, peerTokenCount, reply.kind() == Reply.Kind.KEY_KNOWN));
+          .add(new Candidate(copy, peerTokenCount, reply.kind() == Reply.Kind.KEY_KNOWN, false));
     } else if (reply.receipt().length > 0
         && !ReceiptHash.compute(reply.receipt()).equals(copy.getHash())) {
       enqueueInFull(copy);
@@ -116,8 +121,10 @@ final class TransferSender {
         throw new MalformedDataException("transfer message " + number + " has a repeated reply");
       } else if (reply.kind() == Reply.Kind.REFUSED) {
         onRefused(handover);
+      } else if (reply.kind() == Reply.Kind.TOKEN_NEEDED) {
+        onTokenNeeded(handover);
       } else {
-        purgeIfFinished(handover.copy(), reply);
+        purgeIfFinished(handover.getCopy(), reply);
       }
     }
   }
@@ -127,16 +134,26 @@ final class TransferSender {
       int peerIndex = session.getPeer().index();
       context
           .intake()
-          .refundTokens(handover.copy(), handover.note(), handover.debitedCount(), peerIndex);
+          .refundTokens(handover.getCopy(), handover.note(), handover.debitedCount(), peerIndex);
     }
-    if (handover.peerHasKey() || handover.transfer().note() == null) {
-      enqueueInFull(handover.copy());
+    if (handover.candidate().peerHasKey() || handover.transfer().note() == null) {
+      enqueueInFull(handover.getCopy());
+    }
+  }
+
+  /** Sends the note once more, after its predecessors, and with a token if one is spare. */
+  private void onTokenNeeded(Handover handover) {
+    if (!handover.candidate().blocked()
+        && TrafficClass.of(handover.getCopy(), session).isDirect()) {
+      candidates
+          .getQueue(TrafficClass.DIRECT_ROUTINE)
+          .add(new Candidate(handover.getCopy(), 0, false, true));
     }
   }
 
   /** Sends {@code copy} with its key and body, as the peer's answer was about another note. */
   private void enqueueInFull(Copy copy) {
-    candidates.getQueue(TrafficClass.of(copy, session)).add(new Candidate(copy, 0, false));
+    candidates.getQueue(TrafficClass.of(copy, session)).add(new Candidate(copy, 0, false, false));
   }
 
   private void sendMessage(Deque<Candidate> queue, boolean direct) {
@@ -147,7 +164,7 @@ final class TransferSender {
       Handover handover = debitTokens(queue.remove(), direct);
       if (handover != null) {
         handovers.add(handover);
-        noteBytes += handover.copy().getSizeBytes();
+        noteBytes += handover.getCopy().getSizeBytes();
         capacity += handover.transfer().getMaxEncodedBytes();
       }
     }
@@ -161,7 +178,7 @@ final class TransferSender {
     NoteDeltaCodec codec = new NoteDeltaCodec(context.keys());
     int payloadBytes = 0;
     for (Handover handover : handovers) {
-      handover.transfer().write(message, context, codec, handover.peerHasKey());
+      handover.transfer().write(message, context, codec, handover.candidate().peerHasKey());
       payloadBytes += handover.transfer().getPayloadBytes();
     }
     session.send(Channel.MESSAGE, message, payloadBytes, 0);
@@ -172,7 +189,9 @@ final class TransferSender {
     if (copy.getTokenCount() == 0 || copy.getExpiryMicros() <= context.getNowMicros()) {
       return null;
     }
-    int tokenCount = direct ? 0 : route.chooseTokenCount(copy, candidate.peerTokenCount());
+    int directCount = candidate.blocked() ? 1 : 0;
+    int tokenCount =
+        direct ? directCount : route.chooseTokenCount(copy, candidate.peerTokenCount());
     tokenCount = Math.min(tokenCount, getSpareTokenCount(copy));
     if (tokenCount <= 0 && !direct) {
       return null;
@@ -184,7 +203,7 @@ final class TransferSender {
           copy, copy.getTokenCount() - debitedCount, Cause.GIVEN, session.getPeer().index());
     }
     Transfer transfer = Transfer.of(copy, note, tokenCount, candidate.peerTokenCount() == 0);
-    return new Handover(transfer, copy, note, debitedCount, candidate.peerHasKey());
+    return new Handover(transfer, candidate, note, debitedCount);
   }
 
   private void purgeIfFinished(Copy copy, Reply reply) {
@@ -202,9 +221,8 @@ final class TransferSender {
       }
     } else if (reply.kind() == Reply.Kind.NOT_NEEDED
         && copy.getDestination() == peerIndex
-        && copy.getTokenCount() > 0
-        && !buffer.isOwn(copy)) {
-      buffer.discardCopy(copy);
+        && copy.getTokenCount() > 0) {
+      buffer.discardSpareTokens(copy);
     }
   }
 }

@@ -29,7 +29,8 @@ import org.vikela.core.wire.ByteWriter;
 /**
  * Orders arriving notes. A stream's cursor advances in the commit that appends to the log, which
  * makes delivery at most once. A note ahead of the cursor is held back, past its own expiry if need
- * be, until its predecessors arrive or have certainly expired.
+ * be, until its predecessors arrive or have certainly expired. A held-back note is a copy and needs
+ * a token; a note that is appended in the commit that receives it needs none.
  */
 public final class Inbox {
   /** The limit on notes that wait for a predecessor. A note that need not wait is exempt. */
@@ -91,9 +92,10 @@ public final class Inbox {
    * Appends or holds back a note for this incarnation. A repeated note has its receipt issued
    * again; a forged one, or one whose gap was released, is ignored.
    *
-   * @return false if there is no room to hold the note back, so it is still needed
+   * @param tokenGiver the peer that debited a token for this transfer, or {@link CopyHeld#NO_PEER}
+   * @return false if the note must be held back and there is no token or no room for that
    */
-  public boolean accept(SealedNote sealed, Member sender, long createdMicros) {
+  public boolean accept(SealedNote sealed, Member sender, long createdMicros, int tokenGiver) {
     NoteHeader header = sealed.header();
     long nextSequence = readCursor(header);
     if (header.sequence() < nextSequence) {
@@ -115,11 +117,11 @@ public final class Inbox {
         nextSequence = appendFirst(waiting, nextSequence);
       }
       nextSequence = append(note, nextSequence);
-    } else if (heldBackIds.size() < MAX_HELD_BACK) {
+    } else if (tokenGiver != CopyHeld.NO_PEER && heldBackIds.size() < MAX_HELD_BACK) {
       log.saveContent(header, plaintext);
       index(note);
       transaction.put(MessageTables.HELD_BACK, encodeKey(note), note.encode());
-      transaction.audit(new CopyHeld(note.messageId(), 1, Cause.RECEIVED, CopyHeld.NO_PEER));
+      transaction.audit(new CopyHeld(note.messageId(), 1, Cause.RECEIVED, tokenGiver));
     } else {
       return false;
     }

@@ -86,8 +86,7 @@ public final class Outbox {
     SealedNote note = cipher.seal(stream.createHeader(extended, nowMicros), destination, content);
     OutboxEntry entry = log.toEntry(log.append(request, note, content));
     Copy copy = new Copy(note, nowMicros);
-    // The last token is set aside for the destination.
-    int tokenCount = request.priority().getCopyLimit(kernel.getSettings()) - 1;
+    int tokenCount = request.priority().getCopyLimit(kernel.getSettings());
     buffer.addCopy(copy, note, tokenCount, Cause.CREATED, CopyHeld.NO_PEER);
     stream.advance(kernel.getTransaction(), copy.getExpiryMicros());
     pendingByExpiry.add(copy);

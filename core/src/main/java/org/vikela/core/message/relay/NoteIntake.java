@@ -5,6 +5,7 @@ import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Kernel;
+import org.vikela.core.message.api.NoteEvent.CopyHeld;
 import org.vikela.core.message.api.NoteEvent.CopyHeld.Cause;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
@@ -37,7 +38,7 @@ public final class NoteIntake {
     buffer = relay.buffer();
     selfIndex = membership.getSelf().index();
     DeviceSettings settings = kernel.getSettings();
-    maxTokenCount = Math.max(settings.urgentCopyLimit(), settings.routineCopyLimit()) - 1;
+    maxTokenCount = Math.max(settings.urgentCopyLimit(), settings.routineCopyLimit());
   }
 
   /** Returns the most tokens of one note that an honest device can hold. */
@@ -91,7 +92,7 @@ public final class NoteIntake {
     if (isExpired(copy)) {
       return Reply.REFUSED;
     } else if (stream.destination() == selfIndex) {
-      return deliver(note, createdMicros, sourceIndex);
+      return deliver(note, createdMicros, tokenCount, sourceIndex);
     } else if (buffer.findCopy(note.getMessageId()) != null) {
       return receiveTokens(note.getMessageId(), tokenCount, sourceIndex);
     } else if (stream.sender() == selfIndex || tokenCount == 0 || !hasRelaySpace()) {
@@ -127,14 +128,17 @@ public final class NoteIntake {
     }
   }
 
-  private Reply deliver(SealedNote note, long createdMicros, int sourceIndex) {
+  private Reply deliver(SealedNote note, long createdMicros, int tokenCount, int sourceIndex) {
     StreamId stream = note.header().stream();
     Member sender = membership.findHandset(stream.sender(), stream.senderIncarnation());
     if (sender == null
         || stream.destinationIncarnation() != kernel.getIncarnation()
-        || !hasInboxSpace()
-        || !relay.inbox().accept(note, sender, createdMicros)) {
+        || !hasInboxSpace()) {
       return Reply.REFUSED;
+    }
+    int tokenGiver = tokenCount > 0 ? sourceIndex : CopyHeld.NO_PEER;
+    if (!relay.inbox().accept(note, sender, createdMicros, tokenGiver)) {
+      return tokenCount > 0 ? Reply.REFUSED : Reply.TOKEN_NEEDED;
     }
     Rumor receipt = relay.receipts().findReceipt(note.hash());
     if (receipt == null) {

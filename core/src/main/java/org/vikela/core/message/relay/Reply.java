@@ -17,6 +17,7 @@ public record Reply(Kind kind, int tokenCount, byte[] receipt) {
 
   public static final Reply REFUSED = new Reply(Kind.REFUSED, 0, NO_RECEIPT);
   public static final Reply NOT_NEEDED = new Reply(Kind.NOT_NEEDED, 0, NO_RECEIPT);
+  public static final Reply TOKEN_NEEDED = new Reply(Kind.TOKEN_NEEDED, 0, NO_RECEIPT);
   public static final Reply KEY_KNOWN = new Reply(Kind.KEY_KNOWN, 0, NO_RECEIPT);
   public static final Reply ACCEPTED = ofTokenCount(0);
 
@@ -26,6 +27,8 @@ public record Reply(Kind kind, int tokenCount, byte[] receipt) {
     REFUSED,
     /** The destination holds the note back, released its gap, or found this copy altered. */
     NOT_NEEDED,
+    /** The destination stored nothing, as the note must wait and came without a token. */
+    TOKEN_NEEDED,
     RECEIPT,
     /** A receipt that the note's sender is known to have. */
     RETURNED_RECEIPT,
@@ -49,6 +52,7 @@ public record Reply(Kind kind, int tokenCount, byte[] receipt) {
     return switch (kind) {
       case REFUSED -> REFUSED;
       case NOT_NEEDED -> NOT_NEEDED;
+      case TOKEN_NEEDED -> TOKEN_NEEDED;
       case RECEIPT, RETURNED_RECEIPT ->
           new Reply(kind, 0, reader.readRaw(ReceiptHash.RECEIPT_BYTES));
       case KEY_KNOWN -> KEY_KNOWN;

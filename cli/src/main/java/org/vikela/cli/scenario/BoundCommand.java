@@ -1,6 +1,5 @@
 package org.vikela.cli.scenario;
 
-import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
 import org.vikela.core.platform.RadioProfile;
@@ -8,10 +7,9 @@ import org.vikela.replay.settings.RunSettings;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.bound.RequestBound;
 import org.vikela.scenario.bound.TransferLimits;
-import org.vikela.scenario.io.ScenarioReader;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** The {@code scenario bound} command. */
@@ -21,14 +19,13 @@ import picocli.CommandLine.Spec;
     footerHeading = "%nExample:%n",
     footer = "  vikela scenario bound runs/district")
 final class BoundCommand implements Runnable {
-  @Parameters(paramLabel = "SCENARIO", description = "The scenario directory.")
-  private Path directory;
+  @Mixin private ScenarioParameter parameter;
 
   @Spec private CommandSpec spec;
 
   @Override
   public void run() {
-    Scenario scenario = ScenarioReader.open(directory).load();
+    Scenario scenario = parameter.loadScenario();
     RadioProfile radio = RunSettings.resolve(scenario.header(), Map.of(), 0).radio();
     long bytesPerSecond = radio.link().bytesPerSecond();
     double bytesPerCharge = radio.budget().joules() / radio.power().receiveWatts() * bytesPerSecond;

@@ -1,18 +1,16 @@
 package org.vikela.cli.scenario;
 
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
 import org.vikela.scenario.Micros;
 import org.vikela.scenario.Note;
 import org.vikela.scenario.Scenario;
-import org.vikela.scenario.io.ScenarioReader;
 import org.vikela.scenario.oracle.Oracle;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** The {@code scenario validate} command. */
@@ -24,14 +22,13 @@ import picocli.CommandLine.Spec;
 final class ValidateCommand implements Runnable {
   private static final List<Integer> DEADLINE_HOURS = List.of(24, 72);
 
-  @Parameters(paramLabel = "SCENARIO", description = "The scenario directory.")
-  private Path directory;
+  @Mixin private ScenarioParameter parameter;
 
   @Spec private CommandSpec spec;
 
   @Override
   public void run() {
-    Scenario scenario = ScenarioReader.open(directory).load();
+    Scenario scenario = parameter.loadScenario();
     PrintWriter output = spec.commandLine().getOut();
     output.printf(
         "%d devices, %d contacts, %d gatherings, %d notes, %d titles, %d requests, %d faults%n",

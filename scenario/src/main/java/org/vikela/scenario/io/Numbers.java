@@ -31,6 +31,9 @@ public final class Numbers {
   /** As above, but {@code knownDecimalMark} takes precedence. It is called only if needed. */
   static double parseNumber(
       String text, char delimiter, Supplier<Optional<Character>> knownDecimalMark) {
+    if (isUnsignedInteger(text)) {
+      return Double.parseDouble(text);
+    }
     String number = text.replace(MINUS_SIGN, '-');
     if (AMBIGUOUS.matcher(number).matches()) {
       return parseAmbiguous(number, delimiter, knownDecimalMark.get());
@@ -52,6 +55,16 @@ public final class Numbers {
         (text.indexOf('.') < 0 && PLAIN.matcher(text.replace(',', '.')).matches())
             || POINT_GROUPED.matcher(text).matches();
     return fitsPoint == fitsComma ? Optional.empty() : Optional.of(fitsPoint ? '.' : ',');
+  }
+
+  /** Most cells are unsigned integers, for which this test is far cheaper than a pattern. */
+  private static boolean isUnsignedInteger(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (text.charAt(index) < '0' || text.charAt(index) > '9') {
+        return false;
+      }
+    }
+    return !text.isEmpty();
   }
 
   private static double parseAmbiguous(

@@ -1,6 +1,7 @@
 package org.vikela.replay.handset;
 
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,20 +11,21 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.MemoryCounter;
-import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.platform.Table;
 import org.vikela.core.platform.WriteBatch;
 import org.vikela.history.HistoryRecord;
 
 /** A disk on the heap whose history goes straight to a sink. */
 public final class MemoryStorage implements HandsetStorage {
-  private record Snapshot(MemoryStore rows, long stateBytes) {}
+  private static final long FREE_BYTES = 1L << 40;
+
+  private record Snapshot(Int2ObjectMap<MemoryTable> tables, long stateBytes) {}
 
   private final Consumer<HistoryRecord> history;
   private final ValueInterner interner;
   private final CommitCounter counter = new MemoryCounter();
   private final Map<Integer, Snapshot> snapshots = new HashMap<>();
-  private MemoryStore rows = new MemoryStore();
+  private Int2ObjectMap<MemoryTable> tables = new Int2ObjectOpenHashMap<>();
   private Cursor cursor = Cursor.INITIAL;
   private long stateBytes;
 
@@ -34,26 +36,22 @@ public final class MemoryStorage implements HandsetStorage {
 
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
-    return rows.get(table, key);
+    return getTable(table).getRow(key);
   }
 
   @Override
   public void scan(Table table, BiConsumer<byte[], byte[]> visitor) {
-    rows.scan(table, visitor);
+    getTable(table).scanRows(visitor);
   }
 
   @Override
   public void commit(List<WriteBatch.Write> writes, List<HistoryRecord> records, Cursor next) {
-    List<WriteBatch.Write> sharedWrites = new ArrayList<>(writes.size());
     for (WriteBatch.Write write : writes) {
-      sharedWrites.add(internWrite(write));
+      byte[] previous = getTable(write.table()).replaceRow(write.key(), internValue(write));
       if (StateTables.isState(write.table().id())) {
-        stateBytes +=
-            measureRow(write.key(), write.value())
-                - measureRow(write.key(), rows.get(write.table(), write.key()));
+        stateBytes += measureRow(write.key(), write.value()) - measureRow(write.key(), previous);
       }
     }
-    rows.commit(new WriteBatch(sharedWrites, List.of()));
     records.forEach(history);
     cursor = next;
   }
@@ -70,7 +68,7 @@ public final class MemoryStorage implements HandsetStorage {
 
   @Override
   public long getFreeBytes() {
-    return rows.getFreeBytes();
+    return FREE_BYTES;
   }
 
   @Override
@@ -80,27 +78,35 @@ public final class MemoryStorage implements HandsetStorage {
 
   @Override
   public void takeSnapshot(int snapshotId) {
-    snapshots.put(snapshotId, new Snapshot(rows.takeSnapshot(), stateBytes));
+    Int2ObjectMap<MemoryTable> copies = new Int2ObjectOpenHashMap<>();
+    tables
+        .int2ObjectEntrySet()
+        .forEach(entry -> copies.put(entry.getIntKey(), entry.getValue().takeSnapshot()));
+    snapshots.put(snapshotId, new Snapshot(copies, stateBytes));
   }
 
   @Override
   public void restoreSnapshot(int snapshotId) {
     Snapshot snapshot = Objects.requireNonNull(snapshots.remove(snapshotId), "unknown snapshotId");
-    rows = snapshot.rows();
+    tables = snapshot.tables();
     stateBytes = snapshot.stateBytes();
   }
 
   @Override
   public void wipe() {
-    rows = new MemoryStore();
+    tables.clear();
     stateBytes = 0;
   }
 
-  private WriteBatch.Write internWrite(WriteBatch.Write write) {
+  private MemoryTable getTable(Table table) {
+    return tables.computeIfAbsent(table.id(), tableId -> new MemoryTable());
+  }
+
+  private byte @Nullable [] internValue(WriteBatch.Write write) {
     byte[] value = write.value();
     return value != null && StateTables.isReplicated(write.table().id())
-        ? new WriteBatch.Write(write.table(), write.key(), interner.internValue(value))
-        : write;
+        ? interner.internValue(value)
+        : value;
   }
 
   private static int measureRow(byte[] key, byte @Nullable [] value) {

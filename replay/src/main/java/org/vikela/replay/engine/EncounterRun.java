@@ -24,13 +24,14 @@ import org.vikela.scenario.Micros;
  */
 public final class EncounterRun {
   private static final long CHECKPOINT_INTERVAL_MICROS = Micros.PER_HOUR;
-  private static final int REQUEST_WORK_MICROS = 4;
+  private static final int REQUEST_WORK_MICROS = 3;
+  private static final int REPLY_WORK_MICROS = 1;
 
   private final RunContext run;
   private final StayListener listener;
   private final EventQueue queue = new EventQueue();
   private final Medium medium;
-  private final StepQueue steps;
+  private final StepQueue steps = new StepQueue();
   private final Deque<TraceEntry> trace;
   private final long lookaheadMicros;
   private final Map<Stay, Optional<Handover>> arrivals = new HashMap<>();
@@ -43,7 +44,7 @@ public final class EncounterRun {
     this.run = run;
     this.listener = listener;
     medium = new Medium(new RadioContext(run.settings(), queue, run.history(), run.loop()));
-    steps = new StepQueue(run.settings());
+
     lookaheadMicros = Math.max(0, run.settings().radio().channel().latencyMicros() - 1);
     nextCheckpointMicros = encounter.stays().get(0).startMicros() + CHECKPOINT_INTERVAL_MICROS;
     trace =
@@ -68,9 +69,21 @@ public final class EncounterRun {
 
   /** Answers the last {@link Demand.Steps}; no other method may be called before this. */
   public void acceptReplies(List<HandsetReply> replies) {
-    for (int index = 0; index < pendingSteps.size(); index++) {
-      StepQueue.Step step = pendingSteps.get(index);
-      step.participant().endStep(step.timeMicros(), replies.get(index));
+    List<StepQueue.Step> batch = pendingSteps;
+    boolean[] hasActions = new boolean[batch.size()];
+    run.loop()
+        .runIterations(
+            batch.size(),
+            batch.size() * REPLY_WORK_MICROS,
+            index -> batch.get(index).device(),
+            index -> {
+              StepQueue.Step step = batch.get(index);
+              hasActions[index] = step.participant().endStep(step.timeMicros(), replies.get(index));
+            });
+    for (int index = 0; index < batch.size(); index++) {
+      if (hasActions[index]) {
+        batch.get(index).participant().scheduleStepActions(batch.get(index).timeMicros());
+      }
     }
   }
 
@@ -84,7 +97,7 @@ public final class EncounterRun {
       long eventMicros = queue.getNextEventMicros();
       long frameMicros = medium.getFrameEndMicros();
       long radioMicros = Math.min(entry.timeMicros(), Math.min(eventMicros, frameMicros));
-      long stepMicros = steps.getNextStepMicros();
+      long stepMicros = steps.findStepBefore(radioMicros);
       if (stepMicros < radioMicros) {
         long horizonMicros = Math.min(stepMicros + lookaheadMicros, run.header().durationMicros());
         return horizonMicros > limitMicros
@@ -124,6 +137,7 @@ public final class EncounterRun {
             .mapItems(
                 pendingSteps,
                 pendingSteps.size() * REQUEST_WORK_MICROS,
+                StepQueue.Step::device,
                 step -> step.participant().beginStep(step.timeMicros()));
     return new Demand.Steps(requests);
   }

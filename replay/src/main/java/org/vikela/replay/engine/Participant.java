@@ -28,7 +28,8 @@ final class Participant {
   private final Stay stay;
   private final EventQueue queue;
   private final Medium medium;
-  private final StepQueue steps;
+  private final StepQueue.Slot slot;
+  private final long commitMicros;
   private final Sensors sensors;
   private final Radio radio;
   private final Deque<WorkloadItem> workload;
@@ -40,6 +41,8 @@ final class Participant {
   private List<RadioCommand> commands;
   private Condition condition;
   private boolean booted;
+  private boolean bootedChanged;
+  private boolean ended;
   private long nextTimerMicros;
   private long busyUntilMicros;
   private long peakStateBytes;
@@ -54,7 +57,8 @@ final class Participant {
     this.stay = stay;
     this.queue = queue;
     this.medium = medium;
-    this.steps = steps;
+    slot = steps.allocateSlot(this, stay.device());
+    commitMicros = run.settings().commitMicros();
     ProcessState process = handover.state().process();
     workload = new ArrayDeque<>(handover.workload());
     events = new ArrayList<>(process.backlog().events());
@@ -77,10 +81,7 @@ final class Participant {
       scheduleWithinStay(warmupMicros, this::recordTotals);
     }
     scheduleCommands();
-  }
-
-  Stay getStay() {
-    return stay;
+    updateDueTime();
   }
 
   /** Returns whether a step may run at {@code timeMicros} before the event queue gets there. */
@@ -120,7 +121,12 @@ final class Participant {
         arrived);
   }
 
-  void endStep(long timeMicros, HandsetReply reply) {
+  /**
+   * Applies the reply to a step. Touches no other participant.
+   *
+   * @return whether {@link #scheduleStepActions} must follow
+   */
+  boolean endStep(long timeMicros, HandsetReply reply) {
     boolean wasBooted = booted;
     if (reply instanceof HandsetReply.Stepped stepped) {
       DeviceOutput output = stepped.output();
@@ -128,13 +134,20 @@ final class Participant {
       operations.clear();
       commands = output.commands();
       nextTimerMicros = Math.max(timeMicros + 1, sensors.toTrueMicros(output.nextTimerMicros()));
-      busyUntilMicros = timeMicros + output.commitCount() * steps.getCommitMicros();
+      busyUntilMicros = timeMicros + output.commitCount() * commitMicros;
       peakStateBytes = Math.max(peakStateBytes, stepped.stateBytes());
     } else {
       booted = false;
       busyUntilMicros = Math.max(timeMicros + 1, ((HandsetReply.Unavailable) reply).retryMicros());
     }
-    if (booted != wasBooted) {
+    bootedChanged = booted != wasBooted;
+    updateDueTime();
+    return bootedChanged || !commands.isEmpty();
+  }
+
+  /** Adds the effects of the step at {@code timeMicros} on the radio to the event queue. */
+  void scheduleStepActions(long timeMicros) {
+    if (bootedChanged) {
       queue.scheduleAction(timeMicros, this::updatePower);
     }
     scheduleCommands();
@@ -142,6 +155,8 @@ final class Participant {
 
   void endStay() {
     medium.detachRadio(radio);
+    slot.release();
+    ended = true;
   }
 
   void recordTotals() {
@@ -177,13 +192,16 @@ final class Participant {
   }
 
   private void updateDueTime() {
+    if (ended) {
+      return;
+    }
     long inputMicros = booted && operations.isEmpty() ? nextTimerMicros : 0;
     if (!events.isEmpty()) {
       inputMicros = Math.min(inputMicros, events.get(0).timeMicros());
     }
     long dueMicros = Math.max(inputMicros, Math.max(busyUntilMicros, queue.getNowMicros()));
     boolean ready = isRunning() && commands.isEmpty() && dueMicros < stay.endMicros();
-    steps.setDueTime(this, ready ? dueMicros : NEVER);
+    slot.setDueTime(ready ? dueMicros : NEVER);
   }
 
   /** Passes the last step's commands to the radio when its commits are durable. */
@@ -191,7 +209,6 @@ final class Participant {
     if (!commands.isEmpty()) {
       scheduleWithinStay(busyUntilMicros, this::executeCommands);
     }
-    updateDueTime();
   }
 
   private void executeCommands() {

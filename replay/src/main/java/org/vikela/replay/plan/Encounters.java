@@ -37,6 +37,37 @@ public final class Encounters {
     return edgesByLabel.values().stream().map(group -> buildEncounter(scenario, group)).toList();
   }
 
+  /**
+   * Returns, for each of {@code encounters}, the cost of the longest chain of encounters that
+   * starts with it and follows shared devices. An encounter costs the square of its number of
+   * stays, so whatever the next large gathering waits for ranks highest. O(stays log stays).
+   */
+  public static long[] computeRanks(List<Encounter> encounters, int deviceCount) {
+    record IndexedStay(Stay stay, int encounterIndex) {}
+    List<IndexedStay> stays = new ArrayList<>();
+    for (int index = 0; index < encounters.size(); index++) {
+      for (Stay stay : encounters.get(index).stays()) {
+        stays.add(new IndexedStay(stay, index));
+      }
+    }
+    stays.sort(Comparator.comparingLong(indexed -> -indexed.stay().startMicros()));
+    long[] ranks = new long[encounters.size()];
+    long[] nextRankByDevice = new long[deviceCount];
+    for (IndexedStay indexed : stays) {
+      int index = indexed.encounterIndex();
+      // An encounter is ranked at its last arrival, so that every arrival inherits the rank.
+      if (ranks[index] == 0) {
+        List<Stay> members = encounters.get(index).stays();
+        for (Stay member : members) {
+          ranks[index] = Math.max(ranks[index], nextRankByDevice[member.device()]);
+        }
+        ranks[index] += (long) members.size() * members.size();
+      }
+      nextRankByDevice[indexed.stay().device()] = ranks[index];
+    }
+    return ranks;
+  }
+
   private static Encounter buildEncounter(Scenario scenario, List<Contact> edges) {
     int deviceCount = scenario.devices().size();
     List<Stay> stays = new ArrayList<>(2);

@@ -62,20 +62,17 @@ final class BeaconBatcher {
     List<Beacon> beacons = new ArrayList<>();
     context
         .loop()
-        .mapItems(presences, presences.size(), this::listSentBeacons)
+        .mapItems(presences, presences.size(), Range.Presence::address, this::listSentBeacons)
         .forEach(beacons::addAll);
     if (!beacons.isEmpty()) {
       beacons.sort(Comparator.comparingLong(Beacon::timeMicros));
-      List<List<TimedEvent>> reports =
-          context
-              .loop()
-              .mapItems(
-                  presences,
-                  presences.size() * RECEIVER_WORK_MICROS,
-                  presence -> receiveBeacons(presence, beacons));
-      for (int index = 0; index < reports.size(); index++) {
-        presences.get(index).radio().deliverEvents(reports.get(index));
-      }
+      context
+          .loop()
+          .runIterations(
+              presences.size(),
+              presences.size() * RECEIVER_WORK_MICROS,
+              index -> presences.get(index).address(),
+              index -> receiveBeacons(presences.get(index), beacons));
     }
     beaconDuty = (double) beacons.size() * beaconMicros / (nowMicros - previousMicros);
     airtime.invalidateShares();
@@ -89,7 +86,7 @@ final class BeaconBatcher {
         radio.address, startMicros, context.getNowMicros() - beaconMicros);
   }
 
-  private List<TimedEvent> receiveBeacons(Range.Presence presence, List<Beacon> beacons) {
+  private void receiveBeacons(Range.Presence presence, List<Beacon> beacons) {
     List<TimedEvent> reports = new ArrayList<>();
     Radio radio = presence.radio();
     LongList bounds =
@@ -107,7 +104,7 @@ final class BeaconBatcher {
         }
       }
     }
-    return reports;
+    radio.deliverEvents(reports);
   }
 
   private static int countBefore(List<Beacon> beacons, long timeMicros) {

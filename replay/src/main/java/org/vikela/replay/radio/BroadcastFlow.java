@@ -9,7 +9,6 @@ import org.vikela.core.platform.RadioEvent;
 import org.vikela.replay.energy.EnergyLedger;
 import org.vikela.replay.energy.RadioMode;
 import org.vikela.replay.settings.RandomStream;
-import org.vikela.replay.state.TimedEvent;
 
 /** A radio's broadcast bursts. Each is resolved at its end, as one event for each receiver. */
 final class BroadcastFlow extends Flow {
@@ -53,29 +52,27 @@ final class BroadcastFlow extends Flow {
 
   /** Delivers the current burst's whole frames since {@code rangeStartMicros} to one radio. */
   void deliverSentFrames(Radio receiver, long rangeStartMicros) {
-    deliverBurst(receiver, receiveBurst(receiver, rangeStartMicros));
-  }
-
-  private static void deliverBurst(Radio receiver, List<TimedEvent> events) {
+    receiveBurst(receiver, rangeStartMicros);
     receiver.scheduleBatteryCheck();
-    receiver.deliverEvents(events);
   }
 
-  /** Charges {@code receiver}, and returns its event, if any. Changes no other radio. */
-  private List<TimedEvent> receiveBurst(Radio receiver, long rangeStartMicros) {
+  /** Charges {@code receiver}, and delivers its event, if any. Changes no other radio. */
+  private void receiveBurst(Radio receiver, long rangeStartMicros) {
     if (sentFrames.isEmpty() || receiver == sender) {
-      return List.of();
+      return;
     }
     long startMicros = Math.max(rangeStartMicros, sentFrames.get(0).startMicros());
     if (context.profile().channel().broadcastNeedsLink()) {
       LinkEnd link = sender.findLink(receiver.address);
       if (link == null || !link.isOpen()) {
-        return List.of();
+        return;
       }
       startMicros = Math.max(startMicros, link.getReadyMicros());
     }
     LongList bounds = receiver.timeline.listListeningIntervals(startMicros, context.getNowMicros());
-    return bounds.isEmpty() ? List.of() : receiveFrames(receiver, bounds);
+    if (!bounds.isEmpty()) {
+      receiveFrames(receiver, bounds);
+    }
   }
 
   @Override
@@ -102,22 +99,28 @@ final class BroadcastFlow extends Flow {
 
   private void endBurst() {
     List<Radio> receivers = sender.range.listRadios();
-    List<List<TimedEvent>> events =
+    List<Boolean> checksNeeded =
         context
             .loop()
             .mapItems(
                 receivers,
                 receivers.size() * RECEIVER_WORK_MICROS,
-                receiver -> receiveBurst(receiver, sender.range.findRangeStart(receiver)));
-    for (int index = 0; index < events.size(); index++) {
-      deliverBurst(receivers.get(index), events.get(index));
+                receiver -> receiver.address,
+                receiver -> {
+                  receiveBurst(receiver, sender.range.findRangeStart(receiver));
+                  return receiver.needsEarlierBatteryCheck();
+                });
+    for (int index = 0; index < receivers.size(); index++) {
+      if (checksNeeded.get(index)) {
+        receivers.get(index).scheduleBatteryCheck();
+      }
     }
     sentFrames.clear();
     sender.updateMode();
   }
 
   /** Charges for each frame within {@code bounds}, lost or not, and reports those not lost. */
-  private List<TimedEvent> receiveFrames(Radio receiver, LongList bounds) {
+  private void receiveFrames(Radio receiver, LongList bounds) {
     SplittableRandom random =
         new SplittableRandom(
             RandomStream.BROADCAST_LOSS.drawLong(
@@ -141,13 +144,10 @@ final class BroadcastFlow extends Flow {
     ledger.chargeTransfer(
         ledger.computeExtraJoules(
             context.profile().power().receiveWatts(), airMicros, receiver.getMode()));
-    if (received.isEmpty() || ledger.isEmpty()) {
-      return List.of();
+    if (!received.isEmpty() && !ledger.isEmpty()) {
+      receiver.beaconReceiver.addKnownAddress(sender.address);
+      receiver.deliverEvent(
+          context.getArrivalMicros(), new RadioEvent.BroadcastReceived(sender.address, received));
     }
-    receiver.beaconReceiver.addKnownAddress(sender.address);
-    return List.of(
-        new TimedEvent(
-            context.getArrivalMicros(),
-            new RadioEvent.BroadcastReceived(sender.address, received)));
   }
 }

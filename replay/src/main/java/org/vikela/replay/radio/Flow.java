@@ -51,7 +51,11 @@ abstract class Flow {
   }
 
   final double computeAirMicros(Batch batch) {
-    return batch.frames().stream().mapToDouble(this::computeAirMicros).sum();
+    double airMicros = 0;
+    for (Frame frame : batch.frames()) {
+      airMicros += computeAirMicros(frame);
+    }
+    return airMicros;
   }
 
   final void enqueueBatch(Batch batch) {

@@ -123,7 +123,7 @@ public final class Radio {
     deliverEvents(List.of(new TimedEvent(timeMicros, event)));
   }
 
-  /** Delivers events that have one arrival time. */
+  /** Delivers events that have one arrival time. Touches no other radio. */
   void deliverEvents(List<TimedEvent> events) {
     if (!events.isEmpty()) {
       eventSink.accept(events);
@@ -227,6 +227,18 @@ public final class Radio {
    * full battery therefore costs one event in several hours.
    */
   void scheduleBatteryCheck() {
+    if (needsEarlierBatteryCheck()) {
+      long checkMicros = computeBatteryCheckMicros();
+      batteryCheckMicros = checkMicros;
+      context.queue().scheduleAction(checkMicros, () -> checkBattery(checkMicros));
+    }
+  }
+
+  boolean needsEarlierBatteryCheck() {
+    return computeBatteryCheckMicros() < batteryCheckMicros;
+  }
+
+  private long computeBatteryCheckMicros() {
     long dueMicros = ledger.getNextChargeMicros();
     if (getMode() != RadioMode.OFF || !ledger.isEmpty()) {
       double safeMicros = ledger.getRemainingJoules() / maxWatts * Micros.PER_SECOND;
@@ -235,11 +247,7 @@ public final class Radio {
         dueMicros = ledger.getTimeMicros() + (ledger.isEmpty() ? 0 : stepMicros);
       }
     }
-    if (dueMicros < batteryCheckMicros) {
-      long checkMicros = dueMicros;
-      batteryCheckMicros = checkMicros;
-      context.queue().scheduleAction(checkMicros, () -> checkBattery(checkMicros));
-    }
+    return dueMicros;
   }
 
   private void checkBattery(long checkMicros) {

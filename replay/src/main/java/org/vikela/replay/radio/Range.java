@@ -24,7 +24,11 @@ final class Range {
   }
 
   /** A radio's attendance at a gathering. */
-  record Presence(Venue venue, Radio radio, long startMicros, long endMicros) {}
+  record Presence(Venue venue, Radio radio, long startMicros, long endMicros) {
+    int address() {
+      return radio.address;
+    }
+  }
 
   final Map<Radio, ActiveContact> contacts = new LinkedHashMap<>();
   final List<Presence> presences = new ArrayList<>();

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,21 +36,24 @@ final class EncounterTask {
 
   private final Host host;
   private final Encounter encounter;
+  private final Executor executor;
   private final Queue<Consumer<EncounterRun>> mailbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean active = new AtomicBoolean();
   private @Nullable EncounterRun run;
   private @Nullable Demand lastDemand;
 
-  EncounterTask(Host host, Encounter encounter) {
+  /** Creates a task that runs with the given {@link RankedTask#rank}. */
+  EncounterTask(Host host, Encounter encounter, long rank) {
     this.host = host;
     this.encounter = encounter;
+    executor = action -> host.ports().executor().execute(new RankedTask(rank, action));
   }
 
   /** Applies {@code message} to the run between two batches of steps, unless the run has ended. */
   void postMessage(Consumer<EncounterRun> message) {
     mailbox.add(message);
     if (active.compareAndSet(false, true)) {
-      host.ports().executor().execute(() -> resumeRun(null));
+      executor.execute(() -> resumeRun(null));
     }
   }
 
@@ -86,7 +90,7 @@ final class EncounterTask {
         current.acceptReplies(replies.join());
         return true;
       }
-      replies.whenCompleteAsync((result, failure) -> resumeRun(replies), host.ports().executor());
+      replies.whenCompleteAsync((result, failure) -> resumeRun(replies), executor);
       return false;
     }
     if (demand instanceof Demand.Finished) {

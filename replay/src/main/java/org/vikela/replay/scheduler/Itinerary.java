@@ -19,8 +19,9 @@ final class Itinerary {
    * A stay, and where it runs.
    *
    * @param task null if the home replayer of {@code arbiterDevice} is another one
+   * @param rank the {@link RankedTask#rank} of the encounter
    */
-  record Visit(Stay stay, int arbiterDevice, @Nullable EncounterTask task) {}
+  record Visit(Stay stay, int arbiterDevice, @Nullable EncounterTask task, long rank) {}
 
   /** A visit that begins, with a wake that may have been lost at the end of the previous one. */
   record Departure(Visit visit, Handover handover, long wakeMicros) {}
@@ -82,8 +83,9 @@ final class Itinerary {
     long nextMicros = visits.isEmpty() ? durationMicros : visits.element().stay().startMicros();
     if (nextMicros > state.timeMicros()) {
       Stay stay = new Stay(state.device(), state.timeMicros(), nextMicros);
-      current =
-          new Visit(stay, stay.device(), new EncounterTask(host, Encounter.createSolitary(stay)));
+      long rank = visits.isEmpty() ? 0 : visits.element().rank();
+      EncounterTask task = new EncounterTask(host, Encounter.createSolitary(stay), rank);
+      current = new Visit(stay, stay.device(), task, rank);
     } else {
       current = visits.remove();
     }

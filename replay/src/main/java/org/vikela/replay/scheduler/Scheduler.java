@@ -152,16 +152,19 @@ public final class Scheduler {
 
   private void planVisits() {
     List<Itinerary.Visit> visits = new ArrayList<>();
-    for (Encounter encounter : Encounters.listEncounters(scenario)) {
+    List<Encounter> encounters = Encounters.listEncounters(scenario);
+    long[] ranks = Encounters.computeRanks(encounters, scenario.devices().size());
+    for (int index = 0; index < encounters.size(); index++) {
+      Encounter encounter = encounters.get(index);
       int arbiterDevice = encounter.findArbiterDevice();
       EncounterTask task =
-          remote.isLocal(arbiterDevice) ? new EncounterTask(host, encounter) : null;
+          remote.isLocal(arbiterDevice) ? new EncounterTask(host, encounter, ranks[index]) : null;
       for (Stay stay : encounter.stays()) {
         if (task != null) {
           admissions.put(stay, new Admission(task, new AtomicBoolean()));
         }
         if (remote.isLocal(stay.device())) {
-          visits.add(new Itinerary.Visit(stay, arbiterDevice, task));
+          visits.add(new Itinerary.Visit(stay, arbiterDevice, task, ranks[index]));
         }
       }
     }

@@ -2,7 +2,6 @@ package org.vikela.replay.simulation;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.vikela.core.platform.RadioEvent;
 import org.vikela.replay.handset.Handset;
 import org.vikela.replay.handset.HandsetDriver;
 import org.vikela.replay.handset.HandsetReply;
@@ -13,22 +12,22 @@ import org.vikela.scenario.Micros;
  * Steps handsets in this process: on the calling thread, helped by others when a batch is large.
  */
 final class LocalDriver implements HandsetDriver {
-  private static final int FRAME_OR_TIMER_STEP_MICROS = 100;
-  private static final int OTHER_STEP_MICROS = 30;
+  private static final int STEP_WORK_MICROS = 100;
 
   private final List<Handset> handsets;
-  private final CooperativeLoop loop;
+  private final WorkerPool pool;
 
-  LocalDriver(List<Handset> handsets, CooperativeLoop loop) {
+  LocalDriver(List<Handset> handsets, WorkerPool pool) {
     this.handsets = handsets;
-    this.loop = loop;
+    this.pool = pool;
   }
 
   @Override
   public CompletableFuture<List<HandsetReply>> stepHandsets(List<HandsetRequest> requests) {
-    loop.helpSharedLoop();
+    pool.helpLatestLoop();
     return CompletableFuture.completedFuture(
-        loop.mapItems(requests, estimateWorkMicros(requests), this::runStep));
+        pool.mapItems(
+            requests, requests.size() * STEP_WORK_MICROS, HandsetRequest::device, this::runStep));
   }
 
   private HandsetReply runStep(HandsetRequest request) {
@@ -40,15 +39,5 @@ final class LocalDriver implements HandsetDriver {
               .formatted(request.device(), Micros.formatSeconds(request.timeMicros())),
           e);
     }
-  }
-
-  private static int estimateWorkMicros(List<HandsetRequest> requests) {
-    int workMicros = 0;
-    for (HandsetRequest request : requests) {
-      List<RadioEvent> events = request.events();
-      boolean expensive = events.isEmpty() || events.get(0) instanceof RadioEvent.FramesReceived;
-      workMicros += expensive ? FRAME_OR_TIMER_STEP_MICROS : OTHER_STEP_MICROS;
-    }
-    return workMicros;
   }
 }

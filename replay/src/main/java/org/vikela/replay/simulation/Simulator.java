@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -52,20 +51,15 @@ public final class Simulator {
         IntStream.range(0, scenario.devices().size())
             .mapToObj(device -> factory.createHandset(device, new MemoryStorage(history, interner)))
             .toList();
-    ForkJoinPool pool =
-        new ForkJoinPool(threadCount, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
-    try {
-      CooperativeLoop loop = new CooperativeLoop(pool, threadCount);
+    try (WorkerPool pool = new WorkerPool(threadCount)) {
       EnginePorts ports =
-          new EnginePorts(new LocalDriver(handsets, loop), pool, Pacer.UNLIMITED, history, loop);
+          new EnginePorts(new LocalDriver(handsets, pool), pool, Pacer.UNLIMITED, history, pool);
       Scheduler scheduler = new Scheduler(scenario, settings, ports, new SingleReplayer());
       CompletableFuture<Void> completion = scheduler.start(List.of(), 0);
       while (!awaitCompletion(completion)) {
         progress.accept(scheduler.getProgress());
       }
       progress.accept(1);
-    } finally {
-      pool.shutdown();
     }
   }
 

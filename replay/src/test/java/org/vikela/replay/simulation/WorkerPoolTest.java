@@ -1,0 +1,62 @@
+package org.vikela.replay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.vikela.replay.scheduler.RankedTask;
+
+class WorkerPoolTest {
+  private final WorkerPool pool = new WorkerPool(8);
+
+  @AfterEach
+  void stopPool() {
+    pool.close();
+  }
+
+  @Test
+  void queuedTasksRunByDescendingRank() throws InterruptedException {
+    BlockingQueue<Long> completedRanks = new LinkedBlockingQueue<>();
+    try (WorkerPool singleThread = new WorkerPool(1)) {
+      singleThread.execute(
+          () ->
+              LongStream.of(2, 9, 5)
+                  .forEach(
+                      rank ->
+                          singleThread.execute(
+                              new RankedTask(rank, () -> completedRanks.add(rank)))));
+
+      assertThat(List.of(completedRanks.take(), completedRanks.take(), completedRanks.take()))
+          .containsExactly(9L, 5L, 2L);
+    }
+  }
+
+  @Test
+  void concurrentLoopsRunEachIterationOnceBeforeReturning() {
+    IntStream.range(1, 300)
+        .parallel()
+        .forEach(
+            count -> {
+              int[] callCounts = new int[count];
+              pool.runIterations(
+                  count, 20 * count, index -> index * index, index -> callCounts[index]++);
+              assertThat(callCounts).containsOnly(1);
+            });
+  }
+
+  @Test
+  void failureOfAnyIterationReachesTheCaller() {
+    assertThatThrownBy(
+            () ->
+                pool.runIterations(
+                    100, 10_000, index -> index, index -> Objects.checkIndex(index, 99)))
+        .isInstanceOf(IndexOutOfBoundsException.class);
+  }
+}

@@ -1,6 +1,7 @@
 package org.vikela.core.identity;
 
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
 import java.security.MessageDigest;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -11,6 +12,12 @@ import javax.crypto.spec.SecretKeySpec;
 public final class Hashes {
   public static final int SHA256_BYTES = 32;
   private static final String HMAC = "HmacSHA256";
+
+  /** A provider look-up costs more than hashing a receipt, so each thread keeps its instances. */
+  private static final ThreadLocal<MessageDigest> SHA256 =
+      ThreadLocal.withInitial(Hashes::createSha256);
+
+  private static final ThreadLocal<Mac> MAC = ThreadLocal.withInitial(Hashes::createMac);
 
   private Hashes() {}
 
@@ -23,14 +30,22 @@ public final class Hashes {
   }
 
   public static byte[] computeSha256(byte[] data) {
-    return createSha256().digest(data);
+    return SHA256.get().digest(data);
   }
 
   public static byte[] computeHmac(byte[] key, byte[] data) {
+    Mac mac = MAC.get();
     try {
-      Mac mac = Mac.getInstance(HMAC);
       mac.init(new SecretKeySpec(key, HMAC));
-      return mac.doFinal(data);
+    } catch (InvalidKeyException e) {
+      throw new IllegalStateException(HMAC + " rejected a key of " + key.length + " bytes", e);
+    }
+    return mac.doFinal(data);
+  }
+
+  private static Mac createMac() {
+    try {
+      return Mac.getInstance(HMAC);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the platform has no " + HMAC, e);
     }

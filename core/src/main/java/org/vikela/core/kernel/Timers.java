@@ -1,15 +1,24 @@
 package org.vikela.core.kernel;
 
-import java.util.Comparator;
-import java.util.TreeSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 
 /** A device's timers. They are soft state; each expiry costs the host a step, so use few. */
 public final class Timers {
+  private static final int INITIAL_CAPACITY = 16;
+  private static final int NOT_PENDING = -1;
+
   private final DeviceClock clock;
-  private final TreeSet<Timer> pending =
-      new TreeSet<>(
-          Comparator.<Timer>comparingLong(timer -> timer.dueMicros)
-              .thenComparingLong(timer -> timer.id));
+
+  /** In no order. A device has few timers and moves them often, so a scan beats a tree. */
+  private final List<Timer> pending = new ArrayList<>();
+
+  /** The due time of each pending timer. */
+  private long[] dueTimesMicros = new long[INITIAL_CAPACITY];
+
+  private long nextDueMicros = Long.MAX_VALUE;
   private long nextId;
 
   Timers(DeviceClock clock) {
@@ -24,21 +33,60 @@ public final class Timers {
   /** Runs the timers that are due, including those that they schedule for now. */
   public void runDueTimers() {
     while (getNextDueMicros() <= clock.getMonotonicMicros()) {
-      Timer timer = pending.first();
+      Timer timer = findNextTimer();
       timer.cancel();
       timer.action.run();
     }
   }
 
   public long getNextDueMicros() {
-    return pending.isEmpty() ? Long.MAX_VALUE : pending.first().dueMicros;
+    return nextDueMicros;
+  }
+
+  /** Returns the earliest timer; of equal ones, the first that was created. */
+  private Timer findNextTimer() {
+    Timer next = null;
+    for (int index = 0; index < pending.size(); index++) {
+      if (dueTimesMicros[index] == nextDueMicros
+          && (next == null || pending.get(index).id < next.id)) {
+        next = pending.get(index);
+      }
+    }
+    return Objects.requireNonNull(next);
+  }
+
+  private void addTimer(Timer timer, long dueMicros) {
+    timer.index = pending.size();
+    pending.add(timer);
+    if (timer.index == dueTimesMicros.length) {
+      dueTimesMicros = Arrays.copyOf(dueTimesMicros, timer.index * 2);
+    }
+    dueTimesMicros[timer.index] = dueMicros;
+    nextDueMicros = Math.min(nextDueMicros, dueMicros);
+  }
+
+  private void removeTimer(Timer timer) {
+    boolean wasNext = dueTimesMicros[timer.index] == nextDueMicros;
+    int lastIndex = pending.size() - 1;
+    Timer last = pending.get(lastIndex);
+    last.index = timer.index;
+    pending.set(last.index, last);
+    dueTimesMicros[last.index] = dueTimesMicros[lastIndex];
+    pending.remove(lastIndex);
+    timer.index = NOT_PENDING;
+    if (wasNext) {
+      nextDueMicros = Long.MAX_VALUE;
+      for (int index = 0; index < lastIndex; index++) {
+        nextDueMicros = Math.min(nextDueMicros, dueTimesMicros[index]);
+      }
+    }
   }
 
   /** A reusable one-shot timer. Scheduling it replaces its previous due time. */
   public final class Timer {
     private final long id;
     private final Runnable action;
-    private long dueMicros = Long.MAX_VALUE;
+    private int index = NOT_PENDING;
 
     private Timer(long id, Runnable action) {
       this.id = id;
@@ -47,9 +95,8 @@ public final class Timers {
 
     public void scheduleAt(long monotonicMicros) {
       cancel();
-      dueMicros = monotonicMicros;
-      if (isScheduled()) {
-        pending.add(this);
+      if (monotonicMicros != Long.MAX_VALUE) {
+        addTimer(this, monotonicMicros);
       }
     }
 
@@ -64,13 +111,12 @@ public final class Timers {
     }
 
     public boolean isScheduled() {
-      return dueMicros != Long.MAX_VALUE;
+      return index != NOT_PENDING;
     }
 
     public void cancel() {
       if (isScheduled()) {
-        pending.remove(this);
-        dueMicros = Long.MAX_VALUE;
+        removeTimer(this);
       }
     }
   }

@@ -78,6 +78,12 @@ public final class ByteReader {
     return Arrays.copyOfRange(buffer, start, position);
   }
 
+  /** Fills {@code target} from {@code offset} to its end. */
+  public void readInto(byte[] target, int offset) {
+    int length = target.length - offset;
+    System.arraycopy(buffer, advance(length), target, offset, length);
+  }
+
   public byte[] readBytes() {
     return readRaw(readBounded(getRemainingBytes()));
   }

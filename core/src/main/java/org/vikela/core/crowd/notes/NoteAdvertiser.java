@@ -24,10 +24,8 @@ public final class NoteAdvertiser {
       SectionBuilder section, CopyBuffer buffer, IntUnaryOperator reachCosts) {
     Map<Integer, Double> scores = new TreeMap<>();
     buffer
-        .getStreams()
-        .forEach(
-            (stream, copies) ->
-                scores.merge(stream.destination(), (double) copies.size(), Double::sum));
+        .groupByDestination()
+        .forEach(copies -> scores.put(copies.get(0).getDestination(), (double) copies.size()));
 
     scores.replaceAll((destination, count) -> count * toReach(reachCosts.applyAsInt(destination)));
     scores.entrySet().stream()

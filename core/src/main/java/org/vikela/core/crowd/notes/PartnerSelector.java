@@ -123,13 +123,9 @@ public final class PartnerSelector {
   private Map<Integer, Double> computeUtilities() {
     PartnerUtilities utilities = new PartnerUtilities(meetings, context.kernel());
     Map<Integer, List<Copy>> copiesByDestination = new LinkedHashMap<>();
-    buffer
-        .getStreams()
-        .forEach(
-            (stream, copies) ->
-                copiesByDestination
-                    .computeIfAbsent(stream.destination(), key -> new ArrayList<>())
-                    .addAll(copies));
+    for (List<Copy> copies : buffer.groupByDestination()) {
+      copiesByDestination.put(copies.get(0).getDestination(), new ArrayList<>(copies));
+    }
     IntUnaryOperator ownCosts = routing.getReachCosts();
     copiesByDestination.forEach(
         (index, copies) -> {

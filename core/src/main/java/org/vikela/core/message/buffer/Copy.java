@@ -10,16 +10,19 @@ import org.vikela.core.routing.RoutedNote;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
-/** What a device keeps on the heap about one copy: 72 bytes. Times are on its age clock. */
+/** What a device keeps on the heap about one copy: 88 bytes. Times are on its age clock. */
 public final class Copy implements RoutedNote {
   private final long messageId;
   private final long hashSuffix;
-  private final long sequence;
+  private final int sequence;
   private final long createdMicros;
   private final int lifetimeSeconds;
   private final int sizeBytes;
   private final boolean sentUrgent;
-  private StreamId stream;
+  private final int sender;
+  private final int destination;
+  private final long senderIncarnation;
+  private final long destinationIncarnation;
   private long priorityStartMicros;
   private boolean urgent;
   private int tokenCount;
@@ -29,8 +32,11 @@ public final class Copy implements RoutedNote {
     NoteHeader header = note.header();
     messageId = note.getMessageId();
     hashSuffix = note.hash().suffix();
-    stream = header.stream();
-    sequence = header.sequence();
+    sender = header.stream().sender();
+    senderIncarnation = header.stream().senderIncarnation();
+    destination = header.stream().destination();
+    destinationIncarnation = header.stream().destinationIncarnation();
+    sequence = Math.toIntExact(header.sequence());
     lifetimeSeconds = header.getLifetimeSeconds();
     sizeBytes = note.bytes().length;
     sentUrgent = header.priority() == Priority.URGENT;
@@ -44,8 +50,12 @@ public final class Copy implements RoutedNote {
     ByteReader reader = new ByteReader(row);
     messageId = new ByteReader(key).readLong();
     hashSuffix = reader.readLong();
-    stream = StreamId.read(reader);
-    sequence = reader.readVarint();
+    StreamId stream = StreamId.read(reader);
+    sender = stream.sender();
+    senderIncarnation = stream.senderIncarnation();
+    destination = stream.destination();
+    destinationIncarnation = stream.destinationIncarnation();
+    sequence = reader.readBounded(Integer.MAX_VALUE);
     lifetimeSeconds = reader.readBounded(Integer.MAX_VALUE);
     sizeBytes = reader.readBounded(Integer.MAX_VALUE);
     createdMicros = reader.readLong();
@@ -56,7 +66,8 @@ public final class Copy implements RoutedNote {
   }
 
   byte[] encodeRow() {
-    ByteWriter row = stream.write(new ByteWriter().writeLong(hashSuffix)).writeVarint(sequence);
+    ByteWriter row =
+        getStream().write(new ByteWriter().writeLong(hashSuffix)).writeVarint(sequence);
     row.writeVarint(lifetimeSeconds).writeVarint(sizeBytes).writeLong(createdMicros);
     row.writeVarint(priorityStartMicros - createdMicros)
         .writeBoolean(sentUrgent)
@@ -73,7 +84,7 @@ public final class Copy implements RoutedNote {
   }
 
   public StreamId getStream() {
-    return stream;
+    return new StreamId(sender, senderIncarnation, destination, destinationIncarnation);
   }
 
   public long getSequence() {
@@ -99,12 +110,12 @@ public final class Copy implements RoutedNote {
 
   @Override
   public int getSender() {
-    return stream.sender();
+    return sender;
   }
 
   @Override
   public int getDestination() {
-    return stream.destination();
+    return destination;
   }
 
   @Override
@@ -125,11 +136,6 @@ public final class Copy implements RoutedNote {
 
   void setTokenCount(int tokenCount) {
     this.tokenCount = tokenCount;
-  }
-
-  /** Replaces the stream id with an equal instance that other copies share. */
-  void shareStream(StreamId shared) {
-    stream = shared;
   }
 
   void markUrgent(long startMicros) {

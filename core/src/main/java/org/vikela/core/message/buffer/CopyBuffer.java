@@ -2,11 +2,8 @@ package org.vikela.core.message.buffer;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -28,13 +25,10 @@ public final class CopyBuffer {
   /** The limit on relayed copies, and separately on own copies. */
   public static final int MAX_COPIES = 131_072;
 
-  private static final Comparator<Copy> SEND_ORDER =
-      Comparator.comparingLong(Copy::getSequence).thenComparingLong(Copy::getMessageId);
-
   private final Transaction transaction;
   private final int selfIndex;
   private final IdIndex<Copy> copiesById = new IdIndex<>(Copy::getMessageId);
-  private final NavigableMap<StreamId, List<Copy>> streams = new TreeMap<>();
+  private final SortedCopies sorted = new SortedCopies();
   private final Consumer<Boolean> urgencyListener;
   private int ownCount;
   private int urgentCount;
@@ -50,7 +44,7 @@ public final class CopyBuffer {
     this.selfIndex = selfIndex;
     this.urgencyListener = urgencyListener;
     List<Copy> stored = readCopies(transaction.getCommitted());
-    stored.sort(SEND_ORDER);
+    stored.sort(SortedCopies::compareCopies);
     stored.forEach(this::index);
     if (kernel.isFencedAtBoot()) {
       Collections.reverse(stored);
@@ -83,23 +77,29 @@ public final class CopyBuffer {
     return copiesById.findByPrefix(idPrefix);
   }
 
-  /** Returns a view of each stream's copies in send order, which callers do not modify. */
-  public NavigableMap<StreamId, List<Copy>> getStreams() {
-    return streams;
+  /**
+   * Returns each destination's copies, ordered by stream and sequence. Like the results of {@code
+   * getCopies}, they are views that are valid until a copy is added or deleted.
+   */
+  public List<List<Copy>> groupByDestination() {
+    return sorted.groupByDestination();
   }
 
+  /** Returns the copies of {@code stream} in send order. */
   public List<Copy> getCopies(StreamId stream) {
-    return streams.getOrDefault(stream, Collections.emptyList());
+    return sorted.getRange(stream);
+  }
+
+  public List<Copy> getCopies(int destination) {
+    return sorted.getRange(destination);
   }
 
   /** Returns a new list of the copies that satisfy {@code filter}; visits every copy. */
   public List<Copy> listCopies(Predicate<Copy> filter) {
     List<Copy> matches = new ArrayList<>();
-    for (List<Copy> copies : streams.values()) {
-      for (Copy copy : copies) {
-        if (filter.test(copy)) {
-          matches.add(copy);
-        }
+    for (Copy copy : sorted.getAll()) {
+      if (filter.test(copy)) {
+        matches.add(copy);
       }
     }
     return matches;
@@ -147,11 +147,7 @@ public final class CopyBuffer {
   }
 
   private void deleteCopy(Copy copy) {
-    List<Copy> copies = getCopies(copy.getStream());
-    copies.remove(Collections.binarySearch(copies, copy, SEND_ORDER));
-    if (copies.isEmpty()) {
-      streams.remove(copy.getStream());
-    }
+    sorted.remove(copy);
     copiesById.remove(copy.getMessageId());
     updateTotals(copy, -1);
     copy.setTokenCount(0);
@@ -184,11 +180,7 @@ public final class CopyBuffer {
   }
 
   private void index(Copy copy) {
-    List<Copy> copies = streams.computeIfAbsent(copy.getStream(), stream -> new ArrayList<>(2));
-    if (!copies.isEmpty()) {
-      copy.shareStream(copies.get(0).getStream());
-    }
-    copies.add(-Collections.binarySearch(copies, copy, SEND_ORDER) - 1, copy);
+    sorted.add(copy);
     copiesById.add(copy);
     updateTotals(copy, 1);
   }

@@ -13,8 +13,8 @@ import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
 /**
- * Encodes the notes of one message. A note omits an encapsulated key that the peer has, and a bit
- * mask selects the header bytes that differ from the previous note's.
+ * Encodes the notes of one direction of a session. A note omits an encapsulated key that the peer
+ * has, and a bit mask selects the header bytes that differ from the previous note's.
  */
 final class NoteDeltaCodec {
   private static final int TAIL_OFFSET = HEADER_OFFSET + Short.SIZE;
@@ -30,6 +30,9 @@ final class NoteDeltaCodec {
   private byte[] previous = new byte[TAIL_OFFSET];
   private byte @Nullable [] previousKey;
 
+  /** Whether {@link #previousKey} was sent as a reference, which the peer may not have resolved. */
+  private boolean previousKeyReferenced;
+
   NoteDeltaCodec(KeyCache keys) {
     this.keys = keys;
   }
@@ -38,8 +41,10 @@ final class NoteDeltaCodec {
     byte[] bytes = note.bytes();
     byte[] key = note.getKey();
     int keyLength = peerHasKey ? REFERENCE_BYTES : key.length;
-    if (Arrays.equals(key, previousKey)) {
+    if (Arrays.equals(key, previousKey) && (peerHasKey || !previousKeyReferenced)) {
       keyLength = 0;
+    } else {
+      previousKeyReferenced = peerHasKey;
     }
     writer.writeVarint(
         (long) (bytes.length - TAIL_OFFSET) * KEY_LENGTHS.size() + KEY_LENGTHS.indexOf(keyLength));
@@ -54,7 +59,6 @@ final class NoteDeltaCodec {
     }
     writer.writeFixed(mask, Short.BYTES).writeRaw(changed.toByteArray());
     writer.writeRaw(bytes, TAIL_OFFSET, bytes.length - TAIL_OFFSET);
-    keys.addKey(key);
     previousKey = key;
     previous = bytes;
   }
@@ -62,21 +66,25 @@ final class NoteDeltaCodec {
   /** Returns null if the note refers to a key that this device lacks. */
   @Nullable SealedNote readNote(ByteReader reader) {
     int code = reader.readBounded(reader.getRemainingBytes() * KEY_LENGTHS.size());
-    int tailBytes = code / KEY_LENGTHS.size();
-    ByteWriter note = new ByteWriter(TAIL_OFFSET + tailBytes).writeRaw(reader.readRaw(KEY_OFFSET));
-    byte[] key = resolveKey(reader.readRaw(KEY_LENGTHS.get(code % KEY_LENGTHS.size())));
-    note.writeRaw(key != null ? key : new byte[PublicKeys.KEY_BYTES]);
+    byte[] note = new byte[TAIL_OFFSET + code / KEY_LENGTHS.size()];
+    System.arraycopy(reader.readRaw(KEY_OFFSET), 0, note, 0, KEY_OFFSET);
+    int keyLength = KEY_LENGTHS.get(code % KEY_LENGTHS.size());
+    byte[] key = resolveKey(reader.readRaw(keyLength));
     long mask = reader.readFixed(Short.BYTES);
     for (int index = HEADER_OFFSET; index < TAIL_OFFSET; index++, mask >>>= 1) {
-      note.writeByte((mask & 1) == 0 ? previous[index] : reader.readByte());
+      note[index] = (mask & 1) == 0 ? previous[index] : (byte) reader.readByte();
     }
-    previous = note.writeRaw(reader.readRaw(tailBytes)).toByteArray();
+    reader.readInto(note, TAIL_OFFSET);
+    previous = note;
     previousKey = key;
     if (key == null) {
       return null;
     }
-    keys.addKey(key);
-    return SealedNote.decode(previous);
+    if (keyLength > 0) {
+      keys.addKey(key);
+    }
+    System.arraycopy(key, 0, note, KEY_OFFSET, key.length);
+    return SealedNote.decode(note);
   }
 
   private byte @Nullable [] resolveKey(byte[] sent) {

@@ -49,6 +49,7 @@ final class RumorExchange {
             OfferSender.MAX_PAGE_SIZE,
             nextSerial,
             peerIndex,
+            topic::isSpreading,
             rumor -> topic.shouldForward(rumor, session.getPeer(), route));
     if (!unansweredPage.isEmpty()) {
       ByteWriter offer = createMessage(MessageType.RUMOR_OFFER);
@@ -70,7 +71,7 @@ final class RumorExchange {
         missing.set(index);
       } else {
         known.markKnownBy(peerIndex);
-        known.addTokens(tokenCount);
+        log.addTokens(known, tokenCount);
       }
     }
     session.send(

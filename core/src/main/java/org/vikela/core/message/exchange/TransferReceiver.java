@@ -23,6 +23,7 @@ final class TransferReceiver {
   private final ExchangeContext context;
   private final NoteIntake intake;
   private final Session session;
+  private final NoteDeltaCodec codec;
   private final Set<Integer> announcedDevices = new HashSet<>();
   private long receivedCount;
 
@@ -30,6 +31,7 @@ final class TransferReceiver {
     this.context = context;
     this.session = session;
     intake = context.intake();
+    codec = new NoteDeltaCodec(context.keys());
   }
 
   void onOffer(ByteReader message) {
@@ -61,7 +63,7 @@ final class TransferReceiver {
   void onTransfer(ByteReader message) {
     boolean resultNeeded = message.readBoolean();
     ByteWriter result = MessageType.RESULT.createMessage().writeVarint(receivedCount++);
-    NoteDeltaCodec codec = new NoteDeltaCodec(context.keys());
+
     for (int index = 0; message.hasRemaining(); index++) {
       if (index == OfferSender.MAX_PAGE_SIZE) {
         throw new MalformedDataException("a message has more than " + index + " transfers");
@@ -91,8 +93,7 @@ final class TransferReceiver {
   /** Only carriers use cached keys, so a false key cannot keep a note from its destination. */
   private Reply answerPrefix(int prefix) {
     Reply reply = intake.answerRelayOfferByPrefix(prefix);
-    return reply.equals(Reply.ACCEPTED)
-            && context.keys().findKey(IdPrefix.getKeyTag(prefix)) != null
+    return reply.equals(Reply.ACCEPTED) && context.keys().hasKey(IdPrefix.getKeyTag(prefix))
         ? Reply.KEY_KNOWN
         : reply;
   }
@@ -112,8 +113,9 @@ final class TransferReceiver {
         context.routing().onNoteReceived(stream.sender());
       }
     }
-    Copy copy = context.relay().buffer().findCopy(transfer.messageId());
-    if (copy != null && transfer.inheritedMicros() != Transfer.NOT_INHERITED) {
+    boolean inherited = transfer.inheritedMicros() != Transfer.NOT_INHERITED;
+    Copy copy = inherited ? context.relay().buffer().findCopy(transfer.messageId()) : null;
+    if (copy != null) {
       context
           .relay()
           .inheritance()

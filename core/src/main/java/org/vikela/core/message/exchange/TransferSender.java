@@ -9,7 +9,6 @@ import org.vikela.core.message.api.NoteEvent.CopyHeld.Cause;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.gossip.Rumor;
-import org.vikela.core.message.note.ReceiptHash;
 import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.message.relay.Reply;
 import org.vikela.core.routing.PeerRoute;
@@ -51,6 +50,7 @@ final class TransferSender {
   private final CopyBuffer buffer;
   private final Session session;
   private final PeerRoute route;
+  private final NoteDeltaCodec codec;
   private final ClassQueues<Candidate> candidates = new ClassQueues<>();
   private final Deque<SentMessage> unconfirmed = new ArrayDeque<>();
   private int unconfirmedBytes;
@@ -61,6 +61,7 @@ final class TransferSender {
     this.session = session;
     this.route = route;
     buffer = context.relay().buffer();
+    codec = new NoteDeltaCodec(context.keys());
   }
 
   int getQueueSize() {
@@ -78,11 +79,8 @@ final class TransferSender {
       candidates
           .getQueue(TrafficClass.of(copy, session))
           .add(new Candidate(copy, peerTokenCount, reply.kind() == Reply.Kind.KEY_KNOWN, false));
-    } else if (reply.receipt().length > 0
-        && !ReceiptHash.compute(reply.receipt()).equals(copy.getHash())) {
+    } else if (!applyReply(copy, reply)) {
       enqueueInFull(copy);
-    } else {
-      purgeIfFinished(copy, reply);
     }
   }
 
@@ -124,7 +122,7 @@ final class TransferSender {
       } else if (reply.kind() == Reply.Kind.TOKEN_NEEDED) {
         onTokenNeeded(handover);
       } else {
-        purgeIfFinished(handover.getCopy(), reply);
+        applyReply(handover.getCopy(), reply);
       }
     }
   }
@@ -175,7 +173,7 @@ final class TransferSender {
     unconfirmedBytes += noteBytes;
     ByteWriter message = new ByteWriter(capacity).writeByte(MessageType.TRANSFER.ordinal());
     message.writeBoolean(unconfirmedBytes >= BATCH_BYTES);
-    NoteDeltaCodec codec = new NoteDeltaCodec(context.keys());
+
     int payloadBytes = 0;
     for (Handover handover : handovers) {
       handover.transfer().write(message, context, codec, handover.candidate().peerHasKey());
@@ -206,17 +204,23 @@ final class TransferSender {
     return new Handover(transfer, candidate, note, debitedCount);
   }
 
-  private void purgeIfFinished(Copy copy, Reply reply) {
+  /**
+   * Purges {@code copy} if it is finished. Returns false if {@code reply} is about another note.
+   */
+  private boolean applyReply(Copy copy, Reply reply) {
     int peerIndex = session.getPeer().index();
     if (reply.receipt().length > 0) {
       Rumor receipt = new Rumor(reply.receipt(), copy.getSender(), copy.wasSentUrgent());
+      if (!receipt.getHash().equals(copy.getHash())) {
+        return false;
+      }
       receipt.markKnownBy(peerIndex);
       if (reply.kind() == Reply.Kind.RETURNED_RECEIPT) {
         receipt.markArrived();
       }
       if (copy.getDestination() == peerIndex) {
         context.relay().receipts().acceptFromDestination(receipt);
-      } else if (receipt.getId() == copy.getMessageId()) {
+      } else {
         context.relay().receipts().accept(receipt);
       }
     } else if (reply.kind() == Reply.Kind.NOT_NEEDED
@@ -224,5 +228,6 @@ final class TransferSender {
         && copy.getTokenCount() > 0) {
       buffer.discardSpareTokens(copy);
     }
+    return true;
   }
 }

@@ -22,6 +22,7 @@ public final class Rumor {
   private static final int HOP_SHIFT = 2;
 
   private final long id;
+  private final long hashSuffix;
   private final byte[] content;
   private final int target;
   private byte flags;
@@ -30,6 +31,9 @@ public final class Rumor {
 
   /** When this device learned the rumor, in minutes on its age clock. */
   int learnedMinutes;
+
+  /** The low 32 bits of the rumor's number in its log. */
+  int serial;
 
   /** Whether the rumor is the last one of its stored row. */
   boolean lastInRow;
@@ -40,7 +44,9 @@ public final class Rumor {
   }
 
   private Rumor(byte[] content, int target, int flags, int tokenCount) {
-    id = ReceiptHash.compute(content).messageId();
+    ReceiptHash hash = ReceiptHash.compute(content);
+    id = hash.messageId();
+    hashSuffix = hash.suffix();
     this.content = content;
     this.target = target;
     this.flags = (byte) flags;
@@ -66,6 +72,10 @@ public final class Rumor {
 
   public long getId() {
     return id;
+  }
+
+  public ReceiptHash getHash() {
+    return new ReceiptHash(id, hashSuffix);
   }
 
   public byte[] getContent() {

@@ -1,6 +1,7 @@
 package org.vikela.core.message.gossip;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
@@ -23,12 +24,18 @@ public final class RumorLog {
   /** After this long, a rumor is offered to its target only. */
   private static final long FORWARDING_MINUTES = 3 * Micros.DAY / Micros.MINUTE;
 
+  private static final int ANY_PEER = -1;
+
   private final Kernel kernel;
   private final Table table;
   private final int capacity;
   private final List<Rumor> rumors = new ArrayList<>();
   private final IdIndex<Rumor> rumorsById = new IdIndex<>(Rumor::getId);
   private final Runnable rowWriter = this::writeRow;
+
+  /** The only peer that each rumor may still be offered to, so that a scan loads few rumors. */
+  private int[] recipients = {};
+
   private long firstSerial;
   private long storedEndSerial;
 
@@ -38,6 +45,7 @@ public final class RumorLog {
     this.capacity = capacity;
     kernel.getTransaction().getCommitted().scan(table, this::loadRow);
     firstSerial = storedEndSerial - rumors.size();
+    rumors.forEach(rumor -> rumor.serial += (int) firstSerial);
   }
 
   /** Returns a view of the rumors, oldest first. */
@@ -71,6 +79,12 @@ public final class RumorLog {
     return true;
   }
 
+  /** Gives {@code rumor}, which is in the log, {@code tokenCount} more tokens. */
+  public void addTokens(Rumor rumor, int tokenCount) {
+    rumor.addTokens(tokenCount);
+    recipients[rumor.serial - (int) firstSerial] = ANY_PEER;
+  }
+
   public void dropExpired() {
     int count = 0;
     while (count < rumors.size() && isOlderThan(rumors.get(count), RETENTION_MINUTES)) {
@@ -86,7 +100,7 @@ public final class RumorLog {
 
   /**
    * Adds to {@code page} up to {@code limit} rumors for {@code peerIndex} from {@code startSerial}
-   * on: those that it is the target of, and recent ones that {@code shouldForward} selects.
+   * on: those that it is the target of, and recent ones that both predicates select.
    *
    * @return the serial at which the next page starts
    */
@@ -95,18 +109,22 @@ public final class RumorLog {
       int limit,
       long startSerial,
       int peerIndex,
+      Predicate<Rumor> isSpreading,
       Predicate<Rumor> shouldForward) {
     long oldestMinutes = getNowMinutes() - FORWARDING_MINUTES;
     int index = (int) Math.max(0, startSerial - firstSerial);
-    while (index < rumors.size() && page.size() < limit) {
-      Rumor rumor = rumors.get(index++);
+    for (int end = rumors.size(); index < end && page.size() < limit; index++) {
+      if (recipients[index] != ANY_PEER && recipients[index] != peerIndex) {
+        continue;
+      }
+      Rumor rumor = rumors.get(index);
+      boolean spreading =
+          rumor.learnedMinutes >= oldestMinutes && rumor.hasHopsLeft() && isSpreading.test(rumor);
+      recipients[index] = spreading ? ANY_PEER : rumor.getTarget();
       boolean useful =
           rumor.getTarget() == peerIndex
               ? !rumor.hasArrived()
-              : rumor.learnedMinutes >= oldestMinutes
-                  && rumor.hasHopsLeft()
-                  && !rumor.isKnownBy(peerIndex)
-                  && shouldForward.test(rumor);
+              : spreading && !rumor.isKnownBy(peerIndex) && shouldForward.test(rumor);
       if (useful) {
         page.add(rumor);
       }
@@ -119,6 +137,11 @@ public final class RumorLog {
     if (find(rumor.getId()) != null) {
       rumorsById.remove(rumor.getId());
     }
+    if (rumors.size() == recipients.length) {
+      recipients = Arrays.copyOf(recipients, recipients.length * 2 + 1);
+    }
+    recipients[rumors.size()] = ANY_PEER;
+    rumor.serial = (int) getEndSerial();
     rumors.add(rumor);
     rumorsById.add(rumor);
   }
@@ -135,6 +158,7 @@ public final class RumorLog {
       }
     }
     oldest.clear();
+    System.arraycopy(recipients, count, recipients, 0, rumors.size());
   }
 
   /** Stores the rumors since the last commit under the serial that follows them. */

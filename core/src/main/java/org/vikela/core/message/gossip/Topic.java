@@ -7,6 +7,11 @@ import org.vikela.core.routing.PeerRoute;
 public interface Topic {
   RumorLog getLog();
 
+  /**
+   * Returns whether any peer might relay {@code rumor}. Only more tokens can make it true again.
+   */
+  boolean isSpreading(Rumor rumor);
+
   /** Returns whether {@code peer}, which is not the target, should relay {@code rumor}. */
   boolean shouldForward(Rumor rumor, Member peer, PeerRoute route);
 

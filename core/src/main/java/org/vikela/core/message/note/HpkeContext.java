@@ -32,7 +32,9 @@ final class HpkeContext {
           .writeRaw(extractKey(HPKE_SUITE, ZERO_SALT, "info_hash", encodeAscii(INFO)))
           .toByteArray();
 
-  private final byte[] secret;
+  private final byte[] key;
+  private final byte[] baseNonce;
+  private final byte[] exporterSecret;
 
   /**
    * Derives the context that both ends share.
@@ -43,18 +45,19 @@ final class HpkeContext {
   HpkeContext(byte[] agreements, byte[] kemContext) {
     byte[] kemKey = extractKey(KEM_SUITE, ZERO_SALT, "eae_prk", agreements);
     byte[] shared = expandKey(KEM_SUITE, kemKey, "shared_secret", kemContext, Hashes.SHA256_BYTES);
-    secret = extractKey(HPKE_SUITE, shared, "secret", EMPTY);
+    byte[] secret = extractKey(HPKE_SUITE, shared, "secret", EMPTY);
+    key = expandKey(HPKE_SUITE, secret, "key", SCHEDULE_CONTEXT, KEY_BYTES);
+    baseNonce = expandKey(HPKE_SUITE, secret, "base_nonce", SCHEDULE_CONTEXT, NONCE_BYTES);
+    exporterSecret = expandKey(HPKE_SUITE, secret, "exp", SCHEDULE_CONTEXT, Hashes.SHA256_BYTES);
   }
 
   byte[] exportSecret(String purpose, int length) {
-    byte[] exporter = expandKey(HPKE_SUITE, secret, "exp", SCHEDULE_CONTEXT, Hashes.SHA256_BYTES);
-    return expandKey(HPKE_SUITE, exporter, "sec", encodeAscii(purpose), length);
+    return expandKey(HPKE_SUITE, exporterSecret, "sec", encodeAscii(purpose), length);
   }
 
   /** Returns the cipher for the message with number {@code sequence}. */
   Cipher createCipher(int mode, long sequence) throws GeneralSecurityException {
-    byte[] key = expandKey(HPKE_SUITE, secret, "key", SCHEDULE_CONTEXT, KEY_BYTES);
-    byte[] nonce = expandKey(HPKE_SUITE, secret, "base_nonce", SCHEDULE_CONTEXT, NONCE_BYTES);
+    byte[] nonce = baseNonce.clone();
     for (int index = 0; index < Long.BYTES; index++) {
       nonce[NONCE_BYTES - 1 - index] ^= (byte) (sequence >>> (index * Byte.SIZE));
     }

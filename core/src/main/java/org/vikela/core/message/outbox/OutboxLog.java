@@ -99,7 +99,7 @@ public final class OutboxLog {
             sealed.hash(),
             header,
             request.body().length,
-            NoteEvent.computeBodyDigest(content),
+            request.idempotencyKey() == null ? 0 : NoteEvent.computeBodyDigest(content),
             kernel.getClock().getReading().wallMillis(),
             kernel.getClock().getAgeMicros(),
             OutboxState.SAVED,

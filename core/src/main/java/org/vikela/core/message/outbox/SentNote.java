@@ -9,7 +9,10 @@ import org.vikela.core.message.note.ReceiptHash;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
-/** A row of the outbox. {@code savedMicros} is on the age clock. */
+/**
+ * A row of the outbox. {@code savedMicros} is on the age clock, and {@code contentDigest} is set
+ * only for a note with an idempotency key.
+ */
 record SentNote(
     long index,
     ReceiptHash hash,

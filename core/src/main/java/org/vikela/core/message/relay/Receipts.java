@@ -54,8 +54,13 @@ public final class Receipts implements Topic {
   }
 
   @Override
+  public boolean isSpreading(Rumor receipt) {
+    return receipt.getPeerTokenCount() > 0;
+  }
+
+  @Override
   public boolean shouldForward(Rumor receipt, Member peer, PeerRoute route) {
-    return receipt.getPeerTokenCount() > 0 && route.isCloserTo(receipt.getTarget());
+    return route.isCloserTo(receipt.getTarget());
   }
 
   @Override
@@ -65,9 +70,9 @@ public final class Receipts implements Topic {
     }
     Copy copy = buffer.findCopy(receipt.getId());
     if (copy == null ? receipt.getTarget() == selfIndex : buffer.isOwn(copy)) {
-      outbox.reportDelivered(ReceiptHash.compute(receipt.getContent()));
+      outbox.reportDelivered(receipt.getHash());
       receipt.markArrived();
-    } else if (copy != null && isReceiptFor(receipt, copy.getHash())) {
+    } else if (copy != null && receipt.getHash().equals(copy.getHash())) {
       buffer.discardCopy(copy);
     }
     if (log.add(receipt)) {
@@ -84,15 +89,11 @@ public final class Receipts implements Topic {
   /** Returns the known receipt of the note with {@code hash}. */
   public @Nullable Rumor findReceipt(ReceiptHash hash) {
     Rumor receipt = log.find(hash.messageId());
-    return receipt != null && isReceiptFor(receipt, hash) ? receipt : null;
+    return receipt != null && receipt.getHash().equals(hash) ? receipt : null;
   }
 
   void issue(NoteHeader header, byte[] receipt) {
     acceptFromDestination(
         new Rumor(receipt, header.stream().sender(), header.priority() == Priority.URGENT));
-  }
-
-  private static boolean isReceiptFor(Rumor receipt, ReceiptHash hash) {
-    return ReceiptHash.compute(receipt.getContent()).equals(hash);
   }
 }

@@ -1,7 +1,7 @@
 package org.vikela.core.message.relay;
 
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
@@ -59,6 +59,11 @@ public final class ResetNotices implements Topic {
   }
 
   @Override
+  public boolean isSpreading(Rumor notice) {
+    return true;
+  }
+
+  @Override
   public boolean shouldForward(Rumor notice, Member peer, PeerRoute route) {
     Member target = membership.findMember(notice.getTarget());
     return target != null
@@ -89,20 +94,13 @@ public final class ResetNotices implements Topic {
 
   /** Reports own notes, and drops relayed ones, that can no longer be delivered. */
   void purgeUndeliverable() {
-    for (StreamId stream : new ArrayList<>(buffer.getStreams().keySet())) {
-      UndeliverableReason reason = checkStream(stream);
-      if (reason != null) {
-        purgeCopies(buffer.getCopies(stream), reason);
-      }
-    }
-  }
-
-  private void purgeCopies(List<Copy> copies, UndeliverableReason reason) {
-    while (!copies.isEmpty()) {
-      Copy copy = copies.get(copies.size() - 1);
-      if (buffer.isOwn(copy)) {
+    List<Copy> copies = buffer.listCopies(copy -> true);
+    Collections.reverse(copies);
+    for (Copy copy : copies) {
+      UndeliverableReason reason = checkStream(copy.getStream());
+      if (reason != null && buffer.isOwn(copy)) {
         outbox.reportUndeliverable(copy, reason);
-      } else {
+      } else if (reason != null) {
         buffer.discardCopy(copy);
       }
     }

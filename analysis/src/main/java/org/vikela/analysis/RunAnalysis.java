@@ -2,6 +2,7 @@ package org.vikela.analysis;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.ForkJoinTask;
 import java.util.stream.Stream;
 import org.vikela.analysis.check.CheckedHistory;
 import org.vikela.analysis.figure.Measurement;
@@ -36,22 +37,32 @@ public final class RunAnalysis {
     CheckedHistory checked =
         CheckedHistory.load(List.of(HistoryFormat.resolveDirectory(outputDirectory)));
     Measurement measurement = new Measurement(checked, scenario, oracle);
-    Reduction reduction = Reduction.of(checked, measurement.computeFigures(wallSeconds));
     CsvFiles csvFiles = new CsvFiles(outputDirectory);
-    csvFiles.writeRequests(measurement.getRequests());
-    csvFiles.writeErasedNotes(checked);
-    csvFiles.writeRefusedRows(RefusedRow.collectRows(checked.getHistory()));
+    ForkJoinTask<?> rowFiles =
+        ForkJoinTask.adapt(() -> writeRowFiles(checked, measurement, csvFiles)).fork();
+    Reduction reduction = Reduction.of(checked, measurement.computeFigures(wallSeconds));
+    rowFiles.join();
     if (!checked.getHistory().isWholeRun()) {
       csvFiles.writeDevices(reduction.devices());
       return writeReduction(reduction, Reduction.resolveFile(outputDirectory));
     }
-    csvFiles.writeNotes(measurement.getNotes());
-    csvFiles.writeLateNotes(measurement.getLateNotes(), checked.getHistory());
+
     MergedRun merged = RunMerger.mergeReductions(checked.getRun(), Stream.of(reduction));
     ReportedRun reported = ReportedRun.of(RunOutput.formatLabel(outputDirectory), merged);
     writeMergedFiles(merged, reported, outputDirectory);
     HtmlReport.writeReport(List.of(reported), outputDirectory);
     return RunVerdict.of(Digest.formatRun(reported.summary()), merged.findings());
+  }
+
+  private static void writeRowFiles(
+      CheckedHistory checked, Measurement measurement, CsvFiles csvFiles) {
+    csvFiles.writeRequests(measurement.getRequests());
+    csvFiles.writeErasedNotes(checked);
+    csvFiles.writeRefusedRows(RefusedRow.collectRows(checked.getHistory()));
+    if (checked.getHistory().isWholeRun()) {
+      csvFiles.writeNotes(measurement.getNotes());
+      csvFiles.writeLateNotes(measurement.getLateNotes(), checked.getHistory());
+    }
   }
 
   static void writeMergedFiles(MergedRun merged, ReportedRun reported, Path outputDirectory) {

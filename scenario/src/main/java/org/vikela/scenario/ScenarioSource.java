@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ForkJoinTask;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -11,6 +12,7 @@ import java.util.function.Predicate;
 /**
  * A scenario whose tables are streamed from files or from a generator. Every pass over a table
  * yields the same rows in row order, and throws {@link ScenarioException} at the first invalid row.
+ * Passes may run concurrently.
  */
 public interface ScenarioSource {
   ScenarioHeader getHeader();
@@ -39,6 +41,10 @@ public interface ScenarioSource {
    * the call, at about 100 bytes each.
    */
   default Scenario loadSlice(IntPredicate isLocal) {
+    ForkJoinTask<List<Note>> notes =
+        ForkJoinTask.adapt(
+                () -> collectRows(this::forEachNote, (Note row) -> isLocal.test(row.sender())))
+            .fork();
     ContactGraph graph = loadContactGraph().selectEncounters(isLocal);
     List<Publication> publications = collectRows(this::forEachPublication, row -> true);
     Map<String, Long> fileSizes = new HashMap<>();
@@ -48,7 +54,7 @@ public interface ScenarioSource {
         getHeader(),
         graph.contacts(),
         graph.gatherings(),
-        collectRows(this::forEachNote, row -> isLocal.test(row.sender())),
+        notes.join(),
         publications,
         fileSizes,
         collectRows(this::forEachRequest, row -> isLocal.test(row.device())),

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.concurrent.ForkJoinTask;
 import java.util.stream.IntStream;
 import org.vikela.analysis.check.CheckedHistory;
 import org.vikela.analysis.check.CopyCheck;
@@ -28,10 +29,12 @@ public final class Measurement {
   public Measurement(CheckedHistory checked, Scenario scenario, Oracle oracle) {
     this.checked = checked;
     this.scenario = scenario;
-    notes = NoteResult.collectResults(checked, scenario.notes());
+    ForkJoinTask<SortedMap<Integer, NoteResult>> noteResults =
+        ForkJoinTask.adapt(() -> NoteResult.collectResults(checked, scenario.notes())).fork();
     requests = RequestResult.collectResults(checked, scenario.requests());
     oracleArrivals = oracle.computeArrivals(scenario.notes());
     oracleReceipts = oracle.computeReceipts(scenario.notes(), oracleArrivals);
+    notes = noteResults.join();
     lateNotes = checked.getHistory().isWholeRun() ? diagnoseLateNotes(oracle) : List.of();
   }
 

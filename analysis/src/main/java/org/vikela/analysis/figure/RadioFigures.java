@@ -33,7 +33,9 @@ public final class RadioFigures {
 
   /** In a whole run, a contact of the trace that has no record counts as missed. */
   static void addContacts(RunHistory history, List<Contact> trace, Tally tally) {
-    history.getContacts().forEach(contact -> addContact(contact, history.getRun(), tally));
+    tally.addInParallel(
+        history.getContacts().stream(),
+        (part, contact) -> addContact(contact, history.getRun(), part));
     for (Contact contact : trace) {
       if (history.isWholeRun()
           && history.findContact(contact.deviceA(), contact.deviceB(), contact.startMicros())

@@ -32,7 +32,7 @@ public record TitleReplicas(
   public static List<TitleReplicas> collectReplicas(CheckedHistory checked) {
     long checkpointMicros = getCheckpointMicros(checked.getRun());
     return mergeByTitle(
-        checked.getDevices().stream()
+        checked.getDevices().parallelStream()
             .flatMap(
                 device ->
                     device.titles().stream()
@@ -56,7 +56,7 @@ public record TitleReplicas(
         .collect(
             Collectors.groupingBy(part -> part.history.title(), TreeMap::new, Collectors.toList()))
         .values()
-        .stream()
+        .parallelStream()
         .map(TitleReplicas::mergeParts)
         .toList();
   }

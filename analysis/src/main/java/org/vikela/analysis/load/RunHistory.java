@@ -1,8 +1,9 @@
 package org.vikela.analysis.load;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.nio.file.Path;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,7 +28,7 @@ public final class RunHistory {
 
   private final RunManifest manifest;
   private final Set<Integer> hostIndexes = new TreeSet<>();
-  private final Map<Integer, DeviceRecords> devices = new LinkedHashMap<>();
+  private final Int2ObjectMap<DeviceRecords> devices = new Int2ObjectLinkedOpenHashMap<>();
   private final Map<ContactKey, ContactEnded> contacts = new ConcurrentHashMap<>();
   private final Set<SessionEnded> sessions = ConcurrentHashMap.newKeySet();
   private final Set<GatheringEnded> gatherings = ConcurrentHashMap.newKeySet();

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -55,13 +56,15 @@ public final class Scheduler {
     host =
         new EncounterTask.Host(
             run, ports, new Listener(), this::handleBlocked, new CompletableFuture<>());
+    ForkJoinTask<List<Encounter>> encounters =
+        ForkJoinTask.adapt(() -> Encounters.listEncounters(scenario)).fork();
     Workloads workloads = new Workloads(scenario);
     IntStream.range(0, scenario.devices().size())
         .filter(remote::isLocal)
         .forEach(
             device ->
                 itineraries.put(device, new Itinerary(host, device, workloads.listItems(device))));
-    planVisits();
+    planVisits(encounters.join());
   }
 
   /**
@@ -150,9 +153,9 @@ public final class Scheduler {
     return Math.max(resumeMicros, Math.max(state.timeMicros(), state.process().busyUntilMicros()));
   }
 
-  private void planVisits() {
+  private void planVisits(List<Encounter> encounters) {
     List<Itinerary.Visit> visits = new ArrayList<>();
-    List<Encounter> encounters = Encounters.listEncounters(scenario);
+
     long[] ranks = Encounters.computeRanks(encounters, scenario.devices().size());
     for (int index = 0; index < encounters.size(); index++) {
       Encounter encounter = encounters.get(index);

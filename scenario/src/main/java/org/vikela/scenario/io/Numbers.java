@@ -7,6 +7,7 @@ import java.util.regex.Pattern;
 /** Parses numbers as programs and spreadsheets write them. */
 public final class Numbers {
   private static final char MINUS_SIGN = '−';
+  private static final int GROUP_DIGITS = 3;
   private static final Pattern PLAIN =
       Pattern.compile("[-+]?(\\d++\\.?\\d*+|\\.\\d++)([eE][-+]?\\d++)?");
   private static final Pattern COMMA_GROUPED =
@@ -31,7 +32,7 @@ public final class Numbers {
   /** As above, but {@code knownDecimalMark} takes precedence. It is called only if needed. */
   static double parseNumber(
       String text, char delimiter, Supplier<Optional<Character>> knownDecimalMark) {
-    if (isUnsignedInteger(text)) {
+    if (isSimpleDecimal(text)) {
       return Double.parseDouble(text);
     }
     String number = text.replace(MINUS_SIGN, '-');
@@ -57,14 +58,18 @@ public final class Numbers {
     return fitsPoint == fitsComma ? Optional.empty() : Optional.of(fitsPoint ? '.' : ',');
   }
 
-  /** Most cells are unsigned integers, for which this test is far cheaper than a pattern. */
-  private static boolean isUnsignedInteger(String text) {
+  /**
+   * Returns whether {@code text} is digits with at most one point, which cannot be grouping
+   * thousands. Most cells are, and this test is far cheaper than the patterns.
+   */
+  private static boolean isSimpleDecimal(String text) {
+    int pointIndex = text.indexOf('.');
     for (int index = 0; index < text.length(); index++) {
-      if (text.charAt(index) < '0' || text.charAt(index) > '9') {
+      if (index != pointIndex && (text.charAt(index) < '0' || text.charAt(index) > '9')) {
         return false;
       }
     }
-    return !text.isEmpty();
+    return pointIndex < 0 ? !text.isEmpty() : pointIndex > GROUP_DIGITS;
   }
 
   private static double parseAmbiguous(

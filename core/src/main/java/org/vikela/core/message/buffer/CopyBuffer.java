@@ -105,6 +105,14 @@ public final class CopyBuffer {
     return matches;
   }
 
+  /**
+   * Returns a new list of the copies that expire after {@code nowMicros}. The loop is short, so its
+   * cache misses overlap; a caller's longer loop over the result then has none.
+   */
+  public List<Copy> listUnexpiredCopies(long nowMicros) {
+    return sorted.listUnexpired(nowMicros);
+  }
+
   public SealedNote readNote(Copy copy) {
     return SealedNote.decode(
         Objects.requireNonNull(transaction.get(MessageTables.SEALED_NOTE, encodeKey(copy))));

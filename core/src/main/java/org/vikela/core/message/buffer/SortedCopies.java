@@ -47,6 +47,18 @@ final class SortedCopies {
     return Collections.unmodifiableList(copies);
   }
 
+  List<Copy> listUnexpired(long nowMicros) {
+    Copy[] unexpired = new Copy[copies.size()];
+    int count = 0;
+    for (int index = 0; index < unexpired.length; index++) {
+      Copy copy = copies.get(index);
+      if (copy.getExpiryMicros() > nowMicros) {
+        unexpired[count++] = copy;
+      }
+    }
+    return Arrays.asList(unexpired).subList(0, count);
+  }
+
   List<Copy> getRange(StreamId stream) {
     long sortKey = createSortKey(stream.destination(), stream.sender());
     return getView(

@@ -28,6 +28,7 @@ final class OfferSender {
   private final Session session;
   private final PeerRoute route;
   private final TransferSender transfers;
+  private final int peerIndex;
   private final boolean wholeIds;
   private final ClassQueues<Copy> unoffered = new ClassQueues<>();
   private final Deque<List<Copy>> unansweredPages = new ArrayDeque<>();
@@ -45,15 +46,22 @@ final class OfferSender {
     this.context = context;
     this.session = session;
     this.route = route;
+    peerIndex = session.getPeer().index();
     this.transfers = transfers;
-    context.relay().buffer().listCopies(this::shouldOffer).forEach(this::enqueue);
+    for (Copy copy : context.relay().buffer().listUnexpiredCopies(context.getNowMicros())) {
+      if (shouldOffer(copy)) {
+        enqueue(copy);
+      }
+    }
   }
 
   /** Queues {@code copy} if the peer should be offered it, and returns whether it did. */
   boolean onCopyAvailable(Copy copy) {
     TrafficClass trafficClass = TrafficClass.of(copy, session);
     boolean queued =
-        shouldOffer(copy) && lateOffers.put(copy.getMessageId(), trafficClass) != trafficClass;
+        copy.getExpiryMicros() > context.getNowMicros()
+            && shouldOffer(copy)
+            && lateOffers.put(copy.getMessageId(), trafficClass) != trafficClass;
     if (queued) {
       enqueue(copy);
     }
@@ -114,11 +122,9 @@ final class OfferSender {
   }
 
   private boolean shouldOffer(Copy copy) {
-    boolean useful =
-        copy.getDestination() == session.getPeer().index()
-            ? copy.getStream().destinationIncarnation() == session.getPeerIncarnation()
-            : transfers.getSpareTokenCount(copy) > 0 && route.shouldOffer(copy);
-    return useful && copy.getExpiryMicros() > context.getNowMicros();
+    return copy.getDestination() == peerIndex
+        ? copy.getStream().destinationIncarnation() == session.getPeerIncarnation()
+        : transfers.getSpareTokenCount(copy) > 0 && route.shouldOffer(copy);
   }
 
   private void enqueue(Copy copy) {

@@ -27,11 +27,11 @@ final class TransferSender {
   /** A message is one frame, which a cut loses whole. */
   private static final int MESSAGE_BYTES = 24 << 10;
 
-  /** The notes debited by one commit: about 60 ms of airtime. */
-  private static final int BATCH_BYTES = 128 << 10;
+  /** The notes debited by one commit: about 250 ms of airtime. */
+  private static final int BATCH_BYTES = 512 << 10;
 
   /** Bounds the notes in doubt at a cut, and the heap that is kept for refunds. */
-  private static final int WINDOW_BYTES = 4 * BATCH_BYTES;
+  private static final int WINDOW_BYTES = 3 * BATCH_BYTES;
 
   /** A note that the peer accepted; {@code blocked} if its destination needs a token to hold it. */
   private record Candidate(Copy copy, int peerTokenCount, boolean peerHasKey, boolean blocked) {}
@@ -94,7 +94,7 @@ final class TransferSender {
         queue.clear();
       }
       while (!queue.isEmpty() && unconfirmedBytes < limitBytes) {
-        sendMessage(queue, trafficClass.isDirect());
+        sendMessage(queue, trafficClass.isDirect(), limitBytes);
       }
     }
     return sentCount > previousCount;
@@ -154,7 +154,7 @@ final class TransferSender {
     candidates.getQueue(TrafficClass.of(copy, session)).add(new Candidate(copy, 0, false, false));
   }
 
-  private void sendMessage(Deque<Candidate> queue, boolean direct) {
+  private void sendMessage(Deque<Candidate> queue, boolean direct, int limitBytes) {
     List<Handover> handovers = new ArrayList<>();
     int noteBytes = 0;
     int capacity = 2;
@@ -172,7 +172,7 @@ final class TransferSender {
     unconfirmed.add(new SentMessage(sentCount++, new ArrayList<>(handovers), noteBytes));
     unconfirmedBytes += noteBytes;
     ByteWriter message = new ByteWriter(capacity).writeByte(MessageType.TRANSFER.ordinal());
-    message.writeBoolean(unconfirmedBytes >= BATCH_BYTES);
+    message.writeBoolean(unconfirmedBytes >= limitBytes);
 
     int payloadBytes = 0;
     for (Handover handover : handovers) {

@@ -22,7 +22,7 @@ public final class NoteIntake {
   private static final long RELAY_RESERVE_BYTES = 4L << 20;
 
   /** Flash that arriving notes leave free, so that the commit of one batch fits. */
-  private static final long INBOX_RESERVE_BYTES = 512L << 10;
+  private static final long INBOX_RESERVE_BYTES = 1L << 20;
 
   private final Kernel kernel;
   private final Membership membership;

@@ -14,6 +14,7 @@ import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.QueueStatistics;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
+import org.vikela.core.message.cursor.CursorPublisher;
 import org.vikela.core.message.exchange.MessageProtocol;
 import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.outbox.OutboxLog;
@@ -26,7 +27,11 @@ import org.vikela.core.session.Sessions;
 /** The app's interface to notes. */
 public final class Messages {
   public static final List<Parameter> PARAMETERS =
-      List.of(OutboxLog.OVERDUE_SECONDS, Receipts.URGENT_TOKENS, Receipts.ROUTINE_TOKENS);
+      List.of(
+          OutboxLog.OVERDUE_SECONDS,
+          Receipts.URGENT_TOKENS,
+          Receipts.ROUTINE_TOKENS,
+          CursorPublisher.MIN_SENDERS);
 
   private final MessageProtocol protocol;
   private final Relay relay;

@@ -45,6 +45,17 @@ abstract class NoteFixture {
     return messageId;
   }
 
+  /** Puts purges on flash, which otherwise wait for each device's next commit. */
+  void commitDeferredWrites() {
+    for (TestDevice device : network.getDevices()) {
+      device.call(
+          services -> {
+            services.kernel().getTransaction().requireCommit();
+            return services;
+          });
+    }
+  }
+
   int countTokens(long messageId) {
     return network.getDevices().stream()
         .mapToInt(device -> TestApp.getTokenCount(device, messageId))

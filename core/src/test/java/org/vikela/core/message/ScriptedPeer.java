@@ -3,6 +3,7 @@ package org.vikela.core.message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.message.incarnation.Announcement;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.relay.Reply;
@@ -22,10 +23,12 @@ final class ScriptedPeer {
   private static final int RESULT = 4;
   private static final int ANNOUNCEMENT = 5;
   private static final int RUMORS = 8;
+  private static final int CURSORS = 9;
 
   private final TestNetwork network;
   private final TestDevice device;
   private final List<ByteWriter> script = new ArrayList<>();
+  private @Nullable Reply offerReply;
   private int refusalCount;
 
   ScriptedPeer(TestNetwork network, TestDevice device) {
@@ -62,10 +65,21 @@ final class ScriptedPeer {
     return this;
   }
 
+  ScriptedPeer addCursorReport(byte[] report) {
+    script.add(new ByteWriter().writeByte(CURSORS).writeRaw(report));
+    return this;
+  }
+
+  /** Answers the offer of one note with {@code reply}. */
+  ScriptedPeer answerOffer(Reply reply) {
+    offerReply = reply;
+    return this;
+  }
+
   /** Accepts the offer of one note, then refuses its transfer {@code count} times. */
   ScriptedPeer refuseTransfer(int count) {
     refusalCount = count;
-    return this;
+    return answerOffer(Reply.ACCEPTED);
   }
 
   void runSession(TestDevice peer) {
@@ -81,9 +95,9 @@ final class ScriptedPeer {
     script.forEach(message -> session.send(Channel.MESSAGE, message));
     return message -> {
       int type = message.readByte();
-      if (type == OFFER && refusalCount > 0) {
+      if (type == OFFER && offerReply != null) {
         ByteWriter answer = new ByteWriter().writeByte(ANSWER);
-        Reply.ACCEPTED.write(answer);
+        offerReply.write(answer);
         session.send(Channel.MESSAGE, answer);
       }
       for (int count = 0; type == TRANSFER && count < refusalCount; count++) {

@@ -3,6 +3,7 @@ package org.vikela.core.testing;
 import java.util.Map;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Policies;
+import org.vikela.core.message.cursor.CursorPublisher;
 import org.vikela.core.platform.RadioProfile;
 
 /** Device settings that differ from the defaults in a few values. */
@@ -17,7 +18,9 @@ public final class TestSettings {
   }
 
   public static DeviceSettings create(String routing, int copyLimit, long cacheBytes) {
-    Policies policies = new Policies(routing, Policies.OWN, Policies.OWN, Policies.OWN, Map.of());
+    // A test network has too few senders for cursor reports at the default threshold.
+    Map<String, Double> overrides = Map.of(CursorPublisher.MIN_SENDERS.key(), 1.0);
+    Policies policies = new Policies(routing, Policies.OWN, Policies.OWN, Policies.OWN, overrides);
     return new DeviceSettings(RadioProfile.DEFAULT, copyLimit, copyLimit, cacheBytes, 1, policies);
   }
 }

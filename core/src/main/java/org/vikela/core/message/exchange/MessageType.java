@@ -14,7 +14,8 @@ enum MessageType {
   ANNOUNCEMENT,
   RUMOR_OFFER,
   RUMOR_REQUEST,
-  RUMORS;
+  RUMORS,
+  CURSORS;
 
   private static final MessageType[] VALUES = values();
 

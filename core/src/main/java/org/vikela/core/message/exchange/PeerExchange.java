@@ -3,6 +3,7 @@ package org.vikela.core.message.exchange;
 import java.util.ArrayList;
 import java.util.List;
 import org.vikela.core.message.buffer.Copy;
+import org.vikela.core.message.cursor.CursorReport;
 import org.vikela.core.message.gossip.Topic;
 import org.vikela.core.message.incarnation.Announcement;
 import org.vikela.core.routing.PeerRoute;
@@ -46,6 +47,7 @@ final class PeerExchange {
       case RESULT -> transfers.onResult(message);
 
       case ANNOUNCEMENT -> context.relay().notices().acceptAnnouncement(Announcement.read(message));
+      case CURSORS -> context.relay().cursorCache().acceptReport(CursorReport.read(message));
       case RUMOR_OFFER -> readTopic(message).onOffer(message);
       case RUMOR_REQUEST -> readTopic(message).onRequest(message);
       case RUMORS -> readTopic(message).onRumors(message);
@@ -56,6 +58,7 @@ final class PeerExchange {
   boolean sendBulk() {
     boolean batchSent = batchSentInStep || transfers.sendBatch();
     batchSentInStep = false;
+    receiver.sendOwnReports();
     sendOffers();
     return batchSent && transfers.getQueueSize() > 0;
   }

@@ -3,7 +3,9 @@ package org.vikela.core.message.exchange;
 import java.util.HashSet;
 import java.util.Set;
 import org.vikela.core.message.buffer.Copy;
+import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.incarnation.Announcement;
+import org.vikela.core.message.note.IdIndex;
 import org.vikela.core.message.note.IdPrefix;
 import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.message.note.StreamId;
@@ -25,12 +27,17 @@ final class TransferReceiver {
   private final Session session;
   private final NoteDeltaCodec codec;
   private final Set<Integer> announcedDevices = new HashSet<>();
+  private final CursorSender cursors;
   private long receivedCount;
+
+  /** Notes for this device that were accepted and have not arrived. */
+  private int awaitedCount;
 
   TransferReceiver(ExchangeContext context, Session session) {
     this.context = context;
     this.session = session;
     intake = context.intake();
+    cursors = new CursorSender(context, session);
     codec = new NoteDeltaCodec(context.keys());
   }
 
@@ -46,9 +53,11 @@ final class TransferReceiver {
       for (int index = 0; index < count; index++) {
         Reply reply;
         if (trafficClass.isDirect()) {
-          reply = intake.answerDirectOffer(message.readLong());
+          reply = answerDirectOffer(message.readLong());
         } else if (wholeIds) {
-          reply = intake.answerRelayOffer(message.readLong());
+          long messageId = message.readLong();
+          reply =
+              declineIfCovered(intake.answerRelayOffer(messageId), IdIndex.getPrefix(messageId));
         } else {
           prefix = IdPrefix.read(message, prefix);
           reply = answerPrefix(prefix);
@@ -90,9 +99,31 @@ final class TransferReceiver {
     }
   }
 
+  /** Reports this device's cursors once the peer's notes for it have arrived. */
+  void sendOwnReports() {
+    if (awaitedCount == 0) {
+      cursors.sendOwnReports();
+    }
+  }
+
+  private Reply answerDirectOffer(long messageId) {
+    Reply reply = intake.answerDirectOffer(messageId);
+    Rumor receipt = context.relay().receipts().getLog().find(messageId);
+    if (receipt != null) {
+      cursors.onNoteBrought(receipt.getTarget());
+    }
+    awaitedCount += reply.isAcceptance() ? 1 : 0;
+    return reply;
+  }
+
+  /** A receipt is preferred to a report, as it is smaller and may reach the sender. */
+  private Reply declineIfCovered(Reply reply, int prefix) {
+    return reply.isAcceptance() && cursors.sendCoveringReport(prefix) ? Reply.COVERED : reply;
+  }
+
   /** Only carriers use cached keys, so a false key cannot keep a note from its destination. */
   private Reply answerPrefix(int prefix) {
-    Reply reply = intake.answerRelayOfferByPrefix(prefix);
+    Reply reply = declineIfCovered(intake.answerRelayOfferByPrefix(prefix), prefix);
     return reply.equals(Reply.ACCEPTED) && context.keys().hasKey(IdPrefix.getKeyTag(prefix))
         ? Reply.KEY_KNOWN
         : reply;
@@ -111,6 +142,8 @@ final class TransferReceiver {
         sendAnnouncement(stream.destination(), stream.destinationIncarnation());
       } else if (stream.destination() == context.membership().getSelf().index()) {
         context.routing().onNoteReceived(stream.sender());
+        cursors.onNoteBrought(stream.sender());
+        awaitedCount = Math.max(0, awaitedCount - 1);
       }
     }
     boolean inherited = transfer.inheritedMicros() != Transfer.NOT_INHERITED;

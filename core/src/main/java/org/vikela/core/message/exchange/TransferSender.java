@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.message.api.NoteEvent.CopyHeld.Cause;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
-import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.message.relay.Reply;
 import org.vikela.core.routing.PeerRoute;
@@ -210,19 +209,10 @@ final class TransferSender {
   private boolean applyReply(Copy copy, Reply reply) {
     int peerIndex = session.getPeer().index();
     if (reply.receipt().length > 0) {
-      Rumor receipt = new Rumor(reply.receipt(), copy.getSender(), copy.wasSentUrgent());
-      if (!receipt.getHash().equals(copy.getHash())) {
-        return false;
-      }
-      receipt.markKnownBy(peerIndex);
-      if (reply.kind() == Reply.Kind.RETURNED_RECEIPT) {
-        receipt.markArrived();
-      }
-      if (copy.getDestination() == peerIndex) {
-        context.relay().receipts().acceptFromDestination(receipt);
-      } else {
-        context.relay().receipts().accept(receipt);
-      }
+      return context.relay().receipts().acceptReply(copy, reply, peerIndex);
+    } else if (reply.kind() == Reply.Kind.COVERED) {
+      // The report came first, and left no spare token if it covers this copy.
+      return copy.getTokenCount() <= (buffer.isOwn(copy) ? 1 : 0);
     } else if (reply.kind() == Reply.Kind.NOT_NEEDED
         && copy.getDestination() == peerIndex
         && copy.getTokenCount() > 0) {

@@ -17,6 +17,7 @@ import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.NoteEvent;
 import org.vikela.core.message.api.NoteEvent.CopyHeld;
 import org.vikela.core.message.api.NoteEvent.CopyHeld.Cause;
+import org.vikela.core.message.cursor.CursorPublisher;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.NoteCipher;
 import org.vikela.core.message.note.NoteHeader;
@@ -46,6 +47,7 @@ public final class Inbox {
   private final Transaction transaction;
   private final NoteCipher cipher;
   private final InboxLog log;
+  private final CursorPublisher publisher;
   private final ReceiptListener receiptListener;
   private final Timers.Timer gapTimer;
   private final Map<StreamId, TreeMap<Long, ArrivedNote>> heldBack = new TreeMap<>();
@@ -54,7 +56,12 @@ public final class Inbox {
 
   /** Loads the held-back notes; fencing drops them, as they may have been shown already. */
   public Inbox(
-      Kernel kernel, Membership membership, NoteCipher cipher, ReceiptListener receiptListener) {
+      Kernel kernel,
+      Membership membership,
+      NoteCipher cipher,
+      CursorPublisher publisher,
+      ReceiptListener receiptListener) {
+    this.publisher = publisher;
     this.kernel = kernel;
     this.cipher = cipher;
     this.receiptListener = receiptListener;
@@ -167,6 +174,7 @@ public final class Inbox {
     NoteHeader header = note.header();
     log.appendGaps(header.stream(), nextSequence, header.sequence());
     log.appendMessage(note);
+    publisher.recordDelivery(header.stream().sender(), note.messageId());
     transaction.put(
         MessageTables.INBOUND_STREAM,
         encodeCursorKey(header),

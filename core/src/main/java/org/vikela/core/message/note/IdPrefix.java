@@ -27,6 +27,11 @@ public final class IdPrefix {
     return prefix >>> Byte.SIZE;
   }
 
+  /** Returns whether both prefixes have one key tag, and {@code prefix} is not the later note's. */
+  public static boolean isAtOrBefore(int prefix, int last) {
+    return getKeyTag(prefix) == getKeyTag(last) && prefix <= last;
+  }
+
   /** Writes 1 byte if {@code prefix} has the key tag of {@code previous}, and otherwise 4. */
   public static void write(ByteWriter writer, int prefix, int previous) {
     if (getKeyTag(prefix) == getKeyTag(previous)) {

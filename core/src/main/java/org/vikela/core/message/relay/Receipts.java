@@ -80,8 +80,26 @@ public final class Receipts implements Topic {
     }
   }
 
+  /** Accepts the receipt in a peer's {@code reply}. Returns false if it is not for {@code copy}. */
+  public boolean acceptReply(Copy copy, Reply reply, int peerIndex) {
+    Rumor receipt = new Rumor(reply.receipt(), copy.getSender(), copy.wasSentUrgent());
+    if (!receipt.getHash().equals(copy.getHash())) {
+      return false;
+    }
+    receipt.markKnownBy(peerIndex);
+    if (reply.kind() == Reply.Kind.RETURNED_RECEIPT) {
+      receipt.markArrived();
+    }
+    if (copy.getDestination() == peerIndex) {
+      acceptFromDestination(receipt);
+    } else {
+      accept(receipt);
+    }
+    return true;
+  }
+
   /** Accepts a receipt at its origin, where it gets the tokens that take it to the sender. */
-  public void acceptFromDestination(Rumor receipt) {
+  private void acceptFromDestination(Rumor receipt) {
     receipt.addTokens(receipt.isUrgent() ? urgentTokenCount : routineTokenCount);
     accept(receipt);
   }

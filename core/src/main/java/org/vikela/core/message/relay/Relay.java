@@ -5,6 +5,8 @@ import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
+import org.vikela.core.message.cursor.CursorCache;
+import org.vikela.core.message.cursor.CursorPublisher;
 import org.vikela.core.message.inbox.Inbox;
 import org.vikela.core.message.incarnation.Incarnations;
 import org.vikela.core.message.note.NoteCipher;
@@ -19,6 +21,8 @@ public record Relay(
     Incarnations incarnations,
     Receipts receipts,
     ResetNotices notices,
+    CursorPublisher cursorPublisher,
+    CursorCache cursorCache,
     PriorityInheritance inheritance,
     RelayListener listener) {
   /** Loads everything but bodies from the store, and starts the periodic sweep. */
@@ -34,14 +38,17 @@ public record Relay(
     NoteCipher cipher = new NoteCipher(kernel, membership);
     Outbox outbox = new Outbox(kernel, membership, buffer, incarnations, cipher);
     Receipts receipts = new Receipts(kernel, selfIndex, buffer, outbox, listener);
+    CursorPublisher publisher = new CursorPublisher(kernel, membership);
     Relay relay =
         new Relay(
             buffer,
             outbox,
-            new Inbox(kernel, membership, cipher, receipts::issue),
+            new Inbox(kernel, membership, cipher, publisher, receipts::issue),
             incarnations,
             receipts,
             new ResetNotices(kernel, membership, incarnations, buffer, outbox),
+            publisher,
+            new CursorCache(kernel.getClock(), membership, buffer),
             new PriorityInheritance(buffer, routing.isPriorityInherited(), listener),
             listener);
     new Sweeper(kernel, relay, cipher).start();

@@ -18,6 +18,7 @@ public record Reply(Kind kind, int tokenCount, byte[] receipt) {
   public static final Reply REFUSED = new Reply(Kind.REFUSED, 0, NO_RECEIPT);
   public static final Reply NOT_NEEDED = new Reply(Kind.NOT_NEEDED, 0, NO_RECEIPT);
   public static final Reply TOKEN_NEEDED = new Reply(Kind.TOKEN_NEEDED, 0, NO_RECEIPT);
+  public static final Reply COVERED = new Reply(Kind.COVERED, 0, NO_RECEIPT);
   public static final Reply KEY_KNOWN = new Reply(Kind.KEY_KNOWN, 0, NO_RECEIPT);
   public static final Reply ACCEPTED = ofTokenCount(0);
 
@@ -29,6 +30,8 @@ public record Reply(Kind kind, int tokenCount, byte[] receipt) {
     NOT_NEEDED,
     /** The destination stored nothing, as the note must wait and came without a token. */
     TOKEN_NEEDED,
+    /** A cursor report that was sent in this session seems to cover the offered note. */
+    COVERED,
     RECEIPT,
     /** A receipt that the note's sender is known to have. */
     RETURNED_RECEIPT,
@@ -55,6 +58,7 @@ public record Reply(Kind kind, int tokenCount, byte[] receipt) {
       case TOKEN_NEEDED -> TOKEN_NEEDED;
       case RECEIPT, RETURNED_RECEIPT ->
           new Reply(kind, 0, reader.readRaw(ReceiptHash.RECEIPT_BYTES));
+      case COVERED -> COVERED;
       case KEY_KNOWN -> KEY_KNOWN;
       case ACCEPTED -> ofTokenCount(code - kind.ordinal());
     };

@@ -42,6 +42,7 @@ final class Sweeper {
     expired.forEach(buffer::discardCopy);
     relay.receipts().getLog().dropExpired();
     relay.notices().getLog().dropExpired();
+    relay.cursorCache().dropExpired();
     cipher.dropExpiredContexts();
     boolean idle = kernel.getCommitNumber() <= previousCommitNumber;
     previousCommitNumber = kernel.getCommitNumber();

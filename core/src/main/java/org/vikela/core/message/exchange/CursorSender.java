@@ -1,0 +1,56 @@
+package org.vikela.core.message.exchange;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeSet;
+import org.vikela.core.identity.Member;
+import org.vikela.core.message.cursor.CursorReport;
+import org.vikela.core.session.Channel;
+import org.vikela.core.session.Session;
+
+/**
+ * Sends the peer a cursor report only where it is known to save transfers: this device's own after
+ * the peer has brought notes for it, and another's in answer to an offer that it covers.
+ */
+final class CursorSender {
+  private final ExchangeContext context;
+  private final Session session;
+  private final Set<CursorReport> relayedReports = new HashSet<>();
+  private final Set<Integer> unreportedVillages = new TreeSet<>();
+
+  CursorSender(ExchangeContext context, Session session) {
+    this.context = context;
+    this.session = session;
+  }
+
+  /** Sends the report that covers {@code idPrefix}, once, and returns whether there is one. */
+  boolean sendCoveringReport(int idPrefix) {
+    CursorReport report = context.relay().cursorCache().findReport(idPrefix);
+    if (report != null && relayedReports.add(report)) {
+      sendReport(report);
+    }
+    return report != null;
+  }
+
+  /** Records that the peer carries notes from the village of {@code sender} to this device. */
+  void onNoteBrought(int sender) {
+    Member member = context.membership().findMember(sender);
+    if (member != null) {
+      unreportedVillages.add(member.villageIndex());
+    }
+  }
+
+  void sendOwnReports() {
+    for (int village : unreportedVillages) {
+      CursorReport report = context.relay().cursorPublisher().createReport(village);
+      if (report != null) {
+        sendReport(report);
+      }
+    }
+    unreportedVillages.clear();
+  }
+
+  private void sendReport(CursorReport report) {
+    session.send(Channel.MESSAGE, report.write(MessageType.CURSORS.createMessage()));
+  }
+}

@@ -1,10 +1,8 @@
 package org.vikela.core.message.relay;
 
-import java.util.List;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Timers;
-import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.note.NoteCipher;
 
@@ -37,16 +35,16 @@ final class Sweeper {
     long nowMicros = kernel.getClock().getAgeMicros();
     CopyBuffer buffer = relay.buffer();
 
-    List<Copy> expired =
-        buffer.listCopies(copy -> copy.getExpiryMicros() <= nowMicros && !buffer.isOwn(copy));
-    expired.forEach(buffer::discardCopy);
+    buffer
+        .listCopies(copy -> copy.getExpiryMicros() <= nowMicros && !buffer.isOwn(copy))
+        .forEach(buffer::discardCopy);
     relay.receipts().getLog().dropExpired();
     relay.notices().getLog().dropExpired();
     relay.cursorCache().dropExpired();
     cipher.dropExpiredContexts();
     boolean idle = kernel.getCommitNumber() <= previousCommitNumber;
     previousCommitNumber = kernel.getCommitNumber();
-    if (idle || !expired.isEmpty()) {
+    if (idle) {
       kernel.getTransaction().requireCommit();
       previousCommitNumber++;
     }

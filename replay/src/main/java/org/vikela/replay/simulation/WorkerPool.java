@@ -10,7 +10,7 @@ import org.vikela.replay.time.ParallelLoop;
 /**
  * Threads that run tasks by rank, and parallel loops before any task. Large loops come from
  * gatherings, which are a run's critical path and issue one every few hundred microseconds. While
- * they do, idle workers spin instead of sleeping, and nearly half of the workers take no task.
+ * they do, some workers spin instead of sleeping, and take no task.
  */
 public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
   /** The least estimated work for which workers are woken. */
@@ -19,11 +19,22 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
   /** The least estimated work that is shared with workers that are already spinning. */
   private static final int MIN_SHARED_WORK_MICROS = 40;
 
-  /** How long workers spin after a loop is published. */
-  private static final long SPIN_NANOS = 3_000_000;
+  /** The least estimated work for which the workers that do not spin are woken too. */
+  private static final int MIN_BROAD_WORK_MICROS = 4_000;
 
-  /** After this long a spinning thread yields, in case the machine has other runnable threads. */
-  private static final long YIELD_AFTER_NANOS = 50_000;
+  /** How long workers spin after a loop is published. */
+  private static final long SPIN_NANOS = 10_000_000;
+
+  /** More spinning workers slow the busy ones; see journal/simulation-speed.md. */
+  private static final int MAX_SPINNING_COUNT = 12;
+
+  /** Fewer workers nearly always have a task, which reserving some for loops would delay. */
+  private static final int MIN_UNRESERVED_COUNT = 8;
+
+  private static final int PAUSES_PER_SPIN = 16;
+
+  /** A spinning thread yields this rarely, in case the machine has other runnable threads. */
+  private static final int SPINS_PER_YIELD = 64;
 
   /** How long a worker with an empty partition leaves the others to their own workers. */
   private static final long STEAL_DELAY_NANOS = 3_000;
@@ -36,14 +47,15 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
 
   private final TaskQueue tasks = new TaskQueue();
   private final int threadCount;
+  private final int spinningCount;
   private final int reservedCount;
   private volatile @Nullable Publication latest;
 
   /** Starts {@code threadCount} daemon threads. */
   public WorkerPool(int threadCount) {
     this.threadCount = threadCount;
-    // With few threads there is nearly always other work, which a reservation would delay.
-    reservedCount = threadCount / 2 - 3;
+    spinningCount = Math.min(threadCount, MAX_SPINNING_COUNT);
+    reservedCount = Math.min(spinningCount, threadCount - MIN_UNRESERVED_COUNT);
     for (int index = 0; index < threadCount; index++) {
       new Worker(index).start();
     }
@@ -59,17 +71,23 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
   @Override
   public void runIterations(
       int count, int workMicros, IntUnaryOperator deviceOfIndex, IntConsumer body) {
-    if (!isWorthSharing(workMicros)) {
+    Thread caller = Thread.currentThread();
+    Publication previous = latest;
+    boolean continuing =
+        previous != null && previous.publisher().equals(caller) && previous.isRecent();
+    if (threadCount == 1
+        || workMicros < (continuing ? MIN_SHARED_WORK_MICROS : MIN_WAKING_WORK_MICROS)) {
       SEQUENTIAL.runIterations(count, workMicros, deviceOfIndex, body);
       return;
     }
-    SharedLoop loop = new SharedLoop(count, threadCount, deviceOfIndex, body);
-    Thread caller = Thread.currentThread();
+    SharedLoop loop = new SharedLoop(count, spinningCount, deviceOfIndex, body);
     latest = new Publication(loop, caller, System.nanoTime());
-    tasks.wakeWaiters();
-    joinLoop(loop, caller instanceof Worker worker ? worker.index % threadCount : 0);
-    for (long startNanos = System.nanoTime(); !loop.isFinished(); ) {
-      spinOnce(startNanos);
+    if (!continuing || workMicros >= MIN_BROAD_WORK_MICROS) {
+      tasks.wakeWaiters();
+    }
+    loop.runAllPartitions(caller instanceof Worker worker ? worker.index : 0);
+    for (int spinCount = 1; !loop.isFinished(); spinCount++) {
+      spinOnce(spinCount);
     }
     loop.rethrowFailure();
   }
@@ -87,17 +105,6 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
     tasks.close();
   }
 
-  private boolean isWorthSharing(int workMicros) {
-    if (threadCount == 1 || workMicros < MIN_SHARED_WORK_MICROS) {
-      return false;
-    }
-    Publication previous = latest;
-    return workMicros >= MIN_WAKING_WORK_MICROS
-        || (previous != null
-            && previous.publisher().equals(Thread.currentThread())
-            && previous.isRecent());
-  }
-
   private static void joinLoop(SharedLoop loop, int partition) {
     if (!loop.runPartition(partition) && !loop.isFinished()) {
       for (long startNanos = System.nanoTime();
@@ -109,10 +116,11 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on the yield.
-  private static void spinOnce(long startNanos) {
-    if (System.nanoTime() - startNanos < YIELD_AFTER_NANOS) {
+  private static void spinOnce(int spinCount) {
+    for (int pause = 0; pause < PAUSES_PER_SPIN; pause++) {
       Thread.onSpinWait();
-    } else {
+    }
+    if (spinCount % SPINS_PER_YIELD == 0) {
       Thread.yield();
     }
   }
@@ -120,6 +128,7 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
   private final class Worker extends Thread {
     private final int index;
     private @Nullable Publication joined;
+    private int spinCount;
 
     Worker(int index) {
       super("simulate-" + index);
@@ -143,17 +152,17 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
       Publication current = latest;
       if (current != null && (joined == null || current.loop() != joined.loop())) {
         joined = current;
-        joinLoop(current.loop(), index);
+        joinLoop(current.loop(), index % spinningCount);
       }
     }
 
     private void runTaskOrWait() throws InterruptedException {
-      Publication recent = joined != null && joined.isRecent() ? joined : null;
-      Runnable task = recent != null && index < reservedCount ? null : tasks.pollTask();
+      boolean spinning = index < spinningCount && joined != null && joined.isRecent();
+      Runnable task = spinning && index < reservedCount ? null : tasks.pollTask();
       if (task != null) {
         task.run();
-      } else if (recent != null) {
-        spinOnce(recent.timeNanos());
+      } else if (spinning) {
+        spinOnce(++spinCount);
       } else {
         tasks.awaitTask();
       }

@@ -90,7 +90,12 @@ public final class ByteReader {
 
   /** Returns a view of the next length-prefixed byte string, without a copy. */
   public ByteReader readSection() {
-    int start = advance(readBounded(getRemainingBytes()));
+    return readSlice(readBounded(getRemainingBytes()));
+  }
+
+  /** Returns a view of the next {@code length} bytes. */
+  public ByteReader readSlice(int length) {
+    int start = advance(length);
     return new ByteReader(buffer, start, position);
   }
 

@@ -22,6 +22,7 @@ import org.vikela.core.message.note.ReceiptHash;
 import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.MalformedDataException;
 
 class HostileCarrierTest extends NoteFixture {
   private static final String TEXT = "patient has a fever of 39.5";
@@ -42,7 +43,9 @@ class HostileCarrierTest extends NoteFixture {
     for (int index = 0; index < original.length; index++) {
       byte[] altered = original.clone();
       altered[index] ^= 1;
-      new ScriptedPeer(network, carrier).addTransfer(altered, 0).runSession(destination);
+      if (isWellFormed(altered)) {
+        new ScriptedPeer(network, carrier).addTransfer(altered, 1).runSession(destination);
+      }
     }
     assertThat(readTexts(destination)).isEmpty();
     new ScriptedPeer(network, carrier)
@@ -110,6 +113,16 @@ class HostileCarrierTest extends NoteFixture {
     assertThat(readTexts(destination)).hasSize(alteredKeyIndex < 5 ? 1 : 0);
     network.runSessions(sender, thirdCarrier, destination);
     assertThat(readTexts(destination)).containsExactly("first");
+  }
+
+  /** A transfer carries header fields, so bytes that do not decode cannot be sent. */
+  private static boolean isWellFormed(byte[] note) {
+    try {
+      SealedNote.decode(note);
+      return true;
+    } catch (MalformedDataException e) {
+      return false;
+    }
   }
 
   private boolean canOpen(TestDevice device, byte[] note) {

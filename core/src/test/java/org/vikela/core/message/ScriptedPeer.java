@@ -4,8 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.incarnation.Announcement;
 import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.message.note.NoteHeader;
+import org.vikela.core.message.note.SealedNote;
+import org.vikela.core.message.note.StreamId;
 import org.vikela.core.message.relay.Reply;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Conversation;
@@ -24,6 +28,7 @@ final class ScriptedPeer {
   private static final int ANNOUNCEMENT = 5;
   private static final int RUMORS = 8;
   private static final int CURSORS = 9;
+  private static final int ALL_HEADER_FIELDS = 0b1011_1110;
 
   private final TestNetwork network;
   private final TestDevice device;
@@ -45,12 +50,18 @@ final class ScriptedPeer {
 
   ScriptedPeer addTransfer(byte[] sealedNote, int tokenCount) {
     ByteWriter message = new ByteWriter().writeByte(TRANSFER).writeBoolean(false);
-    message
-        .writeVarint(tokenCount * 4L + 1)
-        .writeVarint(0)
-        .writeVarint((sealedNote.length - 60) * 3L + 2);
-    message.writeRaw(sealedNote, 0, 44).writeFixed(0xffff, Short.BYTES);
-    script.add(message.writeRaw(sealedNote, 44, sealedNote.length - 44));
+    SealedNote note = SealedNote.decode(sealedNote);
+    NoteHeader header = note.header();
+    StreamId stream = header.stream();
+    int ciphertextBytes = sealedNote.length - note.associatedBytes();
+    message.writeVarint(tokenCount * 4L + 1).writeVarint(0).writeVarint(ciphertextBytes * 3L + 2);
+    message.writeRaw(sealedNote, 0, SealedNote.HEADER_OFFSET);
+    message.writeByte(ALL_HEADER_FIELDS | (header.priority() == Priority.URGENT ? 1 : 0));
+    message.writeVarint(stream.destination()).writeVarint(stream.sender());
+    message.writeVarint(stream.senderIncarnation()).writeVarint(stream.destinationIncarnation());
+    message.writeVarint(header.firstSequence()).writeVarint(header.sequence());
+    header.predecessors().write(message.writeVarint(header.ttlSeconds()), header.sequence());
+    script.add(message.writeRaw(sealedNote, note.associatedBytes(), ciphertextBytes));
     return this;
   }
 

@@ -1,6 +1,5 @@
 package org.vikela.core.message.exchange;
 
-import static org.vikela.core.message.note.SealedNote.HEADER_OFFSET;
 import static org.vikela.core.message.note.SealedNote.KEY_OFFSET;
 
 import java.util.Arrays;
@@ -8,16 +7,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.PublicKeys;
 import org.vikela.core.message.note.IdPrefix;
+import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
-/**
- * Encodes the notes of one direction of a session. A note omits an encapsulated key that the peer
- * has, and a bit mask selects the header bytes that differ from the previous note's.
- */
+/** Encodes the notes of one direction of a session, without the keys that the peer has. */
 final class NoteDeltaCodec {
-  private static final int TAIL_OFFSET = HEADER_OFFSET + Short.SIZE;
 
   /** The key's tag, and two more bytes that reveal a collision of tags. */
   private static final int REFERENCE_BYTES = 5;
@@ -27,7 +23,7 @@ final class NoteDeltaCodec {
       List.of(0, REFERENCE_BYTES, PublicKeys.KEY_BYTES);
 
   private final KeyCache keys;
-  private byte[] previous = new byte[TAIL_OFFSET];
+  private final HeaderDeltaCodec headers = new HeaderDeltaCodec();
   private byte @Nullable [] previousKey;
 
   /** Whether {@link #previousKey} was sent as a reference, which the peer may not have resolved. */
@@ -46,36 +42,23 @@ final class NoteDeltaCodec {
     } else {
       previousKeyReferenced = peerHasKey;
     }
+    int ciphertextBytes = bytes.length - note.associatedBytes();
     writer.writeVarint(
-        (long) (bytes.length - TAIL_OFFSET) * KEY_LENGTHS.size() + KEY_LENGTHS.indexOf(keyLength));
+        (long) ciphertextBytes * KEY_LENGTHS.size() + KEY_LENGTHS.indexOf(keyLength));
     writer.writeRaw(bytes, 0, KEY_OFFSET + keyLength);
-    ByteWriter changed = new ByteWriter(Short.SIZE);
-    int mask = 0;
-    for (int index = HEADER_OFFSET; index < TAIL_OFFSET; index++) {
-      if (bytes[index] != previous[index]) {
-        mask |= 1 << (index - HEADER_OFFSET);
-        changed.writeByte(bytes[index]);
-      }
-    }
-    writer.writeFixed(mask, Short.BYTES).writeRaw(changed.toByteArray());
-    writer.writeRaw(bytes, TAIL_OFFSET, bytes.length - TAIL_OFFSET);
+    headers.writeHeader(writer, note.header());
+    writer.writeRaw(bytes, note.associatedBytes(), ciphertextBytes);
     previousKey = key;
-    previous = bytes;
   }
 
   /** Returns null if the note refers to a key that this device lacks. */
   @Nullable SealedNote readNote(ByteReader reader) {
     int code = reader.readBounded(reader.getRemainingBytes() * KEY_LENGTHS.size());
-    byte[] note = new byte[TAIL_OFFSET + code / KEY_LENGTHS.size()];
-    System.arraycopy(reader.readRaw(KEY_OFFSET), 0, note, 0, KEY_OFFSET);
+    byte[] digest = reader.readRaw(KEY_OFFSET);
     int keyLength = KEY_LENGTHS.get(code % KEY_LENGTHS.size());
     byte[] key = resolveKey(reader.readRaw(keyLength));
-    long mask = reader.readFixed(Short.BYTES);
-    for (int index = HEADER_OFFSET; index < TAIL_OFFSET; index++, mask >>>= 1) {
-      note[index] = (mask & 1) == 0 ? previous[index] : (byte) reader.readByte();
-    }
-    reader.readInto(note, TAIL_OFFSET);
-    previous = note;
+    NoteHeader header = headers.readHeader(reader);
+    ByteReader ciphertext = reader.readSlice(code / KEY_LENGTHS.size());
     previousKey = key;
     if (key == null) {
       return null;
@@ -83,8 +66,7 @@ final class NoteDeltaCodec {
     if (keyLength > 0) {
       keys.addKey(key);
     }
-    System.arraycopy(key, 0, note, KEY_OFFSET, key.length);
-    return SealedNote.decode(note);
+    return SealedNote.assemble(digest, key, header, ciphertext);
   }
 
   private byte @Nullable [] resolveKey(byte[] sent) {

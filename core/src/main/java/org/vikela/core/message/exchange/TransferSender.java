@@ -208,7 +208,7 @@ final class TransferSender {
    */
   private boolean applyReply(Copy copy, Reply reply) {
     int peerIndex = session.getPeer().index();
-    if (reply.receipt().length > 0) {
+    if (reply.secret().length > 0) {
       return context.relay().receipts().acceptReply(copy, reply, peerIndex);
     } else if (reply.kind() == Reply.Kind.COVERED) {
       // The report came first, and left no spare token if it covers this copy.

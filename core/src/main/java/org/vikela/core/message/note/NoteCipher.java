@@ -26,7 +26,6 @@ import org.vikela.core.wire.MalformedDataException;
  */
 public final class NoteCipher {
   static final String RECEIPT_PURPOSE = "receipt ";
-  static final int SECRET_BYTES = ReceiptHash.RECEIPT_BYTES - Integer.BYTES;
 
   private static final long CONTEXT_LIFETIME_MICROS = 30 * Micros.DAY;
   private static final int MAX_CONTEXTS = 4_096;
@@ -144,11 +143,11 @@ public final class NoteCipher {
 
   private static byte[] exportReceipt(Encapsulation encapsulation, NoteHeader header) {
     byte[] secret =
-        encapsulation.context().exportSecret(RECEIPT_PURPOSE + header.sequence(), SECRET_BYTES);
-    return new ByteWriter(ReceiptHash.RECEIPT_BYTES)
-        .writeInt(IdPrefix.create(encapsulation.ephemeralKey(), header.sequence()))
-        .writeRaw(secret)
-        .toByteArray();
+        encapsulation
+            .context()
+            .exportSecret(RECEIPT_PURPOSE + header.sequence(), ReceiptHash.SECRET_BYTES);
+    return ReceiptHash.createReceipt(
+        IdPrefix.create(encapsulation.ephemeralKey(), header.sequence()), secret);
   }
 
   private static byte[] computeAgreement(byte[] ownKey, byte[] peerKey) {

@@ -1,5 +1,6 @@
 package org.vikela.core.message.note;
 
+import java.util.Arrays;
 import org.vikela.core.identity.Hashes;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -12,7 +13,16 @@ public record ReceiptHash(long messageId, long suffix) {
   /** A receipt is the id prefix, then a secret that only sender and destination can derive. */
   public static final int RECEIPT_BYTES = 16;
 
+  public static final int SECRET_BYTES = RECEIPT_BYTES - Integer.BYTES;
   static final int DIGEST_BYTES = 12;
+
+  public static byte[] createReceipt(int idPrefix, byte[] secret) {
+    return new ByteWriter(RECEIPT_BYTES).writeInt(idPrefix).writeRaw(secret).toByteArray();
+  }
+
+  public static byte[] getSecret(byte[] receipt) {
+    return Arrays.copyOfRange(receipt, Integer.BYTES, RECEIPT_BYTES);
+  }
 
   public static ReceiptHash compute(byte[] receipt) {
     return of(new ByteReader(receipt).readInt(), Hashes.computeSha256(receipt));

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import org.vikela.core.identity.PublicKeys;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.MalformedDataException;
 
 /**
@@ -31,6 +32,15 @@ public record SealedNote(ReceiptHash hash, NoteHeader header, byte[] bytes, int 
           "a note's content must have 1 to " + MAX_CONTENT_BYTES + " bytes, got " + contentBytes);
     }
     return new SealedNote(hash, header, bytes, bytes.length - reader.getRemainingBytes());
+  }
+
+  /** Joins the parts of a received note, with one copy of {@code ciphertext}, and decodes it. */
+  public static SealedNote assemble(
+      byte[] digest, byte[] key, NoteHeader header, ByteReader ciphertext) {
+    byte[] associated = header.write(new ByteWriter().writeRaw(digest).writeRaw(key)).toByteArray();
+    byte[] bytes = Arrays.copyOf(associated, associated.length + ciphertext.getRemainingBytes());
+    ciphertext.readInto(bytes, associated.length);
+    return decode(bytes);
   }
 
   public byte[] getKey() {

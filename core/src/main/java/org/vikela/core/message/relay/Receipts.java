@@ -10,6 +10,7 @@ import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.gossip.RumorLog;
 import org.vikela.core.message.gossip.Topic;
+import org.vikela.core.message.note.IdIndex;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.ReceiptHash;
@@ -82,7 +83,9 @@ public final class Receipts implements Topic {
 
   /** Accepts the receipt in a peer's {@code reply}. Returns false if it is not for {@code copy}. */
   public boolean acceptReply(Copy copy, Reply reply, int peerIndex) {
-    Rumor receipt = new Rumor(reply.receipt(), copy.getSender(), copy.wasSentUrgent());
+    byte[] content =
+        ReceiptHash.createReceipt(IdIndex.getPrefix(copy.getMessageId()), reply.secret());
+    Rumor receipt = new Rumor(content, copy.getSender(), copy.wasSentUrgent());
     if (!receipt.getHash().equals(copy.getHash())) {
       return false;
     }

@@ -9,9 +9,9 @@ import org.vikela.core.wire.ByteWriter;
  * A device's answer to an offer or a transfer of one note.
  *
  * @param tokenCount for {@code ACCEPTED} offers, the tokens that the device already holds
- * @param receipt for the two receipt kinds, the receipt; otherwise empty
+ * @param secret for the two receipt kinds, the receipt without its id prefix; otherwise empty
  */
-public record Reply(Kind kind, int tokenCount, byte[] receipt) {
+public record Reply(Kind kind, int tokenCount, byte[] secret) {
   private static final byte[] NO_RECEIPT = {};
   private static final Kind[] KINDS = Kind.values();
 
@@ -46,7 +46,9 @@ public record Reply(Kind kind, int tokenCount, byte[] receipt) {
 
   static Reply ofReceipt(Rumor receipt) {
     return new Reply(
-        receipt.hasArrived() ? Kind.RETURNED_RECEIPT : Kind.RECEIPT, 0, receipt.getContent());
+        receipt.hasArrived() ? Kind.RETURNED_RECEIPT : Kind.RECEIPT,
+        0,
+        ReceiptHash.getSecret(receipt.getContent()));
   }
 
   public static Reply read(ByteReader reader) {
@@ -57,7 +59,7 @@ public record Reply(Kind kind, int tokenCount, byte[] receipt) {
       case NOT_NEEDED -> NOT_NEEDED;
       case TOKEN_NEEDED -> TOKEN_NEEDED;
       case RECEIPT, RETURNED_RECEIPT ->
-          new Reply(kind, 0, reader.readRaw(ReceiptHash.RECEIPT_BYTES));
+          new Reply(kind, 0, reader.readRaw(ReceiptHash.SECRET_BYTES));
       case COVERED -> COVERED;
       case KEY_KNOWN -> KEY_KNOWN;
       case ACCEPTED -> ofTokenCount(code - kind.ordinal());
@@ -69,6 +71,6 @@ public record Reply(Kind kind, int tokenCount, byte[] receipt) {
   }
 
   public void write(ByteWriter writer) {
-    writer.writeVarint((long) kind.ordinal() + tokenCount).writeRaw(receipt);
+    writer.writeVarint((long) kind.ordinal() + tokenCount).writeRaw(secret);
   }
 }

@@ -49,7 +49,7 @@ class NoteCipherTest {
     byte[] secret =
         context.export(
             (NoteCipher.RECEIPT_PURPOSE + 1).getBytes(StandardCharsets.US_ASCII),
-            NoteCipher.SECRET_BYTES);
+            ReceiptHash.SECRET_BYTES);
     byte[] receipt =
         new ByteWriter()
             .writeInt(IdIndex.getPrefix(note.getMessageId()))

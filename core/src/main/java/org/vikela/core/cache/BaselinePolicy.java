@@ -19,7 +19,12 @@ final class BaselinePolicy implements CachePolicy {
   private static final Parameter SIZE_AWARE =
       Parameter.createSwitch("caching.baseline_size_aware", true);
 
-  static final List<Parameter> PARAMETERS = List.of(REPLACES, SIZE_AWARE);
+  /**
+   * Whether claims in a crowd are weighted by the village's demand, as under the utility policy.
+   */
+  private static final Parameter IMPORTS = Parameter.createSwitch("caching.baseline_imports", true);
+
+  static final List<Parameter> PARAMETERS = List.of(REPLACES, SIZE_AWARE, IMPORTS);
 
   /** Added to the score of a download, so that titles without a reference have an order too. */
   private static final double BASE_SCORE = 0.1;
@@ -28,6 +33,7 @@ final class BaselinePolicy implements CachePolicy {
   private final IntToDoubleFunction scoreBySlot;
   private final boolean replaces;
   private final boolean sizeAware;
+  private final boolean imports;
 
   private BaselinePolicy(
       Policies policies, CacheKnowledge knowledge, IntToDoubleFunction scoreBySlot) {
@@ -35,6 +41,7 @@ final class BaselinePolicy implements CachePolicy {
     this.scoreBySlot = scoreBySlot;
     replaces = policies.isEnabled(REPLACES);
     sizeAware = policies.isEnabled(SIZE_AWARE);
+    imports = policies.isEnabled(IMPORTS);
   }
 
   static BaselinePolicy createLru(Policies policies, CacheKnowledge knowledge) {
@@ -67,6 +74,11 @@ final class BaselinePolicy implements CachePolicy {
   @Override
   public boolean usesCustody() {
     return false;
+  }
+
+  @Override
+  public boolean importsForVillage() {
+    return imports;
   }
 
   /** Returns a value in (0, 1] that falls with the time since the last reference. */

@@ -21,7 +21,7 @@ public final class CacheKnowledge {
 
   public CacheKnowledge(Kernel kernel, Membership membership) {
     MinuteClock clock = new MinuteClock(kernel.getClock());
-    demand = new DemandTable(clock, kernel.getPolicies());
+    demand = new DemandTable(clock, kernel.getPolicies(), replicas);
     evidence = new CustodyEvidence(clock);
     Member self = membership.getSelf();
     memberIndex = self.index();

@@ -16,4 +16,7 @@ public interface CachePolicy {
 
   /** Returns whether devices other than the publisher protect a title's last copy. */
   boolean usesCustody();
+
+  /** Returns whether a device in a crowd claims titles by the demand of its whole village. */
+  boolean importsForVillage();
 }

@@ -5,8 +5,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Parameter;
@@ -18,12 +16,15 @@ import org.vikela.core.wire.ByteWriter;
  * The open requests that a device has heard of, and how popular and recently used each title is.
  */
 public final class DemandTable {
-  private static final Parameter LIFETIME_HOURS = new Parameter("caching.demand_hours", 12, 1, 240);
-  private static final Parameter RELAY_COUNT = new Parameter("caching.relayed_demands", 8, 0, 64);
+  private static final Parameter LIFETIME_HOURS = new Parameter("caching.demand_hours", 40, 1, 240);
+  private static final Parameter RELAY_COUNT = new Parameter("caching.relayed_demands", 14, 0, 64);
   static final List<Parameter> PARAMETERS = List.of(LIFETIME_HOURS, RELAY_COUNT);
 
   /** In the choice of what to relay, one level of urgency outweighs this much age. */
   private static final int HOURS_PER_URGENCY = 8;
+
+  /** A title that every recent peer holds needs no relaying; this is its penalty in that choice. */
+  private static final int HOURS_PER_HOLDER_SHARE = 240;
 
   /** News of a request near its expiry lasts long enough to cross a chain of daily contacts. */
   private static final int URGENT_LIFETIME_MINUTES = 2 * MinuteClock.DAY;
@@ -41,13 +42,15 @@ public final class DemandTable {
   private final MinuteClock clock;
   private final int lifetimeMinutes;
   private final int relayCount;
-  private final Map<Integer, OpenDemand> openDemands = new TreeMap<>();
+  private final ReplicaTable replicas;
+  private @Nullable OpenDemand[] openDemands = new OpenDemand[0];
   private long[] requesterMasks = new long[0];
   private int[] referenceMinutes = new int[0];
   private int[] appUseMinutes = new int[0];
 
-  DemandTable(MinuteClock clock, Policies policies) {
+  DemandTable(MinuteClock clock, Policies policies, ReplicaTable replicas) {
     this.clock = clock;
+    this.replicas = replicas;
     lifetimeMinutes = (int) (policies.getValue(LIFETIME_HOURS) * MinuteClock.HOUR);
     relayCount = (int) policies.getValue(RELAY_COUNT);
   }
@@ -57,15 +60,14 @@ public final class DemandTable {
     countRequester(demand);
     int minute = clock.toMinute(demand.ageHours());
     OpenDemand known = findOpenDemand(demand.slot());
-    if (known == null || known.minute() < minute) {
+    if (known == null || (known.local() == local ? known.minute() < minute : local)) {
       boolean firstHand =
           demand.ageHours() == 0
               || (known != null
                   && known.firstHand()
                   && known.requesterTag() == demand.requesterTag());
-      openDemands.put(
-          demand.slot(),
-          new OpenDemand(demand.requesterTag(), demand.urgency(), minute, local, firstHand));
+      openDemands[demand.slot()] =
+          new OpenDemand(demand.requesterTag(), demand.urgency(), minute, local, firstHand);
     }
   }
 
@@ -78,30 +80,31 @@ public final class DemandTable {
 
   /** Forgets the requests of the peer for the titles in {@code heldSlots}, which it now has. */
   public void removeSatisfied(int peerIndex, BitSet heldSlots, IntToLongFunction keyBySlot) {
-    openDemands
-        .entrySet()
-        .removeIf(
-            entry ->
-                heldSlots.get(entry.getKey())
-                    && entry.getValue().requesterTag()
-                        == Demand.computeTag(keyBySlot.applyAsLong(entry.getKey()), peerIndex));
+    for (int slot = heldSlots.nextSetBit(0); slot >= 0; slot = heldSlots.nextSetBit(slot + 1)) {
+      OpenDemand open = openDemands[slot];
+      if (open != null
+          && open.requesterTag() == Demand.computeTag(keyBySlot.applyAsLong(slot), peerIndex)) {
+        openDemands[slot] = null;
+      }
+    }
   }
 
-  /** Returns the freshest and most urgent requests of other members of the village. */
+  /** Returns requests of other members of the village: the freshest, most urgent and rarest. */
   public List<Demand> listRelayed() {
-    openDemands.values().removeIf(this::isExpired);
     List<Demand> demands = new ArrayList<>();
-    openDemands.forEach(
-        (slot, open) -> {
-          if (open.local()) {
-            demands.add(
-                new Demand(
-                    slot, open.requesterTag(), open.urgency(), clock.toAgeHours(open.minute())));
-          }
-        });
+    for (int slot = 0; slot < openDemands.length; slot++) {
+      OpenDemand open = findOpenDemand(slot);
+      if (open != null && open.local()) {
+        demands.add(
+            new Demand(slot, open.requesterTag(), open.urgency(), clock.toAgeHours(open.minute())));
+      }
+    }
     demands.sort(
-        Comparator.comparingInt(
-            demand -> demand.ageHours() - HOURS_PER_URGENCY * demand.urgency()));
+        Comparator.comparingDouble(
+            demand ->
+                demand.ageHours()
+                    - HOURS_PER_URGENCY * demand.urgency()
+                    + HOURS_PER_HOLDER_SHARE * replicas.getHolderShare(demand.slot())));
     return demands.subList(0, Math.min(relayCount, demands.size()));
   }
 
@@ -135,9 +138,18 @@ public final class DemandTable {
     return findOpenDemand(slot) != null;
   }
 
+  /** Returns whether that device is of this village. */
+  public boolean hasVillageDemand(int slot) {
+    OpenDemand open = findOpenDemand(slot);
+    return open != null && open.local();
+  }
+
   @Nullable OpenDemand findOpenDemand(int slot) {
-    OpenDemand demand = openDemands.get(slot);
-    return demand == null || isExpired(demand) ? null : demand;
+    OpenDemand demand = openDemands[slot];
+    if (demand != null && isExpired(demand)) {
+      openDemands[slot] = null;
+    }
+    return openDemands[slot];
   }
 
   int getMinutesSinceReference(int slot) {
@@ -149,6 +161,7 @@ public final class DemandTable {
   }
 
   void growTo(int capacity) {
+    openDemands = Arrays.copyOf(openDemands, capacity);
     requesterMasks = Arrays.copyOf(requesterMasks, capacity);
     referenceMinutes = MinuteClock.growTimes(referenceMinutes, capacity);
     appUseMinutes = MinuteClock.growTimes(appUseMinutes, capacity);

@@ -14,13 +14,13 @@ final class UtilityPolicy implements CachePolicy {
   /** The requesters assumed for a title before any has been heard of. */
   private static final double PRIOR_REQUESTERS = 0.5;
 
-  private static final double HOLDER_SHARE_DECAY = 5;
+  private static final double HOLDER_SHARE_DECAY = 7.5;
 
   /** In a smaller village a rank stands for fewer devices, so it counts for less. */
   private static final double FULL_VILLAGE_SIZE = 60;
 
   /** A download must be worth this many times the copy that it evicts, which prevents churn. */
-  private static final double EVICTION_MARGIN = 4;
+  private static final double EVICTION_MARGIN = 2.5;
 
   /** Only a request or a publish evicts a file that the app used this recently. */
   private static final int APP_RETENTION_MINUTES = 7 * MinuteClock.DAY;
@@ -28,7 +28,21 @@ final class UtilityPolicy implements CachePolicy {
   private static final double APP_RETENTION_VALUE = 1e9;
 
   /** A device counts as a carrier for the share of its peers above this that lack a title. */
-  private static final double CARRIER_SHARE = 0.15;
+  private static final double CARRIER_SHARE = 0.08;
+
+  /**
+   * A large title seldom crosses in one contact, so a request for it needs more copies. Its gain
+   * grows with this power of the size over {@link #REFERENCE_BYTES}.
+   */
+  private static final double DEMAND_SIZE_EXPONENT = 0.7;
+
+  /** The gain of the first cached copy, over the expected requesters. */
+  private static final double PLACEMENT_GAIN = 1;
+
+  /** From this urgency on, a request is served from the energy class of custody. */
+  private static final int NEEDED_URGENCY = 3;
+
+  private static final double REFERENCE_BYTES = 50e6;
 
   private final UtilityWeights weights;
   private final CacheKnowledge knowledge;
@@ -54,7 +68,7 @@ final class UtilityPolicy implements CachePolicy {
         confinedAtPeer
             || (weights.importFactor() > 0 && !knowledge.getEvidence().isKnownInVillage(slot))
             || (open != null
-                && ((open.firstHand() && !open.local()) || open.urgency() == Demand.MAX_URGENCY));
+                && ((open.firstHand() && !open.local()) || open.urgency() >= NEEDED_URGENCY));
     if (!needed
         && priority < weights.minimumGainPerMegabyte()
         && !knowledge.canCacheWholeCatalog()) {
@@ -79,6 +93,11 @@ final class UtilityPolicy implements CachePolicy {
     return true;
   }
 
+  @Override
+  public boolean importsForVillage() {
+    return true;
+  }
+
   private double computeGain(CacheItem item, boolean confinedAtPeer) {
     int slot = item.slot();
     double rank = knowledge.getOwnRank(item.key()) * rankScale;
@@ -95,7 +114,8 @@ final class UtilityPolicy implements CachePolicy {
             + (confinedAtPeer || replicas.isConfined(slot) ? weights.spreadGain() : 0);
     double gain =
         expectedGain
-            * (firstCopyFactor + StrictMath.exp(-weights.placementDecay() * rank - seenCopies));
+            * (firstCopyFactor
+                + PLACEMENT_GAIN * StrictMath.exp(-weights.placementDecay() * rank - seenCopies));
     DemandTable.OpenDemand open = demand.findOpenDemand(slot);
     if (open == null) {
       return gain;
@@ -105,7 +125,9 @@ final class UtilityPolicy implements CachePolicy {
         seenCopies + (open.firstHand() && !open.local() ? 0 : weights.demandDecay() * rank);
     double remainingShare = 1 - open.urgency() / (double) Demand.MAX_URGENCY;
     return gain
-        + weights.demandGain() * (firstCopyFactor + StrictMath.exp(-copiesAhead * remainingShare));
+        + weights.demandGain()
+            * StrictMath.pow((item.sizeBytes() + MEGABYTE) / REFERENCE_BYTES, DEMAND_SIZE_EXPONENT)
+            * (firstCopyFactor + StrictMath.exp(-copiesAhead * remainingShare));
   }
 
   /** Adds a megabyte for the fixed cost of a transfer, which also bounds the result. */

@@ -11,7 +11,9 @@ import org.vikela.core.crowd.beacon.CrowdHeader;
 import org.vikela.core.crowd.presence.CrowdContext;
 import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.file.model.FileInterest;
+import org.vikela.core.file.transfer.BlockExchange;
 import org.vikela.core.file.transfer.UnicastGate;
+import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Timers;
 import org.vikela.core.session.Channel;
@@ -103,13 +105,29 @@ final class CrowdMode implements Protocol, PartnerPolicy, UnicastGate {
       unscheduledDownloads.add(session);
       return true;
     }
-    return (interest.use() == EnergyUse.REQUESTED_FILES
-            && interest.missingBytes() <= MAX_UNSCHEDULED_BYTES)
+    return isUnscheduled(interest)
         || (participation != null
             && participation
                 .getTraffic()
                 .getRunner()
                 .isDownloadAssigned(session.getPeer().index(), interest.key()));
+  }
+
+  /**
+   * Beacons carry the inventories; a village still needs its own evidence of custody and demand.
+   */
+  @Override
+  public boolean needsSummaries(Session session) {
+    Member peer = session.getPeer();
+    return participation == null
+        || peer.villageIndex() == context.membership().getSelf().villageIndex()
+        || participation.getTraffic().getRunner().isPeerAssigned(peer.index())
+        || hasUnscheduledRequest();
+  }
+
+  @Override
+  public double getServingJoules() {
+    return participation == null ? 0 : participation.getTraffic().getDownloads().getServingJoules();
   }
 
   @Override
@@ -168,6 +186,18 @@ final class CrowdMode implements Protocol, PartnerPolicy, UnicastGate {
       downloadTimer.scheduleAfter(DOWNLOAD_TIMEOUT_MICROS);
     }
     return joined;
+  }
+
+  private boolean hasUnscheduledRequest() {
+    BlockExchange blocks = features.files().getBlockExchange();
+    return blocks.listRequestedKeys().stream()
+        .anyMatch(key -> isUnscheduled(blocks.findInterest(key)));
+  }
+
+  private static boolean isUnscheduled(@Nullable FileInterest interest) {
+    return interest != null
+        && interest.use() == EnergyUse.REQUESTED_FILES
+        && interest.missingBytes() <= MAX_UNSCHEDULED_BYTES;
   }
 
   private boolean isOutsideCrowd() {

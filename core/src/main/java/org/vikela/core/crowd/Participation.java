@@ -98,8 +98,7 @@ final class Participation {
       roundTimer.scheduleAfter(0);
     }
     directory.recordAttendee(attendee);
-    traffic.getUrgentDelivery().onAttendeeHeard(attendee);
-    traffic.getReceiver().onAttendeeHeard(attendee);
+    traffic.onAttendeeHeard(attendee);
     return true;
   }
 
@@ -185,6 +184,7 @@ final class Participation {
       schedule = traffic.getPlanner().planRound(clock.getWindowMicros(), election);
       section.setSchedule(schedule);
     }
+    traffic.getAdvertiser().writeInventory(section);
     context.sessions().getRadioPlan().setBeaconSection(BeaconSection.CROWD, section.encode());
   }
 }

@@ -1,7 +1,7 @@
 package org.vikela.core.crowd;
 
-import java.util.SplittableRandom;
 import org.vikela.core.crowd.beacon.Assignment;
+import org.vikela.core.crowd.beacon.Attendee;
 import org.vikela.core.crowd.beacon.CrowdHeader;
 import org.vikela.core.crowd.beacon.Interest;
 import org.vikela.core.crowd.beacon.Schedule;
@@ -11,6 +11,7 @@ import org.vikela.core.crowd.notes.NoteAdvertiser;
 import org.vikela.core.crowd.notes.PartnerSelector;
 import org.vikela.core.crowd.notes.UrgentDelivery;
 import org.vikela.core.crowd.planner.AssignmentLog;
+import org.vikela.core.crowd.planner.InventoryLog;
 import org.vikela.core.crowd.planner.RoundPlanner;
 import org.vikela.core.crowd.presence.CrowdContext;
 import org.vikela.core.crowd.presence.DialQueue;
@@ -41,6 +42,9 @@ final class Traffic {
   private final BroadcastReceiver receiver;
   private final AssignmentRunner runner;
   private final AssignmentLog log = new AssignmentLog();
+  private final InventoryLog inventories = new InventoryLog();
+  private final FileAdvertiser advertiser;
+  private final TitleCatalog catalog;
   private final RoundPlanner planner;
   private boolean lowEnergyReported;
 
@@ -54,15 +58,16 @@ final class Traffic {
     this.features = features;
     this.directory = directory;
     buffer = features.messages().getRelay().buffer();
-    TitleCatalog catalog =
-        new TitleCatalog(features.files().getBlockExchange(), context.getRadio());
+    catalog = new TitleCatalog(features.files().getBlockExchange(), context.getRadio());
     urgentDelivery = new UrgentDelivery(context, directory, dialQueue);
     partners = new PartnerSelector(context, directory, buffer, features.routing());
     downloads = new DownloadPolicy(context, catalog);
     receipts = new ReceiptBroadcast(features.messages().getRelay());
-    receiver = new BroadcastReceiver(context, wakePlan, downloads, receipts);
+    advertiser = new FileAdvertiser(downloads, context.kernel().getRandom());
+    receiver = new BroadcastReceiver(context, wakePlan, downloads, advertiser, receipts);
     runner = new AssignmentRunner(context, directory, downloads, receipts);
-    planner = new RoundPlanner(context, directory, catalog, log);
+    planner = new RoundPlanner(context, directory, catalog, log, inventories);
+
     buffer.listCopies(Copy::isUrgent).forEach(urgentDelivery::onCopyAvailable);
   }
 
@@ -80,6 +85,22 @@ final class Traffic {
 
   UrgentDelivery getUrgentDelivery() {
     return urgentDelivery;
+  }
+
+  DownloadPolicy getDownloads() {
+    return downloads;
+  }
+
+  FileAdvertiser getAdvertiser() {
+    return advertiser;
+  }
+
+  void onAttendeeHeard(Attendee attendee) {
+    urgentDelivery.onAttendeeHeard(attendee);
+    receiver.onAttendeeHeard(attendee);
+    downloads.onAttendeeHeard(attendee);
+    advertiser.onAttendeeHeard(attendee);
+    inventories.recordBeacon(attendee);
   }
 
   void onCopyAvailable(Copy copy) {
@@ -111,23 +132,25 @@ final class Traffic {
 
   /** Returns whether the crowd has to learn something before this device's next regular beacon. */
   boolean hasNews() {
-    return runner.hasAssignment()
+    return runner.findAssignment() != null
         || urgentDelivery.hasPages()
+        || advertiser.hasNews()
         || (context.budget().isLow() && !lowEnergyReported);
   }
 
-  /** Describes this device. It reads the whole directory, copy buffer and catalog. */
+  /** Describes this device, except for its inventory. It reads the whole copy buffer. */
   SectionBuilder createSection(CrowdHeader header, int intervalRounds, boolean newcomer) {
     SectionBuilder section = new SectionBuilder();
     urgentDelivery.writePages(section);
     NoteAdvertiser.writeReach(section, buffer, features.routing().getReachCosts());
     NoteAdvertiser.writeReceived(section, features.messages());
-    SplittableRandom random = context.kernel().getRandom();
-    FileAdvertiser advertiser =
-        new FileAdvertiser(directory.listRotated(random), downloads, random);
-    advertiser.writeLists(section);
-    partners.refreshCandidates(advertiser.findCatalogSource());
+    advertiser.writeInterests(section);
+    partners.refreshCandidates(advertiser.pollCatalogSource());
     lowEnergyReported = context.budget().isLow();
+    Assignment assignment = runner.findAssignment();
+    if (assignment != null) {
+      advertiser.markChanged(assignment.titleTag());
+    }
     int backlogSeconds = runner.updateBacklogSeconds();
     int[] spareJoules =
         Interest.USES.stream().mapToInt(use -> (int) downloads.getSpareJoules(use)).toArray();
@@ -140,6 +163,7 @@ final class Traffic {
             runner.isBusy(),
             backlogSeconds,
             receipts.getUnheardCount(),
+            catalog.getTitleCount(),
             spareJoules));
     return section;
   }

@@ -17,12 +17,14 @@ import org.vikela.core.crowd.beacon.Assignment;
 import org.vikela.core.crowd.beacon.CrowdHeader;
 import org.vikela.core.crowd.beacon.Field;
 import org.vikela.core.crowd.beacon.Interest;
+import org.vikela.core.crowd.beacon.InventoryPage;
 import org.vikela.core.crowd.beacon.Schedule;
 import org.vikela.core.crowd.beacon.SectionBuilder;
 import org.vikela.core.crowd.beacon.Status;
 import org.vikela.core.crowd.beacon.Term;
 import org.vikela.core.crowd.beacon.TitleTags;
 import org.vikela.core.discovery.EnergyUse;
+import org.vikela.core.file.model.Availability;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileState;
 import org.vikela.core.file.model.PublishOptions;
@@ -139,7 +141,7 @@ class CrowdInputFuzzTest {
       section.setControl(
           new CrowdHeader(
               new Term(1, COORDINATOR), nowMicros - network.getNowMicros() + Micros.SECOND, 50),
-          new Status(4, false, false, false, 0, 500, new int[] {900, 900, 900}));
+          new Status(4, false, false, false, 0, 500, 1, new int[] {900, 900, 900}));
       section.setSchedule(
           new Schedule(
               0,
@@ -150,7 +152,12 @@ class CrowdInputFuzzTest {
                   receipts, segment, new Assignment(Assignment.Kind.SEGMENT, 9, 0, titleTag, 0))));
       section.addEntry(Field.PAGES, 0);
       section.addEntry(Field.REACH, PUBLISHER << Byte.SIZE);
-      section.addEntry(Field.OFFERS, titleTag);
+      section.addPage(
+          InventoryPage.createPage(
+              0,
+              Short.toUnsignedInt((short) fileId.word0()),
+              1,
+              offset -> InventoryPage.encodeAvailability(Availability.HELD)));
       section.addEntry(
           Field.INTERESTS, new Interest(titleTag, EnergyUse.CUSTODY, 5, false, 0, 1, 1).pack());
       byte[] plainBeacon = network.getRadio().getBeacon(network.getDevice(sender));

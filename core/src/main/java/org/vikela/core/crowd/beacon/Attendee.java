@@ -79,7 +79,7 @@ public record Attendee(Neighbor neighbor, CrowdHeader header, Status status) {
     return false;
   }
 
-  private ByteReader readField(Field field) {
+  public ByteReader readField(Field field) {
     ByteReader section = neighbor.readSection(BeaconSection.CROWD);
     for (int index = 0; index < field.ordinal(); index++) {
       section.readSection();

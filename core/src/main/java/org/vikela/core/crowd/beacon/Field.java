@@ -12,12 +12,10 @@ public enum Field {
   REACH(Field.INDEX_BYTES + 1),
   /** The low 16 bits of the ids of the last notes in the sender's inbox. */
   RECEIVED(Short.BYTES),
-  /** The tags of whole titles that have no known custodian outside the sender's village. */
-  CONFINED_OFFERS(TitleTags.BYTES),
-  /** The tags of other whole titles. */
-  OFFERS(TitleTags.BYTES),
-  /** Packed {@link Interest}s. */
-  INTERESTS(Interest.BYTES);
+  /** Packed {@link Interest}s: the sender's requests and partial copies. */
+  INTERESTS(Interest.BYTES),
+  /** {@link InventoryPage}s. */
+  INVENTORY(1);
 
   private static final int INDEX_BYTES = 3;
 

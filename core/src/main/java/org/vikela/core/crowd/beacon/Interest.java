@@ -6,7 +6,7 @@ import org.vikela.core.discovery.EnergyUse;
 /**
  * A title that a device would receive, and the first run of segments that it lacks.
  *
- * @param weight the value of the whole copy, from 0 to {@link #MAX_WEIGHT}
+ * @param weight the value of the whole copy, up to {@link #MAX_WEIGHT} for one request that is met
  * @param unicastOnly whether the device lacks the energy to receive it at the broadcast rate
  * @param missingCount all the segments that it lacks, at least {@code runLength}
  */
@@ -32,6 +32,11 @@ public record Interest(
   private static final int WEIGHT_SHIFT = 24;
   private static final int UNICAST_ONLY_FLAG = 1 << 29;
   private static final int USE_SHIFT = 30;
+
+  /** Returns the weight, at least 1, of a copy that meets {@code expectedRequests}. */
+  public static int toWeight(double expectedRequests) {
+    return (int) Math.max(1, Math.round(Math.min(1, expectedRequests) * MAX_WEIGHT));
+  }
 
   public static Interest unpack(long entry) {
     int bits = (int) entry;

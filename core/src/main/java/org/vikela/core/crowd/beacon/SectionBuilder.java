@@ -26,6 +26,25 @@ public final class SectionBuilder {
     getWriter(field).writeFixed(entry, field.getEntryBytes());
   }
 
+  /**
+   * Appends {@code page} if it fits beside all that was added before, and returns whether it did.
+   */
+  public boolean addPage(InventoryPage page) {
+    int usedBytes = Field.values().length;
+    for (ByteWriter content : fields.values()) {
+      usedBytes += content.size();
+    }
+    byte[] encoded = page.write(new ByteWriter()).toByteArray();
+    ByteWriter inventory = getWriter(Field.INVENTORY);
+    boolean fits =
+        encoded.length
+            <= Math.min(MAX_SECTION_BYTES - usedBytes, MAX_FIELD_BYTES - inventory.size());
+    if (fits) {
+      inventory.writeRaw(encoded);
+    }
+    return fits;
+  }
+
   public byte[] encode() {
     ByteWriter section = new ByteWriter(MAX_SECTION_BYTES);
     int freeBytes = MAX_SECTION_BYTES - Field.values().length;

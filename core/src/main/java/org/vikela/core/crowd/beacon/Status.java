@@ -13,6 +13,7 @@ import org.vikela.core.wire.ByteWriter;
  * @param busy whether it has an unfinished unicast {@link Assignment}
  * @param backlogSeconds the airtime that its assignment still needs, stated by one of its ends
  * @param receiptCount how many of its receipts it has not heard anyone broadcast
+ * @param titleCount the size of its catalog
  * @param spareJoules what it may spend on each of {@link Interest#USES}
  */
 public record Status(
@@ -22,12 +23,13 @@ public record Status(
     boolean busy,
     int backlogSeconds,
     int receiptCount,
+    int titleCount,
     int[] spareJoules) {
   public static final int MAX_INTERVAL_ROUNDS = 48;
 
   /** The status of a device that offers nothing. */
   public static final Status MINIMAL =
-      new Status(1, false, false, false, 0, 0, new int[Interest.USES.size()]);
+      new Status(1, false, false, false, 0, 0, 0, new int[Interest.USES.size()]);
 
   private static final int MAX_BYTE = 255;
   private static final int JOULES_PER_UNIT = 8;
@@ -45,6 +47,7 @@ public record Status(
         (flags & BUSY_FLAG) != 0,
         reader.readByte(),
         reader.readByte() * RECEIPTS_PER_UNIT,
+        reader.readBounded(Integer.MAX_VALUE),
         readJoules(reader));
   }
 
@@ -59,6 +62,7 @@ public record Status(
             | (busy ? BUSY_FLAG : 0));
     writer.writeVarint(intervalRounds).writeByte(Math.min(MAX_BYTE, backlogSeconds));
     writer.writeByte(Math.min(MAX_BYTE, receiptCount / RECEIPTS_PER_UNIT));
+    writer.writeVarint(titleCount);
     for (int joules : spareJoules) {
       writer.writeByte(Math.min(MAX_BYTE, joules / JOULES_PER_UNIT));
     }

@@ -6,13 +6,17 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.Set;
 import org.vikela.core.crowd.beacon.Assignment;
+import org.vikela.core.kernel.Micros;
 
 /**
  * The assignments that a device has heard. A beacon can be minutes old; the log says what has been
  * sent since. Every device keeps it, so that any of them can coordinate the next round.
  */
 public final class AssignmentLog {
-  private static final int MAX_ENTRIES = 1_024;
+  private static final int MAX_ENTRIES = 2_048;
+
+  /** By then every inventory reflects an assignment, so one that failed may be repeated. */
+  private static final long RETENTION_MICROS = 2 * Micros.HOUR;
 
   record Entry(Assignment assignment, long windowMicros) {}
 
@@ -20,17 +24,20 @@ public final class AssignmentLog {
 
   /** Records an assignment that was announced in the window that opened at {@code windowMicros}. */
   public void recordAssignment(Assignment assignment, long windowMicros) {
-    if (entries.size() == MAX_ENTRIES) {
+    while (entries.size() == MAX_ENTRIES
+        || (!entries.isEmpty()
+            && entries.element().windowMicros() < windowMicros - RETENTION_MICROS)) {
       entries.remove();
     }
     entries.add(new Entry(assignment, windowMicros));
   }
 
-  /** Returns the devices that have sent file content, or were given it by unicast. */
-  Set<Integer> listFileSenders() {
+  /** Returns the devices that sent or were unicast file content from {@code sinceMicros} on. */
+  Set<Integer> listFileSenders(long sinceMicros) {
     Set<Integer> senders = new HashSet<>();
     for (Entry entry : entries) {
-      if (entry.assignment().kind() != Assignment.Kind.RECEIPTS) {
+      if (entry.assignment().kind() != Assignment.Kind.RECEIPTS
+          && entry.windowMicros() >= sinceMicros) {
         senders.addAll(entry.assignment().listParticipants());
       }
     }

@@ -1,36 +1,60 @@
 package org.vikela.core.crowd.planner;
 
 import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.crowd.beacon.Attendee;
 import org.vikela.core.crowd.beacon.Interest;
 import org.vikela.core.discovery.EnergyUse;
 
-/** An attendee's interest in a title, less the segments that were scheduled since its beacon. */
+/** The interest of an attendee or a village in a title, less the segments scheduled since. */
 final class Claim {
-  /** The value of one more copy in a village that has one. */
-  private static final double EXTRA_COPY_VALUE = 0.05;
+  /** The most that a request weighs if its village gets the title anyway. */
+  private static final int SERVED_REQUEST_WEIGHT = 8;
 
-  private static final double REQUESTED_SEGMENT_VALUE = 8;
+  private static final double REQUESTED_SEGMENT_VALUE = Interest.MAX_WEIGHT;
 
-  private final Attendee attendee;
+  private final int village;
   private final Interest interest;
+  private final long statedMicros;
+  private final Supplier<List<Attendee>> receivers;
   private final BitSet segments = new BitSet();
-  private boolean extraCopy;
+  private int weight;
 
-  Claim(Attendee attendee, Interest interest, int segmentCount) {
-    this.attendee = attendee;
+  /**
+   * Creates a claim that reflects the broadcasts before {@code statedMicros}, and that a unicast to
+   * any of {@code receivers} meets.
+   */
+  Claim(
+      int village,
+      Interest interest,
+      int segmentCount,
+      long statedMicros,
+      Supplier<List<Attendee>> receivers) {
+    this.village = village;
     this.interest = interest;
+    this.statedMicros = statedMicros;
+    this.receivers = receivers;
     int endSegment = Math.min(segmentCount, interest.firstSegment() + interest.runLength());
     segments.set(Math.min(interest.firstSegment(), endSegment), endSegment);
-    extraCopy = interest.weight() == 0;
+    weight = interest.weight();
   }
 
-  Attendee getAttendee() {
-    return attendee;
+  int getVillage() {
+    return village;
+  }
+
+  long getStatedMicros() {
+    return statedMicros;
   }
 
   EnergyUse getUse() {
     return interest.use();
+  }
+
+  boolean isRequest() {
+    return interest.use() == EnergyUse.REQUESTED_FILES;
   }
 
   /** Returns the mutable set of the segments that are still needed. */
@@ -42,33 +66,34 @@ final class Claim {
     return !interest.unicastOnly();
   }
 
-  /** Returns whether unicast would have to serve this claim if no broadcast did. */
-  boolean isEssential() {
-    return !extraCopy;
-  }
-
-  /** Devalues the claim, unless it is a request, because its village gets the title anyway. */
+  /** Devalues a request and voids any other claim, because the village gets the title anyway. */
   void markVillageServed() {
-    extraCopy |= interest.use() != EnergyUse.REQUESTED_FILES;
+    weight = isRequest() ? Math.min(weight, SERVED_REQUEST_WEIGHT) : 0;
   }
 
   /**
    * Returns the value of one of the remaining segments, which rises as the copy nears completion.
    */
   double getSegmentValue() {
-    return segments.isEmpty()
-        ? 0
-        : (extraCopy ? EXTRA_COPY_VALUE : interest.weight()) / countMissingSegments();
+    return segments.isEmpty() ? 0 : (double) weight / countMissingSegments();
   }
 
-  /** Also values a request by its bytes, so that a large title that many want is not put last. */
+  /**
+   * Also values a request by its bytes, so that a large title that many request is not put last.
+   */
   double getPopularSegmentValue() {
-    return getSegmentValue()
-        + (getUse() == EnergyUse.REQUESTED_FILES ? REQUESTED_SEGMENT_VALUE : 0);
+    return getSegmentValue() + (isRequest() ? REQUESTED_SEGMENT_VALUE : 0);
   }
 
   /** Includes the segments after the run that the beacon lists. */
   int countMissingSegments() {
     return segments.cardinality() + Math.max(0, interest.missingCount() - interest.runLength());
+  }
+
+  /**
+   * Returns null if no receiver is available and has {@code joules}; a requester has checked that.
+   */
+  @Nullable Attendee selectReceiver(RoundState round, double joules) {
+    return round.selectByEnergy(receivers.get(), getUse(), isRequest() ? 0 : joules);
   }
 }

@@ -45,7 +45,15 @@ public final class RoundPlanner {
   private static final double ROUND_SECONDS = (double) CrowdHeader.ROUND_MICROS / Micros.SECOND;
 
   /** The rest of the channel is left to notes and control. */
-  private static final double CHANNEL_SHARE = 0.95;
+  private static final double CHANNEL_SHARE = 0.99;
+
+  /**
+   * A unicast is dialed this much early, since its handshake and summaries leave the channel idle.
+   */
+  private static final double UNICAST_LEAD_SECONDS = 3;
+
+  /** A device that sent a file this recently is likely to be needed as a sender again. */
+  private static final long RECENT_SENDER_MICROS = 20 * Micros.MINUTE;
 
   private static final int MIN_RECEIPT_COUNT = 64;
   private static final int GROWTH_ROUNDS = 2;
@@ -58,15 +66,21 @@ public final class RoundPlanner {
   private final Directory directory;
   private final TitleCatalog catalog;
   private final AssignmentLog log;
+  private final InventoryLog inventories;
   private double lastRoundSeconds;
   private long lastWindowMicros = Long.MIN_VALUE / 2;
 
   public RoundPlanner(
-      CrowdContext context, Directory directory, TitleCatalog catalog, AssignmentLog log) {
+      CrowdContext context,
+      Directory directory,
+      TitleCatalog catalog,
+      AssignmentLog log,
+      InventoryLog inventories) {
     this.context = context;
     this.directory = directory;
     this.catalog = catalog;
     this.log = log;
+    this.inventories = inventories;
   }
 
   /** Returns the schedule to announce in the window that opens at {@code windowMicros}. */
@@ -86,11 +100,10 @@ public final class RoundPlanner {
     present.removeIf(
         attendee ->
             Directory.countRoundsSince(attendee, windowMicros) > 1 || !round.isAvailable(attendee));
-    // A coordinator does not send. A long interval means a long stay, and so a complete directory.
-    Set<Integer> senders = log.listFileSenders();
-    present.sort(
-        Comparator.<Attendee, Boolean>comparing(attendee -> senders.contains(attendee.getIndex()))
-            .thenComparingInt(attendee -> -attendee.status().intervalRounds()));
+    // A coordinator does not send. The directory is in order of arrival, and the earliest arrival
+    // has heard the most.
+    Set<Integer> senders = log.listFileSenders(windowMicros - RECENT_SENDER_MICROS);
+    present.sort(Comparator.comparing(attendee -> senders.contains(attendee.getIndex())));
     int deputy = present.isEmpty() ? context.getOwnIndex() : present.get(0).getIndex();
     int scanner =
         present.isEmpty()
@@ -121,13 +134,17 @@ public final class RoundPlanner {
       return assignments;
     }
     Proposal proposal = proposeReceipts(round, present);
-    TransferQueue queue = new TransferQueue(catalog, context.membership(), round, attendees, log);
+    inventories.decodeReports(directory);
+    TransferQueue queue =
+        new TransferQueue(catalog, context.membership(), round, attendees, log, inventories);
     proposal = proposal != null ? proposal : queue.pollProposal(windowMicros);
     while (proposal != null
         && backlogSeconds + lastRoundSeconds < ROUND_SECONDS
         && assignments.size() < Schedule.MAX_ASSIGNMENTS) {
-      assignments.add(
-          proposal.assignment().withOffset((int) Math.round(backlogSeconds + lastRoundSeconds)));
+      double leadSeconds =
+          proposal.assignment().kind() == Assignment.Kind.UNICAST ? UNICAST_LEAD_SECONDS : 0;
+      double offsetSeconds = Math.max(0, backlogSeconds + lastRoundSeconds - leadSeconds);
+      assignments.add(proposal.assignment().withOffset((int) Math.round(offsetSeconds)));
       lastRoundSeconds += proposal.seconds() / CHANNEL_SHARE;
       proposal = queue.pollProposal(windowMicros);
     }

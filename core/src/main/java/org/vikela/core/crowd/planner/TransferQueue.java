@@ -1,104 +1,123 @@
 package org.vikela.core.crowd.planner;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.crowd.beacon.Assignment;
 import org.vikela.core.crowd.beacon.Attendee;
 import org.vikela.core.crowd.beacon.Field;
 import org.vikela.core.crowd.beacon.Interest;
+import org.vikela.core.crowd.beacon.InventoryPage;
+import org.vikela.core.crowd.beacon.TitleTags;
+import org.vikela.core.crowd.transfer.CatalogPages;
 import org.vikela.core.crowd.transfer.TitleCatalog;
 import org.vikela.core.identity.Membership;
 
-/** The best next transfer of every title, the most valuable for each second of airtime first. */
+/** The next transfer of every title, the most valuable for each second of airtime first. */
 final class TransferQueue {
-  private final TitleCatalog catalog;
+  /** A title's value is an estimate until it reaches the head and gets a {@code proposal}. */
+  private record Candidate(
+      TitlePlanner title, double valuePerSecond, @Nullable Proposal proposal) {}
+
   private final Membership membership;
   private final RoundState round;
-  private final Map<Integer, TitleDemand> demands = new LinkedHashMap<>();
-  private final PriorityQueue<Proposal> proposals =
-      new PriorityQueue<>(Comparator.comparingDouble(proposal -> -proposal.valuePerSecond()));
+  private final Map<Integer, TitlePlanner> titlesByTag = new LinkedHashMap<>();
+  private final PriorityQueue<Candidate> candidates =
+      new PriorityQueue<>(Comparator.comparingDouble(candidate -> -candidate.valuePerSecond()));
 
-  /** Aggregates the beacons of {@code attendees}, in time linear in their number. */
+  /** Takes time proportional to the number of {@code attendees} times that of titles. */
   TransferQueue(
       TitleCatalog catalog,
       Membership membership,
       RoundState round,
       List<Attendee> attendees,
-      AssignmentLog log) {
-    this.catalog = catalog;
+      AssignmentLog log,
+      InventoryLog inventories) {
     this.membership = membership;
     this.round = round;
-    for (Attendee attendee : attendees) {
-      addOffers(attendee, Field.CONFINED_OFFERS);
-      addOffers(attendee, Field.OFFERS);
+    List<Village> villages = groupByVillage(attendees, inventories, catalog.getPages());
+    for (int position = 0; position < catalog.getTitleCount(); position++) {
+      if (hasHolder(villages, position)) {
+        TitleCatalog.Entry title = catalog.getTitle(position);
+        titlesByTag.putIfAbsent(
+            TitleTags.toTag(title.key()), new TitlePlanner(title, position, villages));
+      }
     }
     attendees.forEach(this::addInterests);
-    demands.values().forEach(demand -> demand.updatePopularity(attendees.size()));
-    log.getEntries().forEach(this::applyAssignment);
-    demands.values().forEach(this::enqueueProposal);
+    titlesByTag.values().forEach(title -> title.getDemand().updatePopularity(attendees.size()));
+    for (AssignmentLog.Entry entry : log.getEntries()) {
+      TitlePlanner title = titlesByTag.get(entry.assignment().titleTag());
+      if (title != null) {
+        title.applyAssignment(entry, membership);
+      }
+    }
+    titlesByTag.values().forEach(this::enqueueEstimate);
   }
 
   /** Returns the best transfer whose participants are available, and marks them as assigned. */
   @Nullable Proposal pollProposal(long windowMicros) {
-    while (!proposals.isEmpty()) {
-      Proposal proposal = proposals.remove();
-      Assignment assignment = proposal.assignment();
-      boolean available =
-          Collections.disjoint(round.assignedDevices(), assignment.listParticipants());
-      if (available) {
-        round.assignedDevices().addAll(assignment.listParticipants());
-        applyAssignment(new AssignmentLog.Entry(assignment, windowMicros));
-      }
-      enqueueProposal(Objects.requireNonNull(demands.get(assignment.titleTag())));
-      if (available) {
+    while (!candidates.isEmpty()) {
+      Candidate candidate = candidates.remove();
+      TitlePlanner title = candidate.title();
+      Proposal proposal = candidate.proposal();
+      if (proposal != null
+          && Collections.disjoint(
+              round.assignedDevices(), proposal.assignment().listParticipants())) {
+        round.assignedDevices().addAll(proposal.assignment().listParticipants());
+        title.applyAssignment(
+            new AssignmentLog.Entry(proposal.assignment(), windowMicros), membership);
+        enqueueEstimate(title);
         return proposal;
+      }
+      Proposal next = title.proposeTransfer(round);
+      if (next != null) {
+        candidates.add(new Candidate(title, next.valuePerSecond(), next));
       }
     }
     return null;
   }
 
-  private void addOffers(Attendee attendee, Field field) {
-    for (long titleTag : attendee.listEntries(field)) {
-      TitleDemand demand = demands.get((int) titleTag);
-      TitleCatalog.Entry title = demand == null ? catalog.findTitle((int) titleTag) : null;
-      if (title != null) {
-        demand = new TitleDemand((int) titleTag, title.segments());
-        demands.put((int) titleTag, demand);
-      }
-      if (demand != null) {
-        demand.addHolder(attendee, field == Field.CONFINED_OFFERS);
+  private static List<Village> groupByVillage(
+      List<Attendee> attendees, InventoryLog inventories, CatalogPages pages) {
+    Map<Integer, Village> villages = new LinkedHashMap<>();
+    for (Attendee attendee : attendees) {
+      InventoryLog.Inventory inventory = inventories.findInventory(attendee.getIndex());
+      if (inventory != null) {
+        villages
+            .computeIfAbsent(attendee.getVillage(), index -> new Village(index, pages))
+            .addResident(attendee, inventory);
       }
     }
+    return new ArrayList<>(villages.values());
+  }
+
+  private static boolean hasHolder(List<Village> villages, int position) {
+    int codeSet = 0;
+    for (Village village : villages) {
+      codeSet |= village.getCodeSet(position);
+    }
+    return (codeSet & InventoryPage.HOLDER_CODES) != 0;
   }
 
   private void addInterests(Attendee attendee) {
     for (long entry : attendee.listEntries(Field.INTERESTS)) {
       Interest interest = Interest.unpack(entry);
-      TitleDemand demand = demands.get(interest.titleTag());
-      if (demand != null) {
-        demand.addInterest(attendee, interest);
+      TitlePlanner title = titlesByTag.get(interest.titleTag());
+      if (title != null) {
+        title.getDemand().addInterest(attendee, interest);
       }
     }
   }
 
-  private void applyAssignment(AssignmentLog.Entry entry) {
-    TitleDemand demand = demands.get(entry.assignment().titleTag());
-    if (demand != null && entry.assignment().kind() != Assignment.Kind.RECEIPTS) {
-      demand.applyAssignment(entry, membership);
-    }
-  }
-
-  private void enqueueProposal(TitleDemand demand) {
-    demand.devalueDuplicateClaims();
-    Proposal proposal = demand.proposeTransfer(round);
-    if (proposal != null) {
-      proposals.add(proposal);
+  private void enqueueEstimate(TitlePlanner title) {
+    title.getDemand().dropDuplicateClaims();
+    double valuePerSecond = title.getDemand().estimateValuePerSecond(round);
+    if (valuePerSecond > 0) {
+      candidates.add(new Candidate(title, valuePerSecond, null));
     }
   }
 }

@@ -56,9 +56,9 @@ public final class AssignmentRunner {
     queuedBurstCount = Math.max(0, queuedBurstCount - 1);
   }
 
-  /** Returns whether there is an assignment whose end has not been reported. */
-  public boolean hasAssignment() {
-    return assignment != null;
+  /** Returns the assignment whose end has not been reported, if any. */
+  public @Nullable Assignment findAssignment() {
+    return assignment;
   }
 
   /** Returns whether the assignment is a unicast; a burst ends before another could start. */
@@ -73,6 +73,11 @@ public final class AssignmentRunner {
     return assignment != null
         && assignment.sender() == peerIndex
         && assignment.titleTag() == TitleTags.toTag(key);
+  }
+
+  /** Returns whether this device has a unicast assignment with {@code peerIndex}. */
+  public boolean isPeerAssigned(int peerIndex) {
+    return assignment != null && isBusy() && getPeer(assignment) == peerIndex;
   }
 
   /** Drops a finished assignment, and returns the airtime that an unfinished one still needs. */
@@ -91,7 +96,7 @@ public final class AssignmentRunner {
           Math.max(0, context.getNowMicros() - startMicros) / (double) Micros.SECOND;
       return (int) Math.ceil(Math.abs(title.segments().getBroadcastSeconds() - elapsedSeconds));
     }
-    FileInterest interest = policy.getCatalog().blocks().findInterest(title.key());
+    FileInterest interest = policy.getCatalog().getBlocks().findInterest(title.key());
     return interest == null
         ? 0
         : (int) (interest.missingBytes() / context.getRadio().link().bytesPerSecond());
@@ -136,7 +141,7 @@ public final class AssignmentRunner {
             > policy.getSpareJoules(EnergyUse.REQUESTED_FILES)) {
       return Collections.emptyList();
     }
-    return new SegmentCodec(policy.getCatalog().blocks())
+    return new SegmentCodec(policy.getCatalog().getBlocks())
         .encodeSegment(title, current, context.kernel().getRandom());
   }
 

@@ -26,14 +26,20 @@ public final class BroadcastReceiver {
   private final CrowdContext context;
   private final WakePlan wakePlan;
   private final DownloadPolicy policy;
+  private final FileAdvertiser advertiser;
   private final ReceiptBroadcast receipts;
   private final Map<Assignment, WakeCycle> wakes = new LinkedHashMap<>();
 
   public BroadcastReceiver(
-      CrowdContext context, WakePlan wakePlan, DownloadPolicy policy, ReceiptBroadcast receipts) {
+      CrowdContext context,
+      WakePlan wakePlan,
+      DownloadPolicy policy,
+      FileAdvertiser advertiser,
+      ReceiptBroadcast receipts) {
     this.context = context;
     this.wakePlan = wakePlan;
     this.policy = policy;
+    this.advertiser = advertiser;
     this.receipts = receipts;
   }
 
@@ -53,7 +59,7 @@ public final class BroadcastReceiver {
 
   /** Keeps listening to a sender whose burst is slowed by the sessions that share the channel. */
   public void onAttendeeHeard(Attendee attendee) {
-    if (attendee.status().backlogSeconds() > 0) {
+    if (attendee.status().backlogSeconds() > 0 && !wakes.isEmpty()) {
       new LinkedHashMap<>(wakes)
           .forEach(
               (assignment, wake) -> {
@@ -78,7 +84,8 @@ public final class BroadcastReceiver {
     if (assignment.kind() == Assignment.Kind.RECEIPTS) {
       BroadcastFrame.decodeBurst(frames).forEach(frame -> receipts.acceptReceipts(frame.body()));
     } else if (title != null) {
-      new SegmentCodec(policy.getCatalog().blocks())
+      advertiser.markChanged(assignment.titleTag());
+      new SegmentCodec(policy.getCatalog().getBlocks())
           .decodeSegment(title, assignment.target(), BroadcastFrame.decodeBurst(frames));
     }
   }

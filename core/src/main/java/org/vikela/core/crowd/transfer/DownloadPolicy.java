@@ -2,17 +2,21 @@ package org.vikela.core.crowd.transfer;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.cache.Placement;
 import org.vikela.core.crowd.beacon.Attendee;
 import org.vikela.core.crowd.beacon.Interest;
 import org.vikela.core.crowd.beacon.TitleTags;
 import org.vikela.core.crowd.presence.CrowdContext;
+import org.vikela.core.crowd.presence.Directory;
 import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.file.model.FileInterest;
+import org.vikela.core.file.transfer.BlockExchange;
 import org.vikela.core.kernel.Parameter;
 
 /**
@@ -25,22 +29,28 @@ public final class DownloadPolicy {
       new Parameter("crowd.copies_per_village", 3, 0, 1_000);
 
   private static final int MARGIN_SEGMENTS = 3;
-  private static final int REQUEST_WEIGHT = 8;
 
-  private static final int PAST_REQUESTER_WEIGHT = 2;
+  /** A device that can afford to receive for this long takes even the titles of least weight. */
+  private static final double PACING_SECONDS = 4000;
+
+  private static final int MAX_REQUEST_INTERESTS = 6;
+  private static final int MAX_PARTIAL_INTERESTS = 2;
 
   /** What receiving for others leaves, so that a visitor can still send what only it holds. */
-  private static final double SENDING_RESERVE_JOULES = 250;
+  public static final double SENDING_RESERVE_JOULES = 150;
 
   private final CrowdContext context;
   private final TitleCatalog catalog;
   private final double copiesPerVillage;
-  private final List<Attendee> residents = new ArrayList<>();
+  private final int village;
+  private final Map<Integer, Attendee> residents = new LinkedHashMap<>();
+  private boolean onlySource;
   private double requestJoules;
 
   public DownloadPolicy(CrowdContext context, TitleCatalog catalog) {
     this.context = context;
     this.catalog = catalog;
+    village = context.membership().getSelf().villageIndex();
     copiesPerVillage = context.kernel().getPolicies().getValue(COPIES_PER_VILLAGE);
   }
 
@@ -48,53 +58,98 @@ public final class DownloadPolicy {
   public double getSpareJoules(EnergyUse use) {
     double unreservedJoules =
         context.budget().getFileJoules(EnergyUse.REQUESTED_FILES) - requestJoules;
-    return Math.max(0, Math.min(context.budget().getFileJoules(use), unreservedJoules));
+    return Math.max(
+        use == EnergyUse.REQUESTED_FILES ? getServingJoules() : 0,
+        Math.min(context.budget().getFileJoules(use), unreservedJoules));
+  }
+
+  /** Returns the overdraft with which the only source of a title serves requests; 0 for others. */
+  public double getServingJoules() {
+    return onlySource ? context.budget().getOwnRequestJoules() : 0;
+  }
+
+  public void onAttendeeHeard(Attendee attendee) {
+    if (attendee.getVillage() == village) {
+      residents.put(attendee.getIndex(), attendee);
+    }
+  }
+
+  /** Returns how many other members of this device's village are present. */
+  int getResidentCount() {
+    return residents.size();
   }
 
   TitleCatalog getCatalog() {
     return catalog;
   }
 
-  /** Returns the interests in own requests and in {@code offeredTags}, the most valuable first. */
-  List<Interest> listInterests(
-      Collection<Attendee> attendees, IntPredicate offeredTags, int limit) {
-    int village = context.membership().getSelf().villageIndex();
-    residents.clear();
-    attendees.stream().filter(attendee -> attendee.getVillage() == village).forEach(residents::add);
+  /** Returns a random few of the requests, and the partial copies that are nearest completion. */
+  List<Interest> listInterests() {
+    residents
+        .values()
+        .removeIf(
+            resident ->
+                Directory.countRoundsSince(resident, context.getNowMicros())
+                    > 2 * resident.status().intervalRounds() + 2);
+    BlockExchange blocks = catalog.getBlocks();
+    onlySource = blocks.isOnlySource();
+    List<Long> requestedKeys = blocks.listRequestedKeys();
+    Collections.rotate(
+        requestedKeys, context.kernel().getRandom().nextInt(requestedKeys.size() + 1));
     requestJoules = 0;
+    List<Interest> interests = createInterests(requestedKeys, MAX_REQUEST_INTERESTS);
+    createInterests(blocks.listPartialKeys(), Integer.MAX_VALUE).stream()
+        .sorted(
+            Comparator.comparingDouble(
+                interest -> (double) interest.missingCount() / interest.weight()))
+        .limit(MAX_PARTIAL_INTERESTS)
+        .forEach(interests::add);
+    return interests;
+  }
+
+  boolean shouldReceiveSegment(TitleCatalog.Entry title, int segment) {
+    FileInterest candidate = catalog.getBlocks().findInterest(title.key());
+    Interest interest = candidate == null ? null : createInterest(title, candidate);
+    return candidate != null
+        && interest != null
+        && !interest.unicastOnly()
+        && (interest.use() == EnergyUse.REQUESTED_FILES || isImporter(title, candidate))
+        && listMissingSegments(title).get(segment);
+  }
+
+  /** Creates up to {@code limit} interests, and reserves the energy of those that are requests. */
+  private List<Interest> createInterests(List<Long> keys, int limit) {
     List<Interest> interests = new ArrayList<>();
-    for (FileInterest candidate :
-        catalog
-            .blocks()
-            .listInterests(limit, key -> isCandidate(TitleTags.toTag(key), offeredTags))) {
-      TitleCatalog.Entry title = catalog.findTitle(TitleTags.toTag(candidate.key()));
-      Interest interest = title == null ? null : createInterest(title, candidate);
-      if (title != null && interest != null) {
+    for (int index = 0; index < keys.size() && interests.size() < limit; index++) {
+      TitleCatalog.Entry title = catalog.findTitle(TitleTags.toTag(keys.get(index)));
+      FileInterest candidate = catalog.getBlocks().findInterest(keys.get(index));
+      if (title == null || candidate == null) {
+        continue;
+      }
+      Interest interest = createInterest(title, candidate);
+      if (interest != null) {
         interests.add(interest);
-        boolean reserved =
-            interest.use() == EnergyUse.REQUESTED_FILES && offeredTags.test(interest.titleTag());
-        requestJoules +=
-            reserved ? computeJoules(title, candidate.missingBytes(), interest.unicastOnly()) : 0;
+        if (interest.use() == EnergyUse.REQUESTED_FILES) {
+          requestJoules += computeJoules(title, candidate.missingBytes(), interest.unicastOnly());
+        }
       }
     }
     return interests;
   }
 
-  boolean shouldReceiveSegment(TitleCatalog.Entry title, int segment) {
-    FileInterest candidate = catalog.blocks().findInterest(title.key());
-    Interest interest = candidate == null ? null : createInterest(title, candidate);
-    return candidate != null
-        && interest != null
-        && !interest.unicastOnly()
-        && (interest.use() == EnergyUse.REQUESTED_FILES
-            || candidate.missingBytes() < title.segments().layout().sizeBytes()
-            || isVillageReceiver(title))
-        && listMissingSegments(title).get(segment);
+  private boolean isImporter(TitleCatalog.Entry title, FileInterest candidate) {
+    return candidate.missingBytes() < title.segments().layout().sizeBytes()
+        || (isWorthEnergy(title, candidate) && isVillageReceiver(title));
   }
 
-  private boolean isCandidate(int titleTag, IntPredicate offeredTags) {
-    TitleCatalog.Entry title = offeredTags.test(titleTag) ? catalog.findTitle(titleTag) : null;
-    return title != null && isVillageReceiver(title);
+  /**
+   * A device with little energy takes a share of the titles, so visitors do not all take the first.
+   */
+  private boolean isWorthEnergy(TitleCatalog.Entry title, FileInterest candidate) {
+    double receivingSeconds =
+        getSpareJoules(candidate.use()) / context.getRadio().power().receiveWatts();
+    return Placement.getRank(title.key(), context.getOwnIndex()) * PACING_SECONDS
+        <= receivingSeconds * Interest.toWeight(candidate.expectedRequests());
   }
 
   /** Returns whether few residents with enough energy precede this device in the title's order. */
@@ -104,10 +159,10 @@ public final class DownloadPolicy {
         computeJoules(
             title, title.segments().layout().sizeBytes(), !title.segments().isBroadcastPossible());
     int earlierCount = 0;
-    for (int index = 0; index < residents.size() && earlierCount < copiesPerVillage; index++) {
-      Attendee resident = residents.get(index);
+    for (Attendee resident : residents.values()) {
       if (Placement.getRank(title.key(), resident.getIndex()) < ownRank
-          && resident.status().getSpareJoules(EnergyUse.CUSTODY) >= joules) {
+          && resident.status().getSpareJoules(EnergyUse.CUSTODY)
+              >= joules + SENDING_RESERVE_JOULES) {
         earlierCount++;
       }
     }
@@ -140,7 +195,7 @@ public final class DownloadPolicy {
     return new Interest(
         TitleTags.toTag(title.key()),
         use,
-        computeWeight(title, candidate),
+        Interest.toWeight(candidate.expectedRequests()),
         !segments.isBroadcastPossible() || spareJoules < requiredJoules,
         firstSegment,
         missing.nextClearBit(firstSegment) - firstSegment,
@@ -148,7 +203,7 @@ public final class DownloadPolicy {
   }
 
   private BitSet listMissingSegments(TitleCatalog.Entry title) {
-    return title.segments().listSegments(catalog.blocks().listMissingBlocks(title.key()));
+    return title.segments().listSegments(catalog.getBlocks().listMissingBlocks(title.key()));
   }
 
   private double computeJoules(TitleCatalog.Entry title, long missingBytes, boolean unicast) {
@@ -157,27 +212,5 @@ public final class DownloadPolicy {
     double segmentCount =
         (double) missingBytes / segments.layout().sizeBytes() * segments.getCount();
     return segmentCount * segmentSeconds * context.getRadio().power().receiveWatts();
-  }
-
-  /**
-   * The first copy in a village also serves the village's other and future requests. A request for
-   * a title that the village has will probably be met at home. A request that is half received is
-   * finished first.
-   */
-  private static int computeWeight(TitleCatalog.Entry title, FileInterest interest) {
-    boolean requested = interest.use() == EnergyUse.REQUESTED_FILES;
-    if (requested && 2 * interest.missingBytes() < title.segments().layout().sizeBytes()) {
-      return Interest.MAX_WEIGHT;
-    }
-    return switch (interest.villageCopy()) {
-      case UNKNOWN -> requested ? REQUEST_WEIGHT : 0;
-      case PRESENT -> requested ? 1 : 0;
-      case ABSENT ->
-          Math.min(
-              Interest.MAX_WEIGHT,
-              1
-                  + PAST_REQUESTER_WEIGHT * interest.requesterCount()
-                  + (requested || interest.openDemand() ? REQUEST_WEIGHT : 0));
-    };
   }
 }

@@ -1,113 +1,150 @@
 package org.vikela.core.crowd.transfer;
 
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.BitSet;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.crowd.beacon.Attendee;
 import org.vikela.core.crowd.beacon.Field;
 import org.vikela.core.crowd.beacon.Interest;
+import org.vikela.core.crowd.beacon.InventoryPage;
 import org.vikela.core.crowd.beacon.SectionBuilder;
 import org.vikela.core.crowd.beacon.TitleTags;
-import org.vikela.core.discovery.EnergyUse;
+import org.vikela.core.file.model.Availability;
+import org.vikela.core.file.model.FileInterest;
 import org.vikela.core.file.transfer.BlockExchange;
 
 /**
- * Fills a beacon with offers and interests. A beacon lists about a dozen of each, so a device
- * offers the titles with the most demand for each other offer, and the crowd as a whole lists them
- * all.
+ * Puts this device's inventory into its beacons, a few pages at a time and in turn. It reads no
+ * other device's inventory; only the coordinator does.
  */
 public final class FileAdvertiser {
-  private static final int MAX_OFFERS = 12;
-  private static final int MAX_INTERESTS = 16;
+  /** With fewer attendees of its village than this, a device sends unsent pages in every round. */
+  private static final int MIN_RESIDENT_COUNT = 8;
 
-  /** The demand assumed for a title that nobody has listed, which may be for lack of an offer. */
-  private static final double PRIOR_DEMAND = 8;
+  /** Bounds those extra beacons, whatever the catalog's size. */
+  private static final int MAX_PROMPT_BEACONS = 24;
 
-  private record Offer(long key, double score) {}
-
-  /** What the crowd's beacons say about one title. */
-  private static final class Tally {
-    int offerCount;
-    int demand;
-    @Nullable Attendee randomLister;
-  }
-
-  private final Collection<Attendee> attendees;
   private final DownloadPolicy policy;
+  private final TitleCatalog catalog;
+  private final BlockExchange blocks;
   private final SplittableRandom random;
-  private final Map<Integer, Tally> tallies = new HashMap<>();
+  private final BitSet unsentPages = new BitSet();
+  private final BitSet changedPages = new BitSet();
+  private CatalogPages pages;
+  private int nextPage;
+  private int promptBeaconCount;
+  private int advertisedRequestCount;
+  private @Nullable Attendee catalogSource;
+  private int catalogSourceCount;
 
-  /** Reads every beacon in {@code attendees}, which start at a random position. */
-  public FileAdvertiser(List<Attendee> attendees, DownloadPolicy policy, SplittableRandom random) {
-    this.attendees = attendees;
+  public FileAdvertiser(DownloadPolicy policy, SplittableRandom random) {
     this.policy = policy;
     this.random = random;
-    for (Attendee attendee : attendees) {
-      countOffers(attendee, Field.CONFINED_OFFERS);
-      countOffers(attendee, Field.OFFERS);
-      for (long entry : attendee.listEntries(Field.INTERESTS)) {
-        Interest interest = Interest.unpack(entry);
-        recordListing(interest.titleTag(), attendee).demand += 1 + interest.weight();
+    catalog = policy.getCatalog();
+    blocks = catalog.getBlocks();
+    pages = catalog.getPages();
+    unsentPages.set(0, Math.min(pages.getCatalogSize(), pages.getPageCount()));
+    nextPage = random.nextInt(InventoryPage.MAX_PAGE_COUNT);
+  }
+
+  /**
+   * Samples uniformly among the attendees with a larger catalog, so that no source is overloaded.
+   */
+  public void onAttendeeHeard(Attendee attendee) {
+    if (hasLargerCatalog(attendee) && random.nextInt(++catalogSourceCount) == 0) {
+      catalogSource = attendee;
+    }
+  }
+
+  /** Returns an attendee with a larger catalog that was heard since the last call. */
+  public @Nullable Attendee pollCatalogSource() {
+    Attendee source = catalogSource;
+    catalogSource = null;
+    catalogSourceCount = 0;
+    return source != null && hasLargerCatalog(source) ? source : null;
+  }
+
+  /** Returns whether the coordinator lacks something that no other attendee will tell it. */
+  public boolean hasNews() {
+    updatePages();
+    return (!unsentPages.isEmpty()
+            && promptBeaconCount < MAX_PROMPT_BEACONS
+            && policy.getResidentCount() < MIN_RESIDENT_COUNT)
+        || blocks.listRequestedKeys().size() > advertisedRequestCount;
+  }
+
+  /** Sends the page of {@code titleTag} in the next regular beacon. */
+  public void markChanged(int titleTag) {
+    updatePages();
+    int position = blocks.getKeyOrder().findCeilingPosition(TitleTags.toLowestKey(titleTag));
+    if (position < pages.getCatalogSize()) {
+      changedPages.set(pages.findPage(position));
+    }
+  }
+
+  public void writeInterests(SectionBuilder section) {
+    advertisedRequestCount = blocks.listRequestedKeys().size();
+    policy.listInterests().forEach(interest -> section.addEntry(Field.INTERESTS, interest.pack()));
+  }
+
+  /** Fills the rest of {@code section}, with the unsent pages first. */
+  public void writeInventory(SectionBuilder section) {
+    updatePages();
+    promptBeaconCount += unsentPages.isEmpty() ? 0 : 1;
+    unsentPages.or(changedPages);
+    changedPages.clear();
+    for (int count = Math.min(pages.getCatalogSize(), pages.getPageCount()); count > 0; count--) {
+      int page = selectPage();
+      if (!section.addPage(createPage(page))) {
+        return;
+      }
+      nextPage += page == nextPage % pages.getPageCount() ? 1 : 0;
+      unsentPages.clear(page);
+    }
+  }
+
+  private boolean hasLargerCatalog(Attendee attendee) {
+    return attendee.status().titleCount() > catalog.getTitleCount();
+  }
+
+  private void updatePages() {
+    if (pages.getCatalogSize() == catalog.getTitleCount()) {
+      return;
+    }
+    CatalogPages previous = pages;
+    pages = catalog.getPages();
+    for (int page = 0; page < pages.getPageCount(); page++) {
+      if (page >= previous.getPageCount() || previous.getDigest(page) != pages.getDigest(page)) {
+        unsentPages.set(page);
       }
     }
   }
 
-  public void writeLists(SectionBuilder section) {
-    for (Interest interest :
-        policy.listInterests(
-            attendees, titleTag -> getTally(titleTag).offerCount > 0, MAX_INTERESTS)) {
-      section.addEntry(Field.INTERESTS, interest.pack());
+  private int selectPage() {
+    int page = nextPage % pages.getPageCount();
+    if (unsentPages.isEmpty()) {
+      return page;
     }
-    if (policy.getSpareJoules(EnergyUse.REQUESTED_FILES) > 0) {
-      writeOffers(section, policy.getCatalog().blocks());
-    }
+    return unsentPages.nextSetBit(page < unsentPages.length() ? page : 0);
   }
 
-  /** Returns an attendee that lists a title which this device's catalog lacks. */
-  public @Nullable Attendee findCatalogSource() {
-    for (Map.Entry<Integer, Tally> entry : tallies.entrySet()) {
-      if (policy.getCatalog().findTitle(entry.getKey()) == null) {
-        return entry.getValue().randomLister;
-      }
-    }
-    return null;
+  private InventoryPage createPage(int page) {
+    int firstPosition = pages.getFirstPosition(page);
+    return InventoryPage.createPage(
+        page,
+        pages.getDigest(page),
+        pages.countTitles(page),
+        offset -> computeCode(blocks.getKeyOrder().getKey(firstPosition + offset)));
   }
 
-  private void countOffers(Attendee attendee, Field field) {
-    for (long titleTag : attendee.listEntries(field)) {
-      recordListing((int) titleTag, attendee).offerCount++;
+  private int computeCode(long key) {
+    Availability availability = blocks.findAvailability(key);
+    if (availability != null) {
+      return InventoryPage.encodeAvailability(availability);
     }
-  }
-
-  private Tally recordListing(int titleTag, Attendee attendee) {
-    Tally tally = tallies.computeIfAbsent(titleTag, key -> new Tally());
-    tally.randomLister = attendee;
-    return tally;
-  }
-
-  private Tally getTally(int titleTag) {
-    return tallies.getOrDefault(titleTag, new Tally());
-  }
-
-  private void writeOffers(SectionBuilder section, BlockExchange blocks) {
-    List<Offer> offers = new ArrayList<>();
-    for (long key : blocks.listWholeKeys()) {
-      Tally tally = getTally(TitleTags.toTag(key));
-      double supply = 1.0 + tally.offerCount;
-      offers.add(
-          new Offer(
-              key, (tally.demand + PRIOR_DEMAND * (1 + random.nextDouble())) / (supply * supply)));
-    }
-    offers.sort(Comparator.comparingDouble(offer -> -offer.score()));
-    for (Offer offer : offers.subList(0, Math.min(MAX_OFFERS, offers.size()))) {
-      section.addEntry(
-          blocks.isConfined(offer.key()) ? Field.CONFINED_OFFERS : Field.OFFERS,
-          TitleTags.toTag(offer.key()));
-    }
+    FileInterest interest = blocks.findInterest(key);
+    return interest == null
+        ? InventoryPage.NO_INTEREST
+        : InventoryPage.encodeWeight(Interest.toWeight(interest.expectedRequests()));
   }
 }

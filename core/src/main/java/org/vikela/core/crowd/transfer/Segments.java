@@ -3,7 +3,6 @@ package org.vikela.core.crowd.transfer;
 import java.util.BitSet;
 import org.vikela.core.file.content.BlockTree;
 import org.vikela.core.file.content.FileLayout;
-import org.vikela.core.platform.Frame;
 import org.vikela.core.platform.RadioProfile;
 
 /**
@@ -15,7 +14,10 @@ public record Segments(FileLayout layout, RadioProfile radio) {
 
   private static final double MAX_LOSS = 0.3;
   private static final double MAX_BURST_SECONDS = 40;
-  private static final double LOSS_DEVIATIONS = 3;
+  private static final double LOSS_DEVIATIONS = 2.4;
+
+  /** A block with its proof and headers, and the airtime that each frame adds. */
+  private static final int FRAME_BYTES = FileLayout.BLOCK_BYTES + 200;
 
   /** Random parity decodes from about this many more frames than the segment has blocks. */
   private static final int CODING_OVERHEAD_FRAMES = 2;
@@ -36,7 +38,7 @@ public record Segments(FileLayout layout, RadioProfile radio) {
   public double getBroadcastSeconds() {
     int blockCount = (layout.getBlockCount() + getCount() - 1) / getCount();
     return (double) (blockCount + countParityFrames(blockCount))
-        * Frame.MAX_BROADCAST_BYTES
+        * FRAME_BYTES
         / radio.channel().broadcastBytesPerSecond();
   }
 
@@ -59,7 +61,7 @@ public record Segments(FileLayout layout, RadioProfile radio) {
     return segments;
   }
 
-  /** Covers the losses of all but a few receivers in a thousand; unicast repairs the rest. */
+  /** Covers the losses of about 99 receivers in 100; unicast repairs the rest. */
   int countParityFrames(int blockCount) {
     double loss = Math.min(MAX_LOSS, radio.channel().broadcastLoss());
     double lostCount = blockCount * loss + LOSS_DEVIATIONS * Math.sqrt(blockCount * loss);

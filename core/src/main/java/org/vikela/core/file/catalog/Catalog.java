@@ -4,10 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.model.FileId;
@@ -22,7 +19,7 @@ public final class Catalog {
   private final PublisherLogs logs;
   private final Timers.Timer expiryTimer;
   private final List<Title> titles = new ArrayList<>();
-  private final NavigableMap<Long, Title> titlesByKey = new TreeMap<>();
+  private final KeyOrder keyOrder = new KeyOrder();
   private Consumer<Title> listener = title -> {};
   private @Nullable TitleIndex index;
   private long nextExpiryMicros = Long.MAX_VALUE;
@@ -53,7 +50,8 @@ public final class Catalog {
   }
 
   public @Nullable Title findTitle(long key) {
-    return titlesByKey.get(key);
+    int slot = keyOrder.findSlot(key);
+    return slot == TitleIndex.ABSENT ? null : titles.get(slot);
   }
 
   public @Nullable Title findTitle(FileId id) {
@@ -61,17 +59,14 @@ public final class Catalog {
     return title != null && title.getId().equals(id) ? title : null;
   }
 
-  public OptionalLong findCeilingKey(long key) {
-    Long ceiling = titlesByKey.ceilingKey(key);
-    return ceiling == null ? OptionalLong.empty() : OptionalLong.of(ceiling);
+  public KeyOrder getKeyOrder() {
+    return keyOrder;
   }
 
   /** Returns the current titles in key order, which devices with equal logs agree on. */
   public TitleIndex getIndex() {
     if (index == null) {
-      index =
-          new TitleIndex(
-              titlesByKey.values().stream().mapToInt(Title::getSlot).toArray(), titles.size());
+      index = new TitleIndex(keyOrder.listSlots(), titles.size());
     }
     return index;
   }
@@ -93,9 +88,8 @@ public final class Catalog {
   private void applyPage(LogPage page) {
     Set<Title> changed = new LinkedHashSet<>();
     for (LogEntry entry : page.entries()) {
-      Title title =
-          titlesByKey.computeIfAbsent(
-              entry.descriptor().id().word0(), key -> addTitle(entry.descriptor()));
+      Title known = findTitle(entry.descriptor().id().word0());
+      Title title = known != null ? known : addTitle(entry.descriptor());
       title.applyEntry(page.log(), entry, kernel.getClock().getAgeMicros());
       scheduleExpiry(title);
       changed.add(title);
@@ -106,6 +100,7 @@ public final class Catalog {
   private Title addTitle(FileDescriptor descriptor) {
     Title title = new Title(titles.size(), descriptor, kernel.getSettings().fileScale());
     titles.add(title);
+    keyOrder.addKey(title.getKey(), title.getSlot());
     index = null;
     return title;
   }

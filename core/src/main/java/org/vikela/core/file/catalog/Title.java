@@ -19,12 +19,15 @@ public final class Title {
 
   private final int slot;
   private final FileLayout layout;
-  private final List<Listing> listings = new ArrayList<>(1);
+  private final long key;
+  private List<Listing> listings = List.of();
+  private boolean live;
   private FileDescriptor descriptor;
 
   Title(int slot, FileDescriptor descriptor, int fileScale) {
     this.slot = slot;
     this.descriptor = descriptor;
+    key = descriptor.id().word0();
     layout = new FileLayout(descriptor.sizeBytes(), fileScale);
   }
 
@@ -39,7 +42,7 @@ public final class Title {
 
   /** Returns the first 64 bits of the id, which are unique in a catalog. */
   public long getKey() {
-    return descriptor.id().word0();
+    return key;
   }
 
   public FileDescriptor getDescriptor() {
@@ -55,7 +58,7 @@ public final class Title {
   }
 
   public boolean isLive() {
-    return getMainListing().isLive();
+    return live;
   }
 
   /** Returns a live listing if there is one, and otherwise the one that was received last. */
@@ -83,9 +86,11 @@ public final class Title {
     if (descriptor.hasSameContent(entry.descriptor())
         && (previous == null || previous.log().incarnation() <= log.incarnation())) {
       descriptor = entry.descriptor();
-      listings.remove(previous);
-      listings.add(
+      List<Listing> updated = new ArrayList<>(listings);
+      updated.remove(previous);
+      updated.add(
           new Listing(log, entry.getStateAt(ageMicros), entry.expiryMicros(), entry.replacedBy()));
+      setListings(updated);
     }
   }
 
@@ -100,10 +105,17 @@ public final class Title {
   }
 
   void expireListings(long ageMicros) {
-    listings.replaceAll(
+    List<Listing> updated = new ArrayList<>(listings);
+    updated.replaceAll(
         listing ->
             listing.isLive() && listing.expiryMicros() <= ageMicros
                 ? new Listing(listing.log(), FileState.EXPIRED, listing.expiryMicros(), null)
                 : listing);
+    setListings(updated);
+  }
+
+  private void setListings(List<Listing> updated) {
+    listings = List.copyOf(updated);
+    live = getMainListing().isLive();
   }
 }

@@ -7,6 +7,9 @@ import org.vikela.core.wire.MalformedDataException;
 
 /** Encodings of sets of small integers. Every reader rejects members from {@code limit} up. */
 public final class BitSets {
+  /** The number of Rice parameters, from 0, that a set may use. */
+  private static final int PARAMETER_COUNT = 8;
+
   private BitSets() {}
 
   /** Writes a set that consists of few runs, such as the blocks of a partial file. */
@@ -33,34 +36,48 @@ public final class BitSets {
     return set;
   }
 
-  /** Writes a scattered set as gaps or as a bitmap, whichever is shorter. */
+  /**
+   * Writes a scattered set as Rice-coded gaps: the low bits of each, then the rest in unary. That
+   * is within about 5% of the entropy up to a density of one half, and a bitmap above it.
+   */
   public static void writeSet(ByteWriter writer, BitSet set) {
-    int memberCount = set.cardinality();
-    if (memberCount * Byte.SIZE > set.length()) {
-      byte[] bitmap = set.toByteArray();
-      writer.writeVarint(2L * bitmap.length + 1).writeRaw(bitmap);
-      return;
-    }
-    writer.writeVarint(2L * memberCount);
+    int meanGap = set.length() / Math.max(1, set.cardinality());
+    int lowBitCount =
+        Math.min(PARAMETER_COUNT - 1, Integer.SIZE - Integer.numberOfLeadingZeros(meanGap / 3));
+    BitSet bits = new BitSet();
+    int bitIndex = 0;
     int next = 0;
     for (int member = set.nextSetBit(0); member >= 0; member = set.nextSetBit(next)) {
-      writer.writeVarint(member - next);
+      int gap = member - next;
+      for (int bit = 0; bit < lowBitCount; bit++) {
+        bits.set(bitIndex++, ((gap >> bit) & 1) != 0);
+      }
+      bitIndex += gap >> lowBitCount;
+      bits.set(bitIndex++);
       next = member + 1;
     }
+    byte[] bytes = bits.toByteArray();
+    writer.writeVarint((long) bytes.length * PARAMETER_COUNT + lowBitCount).writeRaw(bytes);
   }
 
   public static BitSet readSet(ByteReader reader, int limit) {
-    int header = reader.readBounded(2 * limit + 1);
-    if (header % 2 == 1) {
-      BitSet bitmap = BitSet.valueOf(reader.readRaw(header / 2));
-      if (bitmap.length() > limit) {
-        throw new MalformedDataException("bitmap length " + bitmap.length() + " exceeds " + limit);
-      }
-      return bitmap;
-    }
+    int header = reader.readBounded(Integer.MAX_VALUE);
+    int lowBitCount = header % PARAMETER_COUNT;
+    BitSet bits = BitSet.valueOf(reader.readRaw(header / PARAMETER_COUNT));
     BitSet set = new BitSet();
-    for (int remaining = header / 2; remaining > 0; remaining--) {
-      set.set(set.length() + reader.readBounded(limit - 1 - set.length()));
+    int start = 0;
+    for (int end = bits.nextSetBit(lowBitCount);
+        end >= 0;
+        end = bits.nextSetBit(start + lowBitCount)) {
+      long member = set.length() + ((long) (end - start - lowBitCount) << lowBitCount);
+      for (int bit = 0; bit < lowBitCount; bit++) {
+        member += bits.get(start + bit) ? 1 << bit : 0;
+      }
+      if (member >= limit) {
+        throw new MalformedDataException("set member " + member + " is not below " + limit);
+      }
+      set.set((int) member);
+      start = end + 1;
     }
     return set;
   }

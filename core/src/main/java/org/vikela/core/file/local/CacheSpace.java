@@ -39,14 +39,26 @@ public final class CacheSpace {
   public boolean canFit(Download download, long promisedBytes) {
     long requiredBytes = copies.getMissingBytes(download.title()) + promisedBytes;
     long shortfallBytes = requiredBytes - getFreeBytes();
-    return shortfallBytes <= 0
-        || shortfallBytes <= sumBytes(selectVictims(getRecentRanking(), download));
+    if (shortfallBytes <= 0) {
+      return true;
+    }
+    for (Victim victim : getRecentRanking()) {
+      if (shortfallBytes <= 0 || victim.retentionValue() >= download.valuation().evictionLimit()) {
+        break;
+      }
+      shortfallBytes -= canEvict(download, victim) ? victim.copy().getHeldBytes() : 0;
+    }
+    return shortfallBytes <= 0;
   }
 
   /** Evicts until {@code requiredBytes} of {@code download} fit, and returns whether they do. */
   public boolean allocateBytes(Download download, long requiredBytes) {
-    return requiredBytes <= getFreeBytes()
-        || evictUntilFree(selectVictims(rankVictims(), download), requiredBytes);
+    if (requiredBytes <= getFreeBytes()) {
+      return true;
+    }
+    List<Victim> victims = rankVictims();
+    victims.removeIf(victim -> !canEvict(download, victim));
+    return evictUntilFree(victims, requiredBytes);
   }
 
   /** Makes room for an upload, which may evict any unprotected copy. */
@@ -101,17 +113,9 @@ public final class CacheSpace {
     return recentRanking;
   }
 
-  private static List<Victim> selectVictims(List<Victim> ranking, Download download) {
-    List<Victim> victims = new ArrayList<>();
-    for (Victim victim : ranking) {
-      if (victim.retentionValue() >= download.valuation().evictionLimit()) {
-        break;
-      }
-      if (!victim.copy().getTitle().equals(download.title())) {
-        victims.add(victim);
-      }
-    }
-    return victims;
+  private static boolean canEvict(Download download, Victim victim) {
+    return victim.retentionValue() < download.valuation().evictionLimit()
+        && !victim.copy().getTitle().equals(download.title());
   }
 
   private static long sumBytes(List<Victim> victims) {

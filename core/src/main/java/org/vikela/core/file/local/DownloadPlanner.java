@@ -20,6 +20,17 @@ public final class DownloadPlanner {
   private static final double REQUEST_PRIORITY = 2e15;
   private static final double REPAIR_PRIORITY = 1e15;
 
+  /** The future requests of a village for any title, and for each past requester of it. */
+  private static final double PRIOR_REQUESTS = 0.032;
+
+  private static final double REQUESTS_PER_REQUESTER = 0.04;
+
+  /** The probability that a copy reaches an absent requester in time. */
+  private static final double RELAYED_DELIVERY_PROBABILITY = 0.75;
+
+  /** The probability that a request near its expiry is not met by its village's copy. */
+  private static final double VILLAGE_MISS_PROBABILITY = 0.3;
+
   private final FileStore store;
   private final Requests requests;
   private final BitSet inconsistentSlots = new BitSet();
@@ -75,14 +86,11 @@ public final class DownloadPlanner {
   /** Describes {@code download} to a scheduler of shared airtime. */
   public FileInterest describeDownload(Download download) {
     Title title = download.title();
-    DemandTable demand = store.knowledge().getDemand();
     return new FileInterest(
         title.getKey(),
         store.copies().getMissingBytes(title),
         download.valuation().use(),
-        getVillageCopy(title),
-        demand.getRequesterCount(title.getSlot()),
-        demand.hasOpenDemand(title.getSlot()));
+        estimateRequests(title));
   }
 
   boolean isObtainable(Title title) {
@@ -96,12 +104,22 @@ public final class DownloadPlanner {
     inconsistentSlots.set(title.getSlot());
   }
 
-  private FileInterest.VillageCopy getVillageCopy(Title title) {
-    if (!store.policy().usesCustody()) {
-      return FileInterest.VillageCopy.UNKNOWN;
+  /** The first copy in a village also serves the village's other and future requests. */
+  private double estimateRequests(Title title) {
+    int slot = title.getSlot();
+    boolean inVillage = store.knowledge().getEvidence().isKnownInVillage(slot);
+    if (requests.isOpen(title.getId())) {
+      double elapsedShare = requests.getElapsedShare(title.getId());
+      return inVillage
+          ? PRIOR_REQUESTS + VILLAGE_MISS_PROBABILITY * elapsedShare * elapsedShare
+          : 1;
     }
-    return store.knowledge().getEvidence().isKnownInVillage(title.getSlot())
-        ? FileInterest.VillageCopy.PRESENT
-        : FileInterest.VillageCopy.ABSENT;
+    if (inVillage || !store.policy().importsForVillage()) {
+      return 0;
+    }
+    DemandTable demand = store.knowledge().getDemand();
+    return PRIOR_REQUESTS
+        + REQUESTS_PER_REQUESTER * demand.getRequesterCount(slot)
+        + (demand.hasVillageDemand(slot) ? RELAYED_DELIVERY_PROBABILITY : 0);
   }
 }

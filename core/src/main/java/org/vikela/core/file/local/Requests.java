@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.vikela.core.cache.Demand;
 import org.vikela.core.file.catalog.Title;
@@ -73,12 +74,9 @@ public final class Requests {
         (id, request) -> {
           Title title = store.catalog().findTitle(id);
           if (title != null && demands.size() < MAX_ANNOUNCED_COUNT) {
-            double elapsedShare =
-                (clock.getAgeMicros() - request.openedMicros())
-                    / (double) (request.expiryMicros() - request.openedMicros());
             demands.add(
                 Demand.createOwn(
-                    title.getSlot(), title.getKey(), store.getOwnIndex(), elapsedShare));
+                    title.getSlot(), title.getKey(), store.getOwnIndex(), getElapsedShare(id)));
           }
         });
     return demands;
@@ -105,6 +103,13 @@ public final class Requests {
         ? isOpen(id)
         : ended.state() == RequestState.COMPLETE
             && clock.getAgeMicros() < ended.expiryMicros() + DELIVERY_HOLD_MICROS;
+  }
+
+  /** Returns the share of its lifetime that the open request for {@code id} has used. */
+  double getElapsedShare(FileId id) {
+    Request request = Objects.requireNonNull(openRequests.get(id));
+    return (clock.getAgeMicros() - request.openedMicros())
+        / (double) (request.expiryMicros() - request.openedMicros());
   }
 
   Set<FileId> getEndedIds() {

@@ -69,7 +69,7 @@ public final class ContentReader {
 
   /** On a mismatch, either side may be the corrupt one, so only then is the manifest verified. */
   boolean matchesManifest(Copy copy, int chunkIndex, byte[] root) {
-    if (rows.getManifest(copy.getStorageId()).hasRoot(chunkIndex, root)) {
+    if (rows.getCachedManifest(copy.getStorageId()).hasRoot(chunkIndex, root)) {
       return true;
     }
     Manifest verified = readManifest(copy.getTitle());

@@ -24,6 +24,7 @@ public final class ContentRows {
   private static final Table BLOCKS = new Table(34, "file_block");
   private static final int KEY_BYTES = 8;
   private static final int INDEX_BYTES = 3;
+  private static final long NO_STORAGE_ID = -1;
 
   /** Bounds the heap that uncommitted rows take. */
   private static final long MAX_UNCOMMITTED_STORED_BYTES = 1 << 20;
@@ -38,6 +39,8 @@ public final class ContentRows {
   /** Most blocks become part of a chunk before the next commit, and never need a row. */
   private final Map<Long, byte[]> unwrittenBlocks = new LinkedHashMap<>();
 
+  private long lastManifestId = NO_STORAGE_ID;
+  private Manifest lastManifest = new Manifest(new byte[0]);
   private long addedBytes;
   private long deletedBytes;
 
@@ -62,14 +65,25 @@ public final class ContentRows {
   }
 
   Manifest getManifest(long storageId) {
-    return new Manifest(getRow(MANIFESTS, combineKey(storageId, 0)));
+    lastManifest = new Manifest(getRow(MANIFESTS, combineKey(storageId, 0)));
+    lastManifestId = storageId;
+    return lastManifest;
+  }
+
+  /**
+   * Reads the row only if another manifest was read since, as each chunk of a transfer needs it.
+   */
+  Manifest getCachedManifest(long storageId) {
+    return lastManifestId == storageId ? lastManifest : getManifest(storageId);
   }
 
   void putManifest(long storageId, Manifest manifest) {
+    lastManifestId = NO_STORAGE_ID;
     writeRow(MANIFESTS, combineKey(storageId, 0), manifest.bytes());
   }
 
   void deleteManifest(long storageId) {
+    lastManifestId = NO_STORAGE_ID;
     writeRow(MANIFESTS, combineKey(storageId, 0), null);
   }
 

@@ -1,13 +1,12 @@
 package org.vikela.core.file.storage;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -34,9 +33,10 @@ public final class Copies {
 
   private final Transaction transaction;
   private final ContentRows rows;
-  private final Map<Integer, Copy> copiesBySlot = new LinkedHashMap<>();
+  private final List<Copy> allCopies = new ArrayList<>();
   private final Set<Copy> unsavedCopies = new LinkedHashSet<>();
   private final Runnable rowWriter = this::writeRows;
+  private @Nullable Copy[] copiesBySlot = new Copy[0];
   private long usedBytes;
   private long nextStorageId;
 
@@ -79,11 +79,11 @@ public final class Copies {
   }
 
   public Collection<Copy> getAll() {
-    return Collections.unmodifiableCollection(copiesBySlot.values());
+    return Collections.unmodifiableCollection(allCopies);
   }
 
   public @Nullable Copy findCopy(Title title) {
-    return copiesBySlot.get(title.getSlot());
+    return title.getSlot() < copiesBySlot.length ? copiesBySlot[title.getSlot()] : null;
   }
 
   public boolean isWhole(Title title) {
@@ -114,7 +114,7 @@ public final class Copies {
   /** Returns the slots of the copies that satisfy {@code filter}. */
   public BitSet listSlots(Predicate<Copy> filter) {
     BitSet slots = new BitSet();
-    copiesBySlot.forEach((slot, copy) -> slots.set(slot, filter.test(copy)));
+    allCopies.forEach(copy -> slots.set(copy.getTitle().getSlot(), filter.test(copy)));
     return slots;
   }
 
@@ -160,7 +160,7 @@ public final class Copies {
       deletePartialCopy(previous);
     }
     Copy copy = new Copy(title, storageId, 0, new BitSet());
-    copiesBySlot.put(title.getSlot(), copy);
+    indexCopy(copy);
     markUnsaved(copy);
     return copy;
   }
@@ -223,13 +223,23 @@ public final class Copies {
     commitFlag(copy, Copy.Flag.WHOLE, false);
   }
 
+  private void indexCopy(Copy copy) {
+    int slot = copy.getTitle().getSlot();
+    if (slot >= copiesBySlot.length) {
+      copiesBySlot = Arrays.copyOf(copiesBySlot, slot + 1);
+    }
+    copiesBySlot[slot] = copy;
+    allCopies.add(copy);
+  }
+
   private void deletePartialCopy(Copy copy) {
     Title title = copy.getTitle();
     for (int chunkIndex = 0; chunkIndex < title.getLayout().getChunkCount(); chunkIndex++) {
       deleteChunk(copy, chunkIndex);
     }
     deleteManifest(copy);
-    copiesBySlot.remove(title.getSlot());
+    copiesBySlot[title.getSlot()] = null;
+    allCopies.remove(copy);
     unsavedCopies.remove(copy);
     transaction.delete(TABLE, title.getId().toBytes());
   }
@@ -261,7 +271,7 @@ public final class Copies {
     long storageId = row.readVarint();
     Copy copy =
         new Copy(title, storageId, flags, BitSets.readRuns(row, title.getLayout().getBlockCount()));
-    copiesBySlot.put(title.getSlot(), copy);
+    indexCopy(copy);
     usedBytes += copy.getHeldBytes();
     nextStorageId = Math.max(nextStorageId, storageId + 1);
   }

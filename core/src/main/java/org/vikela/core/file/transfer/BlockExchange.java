@@ -3,10 +3,9 @@ package org.vikela.core.file.transfer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.catalog.Catalog;
+import org.vikela.core.file.catalog.KeyOrder;
 import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.content.Block;
 import org.vikela.core.file.content.FileLayout;
@@ -14,6 +13,8 @@ import org.vikela.core.file.content.Manifest;
 import org.vikela.core.file.local.Download;
 import org.vikela.core.file.local.FileStore;
 import org.vikela.core.file.local.LocalFiles;
+import org.vikela.core.file.model.Availability;
+import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileInterest;
 import org.vikela.core.file.storage.ContentWriter;
 import org.vikela.core.file.storage.Copy;
@@ -40,25 +41,29 @@ public final class BlockExchange {
     cursor = new ChunkCursor(store.reader());
   }
 
-  /**
-   * Returns up to {@code limit} titles that this device would download and has room for, the most
-   * valuable first. It considers open requests and the titles that pass {@code keyFilter}.
-   */
-  public List<FileInterest> listInterests(int limit, LongPredicate keyFilter) {
-    files.getCustody().reviewCopies();
-    BitSet slots = new BitSet();
-    for (Title title : catalog.getTitles()) {
-      slots.set(
-          title.getSlot(),
-          keyFilter.test(title.getKey()) || files.getRequests().isOpen(title.getId()));
-    }
-    List<FileInterest> interests = new ArrayList<>();
-    for (Download download : files.getPlanner().planDownloads(slots, new BitSet())) {
-      if (interests.size() < limit && files.getSpace().canFit(download, 0)) {
-        interests.add(files.getPlanner().describeDownload(download));
+  /** Returns the keys of the titles in the catalog that this device's app is waiting for. */
+  public List<Long> listRequestedKeys() {
+    List<Long> keys = new ArrayList<>();
+    for (FileId id : files.getRequests().getOpenIds()) {
+      if (catalog.findTitle(id) != null) {
+        keys.add(id.word0());
       }
     }
-    return interests;
+    return keys;
+  }
+
+  /** Returns the keys of the partial copies that are not requested and that the village lacks. */
+  public List<Long> listPartialKeys() {
+    List<Long> keys = new ArrayList<>();
+    for (Copy copy : store.copies().getAll()) {
+      Title title = copy.getTitle();
+      if (!copy.isWhole()
+          && findAvailability(title) == null
+          && !files.getRequests().isOpen(title.getId())) {
+        keys.add(title.getKey());
+      }
+    }
+    return keys;
   }
 
   /** Returns null unless the title is in the catalog, is worth downloading and fits. */
@@ -69,23 +74,40 @@ public final class BlockExchange {
         : null;
   }
 
-  /** Returns the least key in the catalog, in signed order, that is at least {@code key}. */
-  public OptionalLong findCeilingKey(long key) {
-    return catalog.findCeilingKey(key);
+  public KeyOrder getKeyOrder() {
+    return catalog.getKeyOrder();
   }
 
-  /** Returns the keys of the whole copies. */
-  public long[] listWholeKeys() {
-    return store.copies().getAll().stream()
-        .filter(Copy::isWhole)
-        .mapToLong(copy -> copy.getTitle().getKey())
-        .toArray();
-  }
-
-  /** Returns whether the title is from this village and has no known custodian outside it. */
-  public boolean isConfined(long key) {
+  /** Returns null if neither this device nor its village is known to have the title. */
+  public @Nullable Availability findAvailability(long key) {
     Title title = catalog.findTitle(key);
-    return title != null && store.knowledge().getReplicas().isConfined(title.getSlot());
+    return title == null ? null : findAvailability(title);
+  }
+
+  private @Nullable Availability findAvailability(Title title) {
+    Copy copy = store.copies().findCopy(title);
+    boolean inVillage = store.knowledge().getEvidence().isKnownInVillage(title.getSlot());
+    if (copy == null || !copy.isWhole()) {
+      return inVillage ? Availability.IN_VILLAGE : null;
+    }
+    if (copy.isPublished() && !inVillage && store.policy().usesCustody()) {
+      return Availability.UNREPLICATED;
+    }
+    return store.knowledge().getReplicas().isConfined(title.getSlot())
+        ? Availability.CONFINED
+        : Availability.HELD;
+  }
+
+  /** Returns whether this device published a title of which it may have the only copy. */
+  public boolean isOnlySource() {
+    return store.copies().getAll().stream()
+        .anyMatch(
+            copy ->
+                copy.isPublished()
+                    && !store
+                        .knowledge()
+                        .getEvidence()
+                        .isKnownInVillage(copy.getTitle().getSlot()));
   }
 
   /** Returns the size and block count of a title in the catalog. */

@@ -39,7 +39,7 @@ final class FileConversation implements Conversation {
     catalogSync = new CatalogSync(catalog.getLogs(), channel);
     sender = new ChunkSender(context, channel);
     index = catalog.getIndex();
-    if (session.isInitiator() && context.getGate().shouldSynchronize(session)) {
+    if (session.isInitiator()) {
       sendDigest();
     }
   }
@@ -47,7 +47,7 @@ final class FileConversation implements Conversation {
   @Override
   public void onMessage(ByteReader message) {
     switch (MessageType.read(message)) {
-      case DIGEST -> onDigest(message.readLong());
+      case DIGEST -> onDigest(message.readLong(), message.readBoolean());
       case BUCKETS -> catalogSync.onBuckets(message);
       case HEADS -> catalogSync.onHeads(message);
       case PAGE -> catalog.getLogs().importPage(message);
@@ -91,21 +91,28 @@ final class FileConversation implements Conversation {
   private void sendDigest() {
     setIndex(catalog.getIndex());
     channel.sendControl(
-        MessageType.DIGEST.createMessage().writeLong(catalog.getLogs().getDigest()));
+        MessageType.DIGEST
+            .createMessage()
+            .writeLong(catalog.getLogs().getDigest())
+            .writeBoolean(needsSummaries()));
   }
 
-  private void onDigest(long peerDigest) {
-    if (peerDigest == catalog.getLogs().getDigest()) {
-      setIndex(catalog.getIndex());
-    } else if (reconciled) {
-      sendKeys();
-    } else {
+  private boolean needsSummaries() {
+    return context.getGate().needsSummaries(channel.getSession());
+  }
+
+  private void onDigest(long peerDigest, boolean peerNeedsSummaries) {
+    boolean equal = peerDigest == catalog.getLogs().getDigest();
+    if (!equal && !reconciled) {
       reconciled = true;
       catalogSync.sendBuckets();
-      return;
-    }
-    if (!catalog.getTitles().isEmpty()) {
-      startSummaries();
+    } else if (!catalog.getTitles().isEmpty() && (peerNeedsSummaries || needsSummaries())) {
+      if (equal) {
+        setIndex(catalog.getIndex());
+      } else {
+        sendKeys();
+      }
+      startSummaries().sendOpening();
     }
   }
 
@@ -130,7 +137,7 @@ final class FileConversation implements Conversation {
 
   private SummaryExchange startSummaries() {
     summaries = new SummaryExchange(context, channel, index);
-    summaries.sendSummary();
+
     return summaries;
   }
 

@@ -21,6 +21,9 @@ record FileSummary(
     BitSet held, BitSet inVillage, BitSet custody, BitSet confined, List<Demand> demands) {
   private static final int MAX_DEMANDS = 128;
 
+  /** News of a request that the peer has listed is sent back only if it is this much newer. */
+  private static final int MIN_NEWER_HOURS = 4;
+
   static FileSummary read(ByteReader reader, TitleIndex index) {
     FileSummary summary =
         new FileSummary(
@@ -39,6 +42,24 @@ record FileSummary(
       }
     }
     return summary;
+  }
+
+  /**
+   * Returns this summary as the answer to {@code opening}, from the same village: {@code inVillage}
+   * lists only the differences, and relayed requests that the peer knows of are left out.
+   */
+  FileSummary subtractOpening(FileSummary opening) {
+    BitSet differences = (BitSet) inVillage.clone();
+    differences.xor(opening.inVillage);
+    List<Demand> news = new ArrayList<>(demands);
+    for (Demand known : opening.demands) {
+      news.removeIf(
+          demand ->
+              demand.slot() == known.slot()
+                  && demand.ageHours() > 0
+                  && demand.ageHours() + MIN_NEWER_HOURS > known.ageHours());
+    }
+    return new FileSummary(held, differences, custody, confined, news);
   }
 
   ByteWriter write(ByteWriter writer, TitleIndex index) {

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.cache.CustodyEvidence;
 import org.vikela.core.cache.Demand;
 import org.vikela.core.cache.DemandTable;
@@ -18,7 +19,8 @@ import org.vikela.core.wire.ByteWriter;
 
 /** Exchanges holdings, demand, evidence of custodians and custody itself with one peer. */
 final class SummaryExchange {
-  private static final int EVIDENCE_STEP_HOURS = 4;
+  private static final int VILLAGE_STEP_HOURS = 8;
+  private static final int ANYWHERE_STEP_HOURS = 24;
 
   private final LocalFiles files;
   private final FileStore store;
@@ -28,6 +30,7 @@ final class SummaryExchange {
   private final int peerIndex;
   private final boolean sameVillage;
   private final boolean inCrowd;
+  private @Nullable BitSet openingInVillage;
 
   SummaryExchange(TransferContext context, FileChannel channel, TitleIndex index) {
     files = context.getFiles();
@@ -41,26 +44,38 @@ final class SummaryExchange {
     sameVillage = peer.villageIndex() == store.membership().getSelf().villageIndex();
   }
 
-  void sendSummary() {
+  /** Opens the exchange. The other end answers when it gets this summary. */
+  void sendOpening() {
+    FileSummary summary = createSummary();
+    openingInVillage = summary.inVillage();
+    sendSummary(summary);
+  }
+
+  private void sendSummary(FileSummary summary) {
+    channel.sendControl(summary.write(MessageType.SUMMARY.createMessage(), index));
+  }
+
+  private FileSummary createSummary() {
     files.getCustody().reviewCopies();
     List<Demand> demands = files.getRequests().listDemands();
     demands.addAll(store.knowledge().getDemand().listRelayed());
-    FileSummary summary =
-        new FileSummary(
-            // Two damaged copies can repair each other.
-            store
-                .copies()
-                .listSlots(copy -> copy.isWhole() || (copy.isPinned() && copy.hasManifest())),
-            sameVillage ? evidence.listFreshInVillage() : evidence.listKnownInVillage(),
-            sameVillage ? files.getCustody().listTransferable() : new BitSet(),
-            store.knowledge().getReplicas().listConfined(),
-            demands);
-    channel.sendControl(summary.write(MessageType.SUMMARY.createMessage(), index));
+    return new FileSummary(
+        // Two damaged copies can repair each other.
+        store.copies().listSlots(copy -> copy.isWhole() || (copy.isPinned() && copy.hasManifest())),
+        sameVillage ? evidence.listFreshInVillage() : evidence.listKnownInVillage(),
+        sameVillage ? files.getCustody().listTransferable() : new BitSet(),
+        store.knowledge().getReplicas().listConfined(),
+        demands);
   }
 
   /** Learns from the peer's summary, answers it, and returns what to download from the peer. */
   List<Download> onSummary(ByteReader message) {
     FileSummary summary = FileSummary.read(message, index);
+    if (openingInVillage == null) {
+      sendSummary(sameVillage ? createSummary().subtractOpening(summary) : createSummary());
+    } else if (sameVillage) {
+      summary.inVillage().xor(openingInVillage);
+    }
     DemandTable demand = store.knowledge().getDemand();
     if (inCrowd && !sameVillage) {
       // This device is unlikely to meet the peer's village again in time to help.
@@ -139,7 +154,8 @@ final class SummaryExchange {
     for (int slot : slots.stream().toArray()) {
       int ageHours =
           inVillage ? evidence.getVillageAgeHours(slot) : evidence.getAnywhereAgeHours(slot);
-      int roundedHours = ageHours + Math.floorMod(-ageHours, EVIDENCE_STEP_HOURS);
+      int roundedHours =
+          ageHours + Math.floorMod(-ageHours, inVillage ? VILLAGE_STEP_HOURS : ANYWHERE_STEP_HOURS);
       slotsByAge.computeIfAbsent(roundedHours, hours -> new BitSet()).set(slot);
     }
     if (!slotsByAge.isEmpty()) {

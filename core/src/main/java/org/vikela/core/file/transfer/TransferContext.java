@@ -60,7 +60,9 @@ final class TransferContext {
   }
 
   long getSendableBytes(EnergyUse use) {
-    return getAffordableBytes(discovery.getSpareJoules(use), radio.power().transmitWatts());
+    double grantedJoules = use == EnergyUse.REQUESTED_FILES ? gate.getServingJoules() : 0;
+    return getAffordableBytes(
+        Math.max(grantedJoules, discovery.getSpareJoules(use)), radio.power().transmitWatts());
   }
 
   long getReceivableBytes(EnergyUse use) {

@@ -12,13 +12,18 @@ public interface UnicastGate {
    */
   boolean shouldDownload(Session session, FileInterest interest);
 
-  /** Returns whether a session that this device initiates exchanges catalogs and files at all. */
-  default boolean shouldSynchronize(Session session) {
+  /** Returns whether this end needs summaries; if neither does, only catalogs are reconciled. */
+  default boolean needsSummaries(Session session) {
     return true;
   }
 
   /** Returns energy that the app's own requests may spend even if less than that is spare. */
   default double getOwnRequestJoules() {
+    return 0;
+  }
+
+  /** Returns energy that serving a request may spend even if less than that is spare. */
+  default double getServingJoules() {
     return 0;
   }
 }

@@ -33,10 +33,21 @@ class BitSetsTest {
   }
 
   @Test
+  void sparseSetTakesAboutFiveBitsForEachMember() {
+    BitSet set = new BitSet();
+    new SplittableRandom(1).ints(0, LIMIT).distinct().limit(50).forEach(set::set);
+    ByteWriter writer = new ByteWriter();
+
+    BitSets.writeSet(writer, set);
+
+    assertThat(writer.size()).isLessThanOrEqualTo(35);
+  }
+
+  @Test
   void rejectsMembersAtTheLimit() {
-    assertThatThrownBy(() -> BitSets.readSet(new ByteReader(new byte[] {3, 0x10}), 4))
+    assertThatThrownBy(() -> BitSets.readSet(new ByteReader(new byte[] {8, 0x10}), 4))
         .isInstanceOf(MalformedDataException.class);
-    assertThatThrownBy(() -> BitSets.readSet(new ByteReader(new byte[] {4, 3, 0}), 4))
+    assertThatThrownBy(() -> BitSets.readSet(new ByteReader(new byte[] {10, 0b100111}), 4))
         .isInstanceOf(MalformedDataException.class);
     assertThatThrownBy(() -> BitSets.readRuns(new ByteReader(new byte[] {2, 3, 0}), 4))
         .isInstanceOf(MalformedDataException.class);

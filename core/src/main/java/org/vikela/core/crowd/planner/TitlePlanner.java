@@ -1,0 +1,146 @@
+package org.vikela.core.crowd.planner;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.crowd.beacon.Assignment;
+import org.vikela.core.crowd.beacon.Attendee;
+import org.vikela.core.crowd.beacon.InventoryPage;
+import org.vikela.core.crowd.beacon.TitleTags;
+import org.vikela.core.crowd.transfer.Segments;
+import org.vikela.core.crowd.transfer.TitleCatalog;
+import org.vikela.core.discovery.EnergyUse;
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
+
+/** Chooses the next transfer of one title, and its sender and receiver. */
+final class TitlePlanner {
+  /** While broadcasts wait for late arrivals, unicast makes up to this many senders. */
+  private static final int TARGET_SENDER_COUNT = 3;
+
+  /**
+   * A longer broadcast first gets a second sender, which shares the work and survives the first.
+   */
+  private static final int MAX_SINGLE_SENDER_SEGMENTS = 8;
+
+  /** Bounds the airtime that is reserved for a transfer that keeps failing. */
+  private static final int MAX_UNICAST_ATTEMPTS = 3;
+
+  private final int titleTag;
+  private final int position;
+  private final Segments segments;
+  private final List<Village> villages;
+  private final TitleDemand demand;
+  private final List<Integer> unicastReceivers = new ArrayList<>();
+
+  TitlePlanner(TitleCatalog.Entry title, int position, List<Village> villages) {
+    this.position = position;
+    this.villages = villages;
+    titleTag = TitleTags.toTag(title.key());
+    segments = title.segments();
+    demand = new TitleDemand(segments, position, villages);
+  }
+
+  TitleDemand getDemand() {
+    return demand;
+  }
+
+  /** Removes from the claims what {@code entry} delivers. */
+  void applyAssignment(AssignmentLog.Entry entry, Membership membership) {
+    Assignment assignment = entry.assignment();
+    if (assignment.kind() == Assignment.Kind.SEGMENT) {
+      demand.applyBroadcast(assignment.target(), entry.windowMicros());
+    } else if (assignment.kind() == Assignment.Kind.UNICAST) {
+      unicastReceivers.add(assignment.target());
+      Member receiver = membership.findMember(assignment.target());
+      if (receiver != null) {
+        demand.markVillageServed(receiver.villageIndex());
+      }
+    }
+  }
+
+  /** Takes time linear in the number of attendees. */
+  @Nullable Proposal proposeTransfer(RoundState round) {
+    List<Attendee> holders = new ArrayList<>();
+    villages.forEach(
+        village -> holders.addAll(village.listResidents(position, InventoryPage.HOLDER_CODES)));
+    TitleDemand.BroadcastChoice choice = demand.chooseBroadcast(round);
+    if (choice == null) {
+      return proposeUnicast(round, holders, demand.listClaims(), 0);
+    }
+    Proposal seeding =
+        isSenderNeeded(round, holders, choice.segmentCount())
+            ? proposeUnicast(round, holders, listClaimsByEnergy(round), choice.valuePerSecond())
+            : null;
+    if (seeding != null || isWaitingForArrivals(round)) {
+      return seeding;
+    }
+    double seconds = segments.getBroadcastSeconds();
+    Attendee sender =
+        round.selectByEnergy(holders, EnergyUse.REQUESTED_FILES, computeSendingJoules(seconds));
+    return sender == null
+        ? null
+        : new Proposal(
+            new Assignment(
+                Assignment.Kind.SEGMENT, 0, sender.getIndex(), titleTag, choice.segment()),
+            seconds,
+            choice.valuePerSecond());
+  }
+
+  /** Other titles need only one receiver from each village, so they do not wait. */
+  private boolean isWaitingForArrivals(RoundState round) {
+    return demand.isPopular() && round.growing();
+  }
+
+  private boolean isSenderNeeded(RoundState round, List<Attendee> holders, int segmentCount) {
+    return (isWaitingForArrivals(round)
+            && holders.size() < Math.min(segmentCount, TARGET_SENDER_COUNT))
+        || (demand.isPopular() && holders.size() == 1 && segmentCount > MAX_SINGLE_SENDER_SEGMENTS)
+        || holders.stream().mapToInt(TitlePlanner::getRequestJoules).sum()
+            < computeSendingJoules(segmentCount * segments.getBroadcastSeconds());
+  }
+
+  /** Requests come first, because a sender can spend the most on them. */
+  private List<Claim> listClaimsByEnergy(RoundState round) {
+    List<Claim> claims = new ArrayList<>(demand.listClaims());
+    claims.sort(
+        Comparator.comparing(Claim::getUse)
+            .thenComparingInt(claim -> -getRequestJoules(claim.selectReceiver(round, 0))));
+    return claims;
+  }
+
+  /** Serves the first of {@code claims} that has a receiver and a sender. */
+  private @Nullable Proposal proposeUnicast(
+      RoundState round, List<Attendee> holders, List<Claim> claims, double minValuePerSecond) {
+    for (Claim claim : claims) {
+      double seconds = claim.countMissingSegments() * segments.getUnicastSeconds();
+      Attendee sender =
+          round.selectByEnergy(holders, claim.getUse(), computeSendingJoules(seconds));
+      Attendee receiver =
+          sender == null
+              ? null
+              : claim.selectReceiver(round, seconds * segments.radio().power().receiveWatts());
+      if (sender != null
+          && receiver != null
+          && sender.getIndex() != receiver.getIndex()
+          && Collections.frequency(unicastReceivers, receiver.getIndex()) < MAX_UNICAST_ATTEMPTS) {
+        return new Proposal(
+            new Assignment(
+                Assignment.Kind.UNICAST, 0, sender.getIndex(), titleTag, receiver.getIndex()),
+            seconds,
+            Math.max(minValuePerSecond, demand.getUnicastValuePerSecond(claim)));
+      }
+    }
+    return null;
+  }
+
+  private double computeSendingJoules(double seconds) {
+    return seconds * segments.radio().power().transmitWatts();
+  }
+
+  private static int getRequestJoules(@Nullable Attendee attendee) {
+    return attendee == null ? 0 : attendee.status().getSpareJoules(EnergyUse.REQUESTED_FILES);
+  }
+}

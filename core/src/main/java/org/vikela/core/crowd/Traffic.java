@@ -33,7 +33,7 @@ import org.vikela.core.message.buffer.CopyBuffer;
 final class Traffic {
   private final Crowd.Features features;
   private final CrowdContext context;
-  private final Directory directory;
+
   private final CopyBuffer buffer;
   private final UrgentDelivery urgentDelivery;
   private final PartnerSelector partners;
@@ -56,7 +56,7 @@ final class Traffic {
       DialQueue dialQueue) {
     this.context = context;
     this.features = features;
-    this.directory = directory;
+
     buffer = features.messages().getRelay().buffer();
     catalog = new TitleCatalog(features.files().getBlockExchange(), context.getRadio());
     urgentDelivery = new UrgentDelivery(context, directory, dialQueue);

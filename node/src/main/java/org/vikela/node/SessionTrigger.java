@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.Services;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
-import org.vikela.core.session.Sessions;
+import org.vikela.core.session.Reopening;
 
 /**
  * Opens sessions with neighbors after an app has changed something. A device leaves routine data
@@ -12,7 +12,6 @@ import org.vikela.core.session.Sessions;
  */
 final class SessionTrigger {
   private static final long MIN_INTERVAL_MICROS = Micros.SECOND;
-  private static final long NEIGHBOR_WINDOW_MICROS = 10 * Micros.MINUTE;
 
   /** The kernel whose timer is pending. A device that reloads its state has a new one. */
   private @Nullable Kernel scheduledKernel;
@@ -30,7 +29,6 @@ final class SessionTrigger {
   private void openSessions(Services services) {
     scheduledKernel = null;
     earliestMicros = services.kernel().getClock().getMonotonicMicros() + MIN_INTERVAL_MICROS;
-    Sessions sessions = services.sessions();
-    sessions.getNeighborhood().listHeardWithin(NEIGHBOR_WINDOW_MICROS).forEach(sessions::reopen);
+    services.sessions().reopen(index -> true, Reopening.AT_ONCE);
   }
 }

@@ -1,44 +1,37 @@
 package org.vikela.core.session;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.vikela.core.kernel.Kernel;
-import org.vikela.core.kernel.Micros;
 import org.vikela.core.platform.RadioCommand;
+import org.vikela.core.wire.ByteWriter;
 
-/** Tracks pending connections, and how soon each address is worth another session. */
+/**
+ * Tracks pending connections, and how soon each address is worth another session. Often only one
+ * device of a pair hears the other, so the beacon lists the recent peers that should connect again.
+ */
 final class Dialer {
-  /**
-   * After a complete session, a neighbor that stays in range is contacted again this much later.
-   */
-  static final long RESYNC_MICROS = 10 * Micros.MINUTE;
-
-  /** A beacon after this much silence starts a new contact, which gets its own session. */
-  private static final long ABSENCE_MICROS = 90 * Micros.SECOND;
-
-  private static final long FIRST_RETRY_MICROS = Micros.SECOND;
-
-  /** No beacon causes a connection for {@code durationMicros}; after a failure it doubles. */
-  private record Backoff(long startMicros, long durationMicros, boolean failed, long heardMicros) {
-    boolean isOver(long nowMicros) {
-      return nowMicros - startMicros >= durationMicros
-          || (!failed && nowMicros - heardMicros >= ABSENCE_MICROS);
-    }
-
-    Backoff withBeacon(long nowMicros) {
-      return new Backoff(startMicros, durationMicros, failed, nowMicros);
-    }
-  }
+  private static final int MAX_RECENT_PEERS = 12;
 
   private final Kernel kernel;
+  private final RadioPlan radioPlan;
   private final Set<Integer> pendingAddresses = new HashSet<>();
-  private final Map<Integer, Backoff> backoffs = new LinkedHashMap<>();
 
-  Dialer(Kernel kernel) {
+  /** By address, in the order in which the latest attempts ended. */
+  private final Map<Integer, PeerState> peers = new LinkedHashMap<>();
+
+  /** Those of {@link #peers} with the latest complete sessions, which may still be in range. */
+  private final List<PeerState> recentPeers = new ArrayList<>();
+
+  Dialer(Kernel kernel, RadioPlan radioPlan) {
     this.kernel = kernel;
+    this.radioPlan = radioPlan;
   }
 
   int getPendingCount() {
@@ -49,15 +42,12 @@ final class Dialer {
     return pendingAddresses.contains(address);
   }
 
-  /** Records a beacon from {@code address}, and returns whether a session with it is due. */
-  boolean recordBeacon(int address) {
-    Backoff backoff = backoffs.get(address);
-    long nowMicros = kernel.getClock().getMonotonicMicros();
-    if (backoff == null || backoff.isOver(nowMicros)) {
-      return true;
-    }
-    backoffs.put(address, backoff.withBeacon(nowMicros));
-    return false;
+  /** Records a beacon, and returns whether a session with its sender is due. */
+  boolean recordBeacon(int address, boolean invitesThisDevice) {
+    PeerState peer = peers.get(address);
+    return peer == null
+        || peer.recordBeacon(getNowMicros())
+        || (invitesThisDevice && !peer.hasFailed());
   }
 
   void dial(int address) {
@@ -69,27 +59,63 @@ final class Dialer {
     pendingAddresses.remove(address);
   }
 
-  /** Makes the next beacon from {@code address} start a session, unless the last attempt failed. */
-  void markDue(int address) {
-    backoffs.computeIfPresent(address, (key, backoff) -> backoff.failed() ? backoff : null);
+  void onAttemptFailed(int address) {
+    endAttempt(address).recordFailure(getNowMicros());
   }
 
-  void onAttemptEnded(int address, boolean complete) {
+  void onSessionCompleted(int address, int memberIndex) {
+    PeerState peer = endAttempt(address);
+    peer.recordSession(memberIndex, getNowMicros());
+    recentPeers.removeIf(recent -> recent.getMemberIndex() == memberIndex);
+    recentPeers.add(peer);
+    if (recentPeers.size() > MAX_RECENT_PEERS) {
+      recentPeers.remove(0);
+    }
+    updateBeacon();
+  }
+
+  /** Invites recent peers, and returns the addresses of those whose last attempt did not fail. */
+  List<Integer> invitePeers(IntPredicate memberFilter) {
+    List<Integer> addresses = new ArrayList<>();
+    for (PeerState peer : recentPeers) {
+      if (peer.hasRecentSession(getNowMicros()) && memberFilter.test(peer.getMemberIndex())) {
+        peer.markInvited();
+        if (!peer.hasFailed()) {
+          addresses.add(peer.getAddress());
+        }
+      }
+    }
+    updateBeacon();
+    return addresses;
+  }
+
+  private PeerState endAttempt(int address) {
     pendingAddresses.remove(address);
-    long nowMicros = kernel.getClock().getMonotonicMicros();
-    Iterator<Backoff> oldestFirst = backoffs.values().iterator();
+    Iterator<PeerState> oldestFirst = peers.values().iterator();
     while (oldestFirst.hasNext()
-        && (nowMicros - oldestFirst.next().startMicros() > 2 * RESYNC_MICROS
-            || backoffs.size() > Neighborhood.MAX_NEIGHBORS)) {
+        && (oldestFirst.next().isExpired(getNowMicros())
+            || peers.size() > Neighborhood.MAX_NEIGHBORS)) {
       oldestFirst.remove();
     }
-    Backoff previous = backoffs.remove(address);
-    long retryMicros =
-        previous != null && previous.failed()
-            ? Math.min(RESYNC_MICROS, 2 * previous.durationMicros())
-            : FIRST_RETRY_MICROS;
-    backoffs.put(
-        address,
-        new Backoff(nowMicros, complete ? RESYNC_MICROS : retryMicros, !complete, nowMicros));
+    PeerState previous = peers.remove(address);
+    PeerState peer = previous != null ? previous : new PeerState(address);
+    peers.put(address, peer);
+    return peer;
+  }
+
+  /** No timer ends an invitation: once it has expired, its peer connects in any case. */
+  private void updateBeacon() {
+    recentPeers.removeIf(peer -> !peer.hasRecentSession(getNowMicros()));
+    ByteWriter section = new ByteWriter();
+    for (PeerState peer : recentPeers) {
+      if (peer.isInvited()) {
+        section.writeVarint(peer.getMemberIndex());
+      }
+    }
+    radioPlan.setBeaconSection(BeaconSection.INVITATIONS, section.toByteArray());
+  }
+
+  private long getNowMicros() {
+    return kernel.getClock().getMonotonicMicros();
   }
 }

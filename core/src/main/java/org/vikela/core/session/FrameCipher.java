@@ -1,6 +1,7 @@
 package org.vikela.core.session;
 
 import java.security.GeneralSecurityException;
+import java.util.Arrays;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
@@ -14,7 +15,7 @@ import org.vikela.core.wire.MalformedDataException;
  * dropped, reordered or altered frame fails authentication.
  */
 final class FrameCipher {
-  private static final int TAG_BYTES = 12;
+  static final int TAG_BYTES = 12;
   private static final int NONCE_BYTES = 12;
   private static final int KEY_BYTES = 16;
 
@@ -33,21 +34,27 @@ final class FrameCipher {
   }
 
   byte[] encrypt(byte[] plaintext) {
-    return transform(Cipher.ENCRYPT_MODE, plaintext);
+    return encryptInPlace(Arrays.copyOf(plaintext, plaintext.length + TAG_BYTES));
+  }
+
+  /** Encrypts and returns {@code frame}, whose last {@link #TAG_BYTES} are reserved for the tag. */
+  byte[] encryptInPlace(byte[] frame) {
+    return transform(Cipher.ENCRYPT_MODE, frame, frame.length - TAG_BYTES, frame);
   }
 
   byte[] decrypt(byte[] frame) {
     if (frame.length < TAG_BYTES || frame.length > Frame.MAX_UNICAST_BYTES) {
       throw new MalformedDataException("frame size " + frame.length + " is out of range");
     }
-    return transform(Cipher.DECRYPT_MODE, frame);
+    return transform(Cipher.DECRYPT_MODE, frame, frame.length, new byte[frame.length - TAG_BYTES]);
   }
 
-  private byte[] transform(int mode, byte[] input) {
+  private byte[] transform(int mode, byte[] input, int inputLength, byte[] output) {
     byte[] nonce = new ByteWriter(NONCE_BYTES).writeInt(0).writeLong(frameCount++).toByteArray();
     try {
       cipher.init(mode, key, new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce));
-      return cipher.doFinal(input);
+      cipher.doFinal(input, 0, inputLength, output);
+      return output;
     } catch (AEADBadTagException e) {
       throw new MalformedDataException("frame " + frameCount + " failed authentication");
     } catch (GeneralSecurityException e) {

@@ -8,7 +8,8 @@ import org.vikela.core.wire.ByteWriter;
 /** Packs one step's messages into encrypted frames, small enough that a cut loses little. */
 final class FramePacker {
   private static final int TARGET_AIR_BYTES = 32 << 10;
-  private static final int MAX_HEADER_BYTES = 5;
+  private static final int VARINT_BITS = 7;
+  private static final byte[] TAG_PLACEHOLDER = new byte[FrameCipher.TAG_BYTES];
 
   private record Message(Channel channel, ByteWriter content, int payloadBytes, int paddingBytes) {}
 
@@ -52,11 +53,12 @@ final class FramePacker {
   }
 
   private void enqueueFrame(long status, List<Message> batch) {
-    int capacity = MAX_HEADER_BYTES;
+    // An exact capacity makes the writer's buffer the frame, with no copy.
+    int capacity = countVarintBytes(status) + FrameCipher.TAG_BYTES;
     int payloadBytes = 0;
     int paddingBytes = 0;
     for (Message message : batch) {
-      capacity += MAX_HEADER_BYTES + message.content().size();
+      capacity += 1 + countVarintBytes(message.content().size()) + message.content().size();
       payloadBytes += message.payloadBytes();
       paddingBytes += message.paddingBytes();
     }
@@ -64,6 +66,11 @@ final class FramePacker {
     for (Message message : batch) {
       plaintext.writeByte(message.channel().ordinal()).writeSection(message.content());
     }
-    link.enqueue(new Frame(cipher.encrypt(plaintext.toByteArray()), paddingBytes, payloadBytes));
+    byte[] frame = cipher.encryptInPlace(plaintext.writeRaw(TAG_PLACEHOLDER).toByteArray());
+    link.enqueue(new Frame(frame, paddingBytes, payloadBytes));
+  }
+
+  private static int countVarintBytes(long value) {
+    return (Long.SIZE - Long.numberOfLeadingZeros(value | 1) + VARINT_BITS - 1) / VARINT_BITS;
   }
 }

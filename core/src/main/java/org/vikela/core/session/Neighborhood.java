@@ -1,7 +1,7 @@
 package org.vikela.core.session;
 
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,11 +18,13 @@ import org.vikela.core.wire.MalformedDataException;
 public final class Neighborhood {
   static final int MAX_NEIGHBORS = 2_048;
   private static final long RETENTION_MICROS = 10 * Micros.MINUTE;
+  private static final long PURGE_INTERVAL_MICROS = Micros.MINUTE;
 
   private final DeviceClock clock;
   private final Membership membership;
   private final Map<Integer, Neighbor> neighbors = new LinkedHashMap<>();
   private final List<Consumer<Neighbor>> listeners = new ArrayList<>();
+  private long nextPurgeMicros = Long.MIN_VALUE;
 
   Neighborhood(DeviceClock clock, Membership membership) {
     this.clock = clock;
@@ -35,20 +37,29 @@ public final class Neighborhood {
   }
 
   public @Nullable Neighbor findNeighbor(int memberIndex) {
-    dropStaleNeighbors();
-    return neighbors.get(memberIndex);
+    Neighbor neighbor = neighbors.get(memberIndex);
+    return neighbor != null && isHeardWithin(neighbor, RETENTION_MICROS) ? neighbor : null;
   }
 
   /** Returns the neighbors heard in the last {@code windowMicros}, the least recent first. */
   public List<Neighbor> listHeardWithin(long windowMicros) {
-    dropStaleNeighbors();
     List<Neighbor> recent = new ArrayList<>();
     for (Neighbor neighbor : neighbors.values()) {
       if (isHeardWithin(neighbor, windowMicros)) {
         recent.add(neighbor);
       }
     }
+    recent.sort(Comparator.comparingLong(neighbor -> neighbor.beacon().receiverMicros()));
     return recent;
+  }
+
+  /** Returns how many neighbors were heard in the last {@code windowMicros}. */
+  public int countHeardWithin(long windowMicros) {
+    int count = 0;
+    for (Neighbor neighbor : neighbors.values()) {
+      count += isHeardWithin(neighbor, windowMicros) ? 1 : 0;
+    }
+    return count;
   }
 
   /** Records {@code beacon}, and returns its sender unless the beacon is foreign or malformed. */
@@ -59,9 +70,10 @@ public final class Neighborhood {
         return null;
       }
       Neighbor neighbor = new Neighbor(sender, beacon);
-      neighbors.remove(sender.index());
-      neighbors.put(sender.index(), neighbor);
       dropStaleNeighbors();
+      if (neighbors.size() < MAX_NEIGHBORS || neighbors.containsKey(sender.index())) {
+        neighbors.put(sender.index(), neighbor);
+      }
       listeners.forEach(listener -> listener.accept(neighbor));
       return neighbor;
     } catch (MalformedDataException e) {
@@ -70,15 +82,14 @@ public final class Neighborhood {
   }
 
   private boolean isHeardWithin(Neighbor neighbor, long windowMicros) {
-    return clock.getMonotonicMicros() - neighbor.beacon().receiverMicros() <= windowMicros;
+    return clock.getMonotonicMicros() - neighbor.beacon().receiverMicros()
+        <= Math.min(windowMicros, RETENTION_MICROS);
   }
 
   private void dropStaleNeighbors() {
-    Iterator<Neighbor> oldestFirst = neighbors.values().iterator();
-    while (oldestFirst.hasNext()
-        && (!isHeardWithin(oldestFirst.next(), RETENTION_MICROS)
-            || neighbors.size() > MAX_NEIGHBORS)) {
-      oldestFirst.remove();
+    if (clock.getMonotonicMicros() >= nextPurgeMicros) {
+      nextPurgeMicros = clock.getMonotonicMicros() + PURGE_INTERVAL_MICROS;
+      neighbors.values().removeIf(neighbor -> !isHeardWithin(neighbor, RETENTION_MICROS));
     }
   }
 }

@@ -133,6 +133,11 @@ public final class Session {
     return flushNeeded;
   }
 
+  /** Returns whether the peer is known to have handled every message sent to it. */
+  boolean isAcknowledged() {
+    return acknowledgedCount == sentCount;
+  }
+
   boolean isClosing() {
     return closing;
   }
@@ -143,7 +148,7 @@ public final class Session {
     bulkInFlight |= bulkSent;
     boolean idle = !bulkInFlight && !anyConversation(Conversation::isBusy);
     flushNeeded = false;
-    if (idle && peerIdle && acknowledgedCount == sentCount) {
+    if (idle && peerIdle && isAcknowledged()) {
       closing = true;
     }
     // The closing end also reports its received count, so that both ends know the outcome.
@@ -156,7 +161,7 @@ public final class Session {
 
   void onClosed() {
     closing = true;
-    boolean acknowledged = acknowledgedCount == sentCount;
+    boolean acknowledged = isAcknowledged();
     conversations.values().forEach(conversation -> conversation.onClosed(acknowledged));
   }
 

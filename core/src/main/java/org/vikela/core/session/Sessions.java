@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -12,16 +13,20 @@ import java.util.function.Predicate;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.platform.RadioEvent;
 
 /** Turns beacons into links and links into sessions, at most one for each peer. */
 public final class Sessions {
+  /** A neighbor that was heard this recently is probably in range. */
+  private static final long IN_RANGE_MICROS = 90 * Micros.SECOND;
+
   private final Kernel kernel;
   private final Handshake.Context handshakeContext;
   private final RadioPlan radioPlan;
   private final Neighborhood neighborhood;
   private final Dialer dialer;
-  private final RecentPeers recentPeers;
+
   private final Map<Channel, Protocol> protocols = new EnumMap<>(Channel.class);
   private final Map<Long, Connection> connections = new LinkedHashMap<>();
   private final Map<Integer, Session> sessionsByPeer = new LinkedHashMap<>();
@@ -37,8 +42,7 @@ public final class Sessions {
             new CommitProofs(kernel, membership.getPrivateKeys()));
     radioPlan = new RadioPlan(kernel, membership);
     neighborhood = new Neighborhood(kernel.getClock(), membership);
-    dialer = new Dialer(kernel);
-    recentPeers = new RecentPeers(kernel.getClock(), radioPlan);
+    dialer = new Dialer(kernel, radioPlan);
     register(Channel.ROSTER, session -> new RosterSync(membership, session));
     membership.addListener(this::onMemberChanged);
   }
@@ -81,32 +85,23 @@ public final class Sessions {
     return possible;
   }
 
-  /** Connects to {@code neighbor} now, recent session or not, if the partner policy allows it. */
-  public void reopen(Neighbor neighbor) {
-    int address = neighbor.beacon().address();
-    dialer.markDue(address);
-    if (canConnect(address) && partnerPolicy.shouldConnect(neighbor, true)) {
-      dialer.dial(address);
+  /**
+   * Asks for another session, recent session or not, with the devices nearby whose roster indexes
+   * {@code memberFilter} accepts. The partner policy may refuse the neighbors that were heard.
+   */
+  public void reopen(IntPredicate memberFilter, Reopening reopening) {
+    List<Integer> recentAddresses = dialer.invitePeers(memberFilter);
+    if (reopening == Reopening.AT_NEXT_BEACON) {
+      return;
     }
-  }
-
-  /**
-   * Starts a session at the next beacon of {@code neighbor}, which costs nothing if it has left.
-   */
-  public void reopenWhenHeard(Neighbor neighbor) {
-    dialer.markDue(neighbor.beacon().address());
-  }
-
-  /**
-   * Connects to peers of recent sessions, heard or not. One that has left costs a failed attempt.
-   */
-  public void reopenRecentSessions(IntPredicate memberFilter) {
-    recentPeers.listReachableAddresses(memberFilter).forEach(this::connect);
-  }
-
-  /** Makes peers of recent sessions connect when they next hear this device. */
-  public void inviteRecentPeers(IntPredicate memberFilter) {
-    recentPeers.invitePeers(memberFilter);
+    for (Neighbor neighbor : neighborhood.listHeardWithin(IN_RANGE_MICROS)) {
+      if (memberFilter.test(neighbor.member().index())) {
+        connectIfAllowed(neighbor, true);
+      }
+    }
+    if (reopening == Reopening.AT_ONCE) {
+      recentAddresses.forEach(this::connect);
+    }
   }
 
   /** Handles a beacon or link event. Only the device calls this. */
@@ -125,8 +120,7 @@ public final class Sessions {
     } else if (event instanceof RadioEvent.LinkClosed closed) {
       withConnection(closed.linkId(), this::remove);
     } else if (event instanceof RadioEvent.ConnectFailed failed) {
-      dialer.onAttemptEnded(failed.address(), false);
-      recentPeers.markUnreachable(failed.address());
+      dialer.onAttemptFailed(failed.address());
     }
   }
 
@@ -147,14 +141,15 @@ public final class Sessions {
 
   private void onBeacon(RadioEvent.BeaconHeard beacon) {
     Neighbor neighbor = neighborhood.recordBeacon(beacon);
-    int address = beacon.address();
-    if (neighbor != null && neighbor.hasInvited(handshakeContext.membership().getSelf().index())) {
-      dialer.markDue(address);
+    int ownIndex = handshakeContext.membership().getSelf().index();
+    if (neighbor != null && dialer.recordBeacon(beacon.address(), neighbor.hasInvited(ownIndex))) {
+      connectIfAllowed(neighbor, false);
     }
-    if (neighbor != null
-        && dialer.recordBeacon(address)
-        && canConnect(address)
-        && partnerPolicy.shouldConnect(neighbor, false)) {
+  }
+
+  private void connectIfAllowed(Neighbor neighbor, boolean reopening) {
+    int address = neighbor.beacon().address();
+    if (canConnect(address) && partnerPolicy.shouldConnect(neighbor, reopening)) {
       dialer.dial(address);
     }
   }
@@ -190,13 +185,11 @@ public final class Sessions {
     if (session != null) {
       sessionsByPeer.remove(session.getPeer().index(), session);
     }
-    boolean complete =
-        session != null
-            && !connection.isAborted()
-            && session.getAcknowledgedCount() == session.getSentCount();
-    dialer.onAttemptEnded(connection.getLink().getAddress(), complete);
-    if (session != null && complete) {
-      recentPeers.recordSession(session.getPeer().index(), connection.getLink().getAddress());
+    int address = connection.getLink().getAddress();
+    if (session != null && !connection.isAborted() && session.isAcknowledged()) {
+      dialer.onSessionCompleted(address, session.getPeer().index());
+    } else {
+      dialer.onAttemptFailed(address);
     }
     connection.onClosed();
   }

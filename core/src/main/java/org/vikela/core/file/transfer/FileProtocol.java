@@ -1,19 +1,18 @@
 package org.vikela.core.file.transfer;
 
-import java.util.List;
 import java.util.function.IntPredicate;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.file.local.LocalFiles;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.session.Conversation;
-import org.vikela.core.session.Neighbor;
 import org.vikela.core.session.Protocol;
+import org.vikela.core.session.Reopening;
 import org.vikela.core.session.Session;
 import org.vikela.core.session.Sessions;
 
 /** Opens the file conversation of each session, and asks for new sessions when there is news. */
 public final class FileProtocol implements Protocol {
-  /** With more neighbors than this, news waits for the sessions that happen anyway. */
+  /** With more neighbors than this, news waits for their next beacons. */
   private static final int MAX_NOTIFIED_NEIGHBORS = 8;
 
   private static final long NEIGHBOR_WINDOW_MICROS = 2 * Micros.MINUTE;
@@ -36,8 +35,10 @@ public final class FileProtocol implements Protocol {
   /** Tells the neighbors in range that the app has published, withdrawn or requested a title. */
   public void announceChange() {
     appChangeCount++;
-    listNotifiedNeighbors().forEach(sessions::reopen);
-    sessions.inviteRecentPeers(index -> true);
+    int neighborCount = sessions.getNeighborhood().countHeardWithin(NEIGHBOR_WINDOW_MICROS);
+    sessions.reopen(
+        index -> true,
+        neighborCount <= MAX_NOTIFIED_NEIGHBORS ? Reopening.IF_HEARD : Reopening.AT_NEXT_BEACON);
   }
 
   @Override
@@ -59,20 +60,10 @@ public final class FileProtocol implements Protocol {
     IntPredicate missedChange =
         index ->
             index == session.getPeer().index() ? changeCount > completedCount : completedCount > 0;
-    sessions.inviteRecentPeers(missedChange);
-    for (Neighbor neighbor : listNotifiedNeighbors()) {
-      if (missedChange.test(neighbor.member().index())) {
-        sessions.reopenWhenHeard(neighbor);
-      }
-    }
+    sessions.reopen(missedChange, Reopening.AT_NEXT_BEACON);
   }
 
   private long getChangeCount() {
     return appChangeCount + files.getCompletedCopyCount();
-  }
-
-  private List<Neighbor> listNotifiedNeighbors() {
-    List<Neighbor> neighbors = sessions.getNeighborhood().listHeardWithin(NEIGHBOR_WINDOW_MICROS);
-    return neighbors.size() <= MAX_NOTIFIED_NEIGHBORS ? neighbors : List.of();
   }
 }

@@ -2,7 +2,6 @@ package org.vikela.core.message.exchange;
 
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -11,14 +10,11 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Timers;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.gossip.Rumor;
-import org.vikela.core.session.Neighbor;
+import org.vikela.core.session.Reopening;
 import org.vikela.core.session.Sessions;
 
 /** Reopens sessions with neighbors that are still in range when something new arrives for them. */
 final class Reconnector {
-  /** A neighbor heard this recently is dialed at once; any other when its next beacon is heard. */
-  private static final long IN_RANGE_MICROS = 90 * Micros.SECOND;
-
   private static final long RECENT_MICROS = 10 * Micros.MINUTE;
 
   /** With more neighbors than this, only the destination of an urgent note is worth a session. */
@@ -76,38 +72,19 @@ final class Reconnector {
 
   private void reopenSessions() {
     sessions.getOpenSessions().forEach(session -> sources.add(session.getPeer().index()));
-    List<Neighbor> neighbors = sessions.getNeighborhood().listHeardWithin(RECENT_MICROS);
-    for (Neighbor neighbor : neighbors) {
-      Boolean urgent = targets.get(neighbor.member().index());
-      long silentMicros =
-          kernel.getClock().getMonotonicMicros() - neighbor.beacon().receiverMicros();
-      boolean useful =
-          neighbors.size() > MAX_GROUP_SIZE
-              ? urgent != null && urgent
-              : urgent != null || carriersNeeded;
-      if (!useful || sources.contains(neighbor.member().index())) {
-        continue;
-      }
-      if (silentMicros <= IN_RANGE_MICROS) {
-        sessions.reopen(neighbor);
-      } else {
-        sessions.reopenWhenHeard(neighbor);
-      }
-    }
-    if (neighbors.size() <= MAX_GROUP_SIZE) {
-      notifyRecentPeers();
+    IntPredicate uninformed = index -> !sources.contains(index);
+    if (sessions.getNeighborhood().countHeardWithin(RECENT_MICROS) > MAX_GROUP_SIZE) {
+      sessions.reopen(
+          uninformed.and(index -> targets.getOrDefault(index, false)), Reopening.IF_HEARD);
+    } else {
+      sessions.reopen(
+          uninformed.and(index -> carriersNeeded || targets.containsKey(index)),
+          Reopening.IF_HEARD);
+      sessions.reopen(
+          uninformed, targets.containsValue(true) ? Reopening.AT_ONCE : Reopening.AT_NEXT_BEACON);
     }
     targets.clear();
     sources.clear();
     carriersNeeded = false;
-  }
-
-  /** Reaches the peers that hear this device's beacons while it hears none of theirs. */
-  private void notifyRecentPeers() {
-    IntPredicate uninformed = index -> !sources.contains(index);
-    sessions.inviteRecentPeers(uninformed);
-    if (targets.containsValue(true)) {
-      sessions.reopenRecentSessions(uninformed);
-    }
   }
 }

@@ -49,13 +49,18 @@ public final class DeviceClock {
     return reading.monotonicMicros();
   }
 
+  /** Returns the time since the device booted. Reloading its state does not restart it. */
+  public long getUptimeMicros() {
+    return reading.monotonicMicros() - bootMonotonicMicros;
+  }
+
   /**
    * Returns the age clock, which may be stored. Its advance since any committed value is a lower
    * bound on the true time that passed: it runs slightly slow, and after a reboot it resumes from
    * the last commit.
    */
   public long getAgeMicros() {
-    long uptimeMicros = reading.monotonicMicros() - bootMonotonicMicros;
+    long uptimeMicros = getUptimeMicros();
     return bootAgeMicros + uptimeMicros - uptimeMicros / DRIFT_MARGIN_DIVISOR;
   }
 
@@ -65,7 +70,7 @@ public final class DeviceClock {
    * to bridge a reboot. It never falls below a committed value.
    */
   public long getHabitMicros() {
-    return bootHabitMicros + reading.monotonicMicros() - bootMonotonicMicros;
+    return bootHabitMicros + getUptimeMicros();
   }
 
   Checkpoint createCheckpoint() {

@@ -7,6 +7,7 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.relay.NoteIntake;
 import org.vikela.core.message.relay.Relay;
 import org.vikela.core.routing.Routing;
+import org.vikela.core.session.RadioPlan;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
@@ -14,11 +15,13 @@ import org.vikela.core.wire.ByteWriter;
 record ExchangeContext(
     Kernel kernel,
     Membership membership,
+    RadioPlan radioPlan,
     Discovery discovery,
     Routing routing,
     Relay relay,
     NoteIntake intake,
-    KeyCache keys) {
+    KeyCache keys,
+    BatchSizer batchSizer) {
   /** The limit on an age in a message, a little over the longest time to live. */
   private static final int MAX_AGE_SECONDS = 1 << 25;
 
@@ -28,6 +31,10 @@ record ExchangeContext(
   boolean isBufferLarge() {
     return relay.buffer().getOwnCount() + relay.buffer().getRelayedCount()
         > MAX_SMALL_BUFFER_COPIES;
+  }
+
+  boolean isInCrowd() {
+    return radioPlan.isOverridden();
   }
 
   long getNowMicros() {

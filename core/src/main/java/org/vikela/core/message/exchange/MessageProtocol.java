@@ -42,11 +42,13 @@ public final class MessageProtocol implements Protocol, RelayListener {
         new ExchangeContext(
             kernel,
             membership,
+            sessions.getRadioPlan(),
             discovery,
             routing,
             relay,
             new NoteIntake(kernel, membership, relay),
-            new KeyCache());
+            new KeyCache(),
+            new BatchSizer());
   }
 
   public void setCopyListener(Consumer<Copy> listener) {
@@ -66,9 +68,12 @@ public final class MessageProtocol implements Protocol, RelayListener {
 
   @Override
   public void onCopyAvailable(Copy copy, int sourceIndex) {
+    // In a crowd, overlapping sessions that relayed to each other would keep each other open.
+    boolean forAnyPeer = !context.isInCrowd() || sourceIndex == Rumor.NO_PEER;
     exchanges.forEach(
         (session, exchange) -> {
-          if (session.getPeer().index() != sourceIndex) {
+          int peerIndex = session.getPeer().index();
+          if (peerIndex != sourceIndex && (forAnyPeer || peerIndex == copy.getDestination())) {
             exchange.onCopyAvailable(copy);
           }
         });
@@ -114,8 +119,8 @@ public final class MessageProtocol implements Protocol, RelayListener {
     @Override
     public void onClosed(boolean acknowledged) {
       exchanges.remove(session);
-      if (exchange != null && acknowledged) {
-        exchange.onCompleted();
+      if (exchange != null) {
+        exchange.onClosed(acknowledged);
       }
     }
   }

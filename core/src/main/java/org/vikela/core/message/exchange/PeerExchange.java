@@ -15,6 +15,7 @@ import org.vikela.core.wire.MalformedDataException;
 final class PeerExchange {
   private final ExchangeContext context;
   private final Session session;
+  private final BatchTimer batchTimer;
   private final TransferSender transfers;
   private final OfferSender offers;
   private final TransferReceiver receiver;
@@ -25,7 +26,8 @@ final class PeerExchange {
     this.context = context;
     this.session = session;
     PeerRoute route = context.routing().getRoute(session);
-    transfers = new TransferSender(context, session, route);
+    batchTimer = new BatchTimer(context, session);
+    transfers = new TransferSender(context, session, route, batchTimer);
     offers = new OfferSender(context, session, route, transfers, peerStart.largeBuffer());
     receiver = new TransferReceiver(context, session);
     for (Topic topic : List.of(context.relay().receipts(), context.relay().notices())) {
@@ -69,8 +71,11 @@ final class PeerExchange {
     }
   }
 
-  void onCompleted() {
-    topics.forEach(RumorExchange::onCompleted);
+  void onClosed(boolean acknowledged) {
+    batchTimer.reportIfEnded(true);
+    if (acknowledged) {
+      topics.forEach(RumorExchange::onCompleted);
+    }
   }
 
   /** The first batch does not wait for another channel's bulk data to leave the radio. */

@@ -26,11 +26,8 @@ final class TransferSender {
   /** A message is one frame, which a cut loses whole. */
   private static final int MESSAGE_BYTES = 24 << 10;
 
-  /** The notes debited by one commit: about 250 ms of airtime. */
-  private static final int BATCH_BYTES = 512 << 10;
-
   /** Bounds the notes in doubt at a cut, and the heap that is kept for refunds. */
-  private static final int WINDOW_BYTES = 3 * BATCH_BYTES;
+  private static final int WINDOW_BYTES = 3 * BatchSizer.MAX_BYTES;
 
   /** A note that the peer accepted; {@code blocked} if its destination needs a token to hold it. */
   private record Candidate(Copy copy, int peerTokenCount, boolean peerHasKey, boolean blocked) {}
@@ -50,12 +47,14 @@ final class TransferSender {
   private final Session session;
   private final PeerRoute route;
   private final NoteDeltaCodec codec;
+  private final BatchTimer batchTimer;
   private final ClassQueues<Candidate> candidates = new ClassQueues<>();
   private final Deque<SentMessage> unconfirmed = new ArrayDeque<>();
   private int unconfirmedBytes;
   private long sentCount;
 
-  TransferSender(ExchangeContext context, Session session, PeerRoute route) {
+  TransferSender(ExchangeContext context, Session session, PeerRoute route, BatchTimer batchTimer) {
+    this.batchTimer = batchTimer;
     this.context = context;
     this.session = session;
     this.route = route;
@@ -85,8 +84,9 @@ final class TransferSender {
 
   /** Debits and sends the next batch, and returns whether there was one. */
   boolean sendBatch() {
-    long previousCount = sentCount;
-    int limitBytes = Math.min(WINDOW_BYTES, unconfirmedBytes + BATCH_BYTES);
+    batchTimer.reportIfEnded(false);
+    int previousBytes = unconfirmedBytes;
+    int limitBytes = Math.min(WINDOW_BYTES, unconfirmedBytes + batchTimer.getBatchBytes());
     for (TrafficClass trafficClass : TrafficClass.IN_ORDER) {
       Deque<Candidate> queue = candidates.getQueue(trafficClass);
       if (!queue.isEmpty() && !context.hasEnergyFor(trafficClass)) {
@@ -96,7 +96,8 @@ final class TransferSender {
         sendMessage(queue, trafficClass.isDirect(), limitBytes);
       }
     }
-    return sentCount > previousCount;
+    batchTimer.onBatchSent(unconfirmedBytes - previousBytes);
+    return unconfirmedBytes > previousBytes;
   }
 
   /** Reads the replies other than acceptance for one message, which confirms the earlier ones. */
@@ -157,7 +158,7 @@ final class TransferSender {
     List<Handover> handovers = new ArrayList<>();
     int noteBytes = 0;
     int capacity = 2;
-    while (!queue.isEmpty() && noteBytes < MESSAGE_BYTES) {
+    while (!queue.isEmpty() && noteBytes < Math.min(MESSAGE_BYTES, limitBytes - unconfirmedBytes)) {
       Handover handover = debitTokens(queue.remove(), direct);
       if (handover != null) {
         handovers.add(handover);

@@ -77,7 +77,9 @@ public final class MessageProtocol implements Protocol, RelayListener {
             exchange.onCopyAvailable(copy);
           }
         });
-    reconnector.onCopyAvailable(copy, sourceIndex);
+    if (!context.isInCrowd()) {
+      reconnector.onCopyAvailable(copy, sourceIndex);
+    }
     copyListener.accept(copy);
   }
 
@@ -85,7 +87,9 @@ public final class MessageProtocol implements Protocol, RelayListener {
   public void onRumorAdded(Rumor rumor) {
     if (!rumor.hasArrived()) {
       exchanges.keySet().forEach(Session::requestPoll);
-      reconnector.addTarget(rumor.getTarget(), false);
+      if (!context.isInCrowd()) {
+        reconnector.addTarget(rumor.getTarget(), false);
+      }
     }
   }
 

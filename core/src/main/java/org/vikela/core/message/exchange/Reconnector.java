@@ -13,7 +13,10 @@ import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.session.Reopening;
 import org.vikela.core.session.Sessions;
 
-/** Reopens sessions with neighbors that are still in range when something new arrives for them. */
+/**
+ * Reopens sessions with neighbors that are still in range when something new arrives for them. It
+ * is not used in a crowd, whose policy chooses the partners.
+ */
 final class Reconnector {
   private static final long RECENT_MICROS = 10 * Micros.MINUTE;
 
@@ -60,10 +63,7 @@ final class Reconnector {
   }
 
   void addTarget(int deviceIndex, boolean urgent) {
-    // While the crowd policy overrides the schedule, it chooses the partners.
-    if (sessions.getRadioPlan().isOverridden()) {
-      return;
-    }
+
     targets.merge(deviceIndex, urgent, Boolean::logicalOr);
     if (!timer.isScheduled()) {
       timer.scheduleAfter(0);

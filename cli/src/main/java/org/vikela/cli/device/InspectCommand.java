@@ -10,6 +10,7 @@ import org.vikela.core.file.model.StoredFile;
 import org.vikela.core.message.MessageInspector;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.StoredCopy;
+import org.vikela.core.platform.StoreReader;
 import org.vikela.node.http.Json;
 import org.vikela.node.store.DataDirectory;
 import org.vikela.node.store.ReadOnlyStore;
@@ -35,7 +36,8 @@ public final class InspectCommand implements Callable<Integer> {
     ObjectNode json = Json.createObject();
     ArrayNode messages = json.putArray("messages");
     ArrayNode files = json.putArray("files");
-    try (ReadOnlyStore store = new DataDirectory(dataDirectory).openReadOnlyStore()) {
+    try (ReadOnlyStore recovered = new DataDirectory(dataDirectory).openReadOnlyStore()) {
+      StoreReader store = recovered.getReader();
       for (StoredCopy copy : MessageInspector.listCopies(store)) {
         messages
             .addObject()

@@ -18,10 +18,10 @@ final class CommitLog implements Closeable {
   static final String FILE_NAME = "commit.log";
 
   /** A longer log keeps more short-lived rows out of the database, and needs a larger index. */
-  static final int TARGET_BYTES = 2 << 20;
+  static final int TARGET_BYTES = 4 << 20;
 
   private static final int PAGE_BYTES = 4096;
-  private static final int GROWTH_BYTES = 32 * PAGE_BYTES;
+  private static final int GROWTH_BYTES = 128 * PAGE_BYTES;
   private static final int HEADER_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
   private final RandomAccessFile file;
@@ -29,6 +29,7 @@ final class CommitLog implements Closeable {
   private long salt;
   private int endOffset;
   private int lastChecksum;
+  private boolean hasUnsyncedSpace;
 
   CommitLog(Path directory) throws IOException {
     file = new RandomAccessFile(directory.resolve(FILE_NAME).toFile(), "rw");
@@ -37,7 +38,7 @@ final class CommitLog implements Closeable {
       DurableFiles.syncDirectory(directory);
     } else {
       // A killed process may have left a record in the page cache only; recovery exposes it.
-      file.getChannel().force(false);
+      syncFile();
     }
   }
 
@@ -73,6 +74,14 @@ final class CommitLog implements Closeable {
         file.write(new byte[PAGE_BYTES]);
       }
       allocatedBytes += GROWTH_BYTES;
+      hasUnsyncedSpace = true;
+    }
+  }
+
+  /** Writes the space that was reserved since the last sync, so that no record waits for it. */
+  void syncReservedSpace() throws IOException {
+    if (hasUnsyncedSpace) {
+      syncFile();
     }
   }
 
@@ -87,7 +96,7 @@ final class CommitLog implements Closeable {
             .putInt(checksum)
             .put(payload)
             .array());
-    file.getChannel().force(false);
+    syncFile();
     lastChecksum = checksum;
     endOffset += HEADER_BYTES + payload.length;
     return endOffset - payload.length;
@@ -100,8 +109,13 @@ final class CommitLog implements Closeable {
     return bytes;
   }
 
-  boolean isFull() {
-    return endOffset >= TARGET_BYTES;
+  int getUsedBytes() {
+    return endOffset;
+  }
+
+  /** An empty log has room for a record of any size. */
+  boolean hasRoom(int payloadBytes) {
+    return endOffset == 0 || (long) endOffset + HEADER_BYTES + payloadBytes <= TARGET_BYTES;
   }
 
   /** Empties the log. The caller has made {@code newSalt} durable, which ended the old records. */
@@ -109,8 +123,8 @@ final class CommitLog implements Closeable {
     salt = newSalt;
     endOffset = 0;
     lastChecksum = 0;
-    if (allocatedBytes > 2L * TARGET_BYTES) {
-      allocatedBytes = 2L * TARGET_BYTES;
+    if (allocatedBytes > TARGET_BYTES) {
+      allocatedBytes = TARGET_BYTES;
       file.setLength(allocatedBytes);
     }
   }
@@ -118,6 +132,11 @@ final class CommitLog implements Closeable {
   @Override
   public void close() throws IOException {
     file.close();
+  }
+
+  private void syncFile() throws IOException {
+    file.getChannel().force(false);
+    hasUnsyncedSpace = false;
   }
 
   private int computeChecksum(byte[] payload) {

@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.platform.StoreKey;
 import org.vikela.core.platform.StoreReader;
@@ -31,11 +31,15 @@ final class Entries implements StoreReader, AutoCloseable {
       "INSERT INTO entry VALUES (?, ?, ?, ?) ON CONFLICT (table_id, key)"
           + " DO UPDATE SET file_id = excluded.file_id, value = excluded.value";
 
+  /** Bounds the heap of the index to about 4 MB, however small the rows are. */
+  private static final int MAX_LOGGED_KEY_COUNT = 32_768;
+
   private final Path directory;
   private final ChunkFiles chunkFiles;
   private final Database database;
   private final CommitLog log;
   private final LogIndex index = new LogIndex();
+  private KeyFilter databaseKeys;
 
   /** Opens the database and log in {@code directory}, whose rows name {@code chunkFiles}. */
   Entries(Path directory, ChunkFiles chunkFiles) throws SQLException, IOException {
@@ -43,8 +47,11 @@ final class Entries implements StoreReader, AutoCloseable {
     this.chunkFiles = chunkFiles;
     database = new Database(directory);
     try {
+      databaseKeys = new KeyFilter(database);
       log = new CommitLog(directory);
-      log.recoverRecords(database.readLogSalt(), index::addRecord);
+      log.recoverRecords(
+          database.readLogSalt(),
+          (payload, offset) -> index.addRecord(payload, offset, databaseKeys));
     } catch (SQLException | IOException e) {
       database.close();
       throw e;
@@ -71,8 +78,7 @@ final class Entries implements StoreReader, AutoCloseable {
 
   @Override
   public void scan(Table table, BiConsumer<byte[], byte[]> visitor) {
-    NavigableMap<StoreKey, LogIndex.Location> unvisited =
-        new TreeMap<>(index.getTableRange(table.id(), table.id()));
+    NavigableMap<StoreKey, LogIndex.Location> unvisited = index.copyTable(table.id());
     try {
       forEachUnloggedRow(
           "file_id, value",
@@ -102,40 +108,39 @@ final class Entries implements StoreReader, AutoCloseable {
     return fileIds;
   }
 
-  long measureBytes(int firstTableId, int lastTableId) throws SQLException, IOException {
-    AtomicLong total = new AtomicLong();
-    forEachUnloggedRow(
-        "length(value)",
-        "table_id BETWEEN " + firstTableId + " AND " + lastTableId,
-        (key, row) -> total.addAndGet(key.bytes().length + row.getLong(3)));
+  void scanValueLengths(ObjIntConsumer<StoreKey> visitor) throws SQLException, IOException {
+    forEachUnloggedRow("length(value)", "TRUE", (key, row) -> visitor.accept(key, row.getInt(3)));
     index
-        .getTableRange(firstTableId, lastTableId)
+        .getLocations()
         .forEach(
-            (key, location) ->
-                total.addAndGet(location.isDeleted() ? 0 : key.bytes().length + location.length()));
-    return total.get();
+            (key, location) -> {
+              if (!location.isDeleted()) {
+                visitor.accept(key, location.length());
+              }
+            });
   }
 
-  /** Makes room in the log for {@code payload}. A failure changes no row. */
-  void prepareAppend(byte[] payload) throws SQLException, IOException {
-    if (log.isFull()) {
+  /** Makes room in the log for {@code payloadBytes}. A failure changes no row. */
+  void prepareAppend(int payloadBytes) throws SQLException, IOException {
+    if (!log.hasRoom(payloadBytes) || index.getLocations().size() >= MAX_LOGGED_KEY_COUNT) {
       checkpointLog();
     }
-    log.reserveSpace(payload.length);
+    log.reserveSpace(payloadBytes);
   }
 
   /** Commits a prepared result of {@link LogIndex#encodeRows}. */
   void appendRows(byte[] payload) throws IOException {
-    index.addRecord(payload, log.appendRecord(payload));
+    index.addRecord(payload, log.appendRecord(payload), databaseKeys);
   }
 
   /** Moves the log's rows to the database; the same transaction ends the log's records. */
   void checkpointLog() throws SQLException, IOException {
+    Map<StoreKey, LogIndex.Location> sorted = new TreeMap<>(index.getLocations());
     database.runTransaction(
         () -> {
           // Deletions come first, so that insertions reuse their pages.
           for (boolean deletions : new boolean[] {true, false}) {
-            for (Map.Entry<StoreKey, LogIndex.Location> entry : index.getLocations().entrySet()) {
+            for (Map.Entry<StoreKey, LogIndex.Location> entry : sorted.entrySet()) {
               if (entry.getValue().isDeleted() == deletions) {
                 writeRow(entry.getKey(), entry.getValue());
               }
@@ -145,6 +150,9 @@ final class Entries implements StoreReader, AutoCloseable {
         });
     index.getLocations().clear();
     log.restartLog(database.readLogSalt());
+    if (databaseKeys.isSaturated()) {
+      databaseKeys = new KeyFilter(database);
+    }
   }
 
   @Override
@@ -154,6 +162,10 @@ final class Entries implements StoreReader, AutoCloseable {
     } catch (SQLException | IOException e) {
       throw wrapFailure(directory, e);
     }
+  }
+
+  CommitLog getLog() {
+    return log;
   }
 
   Database getDatabase() {
@@ -170,6 +182,7 @@ final class Entries implements StoreReader, AutoCloseable {
     statement.setInt(1, key.tableId());
     statement.setBytes(2, key.bytes());
     if (!location.isDeleted()) {
+      databaseKeys.addKey(key);
       statement.setLong(3, location.fileId());
       statement.setBytes(4, log.readBytes(location.offset(), location.length()));
     }

@@ -1,6 +1,8 @@
 package org.vikela.node.store;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.vikela.core.platform.StoreKey;
@@ -18,10 +20,20 @@ final class LogIndex {
     }
   }
 
-  private final NavigableMap<StoreKey, Location> locations = new TreeMap<>();
+  /** Covers the table id, the lengths and the file id of a usual row. */
+  private static final int ROW_OVERHEAD_BYTES = 8;
+
+  private final Map<StoreKey, Location> locations = new HashMap<>();
 
   static byte[] encodeRows(List<Row> rows) {
-    ByteWriter writer = new ByteWriter();
+    int capacity = 0;
+    for (Row row : rows) {
+      capacity +=
+          ROW_OVERHEAD_BYTES
+              + row.key().bytes().length
+              + (row.value() == null ? 0 : row.value().length);
+    }
+    ByteWriter writer = new ByteWriter(capacity);
     for (Row row : rows) {
       byte[] value = row.value();
       writer
@@ -35,30 +47,39 @@ final class LogIndex {
     return writer.toByteArray();
   }
 
-  void addRecord(byte[] payload, int payloadOffset) {
+  /** Indexes the rows of a record. A deletion is kept only if the database may have its key. */
+  void addRecord(byte[] payload, int payloadOffset, KeyFilter databaseKeys) {
     int endOffset = payloadOffset + payload.length;
     for (ByteReader reader = new ByteReader(payload); reader.hasRemaining(); ) {
       StoreKey key = new StoreKey(reader.readBounded(Integer.MAX_VALUE), reader.readBytes());
-      Location location = Location.DELETED;
+
       if (reader.readBoolean()) {
         long fileId = reader.readVarint();
         int length = reader.readSection().getRemainingBytes();
-        location = new Location(endOffset - reader.getRemainingBytes() - length, length, fileId);
+        locations.put(
+            key, new Location(endOffset - reader.getRemainingBytes() - length, length, fileId));
+      } else if (databaseKeys.mayContain(key)) {
+        locations.put(key, Location.DELETED);
+      } else {
+        locations.remove(key);
       }
-      locations.put(key, location);
     }
   }
 
   /** Returns the live map of all logged keys, deletions included. */
-  NavigableMap<StoreKey, Location> getLocations() {
+  Map<StoreKey, Location> getLocations() {
     return locations;
   }
 
-  NavigableMap<StoreKey, Location> getTableRange(int firstTableId, int lastTableId) {
-    NavigableMap<StoreKey, Location> tail =
-        locations.tailMap(new StoreKey(firstTableId, new byte[0]), true);
-    return lastTableId == Integer.MAX_VALUE
-        ? tail
-        : tail.headMap(new StoreKey(lastTableId + 1, new byte[0]), false);
+  /** Returns a sorted copy of one table's keys. Visits the whole index. */
+  NavigableMap<StoreKey, Location> copyTable(int tableId) {
+    NavigableMap<StoreKey, Location> copy = new TreeMap<>();
+    locations.forEach(
+        (key, location) -> {
+          if (key.tableId() == tableId) {
+            copy.put(key, location);
+          }
+        });
+    return copy;
   }
 }

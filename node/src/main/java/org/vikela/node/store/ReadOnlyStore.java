@@ -7,17 +7,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 import org.vikela.core.platform.StoreReader;
-import org.vikela.core.platform.Table;
 
 /**
  * The committed state of a stopped, killed or frozen device. Recovery runs on a private copy of the
  * database and log, so the device's own files are neither locked nor written. Opening costs that
  * copy; chunk files are read in place.
  */
-public final class ReadOnlyStore implements StoreReader, Closeable {
+public final class ReadOnlyStore implements Closeable {
   private static final int MAX_COPY_ATTEMPTS = 5;
 
   private final Path copyDirectory;
@@ -45,14 +42,9 @@ public final class ReadOnlyStore implements StoreReader, Closeable {
     }
   }
 
-  @Override
-  public byte @Nullable [] get(Table table, byte[] key) {
-    return entries.get(table, key);
-  }
-
-  @Override
-  public void scan(Table table, BiConsumer<byte[], byte[]> visitor) {
-    entries.scan(table, visitor);
+  /** Returns the rows, which can be read until {@link #close}. */
+  public StoreReader getReader() {
+    return entries;
   }
 
   @Override

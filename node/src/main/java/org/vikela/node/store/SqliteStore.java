@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteErrorCode;
 import org.vikela.core.platform.Store;
@@ -92,7 +93,9 @@ public final class SqliteStore implements Store, AutoCloseable {
     }
     try {
       byte[] payload = LogIndex.encodeRows(rows);
-      prepareCommit(payload, newFiles);
+      if (!tryPrepareCommit(payload.length, newFiles)) {
+        throw new StoreFullException("the device's storage is full; nothing was saved");
+      }
       entries.appendRows(payload);
       deleteReplacedFiles(rows);
     } catch (SQLException | IOException e) {
@@ -114,10 +117,26 @@ public final class SqliteStore implements Store, AutoCloseable {
     return Math.max(0, freeBytes);
   }
 
-  /** Returns the bytes of keys and values in a range of tables, without chunk files. Scans them. */
-  public long measureBytes(int firstTableId, int lastTableId) {
+  /**
+   * Does the checkpoint and the allocation that the next {@code byteCount} bytes of commits would
+   * need, so that those cost one sync each. A host calls this while the device is idle. It at most
+   * doubles the space that the log uses.
+   */
+  public void reserveLogSpace(int byteCount) {
     try {
-      return entries.measureBytes(firstTableId, lastTableId);
+      int reservedBytes = Math.min(byteCount, entries.getLog().getUsedBytes());
+      if (tryPrepareCommit(reservedBytes, Map.of())) {
+        entries.getLog().syncReservedSpace();
+      }
+    } catch (SQLException | IOException e) {
+      throw Entries.wrapFailure(directory, e);
+    }
+  }
+
+  /** Visits every key, in no order, with the length of its value; that of a chunk file is 0. */
+  public void scanValueLengths(ObjIntConsumer<StoreKey> visitor) {
+    try {
+      entries.scanValueLengths(visitor);
     } catch (SQLException | IOException e) {
       throw Entries.wrapFailure(directory, e);
     }
@@ -152,12 +171,13 @@ public final class SqliteStore implements Store, AutoCloseable {
     return entries.getDatabase();
   }
 
-  /** Does all of a commit that needs new space, none of which changes a row. */
-  private void prepareCommit(byte[] payload, Map<Long, byte[]> newFiles)
+  /** Does all of a commit that needs new space, and changes no row. False on a full disk. */
+  private boolean tryPrepareCommit(int payloadBytes, Map<Long, byte[]> newFiles)
       throws SQLException, IOException {
     try {
-      entries.prepareAppend(payload);
+      entries.prepareAppend(payloadBytes);
       chunkFiles.writeFiles(newFiles);
+      return true;
     } catch (SQLException | IOException e) {
       // An IOException has no error number, and its message depends on the locale.
       boolean diskFull =
@@ -169,7 +189,7 @@ public final class SqliteStore implements Store, AutoCloseable {
       }
       chunkFiles.deleteFiles(newFiles.keySet());
       freeBytesExpiryNanos = System.nanoTime();
-      throw new StoreFullException("the device's storage is full; nothing was saved");
+      return false;
     }
   }
 

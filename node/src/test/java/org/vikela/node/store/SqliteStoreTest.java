@@ -6,15 +6,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.platform.Store;
 import org.vikela.core.platform.StoreFullException;
@@ -37,7 +43,7 @@ class SqliteStoreTest {
     MemoryStore expected = new MemoryStore();
     int[] sizes = {-1, -1, 0, 300, 100_000, LARGE_VALUE.length - 1, LARGE_VALUE.length};
     byte[][] keys = {{}, {0}, {0, 0}, {1}, {127}, {-128}, {-1}, {-1, 0}};
-    for (int restart = 0; restart < 10; restart++) {
+    for (int restart = 0; restart < 15; restart++) {
       try (SqliteStore store = SqliteStore.open(directory.resolve("a b?c=%20#"))) {
         for (int commit = 0; commit < 15; commit++) {
           assertThat(dumpRows(store)).isEqualTo(dumpRows(expected));
@@ -82,6 +88,7 @@ class SqliteStoreTest {
               List.of());
       store.getDatabase().executeScript("PRAGMA max_page_count = 10");
       for (int attempt = 0; attempt < 2; attempt++) {
+        store.reserveLogSpace(1);
         assertThatThrownBy(() -> store.commit(batch)).isInstanceOf(StoreFullException.class);
         assertThat(store.get(TABLE, KEY)).containsExactly(1);
         assertThat(directory.resolve("chunks")).doesNotExist();
@@ -91,7 +98,9 @@ class SqliteStoreTest {
       store.commit(batch);
 
       assertThat(store.get(TABLE, KEY)).isEqualTo(LARGE_VALUE);
-      assertThat(store.measureBytes(100, 100)).isEqualTo(filling.size() * 100_002L);
+      LongAdder byteCount = new LongAdder();
+      store.scanValueLengths((key, length) -> byteCount.add((long) key.bytes().length + length));
+      assertThat(byteCount.sum()).isEqualTo(filling.size() * 100_002L);
     }
   }
 
@@ -128,7 +137,7 @@ class SqliteStoreTest {
       putValue(store, LARGE_VALUE);
       List<String> filesBefore = describeFiles();
       try (ReadOnlyStore reader = ReadOnlyStore.open(directory)) {
-        assertThat(reader.get(TABLE, KEY)).isEqualTo(LARGE_VALUE);
+        assertThat(reader.getReader().get(TABLE, KEY)).isEqualTo(LARGE_VALUE);
       }
       assertThat(describeFiles()).isEqualTo(filesBefore);
     }
@@ -153,12 +162,80 @@ class SqliteStoreTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {100, KeyFilter.MAX_KEY_COUNT + 100})
+  void deletedRowsStayDeletedAfterRestartsAndCheckpoints(int rowCount) {
+    Path storeDirectory = directory.resolve("store");
+    try (SqliteStore store = SqliteStore.open(storeDirectory)) {
+      putRange(store, 0, rowCount, KEY);
+      store.takeSnapshot(directory.resolve("first"));
+      putRange(store, 1, rowCount / 2, null);
+    }
+    try (SqliteStore store = SqliteStore.open(storeDirectory)) {
+      putRange(store, rowCount, rowCount + 10, KEY);
+      putRange(store, rowCount / 2, rowCount + 10, null);
+      List<ByteBuffer> expected = List.of(ByteBuffer.allocate(Integer.BYTES), ByteBuffer.wrap(KEY));
+      assertThat(dumpRows(store)).isEqualTo(expected);
+      store.takeSnapshot(directory.resolve("second"));
+      assertThat(dumpRows(store)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void commitsIntoReservedSpaceNeitherGrowTheLogNorTouchTheDatabase() throws IOException {
+    byte[] value = new byte[100_000];
+    Path log = directory.resolve(CommitLog.FILE_NAME);
+    Path database = directory.resolve(Database.FILE_NAME);
+    try (SqliteStore store = SqliteStore.open(directory)) {
+      putRange(store, 0, 11, value);
+      for (int round = 0; round < 5; round++) {
+        store.reserveLogSpace(11 * value.length);
+        long logBytes = Files.size(log);
+        byte[] databaseContent = Files.readAllBytes(database);
+        putRange(store, 0, 10, value);
+        assertThat(log).hasSize(logBytes);
+        assertThat(database).hasBinaryContent(databaseContent);
+      }
+    }
+  }
+
+  /** The fixture has rows in the database, in the log and in chunk files, and logged deletions. */
+  @Test
+  void opensAStoreOfTheFirstRelease() throws Exception {
+    Path archive = Path.of(getClass().getResource("store-940017d.zip").toURI());
+    try (FileSystem zip = FileSystems.newFileSystem(archive);
+        Stream<Path> paths = Files.walk(zip.getPath("store"))) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, directory.resolve(path.toString()));
+      }
+    }
+    MemoryStore expected = new MemoryStore();
+    putRange(expected, 10, 20, new byte[] {1});
+    putRange(expected, 20, 40, new byte[] {2});
+    putRange(expected, 50, 52, new byte[SqliteStore.MIN_FILE_VALUE_BYTES]);
+    try (SqliteStore store = new DataDirectory(directory).openStore()) {
+      assertThat(dumpRows(store)).isEqualTo(dumpRows(expected));
+      store.takeSnapshot(directory.resolve("snapshot"));
+      assertThat(dumpRows(store)).isEqualTo(dumpRows(expected));
+    }
+  }
+
   @Test
   void refusesANewerFormat() throws SQLException {
     try (SqliteStore store = SqliteStore.open(directory)) {
       store.getDatabase().executeScript("PRAGMA user_version = 2");
     }
     assertThatThrownBy(() -> SqliteStore.open(directory)).hasMessageContaining("format version 2");
+  }
+
+  private static void putRange(Store store, int firstKey, int endKey, byte[] value) {
+    store.commit(
+        new WriteBatch(
+            IntStream.range(firstKey, endKey)
+                .mapToObj(key -> ByteBuffer.allocate(Integer.BYTES).putInt(key).array())
+                .map(key -> new WriteBatch.Write(TABLE, key, value))
+                .toList(),
+            List.of()));
   }
 
   private static void putValue(Store store, byte[] value) {

@@ -19,7 +19,7 @@ import org.vikela.node.testing.TestNode;
 /** Freezes and kills a process that commits without pause, so often during a checkpoint. */
 class StoreCrashTest {
   private static final Table TABLE = new Table(100, "test");
-  private static final int RETAINED_COUNT = 40;
+  private static final int RETAINED_COUNT = 25;
 
   @TempDir Path directory;
 
@@ -34,6 +34,9 @@ class StoreCrashTest {
                   new WriteBatch.Write(TABLE, encodeKey(number - RETAINED_COUNT), null)),
               List.of()));
       System.out.write(0);
+      if (number % RETAINED_COUNT == 0) {
+        store.reserveLogSpace(CommitLog.TARGET_BYTES / 2);
+      }
     }
   }
 
@@ -61,7 +64,8 @@ class StoreCrashTest {
         new ProcessBuilder("sh", "-c", "kill -STOP " + writer.pid()).start().waitFor();
         acknowledgedCount += writer.getInputStream().available();
         try (ReadOnlyStore frozen = ReadOnlyStore.open(storeDirectory)) {
-          assertThat(verifyRows(frozen)).isGreaterThanOrEqualTo(lastNumber + acknowledgedCount);
+          assertThat(verifyRows(frozen.getReader()))
+              .isGreaterThanOrEqualTo(lastNumber + acknowledgedCount);
         }
       } finally {
         writer.destroyForcibly().waitFor();

@@ -23,8 +23,6 @@ import org.vikela.node.store.SqliteStore;
 import org.vikela.replay.cluster.config.RunLayout;
 import org.vikela.replay.cluster.recording.SharedHistory;
 import org.vikela.replay.handset.HandsetStorage;
-import org.vikela.replay.handset.StateTables;
-import org.vikela.scenario.Micros;
 
 /**
  * A device's SQLite store. A commit's history is in the same transaction, in the {@link RunRow},
@@ -32,10 +30,11 @@ import org.vikela.scenario.Micros;
  * records to the part again, so no kill or power loss separates a commit from its history.
  */
 final class DiskStorage implements HandsetStorage, AutoCloseable {
-  /** Keeps the row within one SQLite page. */
-  private static final int MAX_UNSYNCED_BYTES = 3_000;
+  /** Each commit rewrites the row; beyond this size, syncing the history is cheaper. */
+  private static final int MAX_UNSYNCED_BYTES = 32 << 10;
 
-  private static final long STATE_SAMPLE_MICROS = 12 * Micros.PER_HOUR;
+  /** About what a device commits in a market, where hundreds of others would wait for it. */
+  private static final int RESERVED_LOG_BYTES = 1 << 20;
 
   private final int device;
   private final RunLayout layout;
@@ -47,8 +46,7 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
   private RunRow row;
   private long historyPosition;
   private long timeMicros;
-  private long stateBytes;
-  private long nextSampleMicros;
+  private StateMeter stateMeter;
 
   DiskStorage(int device, RunLayout layout, SharedHistory history) throws IOException {
     this.device = device;
@@ -58,6 +56,7 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
     lock = directory.acquireLock();
     counter = FileCommitCounter.openWriteBack(layout.getPlatformFile(device, "counter"));
     store = directory.openStore();
+    stateMeter = new StateMeter(store);
     RunRow stored = RunRow.decode(store.get(RunRow.TABLE, RunRow.KEY));
     Path cursorFile = layout.getPlatformFile(device, "cursor");
     RunRow latest =
@@ -77,6 +76,11 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
     timeMicros = requestMicros;
   }
 
+  /** Called while the device is idle; see {@link SqliteStore#reserveLogSpace}. */
+  void reserveLogSpace() {
+    store.reserveLogSpace(RESERVED_LOG_BYTES);
+  }
+
   @Override
   public void commit(List<WriteBatch.Write> writes, List<HistoryRecord> records, Cursor cursor) {
     ByteWriter unsynced = new ByteWriter();
@@ -92,6 +96,7 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
     allWrites.add(new WriteBatch.Write(RunRow.TABLE, RunRow.KEY, next.encode()));
     store.commit(new WriteBatch(allWrites, List.of()));
     row = next;
+    writes.forEach(stateMeter::recordWrite);
     if (!records.isEmpty()) {
       historyPosition = history.appendRecords(records);
     }
@@ -124,19 +129,7 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
 
   @Override
   public long getStateBytes() {
-    if (timeMicros >= nextSampleMicros) {
-      // The interval doubles at first, so that a short run has samples too.
-      nextSampleMicros = timeMicros + Math.min(STATE_SAMPLE_MICROS, timeMicros + Micros.PER_SECOND);
-      stateBytes = 0;
-      int firstTableId = 0;
-      for (int tableId = 0; tableId <= RunRow.TABLE.id(); tableId++) {
-        if (tableId == RunRow.TABLE.id() || !StateTables.isState(tableId)) {
-          stateBytes += firstTableId < tableId ? store.measureBytes(firstTableId, tableId - 1) : 0;
-          firstTableId = tableId + 1;
-        }
-      }
-    }
-    return stateBytes;
+    return stateMeter.getStateBytes();
   }
 
   @Override
@@ -185,6 +178,7 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
         directory.restoreStore(snapshot);
       }
       store = directory.openStore();
+      stateMeter = new StateMeter(store);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

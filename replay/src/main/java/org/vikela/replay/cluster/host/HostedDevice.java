@@ -18,6 +18,9 @@ import org.vikela.scenario.Micros;
 final class HostedDevice implements DeviceAccess {
   private static final long FULL_DISK_RETRY_MICROS = 60 * Micros.PER_SECOND;
 
+  /** A device with a link, or in a crowd, has an earlier timer. */
+  private static final long IDLE_TIMER_MICROS = 900 * Micros.PER_SECOND;
+
   private final Handset handset;
   private final DiskStorage storage;
   private final CallQueue calls;
@@ -53,8 +56,7 @@ final class HostedDevice implements DeviceAccess {
       storage.getCounter().write(counterFloor);
     }
     try {
-      return handset.handleRequest(
-          request, () -> calls.takeDueCalls(request.timeMicros()).forEach(Runnable::run));
+      return runStep(request);
     } catch (StoreFullException e) {
       // The device survives a full disk, but the record of a scenario operation cannot be omitted.
       return new HandsetReply.Unavailable(request.timeMicros() + FULL_DISK_RETRY_MICROS);
@@ -91,6 +93,18 @@ final class HostedDevice implements DeviceAccess {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private HandsetReply runStep(HandsetRequest request) {
+    HandsetReply reply =
+        handset.handleRequest(
+            request, () -> calls.takeDueCalls(request.timeMicros()).forEach(Runnable::run));
+    if (reply instanceof HandsetReply.Stepped stepped
+        && stepped.output().nextTimerMicros()
+            > request.reading().monotonicMicros() + IDLE_TIMER_MICROS) {
+      storage.reserveLogSpace();
+    }
+    return reply;
   }
 
   /** After an I/O failure the outcome of a commit is unknown, and only a restart finds it out. */

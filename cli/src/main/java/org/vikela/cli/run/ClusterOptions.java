@@ -20,7 +20,8 @@ final class ClusterOptions {
   @Option(
       names = "--devices-per-process",
       paramLabel = "N",
-      description = "Default: 1 where memory allows, else the fewest that fit.")
+      description =
+          "Default: 1 where memory allows, else the fewest that fit; at --speed max, the most.")
   private @Nullable Integer devicesPerProcess;
 
   @Option(
@@ -78,7 +79,8 @@ final class ClusterOptions {
   }
 
   Topology resolveTopology(int deviceCount) {
-    int defaultCount = hostsFile == null ? Capacity.chooseReplayerCount(deviceCount) : 1;
+    int defaultCount =
+        hostsFile == null ? Capacity.chooseReplayerCount(deviceCount, resolveTiming()) : 1;
     int count =
         requireRange(
             "--replayers",
@@ -98,7 +100,7 @@ final class ClusterOptions {
 
   int resolveDevicesPerProcess(int localDeviceCount) {
     return devicesPerProcess == null
-        ? Capacity.chooseDevicesPerProcess(localDeviceCount)
+        ? Capacity.chooseDevicesPerProcess(localDeviceCount, resolveTiming())
         : requireRange("--devices-per-process", devicesPerProcess, 1, Integer.MAX_VALUE);
   }
 

@@ -34,10 +34,25 @@ class ReplayIT {
         .hasSameBinaryContentAs(directory.resolve("simulated/note_results.csv"))
         .content()
         .contains("delivered");
+    assertThat(directory.resolve("local/device_results.csv"))
+        .hasSameBinaryContentAs(directory.resolve("simulated/device_results.csv"));
     assertThat(readCommitDigest("simulated"))
         .isNotEmpty()
         .isEqualTo(readCommitDigest("local"))
         .isEqualTo(readCommitDigest("machines"));
+  }
+
+  @Test
+  void largeRunUsesOneHostWithSeveralShards() throws IOException {
+    ClusterProcess.runCommand(directory, "scenario generate clinic --days 1 --output clinic");
+    ClusterProcess.runCommand(directory, "simulate clinic --file-scale 1024 --output simulated");
+    try (ClusterProcess run =
+        new ClusterProcess(directory, "replay clinic --file-scale 1024 --output packed")) {
+      run.awaitExit(0);
+      assertThat(run.readLog()).contains("1 replayer(s) and 1 process(es)");
+    }
+
+    assertThat(readCommitDigest("packed")).isNotEmpty().isEqualTo(readCommitDigest("simulated"));
   }
 
   @Test

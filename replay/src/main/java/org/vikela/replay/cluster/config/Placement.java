@@ -13,6 +13,9 @@ import org.vikela.scenario.DeviceSpec;
  * many devices. With fewer villages than replayers, villages are divided.
  */
 public final class Placement {
+  private static final int MIN_SHARD_DEVICES = 50;
+  private static final int MAX_SHARD_COUNT = 4;
+
   private final int[] replayerByDevice;
   private final int replayersPerMachine;
 
@@ -65,6 +68,22 @@ public final class Placement {
       first += count;
     }
     return hosts;
+  }
+
+  /**
+   * Divides the devices of one host into shards, each with its own connection to the replayer, so
+   * that both ends encode and decode in parallel. Every shard has a part of each village.
+   */
+  public static List<List<Integer>> divideIntoShards(List<Integer> hostDevices) {
+    int shardCount = Math.max(1, Math.min(MAX_SHARD_COUNT, hostDevices.size() / MIN_SHARD_DEVICES));
+    List<List<Integer>> shards = new ArrayList<>();
+    for (int first = 0; first < shardCount; first++) {
+      shards.add(
+          IntStream.iterate(first, index -> index < hostDevices.size(), index -> index + shardCount)
+              .mapToObj(hostDevices::get)
+              .toList());
+    }
+    return shards;
   }
 
   private static List<List<Integer>> groupDevices(List<DeviceSpec> devices, int replayerCount) {

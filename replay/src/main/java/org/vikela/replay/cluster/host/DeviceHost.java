@@ -5,11 +5,14 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import org.vikela.history.HistoryWriter;
 import org.vikela.node.host.DaemonThreads;
@@ -17,42 +20,43 @@ import org.vikela.node.server.ApiServer;
 import org.vikela.node.server.DeviceEndpoint;
 import org.vikela.node.store.DataDirectory;
 import org.vikela.replay.cluster.config.ClusterConfig;
+import org.vikela.replay.cluster.config.Placement;
 import org.vikela.replay.cluster.config.RunLayout;
 import org.vikela.replay.cluster.protocol.Control;
 import org.vikela.replay.cluster.protocol.LauncherChannel;
 import org.vikela.replay.cluster.protocol.Message;
 import org.vikela.replay.cluster.recording.SharedHistory;
 import org.vikela.replay.cluster.transport.Threads;
+import org.vikela.replay.cluster.transport.Transport;
 import org.vikela.replay.handset.HandsetFactory;
 
 /** The main class of a device host process. */
 public final class DeviceHost {
-  /** Steps mostly wait for fsync, so there are more threads than cores. */
-  private static final int MAX_WORKER_COUNT = 16;
 
   private static final int HISTORY_SYNC_MILLIS = 250;
 
   private final Control.RunHost assignment;
   private final RunLayout layout;
-  private final ExecutorService workers;
+  private final StepPool workers;
   private final SharedHistory history;
   private final HandsetFactory factory;
-  private final ReplayerClient client;
+  private final Map<Integer, ReplayerClient> clientsByDevice = new HashMap<>();
   private final ApiServer server;
 
   private DeviceHost(Control.RunHost assignment) throws IOException {
     this.assignment = assignment;
     layout = assignment.config().getLayout();
-    workers = Executors.newFixedThreadPool(Math.min(assignment.devices().size(), MAX_WORKER_COUNT));
+    int workerCount = Math.min(assignment.devices().size(), assignment.threads().maxWorkerCount());
+    workers = new StepPool(assignment.threads(), workerCount);
     history = new SharedHistory(HistoryWriter.open(layout.getHistoryDirectory(), "host"));
     factory =
         new HandsetFactory(
             assignment.roster(), assignment.fileSizes(), assignment.config().settings());
-    client =
-        new ReplayerClient(
-            new Message.HostHello(
-                assignment.replayer(), assignment.host(), ProcessHandle.current().pid()),
-            workers);
+    for (List<Integer> shard : Placement.divideIntoShards(assignment.devices())) {
+      Message.HostHello hello = new Message.HostHello(shard.get(0), ProcessHandle.current().pid());
+      ReplayerClient client = new ReplayerClient(hello, workers);
+      shard.forEach(device -> clientsByDevice.put(device, client));
+    }
     server = startServer(new DataDirectory(layout.getDataDirectory(assignment.devices().get(0))));
   }
 
@@ -77,17 +81,19 @@ public final class DeviceHost {
   private void serveDevices(LauncherChannel launcher) throws IOException {
     ClusterConfig config = assignment.config();
     List<Control.Endpoint> endpoints = mapDevices(this::openDevice);
-    Message.createTransport(config)
-        .maintainConnection(
-            () -> launcher.resolveReplayer(config.topology(), assignment.replayer()),
-            () -> true,
-            client);
+    Transport<Message> transport = Message.createTransport(config, assignment.threads());
+    for (ReplayerClient client : Set.copyOf(clientsByDevice.values())) {
+      transport.maintainConnection(
+          () -> launcher.resolveReplayer(config.topology(), assignment.replayer()),
+          () -> true,
+          client);
+    }
     DaemonThreads.startThread("history", this::syncHistoryPeriodically);
     launcher.sendReport(new Control.Listening(server.getPort(), endpoints));
     launcher.awaitStop();
     mapDevices(
         index -> {
-          client.getDevice(index).close();
+          getClient(index).getDevice(index).close();
           return index;
         });
     if (!history.syncRecords()) {
@@ -96,14 +102,20 @@ public final class DeviceHost {
   }
 
   private <T> List<T> mapDevices(IntFunction<T> action) {
+    Executor executor = task -> workers.submitSteps(0, 1, index -> task.run());
     List<CompletableFuture<T>> results =
         assignment.devices().stream()
-            .map(index -> CompletableFuture.supplyAsync(() -> action.apply(index), workers))
+            .map(index -> CompletableFuture.supplyAsync(() -> action.apply(index), executor))
             .toList();
     return results.stream().map(CompletableFuture::join).toList();
   }
 
+  private ReplayerClient getClient(int device) {
+    return Objects.requireNonNull(clientsByDevice.get(device));
+  }
+
   private Control.Endpoint openDevice(int index) {
+    ReplayerClient client = getClient(index);
     try {
       DiskStorage storage = new DiskStorage(index, layout, history);
       CallQueue calls =

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.vikela.node.server.DeviceEndpoint;
@@ -20,11 +19,11 @@ final class ReplayerClient implements Connection.Listener<Message> {
 
   private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
   private final Message.HostHello hello;
-  private final Executor workers;
+  private final StepPool workers;
   private volatile @Nullable Connection<Message> current;
   private volatile long counterFloor;
 
-  ReplayerClient(Message.HostHello hello, Executor workers) {
+  ReplayerClient(Message.HostHello hello, StepPool workers) {
     this.hello = hello;
     this.workers = workers;
   }
@@ -76,16 +75,15 @@ final class ReplayerClient implements Connection.Listener<Message> {
   private void startStep(Connection<Message> connection, Message.Step step) {
     HandsetReply[] replies = new HandsetReply[step.requests().size()];
     AtomicInteger remainingCount = new AtomicInteger(replies.length);
-    for (int index = 0; index < replies.length; index++) {
-      int replyIndex = index;
-      workers.execute(
-          () -> {
-            replies[replyIndex] = handleRequest(connection, step.requests().get(replyIndex));
-            if (remainingCount.decrementAndGet() == 0) {
-              connection.send(new Message.StepReply(step.id(), Arrays.asList(replies)));
-            }
-          });
-    }
+    workers.submitSteps(
+        step.requests().get(0).timeMicros(),
+        replies.length,
+        index -> {
+          replies[index] = handleRequest(connection, step.requests().get(index));
+          if (remainingCount.decrementAndGet() == 0) {
+            connection.send(new Message.StepReply(step.id(), Arrays.asList(replies)));
+          }
+        });
   }
 
   private HandsetReply handleRequest(Connection<Message> connection, HandsetRequest request) {

@@ -14,6 +14,7 @@ import org.vikela.replay.cluster.config.ClusterConfig;
 import org.vikela.replay.cluster.config.PacedTime;
 import org.vikela.replay.cluster.config.Placement;
 import org.vikela.replay.cluster.config.RunLayout;
+import org.vikela.replay.cluster.config.ThreadPlan;
 import org.vikela.replay.cluster.config.Topology;
 import org.vikela.replay.cluster.protocol.Control;
 import org.vikela.replay.cluster.transport.Threads;
@@ -36,6 +37,7 @@ public final class Cluster implements AutoCloseable {
   private final List<ChildProcess> children = new ArrayList<>();
   private ClusterFile writtenFile = new ClusterFile(Map.of(), List.of());
   private final PacedTime time;
+  private final ThreadPlan threads;
 
   public Cluster(ClusterConfig config, Scenario scenario) {
     this.config = config;
@@ -43,17 +45,16 @@ public final class Cluster implements AutoCloseable {
     roster = scenario.devices();
     Topology topology = config.topology();
     Placement placement = topology.placeDevices(roster);
+    Map<Integer, List<List<Integer>>> hostsByReplayer = new LinkedHashMap<>();
     for (int offset = 0; offset < topology.replayersPerMachine(); offset++) {
       int replayer = topology.getFirstReplayer() + offset;
-      replayers.add(
-          new ChildProcess(
-              "replayer " + replayer,
-              JvmCommand.createReplayerCommand(config.getLayout()),
-              () ->
-                  new Control.RunReplayer(
-                      config, replayer, getPresentMicros(), System.currentTimeMillis())));
-      addHosts(replayer, placement.packDevices(replayer, config.devicesPerProcess()), scenario);
+      hostsByReplayer.put(replayer, placement.packDevices(replayer, config.devicesPerProcess()));
     }
+    List<List<Integer>> hosts = hostsByReplayer.values().stream().flatMap(List::stream).toList();
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    threads = ThreadPlan.create(config.timing(), coreCount, hosts.size(), countDevices(hosts));
+    hostsByReplayer.forEach(
+        (replayer, devicesByHost) -> addReplayer(replayer, devicesByHost, scenario));
     children.addAll(0, replayers);
   }
 
@@ -108,11 +109,21 @@ public final class Cluster implements AutoCloseable {
     children.stream().map(ChildProcess::terminate).toList().forEach(CompletableFuture::join);
   }
 
-  private void addHosts(int replayer, List<List<Integer>> devicesByHost, Scenario scenario) {
-    for (int host = 0; host < devicesByHost.size(); host++) {
-      List<Integer> devices = devicesByHost.get(host);
+  private static int countDevices(List<List<Integer>> devicesByHost) {
+    return devicesByHost.stream().mapToInt(List::size).sum();
+  }
+
+  private void addReplayer(int replayer, List<List<Integer>> devicesByHost, Scenario scenario) {
+    replayers.add(
+        new ChildProcess(
+            "replayer " + replayer,
+            JvmCommand.createReplayerCommand(config.getLayout(), countDevices(devicesByHost)),
+            () ->
+                new Control.RunReplayer(
+                    config, threads, replayer, getPresentMicros(), System.currentTimeMillis())));
+    for (List<Integer> devices : devicesByHost) {
       Control assignment =
-          new Control.RunHost(config, replayer, host, devices, roster, scenario.fileSizes());
+          new Control.RunHost(config, threads, replayer, devices, roster, scenario.fileSizes());
       children.add(
           new ChildProcess(
               "the process of device " + roster.get(devices.get(0)).id(),

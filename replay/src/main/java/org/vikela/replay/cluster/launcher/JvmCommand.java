@@ -1,5 +1,6 @@
 package org.vikela.replay.cluster.launcher;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,52 +19,80 @@ final class JvmCommand {
 
   private static final int ROSTER_ENTRIES_PER_MEGABYTE = 1_000;
   private static final int MIN_YOUNG_MEGABYTES = 8;
-  private static final int MAX_YOUNG_MEGABYTES = 1_024;
+  private static final int YOUNG_MEGABYTES_PER_DEVICE = 2;
+  private static final int MEMORY_BYTES_PER_YOUNG_BYTE = 12;
+  private static final int MIN_REPLAYER_YOUNG_MEGABYTES = 128;
+  private static final int DEVICES_PER_REPLAYER_YOUNG_MEGABYTE = 3;
   private static final int DEVICES_PER_COLLECTOR_THREAD = 100;
+  private static final int COLLECTOR_THREADS_PER_COMPILER = 3;
+
+  /** A larger heap needs 64-bit references, so it is given only to a host that may fill it. */
+  private static final int MAX_COMPRESSED_HEAP_MEGABYTES = 30_000;
+
+  private static final int MIN_HEAP_MEGABYTES_PER_DEVICE = 6;
+  private static final Path HUGE_PAGE_SETTING =
+      Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
 
   private JvmCommand() {}
 
-  static ProcessBuilder createReplayerCommand(RunLayout layout) {
-    return createCommand(
-        Replayer.class,
-        layout,
-        "-XX:+UseSerialGC",
-        "-XX:MaxRAMPercentage=50",
-        "-Xms256m",
-        "-Xmn128m");
+  static ProcessBuilder createReplayerCommand(RunLayout layout, int deviceCount) {
+    int youngMegabytes =
+        Math.max(MIN_REPLAYER_YOUNG_MEGABYTES, deviceCount / DEVICES_PER_REPLAYER_YOUNG_MEGABYTE);
+    List<String> options = listCollectorOptions(deviceCount, youngMegabytes);
+    options.add("-XX:MaxRAMPercentage=50");
+    options.add("-XX:+UseCompressedOops");
+    return createCommand(Replayer.class, layout, options);
   }
 
-  /** A collection pauses every device of the process, and so every encounter that one is in. */
   static ProcessBuilder createHostCommand(RunLayout layout, int deviceCount, int rosterSize) {
     int heapMegabytes =
         DEVICE_HEAP_MEGABYTES
             + (deviceCount - 1) * HEAP_MEGABYTES_PER_FURTHER_DEVICE
             + Math.max(0, rosterSize - INCLUDED_ROSTER_SIZE) / ROSTER_ENTRIES_PER_MEGABYTE;
-    int youngMegabytes = Math.min(MAX_YOUNG_MEGABYTES, MIN_YOUNG_MEGABYTES + deviceCount);
+    int maxHeapMegabytes =
+        Math.max(MAX_COMPRESSED_HEAP_MEGABYTES, deviceCount * MIN_HEAP_MEGABYTES_PER_DEVICE);
+    List<String> options =
+        listCollectorOptions(
+            deviceCount, MIN_YOUNG_MEGABYTES + deviceCount * YOUNG_MEGABYTES_PER_DEVICE);
+    options.add("-Xmx" + Math.min(heapMegabytes, maxHeapMegabytes) + "m");
+    return createCommand(DeviceHost.class, layout, options);
+  }
+
+  /** A collection pauses every device of the process, and so every encounter that one is in. */
+  private static List<String> listCollectorOptions(int deviceCount, int requestedYoungMegabytes) {
+    long youngBytes =
+        Math.min(
+            (long) requestedYoungMegabytes << 20,
+            Capacity.measureMemoryBytes() / MEMORY_BYTES_PER_YOUNG_BYTE);
     int threadCount =
         Math.min(
             Runtime.getRuntime().availableProcessors(),
             1 + deviceCount / DEVICES_PER_COLLECTOR_THREAD);
-    return createCommand(
-        DeviceHost.class,
-        layout,
-        threadCount == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
-        "-XX:ParallelGCThreads=" + threadCount,
-        "-Xmx" + heapMegabytes + "m",
-        "-Xms" + 2 * youngMegabytes + "m",
-        "-Xmn" + youngMegabytes + "m");
+    List<String> options = new ArrayList<>(List.of("-Xmn" + youngBytes));
+    options.add("-XX:CICompilerCount=" + Math.max(2, threadCount / COLLECTOR_THREADS_PER_COMPILER));
+    if (threadCount == 1) {
+      Collections.addAll(options, "-XX:+UseSerialGC", "-Xms" + 2 * youngBytes);
+      return options;
+    }
+    Collections.addAll(options, "-XX:+UseParallelGC", "-XX:ParallelGCThreads=" + threadCount);
+    // Growing the old generation or the metaspace costs a full collection.
+    Collections.addAll(options, "-Xms" + 3 * youngBytes, "-XX:MetaspaceSize=128m");
+    if (Files.exists(HUGE_PAGE_SETTING)) {
+      options.add("-XX:+UseTransparentHugePages");
+    }
+    return options;
   }
 
   private static ProcessBuilder createCommand(
-      Class<?> mainClass, RunLayout layout, String... heapOptions) {
+      Class<?> mainClass, RunLayout layout, List<String> heapOptions) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    Collections.addAll(command, heapOptions);
+    command.addAll(heapOptions);
     Collections.addAll(
         command,
         "-XX:+ExitOnOutOfMemoryError",
         // Every process compiles the same code again, so compiling must be cheap.
-        "-XX:CICompilerCount=2",
+
         "-XX:InlineSmallCode=500",
         "-XX:MaxInlineLevel=6",
         "-XX:FreqInlineSize=80",

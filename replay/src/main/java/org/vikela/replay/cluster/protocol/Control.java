@@ -3,6 +3,7 @@ package org.vikela.replay.cluster.protocol;
 import java.util.List;
 import java.util.Map;
 import org.vikela.replay.cluster.config.ClusterConfig;
+import org.vikela.replay.cluster.config.ThreadPlan;
 import org.vikela.scenario.DeviceSpec;
 
 /** A message between the launcher and a child, on the child's standard input or output. */
@@ -10,7 +11,8 @@ public sealed interface Control {
   /**
    * A replayer's first command, with the launcher's paced clock and wall clock when it was sent.
    */
-  record RunReplayer(ClusterConfig config, int replayer, long sentMicros, long sentEpochMillis)
+  record RunReplayer(
+      ClusterConfig config, ThreadPlan threads, int replayer, long sentMicros, long sentEpochMillis)
       implements Control {
     /** Returns the launcher's paced clock now, which ran on while the replayer was starting. */
     public long computePresentMicros() {
@@ -24,8 +26,8 @@ public sealed interface Control {
   /** A device host's first command. It is complete, so a host parses no scenario. */
   record RunHost(
       ClusterConfig config,
+      ThreadPlan threads,
       int replayer,
-      int host,
       List<Integer> devices,
       List<DeviceSpec> roster,
       Map<String, Long> fileSizes)

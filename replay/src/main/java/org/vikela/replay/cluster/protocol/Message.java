@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.vikela.history.HistoryRecord;
 import org.vikela.replay.cluster.config.ClusterConfig;
+import org.vikela.replay.cluster.config.ThreadPlan;
 import org.vikela.replay.cluster.transport.Authenticator;
 import org.vikela.replay.cluster.transport.Transport;
 import org.vikela.replay.handset.HandsetReply;
@@ -17,12 +18,13 @@ import org.vikela.replay.state.Handover;
 /** A message on a replayer's TCP connections. Each connection begins with a hello. */
 public sealed interface Message {
   /** Returns the transport of a process of the run, which reports each kind of rejection once. */
-  static Transport<Message> createTransport(ClusterConfig config) {
+  static Transport<Message> createTransport(ClusterConfig config, ThreadPlan threads) {
     Set<String> reported = ConcurrentHashMap.newKeySet();
     return new Transport<>(
         Message.class,
         new Authenticator(config.topology().hosts().secret(), config.fingerprint()),
         config.timing().failureTimeoutMillis(),
+        threads.spinNanos(),
         reason -> {
           if (reported.add(reason)) {
             System.err.println("vikela: rejected a connection: " + reason);
@@ -36,8 +38,8 @@ public sealed interface Message {
   /** The replies to the {@link Step} with this {@code id}, in its order. */
   record StepReply(long id, List<HandsetReply> replies) implements Message {}
 
-  /** A device host's first message; {@code host} counts the hosts of {@code replayer}. */
-  record HostHello(int replayer, int host, long pid) implements Message {}
+  /** A device host's first message, on the connection of the shard of {@code device}. */
+  record HostHello(int device, long pid) implements Message {}
 
   /** The answer to {@link HostHello}. A {@code counterFloor} above 0 fences an empty store. */
   record HostWelcome(long pid, long counterFloor) implements Message {}

@@ -15,6 +15,7 @@ import org.vikela.replay.handset.HandsetRequest;
 import org.vikela.replay.plan.Stay;
 import org.vikela.replay.scheduler.Scheduler;
 import org.vikela.replay.state.DeviceState;
+import org.vikela.replay.time.ParallelLoop;
 
 /**
  * One peer's devices in the encounters that this replayer arbitrates. A loan is valid only on the
@@ -86,12 +87,13 @@ final class Borrowings {
   }
 
   CompletableFuture<List<HandsetReply>> stepHandsets(List<HandsetRequest> requests) {
-    HandsetDriver valid = link::stepHandsets;
+
     HandsetDriver revoked =
         part ->
             CompletableFuture.completedFuture(
                 Collections.nCopies(part.size(), new HandsetReply.Unavailable(durationMicros)));
-    return new RoutingDriver(request -> hasLoan(request) ? valid : revoked).stepHandsets(requests);
+    return new RoutingDriver(request -> hasLoan(request) ? link : revoked, ParallelLoop.SEQUENTIAL)
+        .stepHandsets(requests);
   }
 
   private boolean hasLoan(HandsetRequest request) {

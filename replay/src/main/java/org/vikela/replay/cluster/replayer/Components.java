@@ -7,17 +7,22 @@ import org.vikela.history.HistoryRecord;
 import org.vikela.history.HistoryWriter;
 import org.vikela.replay.cluster.config.ClusterConfig;
 import org.vikela.replay.cluster.config.Placement;
+import org.vikela.replay.cluster.config.ThreadPlan;
+import org.vikela.replay.cluster.protocol.Control;
 import org.vikela.replay.cluster.protocol.LauncherChannel;
 import org.vikela.replay.cluster.recording.SharedHistory;
 import org.vikela.replay.engine.EnginePorts;
 import org.vikela.replay.plan.Encounters;
 import org.vikela.replay.scheduler.Scheduler;
+import org.vikela.replay.simulation.WorkerPool;
+import org.vikela.replay.time.ParallelLoop;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.ScenarioSource;
 
 /** The parts of a replayer process. */
 record Components(
     ClusterConfig config,
+    ThreadPlan threads,
     LauncherChannel launcher,
     PaceClock clock,
     SharedHistory history,
@@ -26,16 +31,17 @@ record Components(
     Scheduler scheduler) {
 
   /**
-   * Loads the slice of {@code replayer} and plans it.
+   * Loads the slice of the assigned replayer and plans it.
    *
    * @param initialGraceMillis how long steps and loans wait for the first connection to a process
    */
   static Components create(
-      ClusterConfig config,
+      Control.RunReplayer assignment,
       LauncherChannel launcher,
       ScenarioSource source,
-      int replayer,
       int initialGraceMillis) {
+    ClusterConfig config = assignment.config();
+    int replayer = assignment.replayer();
     Placement placement = config.topology().placeDevices(source.getHeader().devices());
     Scenario slice = source.loadSlice(device -> placement.getReplayer(device) == replayer);
     PaceClock clock = new PaceClock(config.timing());
@@ -43,14 +49,16 @@ record Components(
     SharedHistory history =
         new SharedHistory(HistoryWriter.open(config.getLayout().getHistoryDirectory(), "replayer"));
     Consumer<HistoryRecord> recorder = record -> history.appendRecords(List.of(record));
-    LocalDevices devices = new LocalDevices(config.settings(), clock.getJumps(), recorder);
-    placement
-        .packDevices(replayer, config.devicesPerProcess())
-        .forEach(packed -> devices.addHost(links.get(), packed));
+    ParallelLoop loop = new WorkerPool(assignment.threads().loopThreadCount());
+    LocalDevices devices = new LocalDevices(config.settings(), clock.getJumps(), loop, recorder);
+    for (List<Integer> hostDevices : placement.packDevices(replayer, config.devicesPerProcess())) {
+      Placement.divideIntoShards(hostDevices)
+          .forEach(shard -> devices.addShard(new LocalDevices.Shard(links.get(), shard)));
+    }
     Peers peers = new Peers(replayer, placement, devices);
     EnginePorts ports =
         new EnginePorts(
-            new RoutingDriver(request -> peers.getDriver(request.device())),
+            new RoutingDriver(request -> peers.getDriver(request.device()), loop),
             new InlineExecutor(),
             clock,
             record -> peers.routeRecord(record, recorder));
@@ -58,6 +66,7 @@ record Components(
     for (int neighbor : peers.findNeighbors(Encounters.listEncounters(slice))) {
       peers.addPeer(neighbor, new Peer(links.get(), scheduler, devices, slice.durationMicros()));
     }
-    return new Components(config, launcher, clock, history, devices, peers, scheduler);
+    return new Components(
+        config, assignment.threads(), launcher, clock, history, devices, peers, scheduler);
   }
 }

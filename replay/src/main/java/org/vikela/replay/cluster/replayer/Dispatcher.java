@@ -44,9 +44,10 @@ final class Dispatcher implements Connection.Listener<Message> {
     Message hello = hellos.remove(connection);
     boolean timedOut = cause instanceof SocketTimeoutException;
     if (hello instanceof Message.HostHello host) {
+      LocalDevices.Shard shard = components.devices().getShard(host.device());
       synchronized (this) {
-        if (components.devices().getHostLink(host.host()).isCurrent(connection)) {
-          dropHost(host.host(), timedOut);
+        if (shard.link().isCurrent(connection)) {
+          dropShard(shard, timedOut);
         }
       }
     } else if (hello instanceof Message.PeerHello peerHello) {
@@ -64,7 +65,8 @@ final class Dispatcher implements Connection.Listener<Message> {
 
   private void handleHostMessage(
       Connection<Message> connection, Message.HostHello hello, Message message) {
-    ProcessLink link = components.devices().getHostLink(hello.host());
+    LocalDevices.Shard shard = components.devices().getShard(hello.device());
+    ProcessLink link = shard.link();
     if (message instanceof Message.StepReply reply) {
       link.completeStep(reply);
     } else if (message instanceof Message.CallsQueued queued) {
@@ -78,7 +80,7 @@ final class Dispatcher implements Connection.Listener<Message> {
           new Message.HostWelcome(ProcessHandle.current().pid(), status.awaitCounterFloor()));
       synchronized (this) {
         if (link.isConnected()) {
-          dropHost(hello.host(), false);
+          dropShard(shard, false);
         }
         link.attachConnection(connection);
       }
@@ -86,9 +88,9 @@ final class Dispatcher implements Connection.Listener<Message> {
   }
 
   /** Wakes the devices, so that their radios stop now and they reboot when the host returns. */
-  private void dropHost(int host, boolean timedOut) {
-    components.devices().getHostLink(host).dropConnection(timedOut);
-    wakeDevices(components.devices().getHostDevices(host));
+  private void dropShard(LocalDevices.Shard shard, boolean timedOut) {
+    shard.link().dropConnection(timedOut);
+    wakeDevices(shard.devices());
   }
 
   private void adoptClock(long presentMicros) {

@@ -16,32 +16,35 @@ import org.vikela.replay.handset.HandsetReply;
 import org.vikela.replay.handset.HandsetRequest;
 import org.vikela.replay.settings.RunSettings;
 import org.vikela.replay.state.DeviceState;
+import org.vikela.replay.time.ParallelLoop;
 
 /** This replayer's devices and their host processes. Every step of one passes here. Thread-safe. */
 final class LocalDevices implements HandsetDriver {
-  private record Host(ProcessLink link, List<Integer> devices) {}
+  /** The devices of one host process that share a connection. */
+  record Shard(ProcessLink link, List<Integer> devices) {}
 
   private final RunSettings settings;
   private final ClockJumps jumps;
   private final Consumer<HistoryRecord> history;
-  private final List<Host> hosts = new ArrayList<>();
+  private final List<Shard> shards = new ArrayList<>();
   private final Map<Integer, StepLog> logsByDevice = new HashMap<>();
-  private final Map<Integer, HandsetDriver> driversByDevice = new HashMap<>();
-  private final HandsetDriver driver = new RoutingDriver(this::routeRequest);
+  private final Map<Integer, Shard> shardsByDevice = new HashMap<>();
+  private final HandsetDriver driver;
 
-  LocalDevices(RunSettings settings, ClockJumps jumps, Consumer<HistoryRecord> history) {
+  LocalDevices(
+      RunSettings settings, ClockJumps jumps, ParallelLoop loop, Consumer<HistoryRecord> history) {
+    driver = new RoutingDriver(this::routeRequest, loop);
     this.jumps = jumps;
     this.settings = settings;
     this.history = history;
   }
 
-  /** Adds the next host; called before any other thread uses this object. */
-  void addHost(ProcessLink link, List<Integer> devices) {
-    hosts.add(new Host(link, devices));
-    HandsetDriver hostDriver = link::stepHandsets;
-    for (int device : devices) {
+  /** Called before any other thread uses this object. */
+  void addShard(Shard shard) {
+    shards.add(shard);
+    for (int device : shard.devices()) {
       logsByDevice.put(device, new StepLog());
-      driversByDevice.put(device, hostDriver);
+      shardsByDevice.put(device, shard);
     }
   }
 
@@ -49,16 +52,12 @@ final class LocalDevices implements HandsetDriver {
     return logsByDevice.keySet();
   }
 
-  ProcessLink getHostLink(int host) {
-    return hosts.get(host).link();
-  }
-
-  List<Integer> getHostDevices(int host) {
-    return hosts.get(host).devices();
+  Shard getShard(int device) {
+    return Objects.requireNonNull(shardsByDevice.get(device), "the device is not local");
   }
 
   void countTick() {
-    hosts.forEach(host -> host.link().countTick());
+    shards.forEach(shard -> shard.link().countTick());
   }
 
   /** See {@link StepLog#recoverState}. */
@@ -91,7 +90,7 @@ final class LocalDevices implements HandsetDriver {
     long previousMicros = getLog(request.device()).recordRequest(request);
     OptionalLong retryMicros = jumps.findRetryMicros(previousMicros, request);
     if (retryMicros.isEmpty()) {
-      return Objects.requireNonNull(driversByDevice.get(request.device()));
+      return getShard(request.device()).link();
     }
     HandsetReply refusal = new HandsetReply.Unavailable(retryMicros.getAsLong());
     return part -> CompletableFuture.completedFuture(Collections.nCopies(part.size(), refusal));

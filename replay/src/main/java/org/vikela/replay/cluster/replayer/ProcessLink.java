@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.replay.cluster.config.Timing;
 import org.vikela.replay.cluster.protocol.Message;
 import org.vikela.replay.cluster.transport.Connection;
+import org.vikela.replay.handset.HandsetDriver;
 import org.vikela.replay.handset.HandsetReply;
 import org.vikela.replay.handset.HandsetRequest;
 import org.vikela.scenario.Micros;
@@ -18,7 +19,7 @@ import org.vikela.scenario.Micros;
  * Between connections the process is first awaited for a grace period, during which steps are held,
  * and then unreachable. Thread-safe; futures complete outside the monitor.
  */
-final class ProcessLink {
+final class ProcessLink implements HandsetDriver {
   /** Grace periods are counted in ticks, so that a pause of this process does not consume them. */
   static final int TICK_MILLIS = 100;
 
@@ -96,16 +97,24 @@ final class ProcessLink {
     return connection != null;
   }
 
-  CompletableFuture<List<HandsetReply>> stepHandsets(List<HandsetRequest> requests) {
+  @Override
+  public CompletableFuture<List<HandsetReply>> stepHandsets(List<HandsetRequest> requests) {
     PendingStep step = new PendingStep(requests, new CompletableFuture<>());
+    Connection<Message> current;
+    long id;
     synchronized (this) {
-      if (!isUnreachable()) {
-        pendingSteps.put(++lastStepId, step);
-        sendMessage(new Message.Step(lastStepId, requests));
+      if (isUnreachable()) {
+        // No callback is registered yet, so none runs in the monitor.
+        failStep(step, UNPACED_RETRY_MICROS);
         return step.replies();
       }
+      id = ++lastStepId;
+      pendingSteps.put(id, step);
+      current = connection;
     }
-    failStep(step, UNPACED_RETRY_MICROS);
+    if (current != null) {
+      current.send(new Message.Step(id, requests));
+    }
     return step.replies();
   }
 

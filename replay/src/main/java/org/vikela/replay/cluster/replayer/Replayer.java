@@ -36,7 +36,7 @@ public final class Replayer {
     ScenarioSource source = ScenarioReader.open(Path.of(config.scenarioDirectory()));
     int graceMillis =
         saved.isPresent() ? config.timing().failureTimeoutMillis() : FIRST_CONNECTION_MILLIS;
-    components = Components.create(config, launcher, source, index, graceMillis);
+    components = Components.create(assignment, launcher, source, graceMillis);
     components.clock().advanceTo(assignment.computePresentMicros());
     if (saved.isPresent()) {
       components.clock().getJumps().startRecording();
@@ -58,7 +58,8 @@ public final class Replayer {
   /** Listens, and dials the neighbors with a lower index. Returns the listening port. */
   private int openConnections() throws IOException {
     Topology topology = components.config().topology();
-    Transport<Message> transport = Message.createTransport(components.config());
+    Transport<Message> transport =
+        Message.createTransport(components.config(), components.threads());
     Dispatcher dispatcher = new Dispatcher(components, status);
     InetSocketAddress address =
         topology.isLoopbackOnly()

@@ -31,12 +31,13 @@ public final class Connection<M> {
   private final int heartbeatMillis;
   private final FrameWriter writer;
 
-  Connection(SocketChannel channel, RecordCodec<M> codec, int timeoutMillis) throws IOException {
+  Connection(SocketChannel channel, RecordCodec<M> codec, int timeoutMillis, long spinNanos)
+      throws IOException {
     this.channel = channel;
     writer = new FrameWriter(channel);
     this.codec = codec;
     heartbeatMillis = Math.max(1, timeoutMillis / SilenceDetector.INTERVAL_COUNT);
-    detector = new SilenceDetector(channel, heartbeatMillis);
+    detector = new SilenceDetector(channel, heartbeatMillis, spinNanos);
   }
 
   /** Encodes {@code message} and sends or queues it. Thread-safe; does nothing once closed. */

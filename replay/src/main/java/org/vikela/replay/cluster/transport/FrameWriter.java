@@ -4,12 +4,17 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Writes length-prefixed frames to a non-blocking channel. The sender's own thread writes, which
- * saves a thread switch on every hop; frames queue, and leave in batches, only while the socket's
- * buffer is full. Thread-safe.
+ * saves a thread switch on every hop; a sender that finds another one writing leaves its frame to
+ * that thread. Frames wait in the backlog only while the socket's buffer is full. Thread-safe.
  */
 final class FrameWriter {
   private static final int RETRY_MILLIS = 1;
@@ -19,23 +24,19 @@ final class FrameWriter {
 
   private final SocketChannel channel;
   private final Deque<ByteBuffer> backlog = new ArrayDeque<>();
+  private final Queue<byte[]> submitted = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean writing = new AtomicBoolean();
   private boolean failed;
 
   FrameWriter(SocketChannel channel) {
     this.channel = channel;
   }
 
-  synchronized void writeFrame(byte[] payload) {
-    if (failed) {
-      return;
-    }
-    backlog.add(
-        ByteBuffer.allocate(Integer.BYTES + payload.length)
-            .putInt(payload.length)
-            .put(payload)
-            .flip());
-    if (backlog.size() == 1 && !flushBacklog()) {
-      notifyAll();
+  void writeFrame(byte[] payload) {
+    submitted.add(payload);
+    while (!submitted.isEmpty() && writing.compareAndSet(false, true)) {
+      writeFrames(takeSubmittedFrames());
+      writing.set(false);
     }
   }
 
@@ -50,6 +51,29 @@ final class FrameWriter {
       }
     } catch (InterruptedException e) {
       throw new IllegalStateException("the heartbeat thread was interrupted", e);
+    }
+  }
+
+  private ByteBuffer takeSubmittedFrames() {
+    List<byte[]> payloads = new ArrayList<>();
+    int byteCount = 0;
+    while (byteCount < MAX_WRITE_BYTES && !submitted.isEmpty()) {
+      byte[] payload = submitted.remove();
+      payloads.add(payload);
+      byteCount += Integer.BYTES + payload.length;
+    }
+    ByteBuffer frames = ByteBuffer.allocate(byteCount);
+    payloads.forEach(payload -> frames.putInt(payload.length).put(payload));
+    return frames.flip();
+  }
+
+  private synchronized void writeFrames(ByteBuffer frames) {
+    if (failed || !frames.hasRemaining()) {
+      return;
+    }
+    backlog.add(frames);
+    if (backlog.size() == 1 && !flushBacklog()) {
+      notifyAll();
     }
   }
 

@@ -22,11 +22,13 @@ final class SilenceDetector extends InputStream {
   private final SocketChannel channel;
   private final Selector selector = Selector.open();
   private final int intervalMillis;
+  private final long spinNanos;
   private volatile @Nullable ProcessHandle peerProcess;
   private Optional<Duration> peerCpuTime = Optional.empty();
 
-  SilenceDetector(SocketChannel channel, int intervalMillis) throws IOException {
+  SilenceDetector(SocketChannel channel, int intervalMillis, long spinNanos) throws IOException {
     this.channel = channel;
+    this.spinNanos = spinNanos;
     this.intervalMillis = intervalMillis;
     channel.configureBlocking(false).register(selector, SelectionKey.OP_READ);
   }
@@ -48,9 +50,19 @@ final class SilenceDetector extends InputStream {
 
   @Override
   public int read(byte[] buffer, int offset, int length) throws IOException {
+    ByteBuffer target = ByteBuffer.wrap(buffer, offset, length);
+    long startNanos = System.nanoTime();
+    for (int poll = 0; System.nanoTime() - startNanos < spinNanos; poll++) {
+      // Unlike a read, selecting does not take the socket's lock from a sender.
+      int count = selector.selectNow(key -> {}) == 0 ? 0 : channel.read(target);
+      if (count != 0) {
+        return count;
+      }
+      Threads.pausePolling(poll);
+    }
     for (int silentCount = 0; silentCount < INTERVAL_COUNT; ) {
       selector.select(key -> {}, intervalMillis);
-      int count = channel.read(ByteBuffer.wrap(buffer, offset, length));
+      int count = channel.read(target);
       if (count != 0) {
         return count;
       }

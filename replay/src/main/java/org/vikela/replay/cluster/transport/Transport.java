@@ -31,22 +31,26 @@ public final class Transport<M> {
   private final RecordCodec<M> codec;
   private final Authenticator authenticator;
   private final int timeoutMillis;
+  private final long spinNanos;
   private final Consumer<String> rejectionHandler;
 
   /**
    * Creates a transport for messages of {@code type}.
    *
    * @param timeoutMillis how long a peer may be silent before its connection is closed
+   * @param spinNanos how long a reader polls its socket before it blocks
    * @param rejectionHandler gets the reason whenever a peer fails authentication
    */
   public Transport(
       Class<M> type,
       Authenticator authenticator,
       int timeoutMillis,
+      long spinNanos,
       Consumer<String> rejectionHandler) {
     codec = new RecordCodec<>(type);
     this.authenticator = authenticator;
     this.timeoutMillis = timeoutMillis;
+    this.spinNanos = spinNanos;
     this.rejectionHandler = rejectionHandler;
   }
 
@@ -107,7 +111,7 @@ public final class Transport<M> {
   private Optional<Connection<M>> openConnection(Socket socket, boolean initiator) {
     try {
       authenticator.authenticatePeer(socket, initiator);
-      return Optional.of(new Connection<>(socket.getChannel(), codec, timeoutMillis));
+      return Optional.of(new Connection<>(socket.getChannel(), codec, timeoutMillis, spinNanos));
     } catch (IOException e) {
       try (socket) {
         if (e instanceof ProtocolException) {

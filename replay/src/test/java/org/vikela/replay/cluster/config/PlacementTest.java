@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.vikela.scenario.DeviceSpec;
 
@@ -28,6 +29,16 @@ class PlacementTest {
       }
       assertThat(packed).doesNotHaveDuplicates().hasSameSizeAs(DEVICES);
     }
+  }
+
+  @Test
+  void shardsInterleaveTheDevicesOfALargeHostOnly() {
+    List<Integer> devices = IntStream.range(7, 108).boxed().toList();
+    List<List<Integer>> shards = Placement.divideIntoShards(devices);
+
+    assertThat(shards.stream().flatMap(List::stream)).containsExactlyInAnyOrderElementsOf(devices);
+    assertThat(shards.get(1)).startsWith(8, 10, 12);
+    assertThat(Placement.divideIntoShards(List.of(3, 4))).containsExactly(List.of(3, 4));
   }
 
   @Test

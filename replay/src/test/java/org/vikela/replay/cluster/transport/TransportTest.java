@@ -8,21 +8,26 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.vikela.node.host.DaemonThreads;
 
 class TransportTest {
+  private static final long SPIN_NANOS = 100_000;
   private static final int TIMEOUT_MILLIS = 1_000;
   private static final Authenticator AUTHENTICATOR = new Authenticator("secret", "run");
 
   private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
   private final Transport<String> transport =
-      new Transport<>(String.class, AUTHENTICATOR, TIMEOUT_MILLIS, events::add);
+      new Transport<>(String.class, AUTHENTICATOR, TIMEOUT_MILLIS, SPIN_NANOS, events::add);
 
   @Test
   void peerOfAnotherRunIsRejected() throws Exception {
@@ -56,13 +61,47 @@ class TransportTest {
           connection.send("second");
         };
     try (ServerSocket server = startServer()) {
-      AtomicBoolean firstAttempt = new AtomicBoolean(true);
-      transport.maintainConnection(
-          () -> (InetSocketAddress) server.getLocalSocketAddress(),
-          () -> firstAttempt.getAndSet(false),
-          new Recorder(events, sendSlowly));
+      dialOnce(server, sendSlowly);
       assertThat(List.of(takeEvent(), takeEvent())).containsExactly("first", "second");
     }
+  }
+
+  @Test
+  void concurrentSendersLoseNothingAndKeepTheirOrder() throws Exception {
+    List<String> senders = List.of("a", "b", "c", "d");
+    List<String> bodies =
+        IntStream.range(0, 300)
+            .mapToObj(index -> index + "x".repeat(index % 50 == 0 ? 300_000 : 0))
+            .toList();
+    try (ServerSocket server = startServer()) {
+      dialOnce(
+          server,
+          connection -> {
+            for (String sender : senders) {
+              DaemonThreads.startThread(
+                  sender, () -> bodies.forEach(body -> connection.send(sender + body)));
+            }
+          });
+      List<String> received = new ArrayList<>();
+      while (received.size() < senders.size() * bodies.size()) {
+        received.add(takeEvent());
+      }
+      for (String sender : senders) {
+        assertThat(
+                received.stream()
+                    .filter(text -> text.startsWith(sender))
+                    .map(text -> text.substring(1)))
+            .isEqualTo(bodies);
+      }
+    }
+  }
+
+  private void dialOnce(ServerSocket server, Consumer<Connection<String>> openHandler) {
+    AtomicBoolean firstAttempt = new AtomicBoolean(true);
+    transport.maintainConnection(
+        () -> (InetSocketAddress) server.getLocalSocketAddress(),
+        () -> firstAttempt.getAndSet(false),
+        new Recorder(events, openHandler));
   }
 
   private ServerSocket startServer() throws IOException {
@@ -76,7 +115,7 @@ class TransportTest {
   }
 
   private String takeEvent() throws InterruptedException {
-    return String.valueOf(events.poll(1, TimeUnit.MINUTES));
+    return Objects.requireNonNull(events.poll(1, TimeUnit.MINUTES), "no event within 1 minute");
   }
 
   private record Recorder(BlockingQueue<String> events, Consumer<Connection<String>> openHandler)

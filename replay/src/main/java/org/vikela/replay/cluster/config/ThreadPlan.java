@@ -1,0 +1,41 @@
+package org.vikela.replay.cluster.config;
+
+/**
+ * How a replayer and its device hosts use a machine's cores. A market is thousands of dependent
+ * round trips, and waking a thread can cost more than a step, so where two processes have many
+ * cores to themselves their threads poll. journal/replay-speed.md has the measurements.
+ *
+ * @param spinNanos how long an idle reader or step worker polls before it blocks
+ * @param stepThreadCount how many workers of a host share the steps of one encounter
+ * @param maxWorkerCount how many workers run in a backlog, where most of them wait for fsync
+ * @param loopThreadCount how many threads of a replayer share the radio model of one encounter
+ */
+public record ThreadPlan(
+    long spinNanos, int stepThreadCount, int maxWorkerCount, int loopThreadCount) {
+  private static final int MIN_POLLING_CORE_COUNT = 16;
+  private static final int MIN_POLLING_DEVICE_COUNT = 200;
+  private static final long SPIN_NANOS = 3_000_000;
+  private static final int CORES_PER_STEP_THREAD = 2;
+  private static final int WORKERS_PER_CORE = 2;
+  private static final int CORES_PER_LOOP_THREAD = 5;
+
+  /** Without polling, workers mostly wait for fsync, so their number does not follow the cores. */
+  private static final ThreadPlan BLOCKING = new ThreadPlan(0, 16, 16, 1);
+
+  /**
+   * Returns the plan of a machine whose {@code hostCount} hosts run {@code deviceCount} devices.
+   */
+  public static ThreadPlan create(Timing timing, int coreCount, int hostCount, int deviceCount) {
+    if (timing.isPaced()
+        || hostCount > 1
+        || coreCount < MIN_POLLING_CORE_COUNT
+        || deviceCount < MIN_POLLING_DEVICE_COUNT) {
+      return BLOCKING;
+    }
+    return new ThreadPlan(
+        SPIN_NANOS,
+        coreCount / CORES_PER_STEP_THREAD,
+        coreCount * WORKERS_PER_CORE,
+        coreCount / CORES_PER_LOOP_THREAD);
+  }
+}

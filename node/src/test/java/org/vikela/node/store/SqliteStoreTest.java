@@ -94,7 +94,7 @@ class SqliteStoreTest {
         assertThat(directory.resolve("chunks")).doesNotExist();
       }
 
-      store.getDatabase().executeScript("PRAGMA max_page_count = 1000");
+      store.getDatabase().executeScript("PRAGMA max_page_count = " + CommitLog.TARGET_BYTES / 2048);
       store.commit(batch);
 
       assertThat(store.get(TABLE, KEY)).isEqualTo(LARGE_VALUE);

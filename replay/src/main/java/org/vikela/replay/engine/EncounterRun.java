@@ -75,7 +75,6 @@ public final class EncounterRun {
         .runIterations(
             batch.size(),
             batch.size() * REPLY_WORK_MICROS,
-            index -> batch.get(index).device(),
             index -> {
               StepQueue.Step step = batch.get(index);
               hasActions[index] = step.participant().endStep(step.timeMicros(), replies.get(index));
@@ -137,7 +136,6 @@ public final class EncounterRun {
             .mapItems(
                 pendingSteps,
                 pendingSteps.size() * REQUEST_WORK_MICROS,
-                StepQueue.Step::device,
                 step -> step.participant().beginStep(step.timeMicros()));
     return new Demand.Steps(requests);
   }

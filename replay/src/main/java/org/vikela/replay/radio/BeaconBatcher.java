@@ -62,7 +62,7 @@ final class BeaconBatcher {
     List<Beacon> beacons = new ArrayList<>();
     context
         .loop()
-        .mapItems(presences, presences.size(), Range.Presence::address, this::listSentBeacons)
+        .mapItems(presences, presences.size(), this::listSentBeacons)
         .forEach(beacons::addAll);
     if (!beacons.isEmpty()) {
       beacons.sort(Comparator.comparingLong(Beacon::timeMicros));
@@ -71,7 +71,6 @@ final class BeaconBatcher {
           .runIterations(
               presences.size(),
               presences.size() * RECEIVER_WORK_MICROS,
-              index -> presences.get(index).address(),
               index -> receiveBeacons(presences.get(index), beacons));
     }
     beaconDuty = (double) beacons.size() * beaconMicros / (nowMicros - previousMicros);

@@ -105,7 +105,6 @@ final class BroadcastFlow extends Flow {
             .mapItems(
                 receivers,
                 receivers.size() * RECEIVER_WORK_MICROS,
-                receiver -> receiver.address,
                 receiver -> {
                   receiveBurst(receiver, sender.range.findRangeStart(receiver));
                   return receiver.needsEarlierBatteryCheck();

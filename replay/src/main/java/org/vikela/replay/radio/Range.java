@@ -24,11 +24,7 @@ final class Range {
   }
 
   /** A radio's attendance at a gathering. */
-  record Presence(Venue venue, Radio radio, long startMicros, long endMicros) {
-    int address() {
-      return radio.address;
-    }
-  }
+  record Presence(Venue venue, Radio radio, long startMicros, long endMicros) {}
 
   final Map<Radio, ActiveContact> contacts = new LinkedHashMap<>();
   final List<Presence> presences = new ArrayList<>();

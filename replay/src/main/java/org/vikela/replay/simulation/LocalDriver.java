@@ -26,8 +26,7 @@ final class LocalDriver implements HandsetDriver {
   public CompletableFuture<List<HandsetReply>> stepHandsets(List<HandsetRequest> requests) {
     pool.helpLatestLoop();
     return CompletableFuture.completedFuture(
-        pool.mapItems(
-            requests, requests.size() * STEP_WORK_MICROS, HandsetRequest::device, this::runStep));
+        pool.mapItems(requests, requests.size() * STEP_WORK_MICROS, this::runStep));
   }
 
   private HandsetReply runStep(HandsetRequest request) {

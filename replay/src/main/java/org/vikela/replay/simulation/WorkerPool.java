@@ -2,7 +2,6 @@ package org.vikela.replay.simulation;
 
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.vikela.replay.scheduler.RankedTask;
 import org.vikela.replay.time.ParallelLoop;
@@ -36,9 +35,6 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
   /** A spinning thread yields this rarely, in case the machine has other runnable threads. */
   private static final int SPINS_PER_YIELD = 64;
 
-  /** How long a worker with an empty partition leaves the others to their own workers. */
-  private static final long STEAL_DELAY_NANOS = 3_000;
-
   private record Publication(SharedLoop loop, Thread publisher, long timeNanos) {
     boolean isRecent() {
       return System.nanoTime() - timeNanos < SPIN_NANOS;
@@ -69,23 +65,22 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
 
   /** May be called from any thread; of concurrent loops, workers join the latest. */
   @Override
-  public void runIterations(
-      int count, int workMicros, IntUnaryOperator deviceOfIndex, IntConsumer body) {
+  public void runIterations(int count, int workMicros, IntConsumer body) {
     Thread caller = Thread.currentThread();
     Publication previous = latest;
     boolean continuing =
         previous != null && previous.publisher().equals(caller) && previous.isRecent();
     if (threadCount == 1
         || workMicros < (continuing ? MIN_SHARED_WORK_MICROS : MIN_WAKING_WORK_MICROS)) {
-      SEQUENTIAL.runIterations(count, workMicros, deviceOfIndex, body);
+      SEQUENTIAL.runIterations(count, workMicros, body);
       return;
     }
-    SharedLoop loop = new SharedLoop(count, spinningCount, deviceOfIndex, body);
+    SharedLoop loop = new SharedLoop(count, body);
     latest = new Publication(loop, caller, System.nanoTime());
     if (!continuing || workMicros >= MIN_BROAD_WORK_MICROS) {
       tasks.wakeWaiters();
     }
-    loop.runAllPartitions(caller instanceof Worker worker ? worker.index : 0);
+    loop.runUnclaimedIterations();
     for (int spinCount = 1; !loop.isFinished(); spinCount++) {
       spinOnce(spinCount);
     }
@@ -103,16 +98,6 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
   @Override
   public void close() {
     tasks.close();
-  }
-
-  private static void joinLoop(SharedLoop loop, int partition) {
-    if (!loop.runPartition(partition) && !loop.isFinished()) {
-      for (long startNanos = System.nanoTime();
-          System.nanoTime() - startNanos < STEAL_DELAY_NANOS; ) {
-        Thread.onSpinWait();
-      }
-    }
-    loop.runAllPartitions(partition);
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on the yield.
@@ -152,7 +137,7 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
       Publication current = latest;
       if (current != null && (joined == null || current.loop() != joined.loop())) {
         joined = current;
-        joinLoop(current.loop(), index % spinningCount);
+        current.loop().runUnclaimedIterations();
       }
     }
 

@@ -45,8 +45,7 @@ class WorkerPoolTest {
         .forEach(
             count -> {
               int[] callCounts = new int[count];
-              pool.runIterations(
-                  count, 20 * count, index -> index * index, index -> callCounts[index]++);
+              pool.runIterations(count, 20 * count, index -> callCounts[index]++);
               assertThat(callCounts).containsOnly(1);
             });
   }
@@ -54,9 +53,7 @@ class WorkerPoolTest {
   @Test
   void failureOfAnyIterationReachesTheCaller() {
     assertThatThrownBy(
-            () ->
-                pool.runIterations(
-                    100, 10_000, index -> index, index -> Objects.checkIndex(index, 99)))
+            () -> pool.runIterations(100, 10_000, index -> Objects.checkIndex(index, 99)))
         .isInstanceOf(IndexOutOfBoundsException.class);
   }
 }

@@ -37,7 +37,6 @@ record RoutingDriver(Function<HandsetRequest, HandsetDriver> driverByRequest, Pa
         loop.mapItems(
             List.copyOf(indexesByDriver.entrySet()),
             requests.size() * REQUEST_WORK_MICROS,
-            entry -> requests.get(entry.getValue().get(0)).device(),
             entry -> {
               List<Integer> indexes = entry.getValue();
               return entry

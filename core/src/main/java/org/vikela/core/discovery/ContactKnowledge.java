@@ -3,11 +3,11 @@ package org.vikela.core.discovery;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.discovery.clock.ClockAuthority;
 import org.vikela.core.discovery.clock.ClockOptions;
 import org.vikela.core.discovery.clock.Synchronizer;
 import org.vikela.core.discovery.predict.ContactPredictor;
 import org.vikela.core.discovery.predict.FrequentPeers;
+import org.vikela.core.discovery.predict.RareLinkSearch;
 import org.vikela.core.discovery.predict.VillageIsolation;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
@@ -33,6 +33,7 @@ final class ContactKnowledge {
   private final Synchronizer synchronizer;
   private final ContactPredictor predictor;
   private final VillageIsolation isolation;
+  private final RareLinkSearch rareLinks;
   private final FrequentPeers frequentPeers = new FrequentPeers();
   private final Runnable rowWriter = this::writeRow;
 
@@ -53,9 +54,10 @@ final class ContactKnowledge {
             policies.isEnabled(ListeningParameters.TIME_OF_DAY),
             policies.isEnabled(ListeningParameters.BURSTS));
     predictor = new ContactPredictor(terms, kernel.getClock().getHabitMicros());
+    List<Member> members = membership.listMembers();
     isolation =
-        new VillageIsolation(
-            membership.getSelf(), membership.listMembers(), kernel.getClock().getMonotonicMicros());
+        new VillageIsolation(membership.getSelf(), members, kernel.getClock().getMonotonicMicros());
+    rareLinks = new RareLinkSearch(membership.getSelf(), members, isolation, predictor);
     byte[] row = kernel.getTransaction().get(TABLE, KEY);
     if (row != null) {
       readRow(new ByteReader(row));
@@ -74,8 +76,13 @@ final class ContactKnowledge {
     return isolation;
   }
 
+  RareLinkSearch getRareLinks() {
+    return rareLinks;
+  }
+
   /** Accounts for the time since the last call, in which {@code captureRatio} was in effect. */
   void advanceTime(double captureRatio) {
+    rareLinks.advanceTime(kernel.getClock().getHabitMicros() - predictor.getNowMicros());
     predictor.advanceTo(kernel.getClock().getHabitMicros(), captureRatio);
     isolation.advanceTo(kernel.getClock().getMonotonicMicros());
     synchronizer.setActivity(predictor.getMeanPerHour() * Micros.DAY / Micros.HOUR);
@@ -83,13 +90,15 @@ final class ContactKnowledge {
   }
 
   void writeReport(ByteWriter report, Member peer, RadioEvent.@Nullable BeaconHeard beacon) {
+    rareLinks.writeReport(report);
     isolation.writeReport(report, peer);
     synchronizer.writeReport(report, beacon);
   }
 
   void mergeReport(ByteReader report, Member peer, RadioEvent.@Nullable BeaconHeard beacon) {
-    ClockAuthority authority = isolation.mergeReport(report, peer);
-    synchronizer.mergeReport(report, peer.index(), beacon, authority);
+    rareLinks.mergeReport(report, peer);
+    isolation.mergeReport(report, peer, predictor.predictRelativeRate(0));
+    synchronizer.mergeReport(report, peer.index(), beacon);
     frequentPeers.recordMeeting(peer.index(), kernel.getClock().getHabitMicros());
   }
 
@@ -112,6 +121,10 @@ final class ContactKnowledge {
     predictor.restoreState(row);
     isolation.restoreState(row);
     frequentPeers.restoreState(row);
+    // Rows of the first format end here.
+    if (row.hasRemaining()) {
+      rareLinks.restoreState(row);
+    }
   }
 
   private void writeRow() {
@@ -120,6 +133,7 @@ final class ContactKnowledge {
     predictor.saveState(row);
     isolation.saveState(row);
     frequentPeers.saveState(row);
+    rareLinks.saveState(row);
     kernel.getTransaction().writeDeferred(TABLE, KEY, row.toByteArray());
   }
 }

@@ -1,8 +1,10 @@
 package org.vikela.core.discovery;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.vikela.core.discovery.clock.Synchronizer;
 import org.vikela.core.discovery.predict.ContactPredictor;
-import org.vikela.core.discovery.predict.VillageIsolation;
+import org.vikela.core.discovery.predict.RareLinkSearch;
 import org.vikela.core.discovery.schedule.Demand;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Policies;
@@ -13,103 +15,160 @@ final class DemandForecast {
   private static final double SILENCE_SHAPE = 4;
 
   /** The unaligned share is expected to fall by a factor of e with this many contacts. */
-  private static final double CONVERGENCE_CONTACTS = 8;
+  private static final double CONVERGENCE_CONTACTS = 20;
 
-  /** A fully isolated device values its outside link like this many contacts an hour. */
-  private static final double OUTSIDE_LINK_PER_HOUR = 0.5;
+  /** What either end of a rare link would pay to catch every visit; a search costs far less. */
+  private static final double RARE_LINK_WATTS = 0.3;
+
+  /**
+   * Where no clocks agree yet, every hour counts as this busy, so that all devices search alike.
+   */
+  private static final double START_PER_HOUR = 0.5;
+
+  /** That rate falls with this power of the unaligned share. */
+  private static final double START_EXPONENT = 6;
+
+  /** The share of contacts across a rare link, for a fully isolated device. */
+  private static final double ISOLATED_REMOTE_SHARE = 0.1;
 
   /** No predictor foresees rare contacts, so no hour counts as emptier than this. */
-  private static final double MIN_PER_HOUR = 0.04;
+  private static final double MIN_PER_HOUR = 0.02;
 
   /** A device that rarely meets anyone loses more with each missed contact. */
-  private static final double RARITY_EXPONENT = 0.3;
+  private static final double RARITY_EXPONENT = 0.5;
 
   /** The share of verified clocks that, once lost, have drifted just outside their windows. */
   private static final double DRIFTED_SHARE = 0.9;
 
   /** The value of the contacts that a drifted group misses, relative to those that it catches. */
-  private static final double PARTITION_REMOTE_SHARE = 0.1;
+  private static final double PARTITION_REMOTE_SHARE = 0.03;
 
-  private final double remoteShare;
-  private final VillageIsolation isolation;
   private final Synchronizer synchronizer;
   private final ContactPredictor predictor;
+  private final RareLinkSearch rareLinks;
   private final double wattsPerHourlyContact;
+  private final double remoteShare;
   private final double lossProbability;
-  private final double outsideWatts;
-  private final double linkedShare;
+  private final double startPerHour;
+  private final double rareLinkWatts;
+
+  /** How much more a contact is worth if it aligns a clock, which saves later wakes. */
+  private final double alignmentFactor;
 
   /**
    * Creates a forecast that is valid for the current step.
    *
    * @param contactJoules the value of a contact to a device with an average contact rate
+   * @param wakeCostFactor multiplies that value on a radio that is costly to wake
    * @param missedContacts the contacts expected since the last one that probes would have missed
    */
   DemandForecast(
-      ContactKnowledge knowledge, Policies policies, double contactJoules, double missedContacts) {
-    isolation = knowledge.getIsolation();
-    linkedShare = isolation.getLinkedShare();
+      ContactKnowledge knowledge,
+      Policies policies,
+      double contactJoules,
+      double wakeCostFactor,
+      double missedContacts) {
     synchronizer = knowledge.getSynchronizer();
     predictor = knowledge.getPredictor();
-    double watts = contactJoules * Micros.SECOND / Micros.HOUR;
-
+    rareLinks = knowledge.getRareLinks();
     wattsPerHourlyContact =
-        watts
+        contactJoules
+            * wakeCostFactor
+            * Micros.SECOND
+            / Micros.HOUR
             * StrictMath.pow(
                 ContactPredictor.PRIOR_PER_HOUR / predictor.getMeanPerHour(), RARITY_EXPONENT);
-    double outsideShare = Math.min(1, isolation.getOutsidePerHour() / predictor.getMeanPerHour());
-    double partitionProbability =
-        policies.isEnabled(ListeningParameters.SILENCE_SEARCH)
-            ? synchronizer.estimatePartitionProbability()
-            : 0;
-    // Squaring widens the windows of couriers and hospitals, not those of occasional travellers.
-    remoteShare = outsideShare * outsideShare + PARTITION_REMOTE_SHARE * partitionProbability;
-    double prior = synchronizer.getLossPrior();
+    alignmentFactor = Math.sqrt(wakeCostFactor);
+    startPerHour =
+        START_PER_HOUR * StrictMath.pow(synchronizer.getUnalignedShare(), START_EXPONENT);
+    boolean silenceSearch = policies.isEnabled(ListeningParameters.SILENCE_SEARCH);
+    boolean isolationSearch = policies.isEnabled(ListeningParameters.ISOLATION_SEARCH);
+    remoteShare =
+        estimateHabitualRemoteShare(knowledge)
+            + (isolationSearch
+                ? ISOLATED_REMOTE_SHARE * knowledge.getIsolation().getIsolation()
+                : 0)
+            + (silenceSearch
+                ? PARTITION_REMOTE_SHARE * synchronizer.estimatePartitionProbability()
+                : 0);
+    // A radio that can afford fewer wakes misses more corrections.
+    double prior = Math.min(1, wakeCostFactor * synchronizer.getLossPrior());
     double silenceLikelihood =
-        policies.isEnabled(ListeningParameters.SILENCE_SEARCH)
-            ? StrictMath.pow(1 + missedContacts / SILENCE_SHAPE, -SILENCE_SHAPE)
-            : 1;
+        silenceSearch ? StrictMath.pow(1 + missedContacts / SILENCE_SHAPE, -SILENCE_SHAPE) : 1;
     lossProbability = prior / (prior + (1 - prior) * silenceLikelihood);
-    outsideWatts =
-        policies.isEnabled(ListeningParameters.ISOLATION_SEARCH)
-            ? watts * OUTSIDE_LINK_PER_HOUR * isolation.getIsolation()
-            : 0;
+    rareLinkWatts = isolationSearch ? RARE_LINK_WATTS : 0;
   }
 
   /** Returns the demand in the interval that starts {@code aheadMicros} from now. */
   Demand predictDemand(long aheadMicros, long durationMicros) {
-    return createDemand(aheadMicros, durationMicros, aheadMicros, 1);
+    return createDemand(
+        aheadMicros,
+        durationMicros,
+        synchronizer.predictErrorMicros(aheadMicros + durationMicros / 2),
+        1);
   }
 
-  /** Like {@link #predictDemand}, but assumes that contacts keep improving the clock meanwhile. */
-  Demand predictConvergingDemand(long aheadMicros, long durationMicros, double captureRatio) {
-    double contacts = captureRatio * predictor.getMeanPerHour() * aheadMicros / Micros.HOUR;
-    return createDemand(
-        aheadMicros, durationMicros, 0, StrictMath.exp(-contacts / CONVERGENCE_CONTACTS));
+  /**
+   * Returns the demand in {@code sampleCount} hours spread over {@code horizonMicros}, if contacts
+   * keep improving the clock meanwhile.
+   */
+  List<Demand> predictConvergingDemands(long horizonMicros, int sampleCount, double captureRatio) {
+    double errorMicros = synchronizer.predictErrorMicros(0);
+    List<Demand> demands = new ArrayList<>();
+    for (int index = 0; index < sampleCount; index++) {
+      long aheadMicros = horizonMicros / sampleCount * index;
+      double contacts = captureRatio * predictor.getMeanPerHour() * aheadMicros / Micros.HOUR;
+      demands.add(
+          createDemand(
+              aheadMicros,
+              Micros.HOUR,
+              errorMicros,
+              StrictMath.exp(-contacts / CONVERGENCE_CONTACTS)));
+    }
+    return demands;
+  }
+
+  /**
+   * Returns the share of contacts with clocks that may be far off. It is high for couriers and
+   * hospitals, and in a small group whose members mostly confirm each other's errors. The powers
+   * leave out occasional travellers and repeat meetings.
+   */
+  private static double estimateHabitualRemoteShare(ContactKnowledge knowledge) {
+    double outsideShare =
+        Math.min(
+            1,
+            knowledge.getIsolation().getOutsidePerHour()
+                / knowledge.getPredictor().getMeanPerHour());
+    double repeatShare = knowledge.getSynchronizer().getRepeatShare();
+    return outsideShare * outsideShare + repeatShare * repeatShare * repeatShare;
   }
 
   private Demand createDemand(
-      long aheadMicros, long durationMicros, long uncorrectedMicros, double unresolvedShare) {
-    double watts =
-        wattsPerHourlyContact
-            * Math.max(
-                MIN_PER_HOUR,
-                predictor.predictPerHour(predictor.getNowMicros() + aheadMicros, durationMicros));
+      long aheadMicros, long durationMicros, double errorMicros, double unresolvedShare) {
+    double perHour =
+        Math.max(
+            MIN_PER_HOUR,
+            predictor.predictPerHour(predictor.getNowMicros() + aheadMicros, durationMicros));
+    double watts = wattsPerHourlyContact * perHour;
     double unalignedShare = synchronizer.getUnalignedShare() * unresolvedShare;
-    double unalignedWatts = watts * unalignedShare;
-    double visitWatts =
-        outsideWatts * isolation.predictVisitFactor(aheadMicros + durationMicros / 2);
-    double unlinkedWatts = visitWatts * (1 - linkedShare);
-    double lostWatts = (watts - unalignedWatts) * lossProbability * unresolvedShare;
-    double formerWatts =
-        (watts - unalignedWatts - lostWatts) * synchronizer.getFormerShare(aheadMicros);
-    double driftedWatts = synchronizer.isVerified() ? DRIFTED_SHARE * lostWatts : 0;
+    double lostShare = (1 - unalignedShare) * lossProbability * unresolvedShare;
+    double driftedShare = synchronizer.isVerified() ? DRIFTED_SHARE * lostShare : 0;
+    double followingWatts = watts * (1 - unalignedShare - lostShare);
+    double formerWatts = followingWatts * synchronizer.getFormerShare(aheadMicros);
+    // A device that has found nobody would otherwise learn that nobody comes, and stop searching.
+    double lostPerHour =
+        perHour
+            + (synchronizer.isVerified() ? 0 : ContactPredictor.PRIOR_PER_HOUR * lossProbability);
+    double aligningWatts = alignmentFactor * wattsPerHourlyContact;
+    long middleMicros = aheadMicros + durationMicros / 2;
     return new Demand(
-        watts - unalignedWatts - lostWatts - formerWatts,
-        synchronizer.predictErrorMicros(uncorrectedMicros) / Micros.SECOND,
-        visitWatts * linkedShare + driftedWatts + remoteShare * watts,
-        formerWatts,
-        unalignedWatts + unlinkedWatts * unalignedShare,
-        lostWatts - driftedWatts + unlinkedWatts * (1 - unalignedShare));
+        followingWatts - formerWatts,
+        errorMicros / Micros.SECOND,
+        watts * (driftedShare + remoteShare),
+        alignmentFactor * formerWatts,
+        aligningWatts * Math.max(startPerHour, perHour) * unalignedShare,
+        aligningWatts * lostPerHour * (lostShare - driftedShare),
+        rareLinkWatts * rareLinks.predictListeningWeight(middleMicros),
+        rareLinks.isBeaconingNeeded(middleMicros) ? rareLinkWatts : 0);
   }
 }

@@ -12,6 +12,7 @@ import org.vikela.core.kernel.Parameter;
 import org.vikela.core.kernel.Policies;
 import org.vikela.core.kernel.Timers;
 import org.vikela.core.platform.RadioEvent;
+import org.vikela.core.platform.WakeCycle;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Conversation;
 import org.vikela.core.session.Neighbor;
@@ -35,6 +36,8 @@ public final class Discovery {
 
   /** Clock offsets drift, so an older beacon is not used for synchronization. */
   private static final long MAX_BEACON_AGE_MICROS = 2 * Micros.MINUTE;
+
+  private static final long GROUP_WINDOW_MICROS = 40 * Micros.SECOND;
 
   private final Kernel kernel;
   private final Neighborhood neighborhood;
@@ -91,13 +94,23 @@ public final class Discovery {
 
   private void updatePlan() {
     ListeningPolicy.Plan plan = policy.createPlan();
-    radioPlan.setSchedule(RadioCosts.createSchedule(plan.cycles()));
+    setSchedule(plan.cycles());
     planTimer.scheduleAt(energy.reservePlan(plan));
   }
 
+  private void setSchedule(List<WakeCycle> cycles) {
+    // In a crowd this schedule takes effect only after the device has left.
+    int neighborCount =
+        radioPlan.isOverridden() ? 0 : neighborhood.countHeardWithin(GROUP_WINDOW_MICROS);
+    radioPlan.setSchedule(RadioCosts.createSchedule(cycles, neighborCount));
+  }
+
   private void recordSighting(Member peer) {
-    if (contacts.recordSighting(peer.index(), kernel.getClock().getMonotonicMicros())) {
+    // A crowd's hundreds of contacts say nothing about the hours in which this policy listens.
+    if (!radioPlan.isOverridden()
+        && contacts.recordSighting(peer.index(), kernel.getClock().getMonotonicMicros())) {
       policy.recordContact();
+      setSchedule(radioPlan.getSchedule().cycles());
     }
   }
 
@@ -118,6 +131,7 @@ public final class Discovery {
           throw new MalformedDataException("a session carries at most one discovery report");
         }
         reportReceived = true;
+        policy.setInCrowd(radioPlan.isOverridden());
         policy.mergeReport(message, peer, findRecentBeacon(peer));
       }
 

@@ -34,6 +34,8 @@ interface ListeningPolicy {
 
   default void setCarryingUrgent(boolean carrying) {}
 
+  default void setInCrowd(boolean inCrowd) {}
+
   /** Writes what a session tells {@code peer}, whose recent {@code beacon} may have been heard. */
   default void writeReport(
       ByteWriter report, Member peer, RadioEvent.@Nullable BeaconHeard beacon) {}

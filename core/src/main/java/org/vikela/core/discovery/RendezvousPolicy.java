@@ -7,7 +7,6 @@ import org.vikela.core.discovery.clock.Synchronizer;
 import org.vikela.core.discovery.schedule.Candidate;
 import org.vikela.core.discovery.schedule.Demand;
 import org.vikela.core.discovery.schedule.EnergyPrice;
-import org.vikela.core.discovery.schedule.FixedSchedule;
 import org.vikela.core.discovery.schedule.PatternSelector;
 import org.vikela.core.discovery.schedule.RadioCosts;
 import org.vikela.core.identity.Member;
@@ -42,7 +41,7 @@ final class RendezvousPolicy implements ListeningPolicy {
   private final Synchronizer synchronizer;
   private final PatternSelector selector;
   private final double probeStagger;
-  private final FixedSchedule bootScan;
+  private final BootScan bootScan;
   private EnergyPrice price = new EnergyPrice(1, 0);
   private long priceExpiryMicros = Long.MIN_VALUE;
   private boolean carryingUrgent;
@@ -58,22 +57,25 @@ final class RendezvousPolicy implements ListeningPolicy {
     knowledge = new ContactKnowledge(kernel, membership);
     synchronizer = knowledge.getSynchronizer();
     selector =
-        new PatternSelector(
+        PatternSelector.getInstance(
             costs,
             kernel.getPolicies().getValue(ListeningParameters.FLOOR_POWER) / 1_000,
             energy.getSustainableWatts());
     probeStagger = kernel.getRandom().nextDouble();
     updatedMicros = kernel.getClock().getMonotonicMicros();
-    bootScan =
-        FixedSchedule.createScan(
-            costs, updatedMicros + kernel.getRandom().nextLong(Micros.SECOND / 10));
+    bootScan = new BootScan(kernel, costs, energy);
   }
 
   @Override
   public Plan createPlan() {
     advanceTime();
     DemandForecast forecast =
-        new DemandForecast(knowledge, kernel.getPolicies(), computeContactJoules(), missedContacts);
+        new DemandForecast(
+            knowledge,
+            kernel.getPolicies(),
+            computeContactJoules(),
+            costs.getWakeCostFactor(),
+            missedContacts);
     updatePrice(forecast);
     long habitMicros = kernel.getClock().getHabitMicros();
     long validMicros = MIN_PLAN_MICROS + Math.floorMod(-habitMicros - MIN_PLAN_MICROS, Micros.HOUR);
@@ -104,6 +106,11 @@ final class RendezvousPolicy implements ListeningPolicy {
   @Override
   public void setCarryingUrgent(boolean carrying) {
     carryingUrgent = carrying;
+  }
+
+  @Override
+  public void setInCrowd(boolean inCrowd) {
+    synchronizer.setInCrowd(inCrowd);
   }
 
   @Override
@@ -146,7 +153,6 @@ final class RendezvousPolicy implements ListeningPolicy {
   private double computeContactJoules() {
     Policies policies = kernel.getPolicies();
     return policies.getValue(ListeningParameters.CONTACT_VALUE)
-        * costs.getWakeCostFactor()
         * (carryingUrgent ? policies.getValue(ListeningParameters.URGENT_FACTOR) : 1);
   }
 
@@ -165,11 +171,8 @@ final class RendezvousPolicy implements ListeningPolicy {
       return;
     }
     long horizonMicros = kernel.getClock().getReading().microsUntilCharge();
-    List<Demand> demands = new ArrayList<>();
-    for (int index = 0; index < PRICE_SAMPLE_COUNT; index++) {
-      long aheadMicros = horizonMicros / PRICE_SAMPLE_COUNT * index;
-      demands.add(forecast.predictConvergingDemand(aheadMicros, Micros.HOUR, captureRatio));
-    }
+    List<Demand> demands =
+        forecast.predictConvergingDemands(horizonMicros, PRICE_SAMPLE_COUNT, captureRatio);
     price = price.adjustPrice(selector, demands, affordableWatts);
     priceExpiryMicros =
         updatedMicros
@@ -178,21 +181,23 @@ final class RendezvousPolicy implements ListeningPolicy {
 
   private Plan assemblePlan(Candidate selected, long validMicros) {
     List<WakeCycle> cycles =
-        new ArrayList<>(
-            selected
-                .pattern()
-                .createCycles(
-                    costs, synchronizer.getPhase(), synchronizer.getFormerPhase(), probeStagger));
-    if (updatedMicros < bootScan.cycles().get(0).endMicros()
-        && energy.getSpareJoules(EnergyUse.ROUTINE_NOTES) > 0) {
-      cycles.addAll(bootScan.cycles());
-    }
+        selected
+            .pattern()
+            .createCycles(
+                costs,
+                synchronizer.getPhase(validMicros),
+                synchronizer.getFormerPhase(),
+                probeStagger);
     double forecastWatts = FORECAST_MARGIN * price.meanWatts();
-    return new Plan(
-        cycles,
-        selected.watts(),
-        validMicros,
-        forecastWatts,
-        Math.min(forecastWatts, energy.getProtectedWatts()));
+    Plan plan =
+        new Plan(
+            cycles,
+            selected.watts(),
+            validMicros,
+            forecastWatts,
+            Math.min(forecastWatts, energy.getProtectedWatts()));
+    return getSynchronization() == ListeningStatus.Synchronization.SYNCHRONIZED
+        ? plan
+        : bootScan.extendPlan(plan);
   }
 }

@@ -1,6 +1,8 @@
 package org.vikela.core.discovery.clock;
 
 import java.util.OptionalInt;
+import org.vikela.core.discovery.numeric.Estimates;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
@@ -9,12 +11,14 @@ import org.vikela.core.wire.ByteWriter;
  *
  * @param bootId changes when the sender's monotonic clock may have restarted
  * @param monotonicMicros the sender's monotonic clock at the instant of {@code state}
+ * @param rootOffsetMicros the root's slot time minus the sender's
  * @param offsetMicros the receiver's monotonic clock minus the sender's, if it heard a beacon
  */
 record ClockReport(
     int bootId,
     int monotonicMicros,
     ClockState state,
+    double rootOffsetMicros,
     ClockAgreement agreement,
     OptionalInt offsetMicros) {
   static final int BOOT_ID_BYTES = 2;
@@ -24,13 +28,16 @@ record ClockReport(
         (int) reader.readFixed(BOOT_ID_BYTES),
         reader.readInt(),
         ClockState.read(reader),
+        (double) ((short) reader.readFixed(Short.BYTES) * Micros.MILLISECOND),
         ClockAgreement.read(reader),
         reader.readBoolean() ? OptionalInt.of(reader.readInt()) : OptionalInt.empty());
   }
 
   void write(ByteWriter writer) {
     state.write(writer.writeFixed(bootId, BOOT_ID_BYTES).writeInt(monotonicMicros));
-    agreement.write(writer);
+    double offsetMillis =
+        Estimates.clamp(rootOffsetMicros / Micros.MILLISECOND, Short.MIN_VALUE, Short.MAX_VALUE);
+    agreement.write(writer.writeFixed(Math.round(offsetMillis), Short.BYTES));
     writer.writeBoolean(offsetMicros.isPresent());
     offsetMicros.ifPresent(writer::writeInt);
   }

@@ -11,14 +11,14 @@ import org.vikela.core.wire.ByteWriter;
  * @param originMillis the slot time at which the timescale was founded, which also identifies it; 0
  *     for a device that belongs to none
  * @param verified false from a boot until a peer has confirmed or corrected the slot time
- * @param stalenessMicros the time for which the clock has, in effect, run without correction
+ * @param phaseVariance the variance of {@code slotMicros}
  */
 record ClockState(
     long slotMicros,
     long originMillis,
     boolean verified,
-    double stalenessMicros,
-    ClockRate.Estimate rate,
+    double phaseVariance,
+    RateEstimate rate,
     RootElection.View election) {
   private static final int TIME_BYTES = 6;
 
@@ -28,14 +28,14 @@ record ClockState(
         reader.readFixed(TIME_BYTES),
         reader.readBoolean(),
         Estimates.readMagnitude(reader),
-        ClockRate.Estimate.read(reader),
+        RateEstimate.read(reader),
         RootElection.View.read(reader));
   }
 
   void write(ByteWriter writer) {
     writer.writeFixed((slotMicros + Micros.MILLISECOND / 2) / Micros.MILLISECOND, TIME_BYTES);
     writer.writeFixed(originMillis, TIME_BYTES).writeBoolean(verified);
-    Estimates.writeMagnitude(writer, stalenessMicros);
+    Estimates.writeMagnitude(writer, phaseVariance);
     rate.write(writer);
     election.write(writer);
   }
@@ -47,16 +47,22 @@ record ClockState(
     }
     if (originMillis == other.originMillis) {
       int order = election.compareProximity(other.election);
-      order = order != 0 ? order : Double.compare(other.stalenessMicros, stalenessMicros);
+      order = order != 0 ? order : Double.compare(other.phaseVariance, phaseVariance);
       return (verified && order != 0) ? order > 0 : slotMicros > other.slotMicros;
     }
     return getAgeMicros() > other.getAgeMicros();
   }
 
+  /** Returns whether {@code other} is on the same timescale, and close enough to be averaged. */
+  boolean isNear(ClockState other) {
+    return originMillis == other.originMillis
+        && Math.abs(other.slotMicros - slotMicros) <= SlotClock.MAX_AVERAGED_MICROS;
+  }
+
   /** Returns this state {@code elapsedMicros} later. */
   ClockState advanceTime(long elapsedMicros) {
     return new ClockState(
-        slotMicros + elapsedMicros, originMillis, verified, stalenessMicros, rate, election);
+        slotMicros + elapsedMicros, originMillis, verified, phaseVariance, rate, election);
   }
 
   private long getAgeMicros() {

@@ -17,7 +17,14 @@ final class SkewEstimator {
   private static final long MAX_BASELINE_MICROS = 14 * Micros.DAY;
 
   private static final double INDEPENDENT_GAP_MICROS = 12.0 * Micros.HOUR;
-  private static final double OFFSET_ERROR_MICROS = 2_000;
+  private static final double OFFSET_ERROR_MICROS = 1_000;
+
+  /**
+   * Two clocks' wander as an error of the steady skew; a baseline this long halves its variance.
+   */
+  private static final double WANDER_DEVIATION = 5e-6;
+
+  private static final double WANDER_AVERAGING_MICROS = 40.0 * Micros.HOUR;
 
   /** How much faster the peer's hardware clock runs, and the variance of that measurement. */
   record Skew(double rate, double variance) {}
@@ -58,10 +65,13 @@ final class SkewEstimator {
       firstSamples.remove(firstSamples.keySet().iterator().next());
     }
     double rate = (double) changeMicros / baselineMicros;
-    if (baselineMicros < MIN_BASELINE_MICROS || Math.abs(rate) > ClockRate.MAX_RATE) {
+    if (baselineMicros < MIN_BASELINE_MICROS || Math.abs(rate) > RateEstimate.MAX_RATE) {
       return null;
     }
     double deviation = OFFSET_ERROR_MICROS / baselineMicros;
-    return new Skew(rate, deviation * deviation);
+    double averaging = baselineMicros / WANDER_AVERAGING_MICROS;
+    return new Skew(
+        rate,
+        deviation * deviation + WANDER_DEVIATION * WANDER_DEVIATION / (1 + averaging * averaging));
   }
 }

@@ -10,95 +10,134 @@ import org.vikela.core.kernel.Micros;
  *
  * <p>Two devices that meet with no history found a timescale. Where timescales meet, the older one
  * replaces the younger, so a new or wiped device cannot move a network's windows. Within a
- * timescale, peers take a weighted mean of their slot times.
+ * timescale, peers take a mean of their slot times, weighted by a {@link ClockFilter}.
+ *
+ * <p>Averaging alone would take weeks to align two villages. Each clock therefore also holds its
+ * offset from the root's slot time, copied from the peer with the latest heartbeat, and removes
+ * that offset slowly. Neighbors steer alike, so they stay aligned meanwhile.
  */
 final class SlotClock {
   /** Clocks that differ by more than this are not averaged: one replaces the other. */
   static final long MAX_AVERAGED_MICROS = 4 * Micros.SECOND;
 
-  private static final double MIN_STALENESS_MICROS = 15.0 * Micros.MINUTE;
-  private static final double STALENESS_EXPONENT = 1.6;
+  /** The time constant with which the offset from the root is removed. */
+  private static final long STEERING_MICROS = 2 * Micros.DAY;
 
-  /** The extra weight of the clock that is nearer to the root. The root's own clock has none. */
-  private static final double ROOT_ODDS = 3;
+  /** A steered phase, divided by the timescale's age, changes the rate by this factor. */
+  private static final double STEERING_RATE_GAIN = 1.5;
 
-  /** A group shares its rate error, and for about this long drifts from others unnoticed. */
-  private static final double GROUP_DRIFT_MICROS = 3.0 * Micros.HOUR;
+  private static final double MIN_STEERING_AGE_MICROS = 1.0 * Micros.DAY;
+  private static final double MAX_STEERING_AGE_MICROS = 20.0 * Micros.DAY;
 
-  /** The mean absolute rate error per unit of standard deviation, less what staleness covers. */
-  private static final double OWN_DRIFT_FACTOR = 0.6;
+  /** The variance of a beacon's timestamp and of a report's rounding. */
+  private static final double MIN_PHASE_VARIANCE = 1_000.0 * 1_000;
 
-  private static final long RECENT_MERGE_DECAY_MICROS = 20 * Micros.MINUTE;
-  private static final double CROWD_MERGE_COUNT = 2;
+  /** A crowd mixes distant villages, and its mean would take attendees away from their own. */
+  private static final double CROWD_PHASE_VARIANCE = 400_000.0 * 400_000;
 
-  private final ClockRate rate = new ClockRate();
-  private final RootElection election;
+  /** The error that neighbors share, which no comparison among them reveals. */
+  private static final double SHARED_DEVIATION_MICROS = 30_000;
+
+  /** A group shares its rate error, and in effect drifts from others for this long. */
+  private static final double GROUP_DRIFT_MICROS = 0.5 * Micros.HOUR;
+
+  /** A device that was alone for long must cover its drift without help from the peer's window. */
+  private static final double OWN_DRIFT_SHARE = 0.3;
+
+  /** Neighbors steer by different amounts: about this share of the offset from the root. */
+  private static final double STEERING_ERROR_SHARE = 0.03;
+
+  /**
+   * The circumstances of a meeting.
+   *
+   * @param skew that of the two hardware clocks, if they have met before
+   * @param independence from 0 to 1; low if the two met recently and so share their errors
+   */
+  record Meeting(SkewEstimator.@Nullable Skew skew, double independence, boolean inCrowd) {}
+
+  private final RootElection election = new RootElection();
   private final ClockOptions options;
+  private ClockFilter filter = new ClockFilter(RateEstimate.INITIAL);
   private long monotonicMicros;
   private long slotMicros;
   private long originMillis;
   private boolean verified;
-  private double stalenessMicros;
+  private double rootOffsetMicros;
   private long lastMergeMicros;
   private int activity;
-  private double recentMergeCount;
 
   /** Starts from the wall clock, so that devices with accurate ones share windows at once. */
   SlotClock(ClockOptions options, long monotonicMicros, long wallMicros) {
     this.options = options;
     this.monotonicMicros = monotonicMicros;
-    election = new RootElection();
     slotMicros = wallMicros;
     lastMergeMicros = monotonicMicros;
   }
 
   /** Resumes from a state that, by the wall clock, was saved {@code elapsedMicros} ago. */
   void restoreState(ClockState saved, long elapsedMicros) {
-    rate.restoreEstimate(saved.rate());
+    filter = new ClockFilter(saved.rate());
     election.restoreView(saved.election());
     slotMicros = saved.slotMicros();
     originMillis = saved.originMillis();
-    stalenessMicros = saved.stalenessMicros();
     monotonicMicros -= elapsedMicros;
     advanceTo(monotonicMicros + elapsedMicros);
   }
 
   void advanceTo(long nowMicros) {
     long elapsedMicros = nowMicros - monotonicMicros;
-    slotMicros = getPhase(nowMicros).slotMicros();
+    if (elapsedMicros == 0) {
+      return;
+    }
+    double steeredMicros = computeSteering(elapsedMicros);
+    double ageMicros = (double) (slotMicros - originMillis * Micros.MILLISECOND);
+    slotMicros += elapsedMicros + Math.round(filter.advanceTime(elapsedMicros) + steeredMicros);
     monotonicMicros = nowMicros;
-    stalenessMicros += elapsedMicros * rate.getStalenessFactor();
-    rate.advanceTime(elapsedMicros);
+    rootOffsetMicros -= steeredMicros;
+    filter.addRate(
+        STEERING_RATE_GAIN
+            * steeredMicros
+            / Estimates.clamp(ageMicros, MIN_STEERING_AGE_MICROS, MAX_STEERING_AGE_MICROS));
     election.advanceTime(elapsedMicros);
   }
 
-  SlotPhase getPhase(long nowMicros) {
-    return new SlotPhase(monotonicMicros, slotMicros, rate.getRate()).advanceTo(nowMicros);
+  /** Returns the chord of the predicted slot time over the next {@code durationMicros}. */
+  SlotPhase getPhase(long nowMicros, long durationMicros) {
+    long elapsedMicros = nowMicros - monotonicMicros;
+    double gainMicros = predictGainMicros(elapsedMicros);
+    return new SlotPhase(
+        nowMicros,
+        slotMicros + elapsedMicros + Math.round(gainMicros),
+        (predictGainMicros(elapsedMicros + durationMicros) - gainMicros) / durationMicros);
+  }
+
+  /** Returns the root's slot time minus this clock's, as of the last {@link #advanceTo}. */
+  double getRootOffsetMicros() {
+    return rootOffsetMicros;
   }
 
   double estimatePartitionProbability() {
     return election.estimatePartitionProbability();
   }
 
-  /** Returns the error that an incompletely calibrated rate adds by {@code atMicros}. */
-  double predictDriftMicros(long atMicros) {
-    return rate.getExcessDeviation()
-        * Math.max(GROUP_DRIFT_MICROS, OWN_DRIFT_FACTOR * (atMicros - lastMergeMicros));
+  /** Returns the standard deviation of a clock with {@code phaseVariance} against a distant one. */
+  static double computeDeviationMicros(double phaseVariance) {
+    return Math.sqrt(phaseVariance + SHARED_DEVIATION_MICROS * SHARED_DEVIATION_MICROS);
   }
 
-  /**
-   * Returns whether merges are so frequent that the peers have already averaged with each other.
-   */
-  boolean isInCrowd() {
-    return countRecentMerges() > CROWD_MERGE_COUNT;
+  double predictDeviationMicros(long atMicros) {
+    return computeDeviationMicros(filter.predictPhase(atMicros - monotonicMicros).phaseVariance());
+  }
+
+  /** Returns the mean error between groups that remains until their rates have converged. */
+  double predictGroupErrorMicros(long atMicros) {
+    return Math.max(GROUP_DRIFT_MICROS, OWN_DRIFT_SHARE * (atMicros - lastMergeMicros))
+            * Math.sqrt(filter.getRate().variance())
+        + STEERING_ERROR_SHARE * Math.abs(rootOffsetMicros);
   }
 
   boolean isVerified() {
     return verified;
-  }
-
-  double getStalenessMicros(long atMicros) {
-    return stalenessMicros + (atMicros - monotonicMicros) * rate.getStalenessFactor();
   }
 
   /** Sets how busy the device is. */
@@ -111,89 +150,72 @@ final class SlotClock {
         slotMicros,
         originMillis,
         verified,
-        stalenessMicros,
-        rate.getEstimate(),
+        filter.getPhaseVariance(),
+        filter.getRate(),
         election.getView(activity));
   }
 
-  /**
-   * Merges the state that {@code peer} has at the time of the last {@link #advanceTo}.
-   *
-   * @param independence from 0 to 1; low if the two met recently and so share their errors
-   */
-  void mergeState(
-      ClockState peer,
-      SkewEstimator.@Nullable Skew skew,
-      double independence,
-      ClockAuthority authority) {
+  /** Merges the state that {@code peer} has at the time of the last {@link #advanceTo}. */
+  void mergeState(ClockState peer, double peerRootOffsetMicros, Meeting meeting) {
     ClockState own = getState();
-    boolean symmetric = authority.source() == ClockAuthority.Source.NEITHER;
-    if (symmetric && skew != null && options.rawSkew()) {
-      rate.applySkew(peer.rate(), skew, independence);
-    }
     boolean peerPrevails = peer.hasPrecedenceOver(own);
-    boolean sameTimescale = originMillis != 0 && originMillis == peer.originMillis();
-    if (sameTimescale && Math.abs(peer.slotMicros() - slotMicros) <= MAX_AVERAGED_MICROS) {
-      averagePhase(peer, computePeerWeight(own, peer, authority.source()), independence);
+    if (own.verified() && peer.verified() && own.isNear(peer)) {
+      averagePhase(peer, meeting);
+      mergeRootOffset(own, peer, peerRootOffsetMicros);
     } else {
       replacePhase(peerPrevails ? peer : own);
+      rootOffsetMicros = peerPrevails ? peerRootOffsetMicros : rootOffsetMicros;
     }
-    if (sameTimescale && verified && options.phaseFeedback()) {
-      long correctionMicros = slotMicros - own.slotMicros();
-      if (symmetric) {
-        rate.applyCorrection(correctionMicros, monotonicMicros - lastMergeMicros, peer.rate());
-      } else if (authority.source() == ClockAuthority.Source.PEER) {
-        rate.applyReferenceCorrection(correctionMicros, authority.ownAgeMicros());
-      }
+    SkewEstimator.Skew skew = meeting.skew();
+    if (skew != null && options.rawSkew()) {
+      filter.observeSkew(peer.rate(), skew, meeting.independence());
     }
     election.mergeView(own.election(), peer.election(), peerPrevails, slotMicros);
+    if (election.getView(activity).root() || !options.root()) {
+      rootOffsetMicros = 0;
+    }
     verified = true;
-    recentMergeCount = countRecentMerges() + 1;
     lastMergeMicros = monotonicMicros;
   }
 
-  private double countRecentMerges() {
-    return recentMergeCount
-        * Estimates.computeDecay(monotonicMicros - lastMergeMicros, RECENT_MERGE_DECAY_MICROS);
+  private double predictGainMicros(long elapsedMicros) {
+    return filter.predictPhase(elapsedMicros).gainMicros() + computeSteering(elapsedMicros);
   }
 
-  private double computePeerWeight(ClockState own, ClockState peer, ClockAuthority.Source source) {
-    if (own.verified() != peer.verified()) {
-      return peer.verified() ? 1 : 0;
-    }
-    if (source != ClockAuthority.Source.NEITHER) {
-      return source == ClockAuthority.Source.PEER ? 1 : 0;
-    }
-    double ratio =
-        (own.stalenessMicros() + MIN_STALENESS_MICROS)
-            / (peer.stalenessMicros() + MIN_STALENESS_MICROS);
-    double odds = StrictMath.pow(ratio, STALENESS_EXPONENT);
-    if (options.root() && !own.election().root() && !peer.election().root()) {
-      int lead = peer.election().compareProximity(own.election());
-      odds *= StrictMath.pow(ROOT_ODDS, Integer.signum(lead));
-    }
-    return odds / (1 + odds);
+  private double computeSteering(long elapsedMicros) {
+    return rootOffsetMicros * (1 - Estimates.computeDecay(elapsedMicros, STEERING_MICROS));
   }
 
-  private void averagePhase(ClockState peer, double weight, double independence) {
-    slotMicros += Math.round(weight * (peer.slotMicros() - slotMicros));
-    double ownPart = (1 - weight) * stalenessMicros;
-    double peerPart = weight * peer.stalenessMicros();
-    // Averaging cancels independent errors only; peers that just met share theirs.
-    stalenessMicros =
+  private void averagePhase(ClockState peer, Meeting meeting) {
+    if (!options.phaseFeedback()) {
+      filter.resetPhase(filter.getPhaseVariance());
+    }
+    double peerVariance =
+        peer.phaseVariance() + (meeting.inCrowd() ? CROWD_PHASE_VARIANCE : MIN_PHASE_VARIANCE);
+    slotMicros +=
+        Math.round(
+            filter.observePhase(
+                (double) (peer.slotMicros() - slotMicros), peerVariance, meeting.independence()));
+  }
+
+  /** Takes the root's slot time from the end that has the later heartbeat, or else their mean. */
+  private void mergeRootOffset(ClockState own, ClockState peer, double peerOffsetMicros) {
+    double peerWeight =
+        (1 + Integer.signum(peer.election().compareProximity(own.election()))) / 2.0;
+    rootOffsetMicros =
         Estimates.interpolate(
-            ownPart + peerPart, StrictMath.hypot(ownPart, peerPart), independence);
+            own.slotMicros() - slotMicros + rootOffsetMicros,
+            peer.slotMicros() - slotMicros + peerOffsetMicros,
+            peerWeight);
   }
 
   private void replacePhase(ClockState winner) {
     slotMicros = winner.slotMicros();
-    if (winner.verified()) {
-      originMillis = winner.originMillis();
-      stalenessMicros = winner.stalenessMicros();
-    } else {
-      // Rounding makes both ends name the timescale alike; otherwise their next session does.
-      originMillis = slotMicros / Micros.SECOND * (Micros.SECOND / Micros.MILLISECOND) + 1;
-      stalenessMicros = 0;
-    }
+    filter.resetPhase(winner.verified() ? winner.phaseVariance() : 0);
+    // Rounding makes both ends name a new timescale alike; otherwise their next session does.
+    originMillis =
+        winner.verified()
+            ? winner.originMillis()
+            : slotMicros / Micros.SECOND * (Micros.SECOND / Micros.MILLISECOND) + 1;
   }
 }

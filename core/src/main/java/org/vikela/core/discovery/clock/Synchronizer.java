@@ -25,16 +25,23 @@ public final class Synchronizer {
   private static final long MAX_DOWNTIME_MICROS = 14 * Micros.DAY;
 
   /** Prior probabilities that the slot clock is far from that of every peer. */
-  private static final double VERIFIED_LOSS_PRIOR = 0.003;
+  private static final double VERIFIED_LOSS_PRIOR = 0.001;
 
   private static final double RESTORED_LOSS_PRIOR = 0.2;
-  private static final long FORMER_DECAY_MICROS = 9 * Micros.HOUR;
+  private static final long FORMER_DECAY_MICROS = 18 * Micros.HOUR;
 
-  /** The former share after about three hours. */
+  private static final double INITIAL_FORMER_SHARE = 0.5;
+
+  /** Each aligned meeting is evidence that the neighbors have changed over. */
+  private static final double FORMER_MEETING_FACTOR = 0.6;
+
+  /** A former window with a higher share than this is not replaced by a mere step. */
   private static final double RECENT_FORMER_SHARE = 0.35;
 
-  /** A step that this much drift cannot explain leaves the device's usual peers behind. */
-  private static final double OWN_DRIFT_RATE = 3e-6;
+  /** A step of more standard deviations than this leaves the device's usual peers behind. */
+  private static final double OWN_STEP_DEVIATIONS = 4;
+
+  private static final double REPEAT_SHARE_GAIN = 0.1;
 
   private final DeviceClock clock;
   private final ClockOptions options;
@@ -44,11 +51,14 @@ public final class Synchronizer {
   private final long bootMicros;
   private ClockAgreement agreement = ClockAgreement.INITIAL;
   private double lossPrior = 1;
+  private double repeatShare;
+  private boolean inCrowd;
 
   /** The younger timescale of the last meeting of two, as of that meeting. */
   private @Nullable SlotPhase formerPhase;
 
   private long formerOriginMillis;
+  private double formerShare;
 
   public Synchronizer(DeviceClock clock, SplittableRandom random, ClockOptions options) {
     this.clock = clock;
@@ -59,7 +69,12 @@ public final class Synchronizer {
   }
 
   public SlotPhase getPhase() {
-    return slotClock.getPhase(clock.getMonotonicMicros());
+    return getPhase(Micros.HOUR);
+  }
+
+  /** Returns the slot clock with its mean predicted rate over the next {@code durationMicros}. */
+  public SlotPhase getPhase(long durationMicros) {
+    return slotClock.getPhase(clock.getMonotonicMicros(), durationMicros);
   }
 
   /** Returns the phase of a replaced timescale that some peers may still follow. */
@@ -73,7 +88,7 @@ public final class Synchronizer {
       return 0;
     }
     long ageMicros = clock.getMonotonicMicros() + aheadMicros - formerPhase.monotonicMicros();
-    return Estimates.computeDecay(ageMicros, FORMER_DECAY_MICROS) / 2;
+    return Estimates.computeDecay(ageMicros, FORMER_DECAY_MICROS) * formerShare;
   }
 
   /** Returns whether a peer has confirmed or corrected the slot clock since boot. */
@@ -103,8 +118,18 @@ public final class Synchronizer {
   /** Returns the mean difference from a peer's clock if none is met for {@code aheadMicros}. */
   public double predictErrorMicros(long aheadMicros) {
     return agreement.predictErrorMicros(
-            slotClock.getStalenessMicros(clock.getMonotonicMicros() + aheadMicros))
-        + slotClock.predictDriftMicros(clock.getMonotonicMicros() + aheadMicros);
+            slotClock.predictDeviationMicros(clock.getMonotonicMicros() + aheadMicros))
+        + slotClock.predictGroupErrorMicros(clock.getMonotonicMicros() + aheadMicros);
+  }
+
+  /** Returns the share of recent meetings that repeated one of the last hours. */
+  public double getRepeatShare() {
+    return repeatShare;
+  }
+
+  /** Sets whether the device is in a crowd, whose members come from distant villages. */
+  public void setInCrowd(boolean inCrowd) {
+    this.inCrowd = inCrowd;
   }
 
   /** Sets how busy the device is. */
@@ -118,6 +143,7 @@ public final class Synchronizer {
             bootId,
             (int) clock.getMonotonicMicros(),
             captureState(),
+            slotClock.getRootOffsetMicros(),
             agreement,
             measureOffset(beacon))
         .write(writer);
@@ -125,20 +151,17 @@ public final class Synchronizer {
 
   /** Reads a peer's report, and merges it if either device heard a recent beacon of the other. */
   public void mergeReport(
-      ByteReader reader,
-      int peerIndex,
-      RadioEvent.@Nullable BeaconHeard beacon,
-      ClockAuthority authority) {
+      ByteReader reader, int peerIndex, RadioEvent.@Nullable BeaconHeard beacon) {
     ClockReport report = ClockReport.read(reader);
     if (!options.merging()) {
       return;
     }
     OptionalInt heard = measureOffset(beacon);
     if (heard.isPresent() && isPlausible(report, heard.getAsInt())) {
-      mergeClock(report, peerIndex, heard.getAsInt(), authority);
+      mergeClock(report, peerIndex, heard.getAsInt());
     } else if (report.offsetMicros().isPresent()
         && isPlausible(report, -report.offsetMicros().getAsInt())) {
-      mergeClock(report, peerIndex, -report.offsetMicros().getAsInt(), authority);
+      mergeClock(report, peerIndex, -report.offsetMicros().getAsInt());
     }
   }
 
@@ -182,23 +205,19 @@ public final class Synchronizer {
     return transitMicros >= -MAX_TIMESTAMP_ERROR_MICROS && transitMicros <= MAX_TRANSIT_MICROS;
   }
 
-  private void mergeClock(
-      ClockReport report, int peerIndex, int offsetMicros, ClockAuthority authority) {
+  private void mergeClock(ClockReport report, int peerIndex, int offsetMicros) {
     ClockState own = captureState();
     ClockState peer = report.state().advanceTime(computeTransitMicros(report, offsetMicros));
-    double independence =
-        slotClock.isInCrowd()
-            ? 0
-            : skews.computeIndependence(peerIndex, clock.getMonotonicMicros());
+    double independence = skews.computeIndependence(peerIndex, clock.getMonotonicMicros());
+    repeatShare = Estimates.interpolate(repeatShare, 1 - independence, REPEAT_SHARE_GAIN);
+    SkewEstimator.Skew skew =
+        skews.measureSkew(peerIndex, report.bootId(), clock.getMonotonicMicros(), offsetMicros);
     slotClock.mergeState(
-        peer,
-        skews.measureSkew(peerIndex, report.bootId(), clock.getMonotonicMicros(), offsetMicros),
-        independence,
-        authority);
-    long stepMicros = getPhase().slotMicros() - own.slotMicros();
+        peer, report.rootOffsetMicros(), new SlotClock.Meeting(skew, independence, inCrowd));
+    long stepMicros = slotClock.getState().slotMicros() - own.slotMicros();
     if (own.verified() && peer.verified()) {
       agreement = agreement.averageWith(report.agreement());
-      recordMeeting(own, peer, stepMicros, independence);
+      recordMeeting(own, peer, stepMicros, inCrowd ? 0 : independence);
     } else if (peer.verified()) {
       agreement = report.agreement();
     } else if (captureState().originMillis() != own.originMillis()) {
@@ -217,9 +236,11 @@ public final class Synchronizer {
     if (Math.abs(differenceMicros) <= toleranceMicros) {
       agreement =
           agreement.addAlignedMeeting(
-              differenceMicros, (own.stalenessMicros() + peer.stalenessMicros()) / 2, independence);
-      // A market moves a clock in several steps; the peers at home still have the first phase.
-      if (Math.abs(stepMicros) > MAX_ALIGNED_MICROS + OWN_DRIFT_RATE * own.stalenessMicros()
+              differenceMicros, (own.phaseVariance() + peer.phaseVariance()) / 2, independence);
+      formerShare *= Estimates.interpolate(1, FORMER_MEETING_FACTOR, independence);
+      // A trip moves a clock in several steps; the peers at home still have the first phase.
+      if (Math.abs(stepMicros)
+              > MAX_ALIGNED_MICROS + OWN_STEP_DEVIATIONS * Math.sqrt(own.phaseVariance())
           && getFormerShare(0) < RECENT_FORMER_SHARE) {
         keepFormerWindow(own);
       }
@@ -238,6 +259,7 @@ public final class Synchronizer {
       formerPhase =
           new SlotPhase(clock.getMonotonicMicros(), replaced.slotMicros(), getPhase().rate());
       formerOriginMillis = replaced.originMillis();
+      formerShare = INITIAL_FORMER_SHARE;
     }
   }
 }

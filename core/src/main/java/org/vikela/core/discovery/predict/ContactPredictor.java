@@ -16,7 +16,7 @@ public final class ContactPredictor {
   public static final double PRIOR_PER_HOUR = 0.25;
 
   private static final double MEAN_PRIOR_HOURS = 12;
-  private static final double BIN_PRIOR_HOURS = 0.5;
+  private static final double BIN_PRIOR_HOURS = 0.3;
   private static final double WEEKDAY_PRIOR_CONTACTS = 15;
 
   /** Spreads a contact over the hours around it, since habits are not punctual. */
@@ -112,6 +112,11 @@ public final class ContactPredictor {
                 - Estimates.computeDecay(aheadMicros + durationMicros, BURST_DECAY_MICROS));
     return estimateBaseRate(startMicros + durationMicros / 2)
         + burstContacts * Micros.HOUR / durationMicros;
+  }
+
+  /** Returns the rate at the time of day {@code aheadMicros} from now, over the mean rate. */
+  public double predictRelativeRate(long aheadMicros) {
+    return terms.timeOfDay() ? estimateHourlyRate(nowMicros + aheadMicros) / meanPerHour : 1;
   }
 
   public void saveState(ByteWriter writer) {

@@ -1,7 +1,6 @@
 package org.vikela.core.discovery.predict;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -96,8 +95,16 @@ public final class FrequentPeers {
 
   private void evictRarestIfFull(long nowMicros) {
     if (habits.size() == MAX_PEERS) {
-      Comparator<Habit> byCount = Comparator.comparingDouble(habit -> habit.getCountAt(nowMicros));
-      habits.remove(Collections.min(habits.values(), byCount).peerIndex());
+      int rarestIndex = 0;
+      double lowestCount = Double.POSITIVE_INFINITY;
+      for (Habit habit : habits.values()) {
+        double count = habit.getCountAt(nowMicros);
+        if (count < lowestCount) {
+          rarestIndex = habit.peerIndex();
+          lowestCount = count;
+        }
+      }
+      habits.remove(rarestIndex);
     }
   }
 }

@@ -1,7 +1,6 @@
 package org.vikela.core.discovery.predict;
 
 import java.util.List;
-import org.vikela.core.discovery.clock.ClockAuthority;
 import org.vikela.core.discovery.numeric.Estimates;
 import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.Micros;
@@ -21,41 +20,35 @@ public final class VillageIsolation {
   /** Isolation falls by a factor of e with this many recent outside meetings of the village. */
   private static final double MEETING_SCALE = 9;
 
-  /** What remains of one outside meeting after two days, when its correction still holds. */
-  private static final double LINKED_TOTAL = 0.75;
-
-  /** What remains of it after four days, when the clocks have probably drifted apart again. */
-  private static final double UNLINKED_TOTAL = 0.55;
-
   /** In its first days every village has few outside meetings; visitors are not told of that. */
   private static final double MIN_REPORTED_MATURITY = 0.4;
 
   private static final double INITIAL_MATURITY = 0.1;
 
-  /** Above this isolation a village copies the outside slot time instead of averaging with it. */
-  private static final double MIN_FOLLOWER_ISOLATION = 0.02;
+  /** Until a device has averaged with this many neighbors, its count says little about theirs. */
+  private static final int MIN_NEIGHBOR_MEETINGS = 10;
 
-  /** Samples of the outside slot time whose ages differ by less than this are equally good. */
-  private static final long MIN_AGE_DIFFERENCE_MICROS = 12 * Micros.HOUR;
+  /** A village is rarely visited from about one outside meeting a day, until it has over two. */
+  private static final double RARE_ENTRY_ISOLATION = 0.3;
 
-  /** The von Mises concentration of outside meetings around the latest one's time of day. */
-  private static final double VISIT_CONCENTRATION = 2;
-
-  private static final double FULL_CONCENTRATION_ISOLATION = 0.25;
-
-  /** Keeps the window wide enough at other hours for neighbors that lack the latest correction. */
-  private static final double MIN_VISIT_FACTOR = 1;
+  private static final double RARE_EXIT_ISOLATION = 0.12;
 
   private static final long MAX_AGE_MICROS = 30 * Micros.DAY;
 
   private final int villageIndex;
   private final int villageSize;
-  private final boolean otherVillagesExist;
+  private final int outsiderCount;
   private long updatedMicros;
   private double outsideCount;
+  private int neighborMeetingCount;
 
   /** The time since the latest outside meeting of the village that this device knows of. */
   private long outsideAgeMicros = MAX_AGE_MICROS;
+
+  /** The relative contact rate at the hours of the village's outside meetings; 0 if unknown. */
+  private double visitHourRate;
+
+  private boolean rarelyVisited;
 
   /** The recent hours in which this device itself met another village. */
   private double ownOutsideHours;
@@ -71,13 +64,13 @@ public final class VillageIsolation {
   public VillageIsolation(Member self, List<Member> members, long nowMicros) {
     villageIndex = self.villageIndex();
     int insideCount = 0;
-    boolean outsiderFound = false;
+    int totalCount = 0;
     for (Member member : members) {
       insideCount += !member.revoked() && member.villageIndex() == villageIndex ? 1 : 0;
-      outsiderFound |= !member.revoked() && member.villageIndex() != villageIndex;
+      totalCount += member.revoked() ? 0 : 1;
     }
     villageSize = insideCount;
-    otherVillagesExist = outsiderFound;
+    outsiderCount = totalCount - insideCount;
     updatedMicros = nowMicros;
   }
 
@@ -88,35 +81,29 @@ public final class VillageIsolation {
     ownOutsideHours *= decay;
     visitedIsolation *= decay;
     maturity = Estimates.interpolate(1, maturity, decay);
+    rarelyVisited |= getEstablishedIsolation() > RARE_ENTRY_ISOLATION;
     updatedMicros = nowMicros;
   }
 
   /** Returns from 0 to 1 how much this device depends on, or provides, a rare outside link. */
   public double getIsolation() {
-    return Math.max(getOwnIsolation(), visitedIsolation);
+    return Math.max(getEstablishedIsolation(), visitedIsolation);
   }
 
-  /** Returns from 0 to 1 how probable it is that the rare link has carried the slot clock. */
-  public double getLinkedShare() {
-    return visitedIsolation > getOwnIsolation()
-        ? 1
-        : Estimates.clamp(
-            (outsideCount * villageSize - UNLINKED_TOTAL) / (LINKED_TOTAL - UNLINKED_TOTAL), 0, 1);
+  /** Returns whether this is a rarely visited village of a larger programme, not a lone device. */
+  boolean isHamlet() {
+    return rarelyVisited && villageSize > 1 && villageSize <= outsiderCount;
+  }
+
+  double getVisitHourRate() {
+    return visitHourRate;
   }
 
   /**
-   * Returns the relative rate of outside meetings {@code aheadMicros} from now. In an isolated
-   * village it peaks at the time of day of the latest one; with no such meeting it is 1.
+   * Returns the time since the latest known meeting of this village with another; 30 days at most.
    */
-  public double predictVisitFactor(long aheadMicros) {
-    if (outsideAgeMicros >= MAX_AGE_MICROS - MIN_AGE_DIFFERENCE_MICROS
-        || getEstablishedIsolation() <= Math.max(MIN_FOLLOWER_ISOLATION, visitedIsolation)) {
-      return 1;
-    }
-    double angle = 2 * Math.PI * (outsideAgeMicros + aheadMicros) / Micros.DAY;
-    double concentration =
-        VISIT_CONCENTRATION * Math.min(1, getOwnIsolation() / FULL_CONCENTRATION_ISOLATION);
-    return Math.max(MIN_VISIT_FACTOR, StrictMath.exp(concentration * StrictMath.cos(angle)));
+  long getVisitAgeMicros() {
+    return outsideAgeMicros;
   }
 
   /** Returns the share of hours in which this device itself meets another village. */
@@ -125,8 +112,14 @@ public final class VillageIsolation {
   }
 
   /** Returns the isolation of the own village, or 0 while it is too early to tell. */
-  public double getEstablishedIsolation() {
-    return maturity > MIN_REPORTED_MATURITY ? getOwnIsolation() : 0;
+  private double getEstablishedIsolation() {
+    return isEstablished() ? getOwnIsolation() : 0;
+  }
+
+  /** Returns whether the device has counted for long enough to know its village's isolation. */
+  boolean isEstablished() {
+    return maturity > MIN_REPORTED_MATURITY
+        && neighborMeetingCount >= Math.min(MIN_NEIGHBOR_MEETINGS, villageSize / 2);
   }
 
   /** Writes the count and age for a neighbor, or the village's isolation for an outsider. */
@@ -134,49 +127,51 @@ public final class VillageIsolation {
     if (peer.villageIndex() == villageIndex) {
       Estimates.writeMagnitude(writer, outsideCount);
       Estimates.writeMagnitude(writer, (double) outsideAgeMicros);
+      Estimates.writeMagnitude(writer, visitHourRate);
     } else {
       Estimates.writeMagnitude(writer, getEstablishedIsolation());
     }
   }
 
-  /** Reads the report of {@code peer}, and returns which slot clock, if any, is the reference. */
-  public ClockAuthority mergeReport(ByteReader reader, Member peer) {
+  /**
+   * Reads what the {@link #writeReport} of {@code peer} wrote.
+   *
+   * @param relativeRate the device's contact rate at this time of day, over its mean rate
+   */
+  public void mergeReport(ByteReader reader, Member peer, double relativeRate) {
     double value = Estimates.readMagnitude(reader);
-    long ownAgeMicros = outsideAgeMicros;
-    return new ClockAuthority(
-        peer.villageIndex() == villageIndex
-            ? mergeNeighbor(value, readAgeMicros(reader))
-            : mergeOutsider(value),
-        ownAgeMicros);
+    if (peer.villageIndex() == villageIndex) {
+      mergeNeighbor(value, readAgeMicros(reader), Estimates.readMagnitude(reader));
+    } else {
+      mergeOutsider(value, relativeRate);
+    }
   }
 
-  private ClockAuthority.Source mergeNeighbor(double peerCount, long peerAgeMicros) {
+  private void mergeNeighbor(double peerCount, long peerAgeMicros, double peerVisitHourRate) {
     // The count of a device that just met an outsider overstates the village's total.
-    boolean isolated = computeIsolation(Math.min(outsideCount, peerCount)) > MIN_FOLLOWER_ISOLATION;
-    long differenceMicros = outsideAgeMicros - peerAgeMicros;
+    rarelyVisited &= computeIsolation(Math.min(outsideCount, peerCount)) > RARE_EXIT_ISOLATION;
+    visitHourRate =
+        peerVisitHourRate > 0 && (visitHourRate == 0 || peerAgeMicros < outsideAgeMicros)
+            ? peerVisitHourRate
+            : visitHourRate;
     outsideCount = (outsideCount + peerCount) / 2;
     outsideAgeMicros = Math.min(outsideAgeMicros, peerAgeMicros);
-    if (!isolated || Math.abs(differenceMicros) < MIN_AGE_DIFFERENCE_MICROS) {
-      return ClockAuthority.Source.NEITHER;
-    }
-    return differenceMicros > 0 ? ClockAuthority.Source.PEER : ClockAuthority.Source.SELF;
+    neighborMeetingCount = Math.min(MIN_NEIGHBOR_MEETINGS, neighborMeetingCount + 1);
   }
 
-  private ClockAuthority.Source mergeOutsider(double peerIsolation) {
-    boolean isolated =
-        getOwnIsolation() > MIN_FOLLOWER_ISOLATION && outsideAgeMicros >= MIN_AGE_DIFFERENCE_MICROS;
-    boolean peerIsolated = peerIsolation > MIN_FOLLOWER_ISOLATION;
+  private void mergeOutsider(double peerIsolation, double relativeRate) {
     outsideCount++;
+    // In the first days, a visit alone makes its hour look busy.
+    if (isEstablished()) {
+      visitHourRate = visitHourRate > 0 ? (visitHourRate + relativeRate) / 2 : relativeRate;
+    }
+
     outsideAgeMicros = 0;
     if (updatedMicros >= nextOutsideHourMicros) {
       ownOutsideHours++;
       nextOutsideHourMicros = updatedMicros + Micros.HOUR;
     }
     visitedIsolation = Estimates.clamp(peerIsolation, visitedIsolation, 1);
-    if (isolated == peerIsolated) {
-      return ClockAuthority.Source.NEITHER;
-    }
-    return isolated ? ClockAuthority.Source.PEER : ClockAuthority.Source.SELF;
   }
 
   public void saveState(ByteWriter writer) {
@@ -193,6 +188,7 @@ public final class VillageIsolation {
     maturity = Estimates.readMagnitude(reader);
     ownOutsideHours = Estimates.readMagnitude(reader);
     outsideAgeMicros = readAgeMicros(reader);
+    neighborMeetingCount = maturity > MIN_REPORTED_MATURITY ? MIN_NEIGHBOR_MEETINGS : 0;
   }
 
   private static long readAgeMicros(ByteReader reader) {
@@ -204,7 +200,7 @@ public final class VillageIsolation {
   }
 
   private double computeIsolation(double meetingCount) {
-    return otherVillagesExist
+    return outsiderCount > 0
         ? StrictMath.exp(-meetingCount * villageSize / (MEETING_SCALE * maturity))
         : 0;
   }

@@ -8,6 +8,8 @@ package org.vikela.core.discovery.schedule;
  * @param former the same for peers on a replaced slot clock
  * @param unaligned the ratio for peers at a random phase that mostly search too
  * @param oneSided the ratio for peers at a random phase that do not search
+ * @param visitor the ratio for peers that beacon once in each search interval
+ * @param host the ratio for peers that listen for one search interval in each period
  */
 public record Candidate(
     WakePattern pattern,
@@ -16,23 +18,23 @@ public record Candidate(
     double remote,
     double former,
     double unaligned,
-    double oneSided) {
+    double oneSided,
+    double visitor,
+    double host) {
   /** Returns the share of the value of {@code demand} that the pattern catches. */
   public double estimateCapture(Demand demand) {
-    double overlap = estimateOverlap(demand.errorSeconds());
-    return computeValue(demand, overlap, estimateOverlap(demand.getRemoteErrorSeconds()))
+    return computeValue(demand.applyTolerance(pattern.getToleranceSeconds()))
         / demand.getTotalWatts();
   }
 
-  double estimateOverlap(double errorSeconds) {
-    return CaptureModel.estimateOverlap(pattern.getToleranceSeconds(), errorSeconds);
-  }
-
-  double computeValue(Demand demand, double overlap, double remoteOverlap) {
-    return demand.getTotalWatts() * oneSided
-        + demand.alignedWatts() * overlap * (aligned - oneSided)
-        + demand.remoteWatts() * remoteOverlap * (remote - oneSided)
-        + demand.formerWatts() * overlap * (former - oneSided)
-        + demand.unalignedWatts() * (unaligned - oneSided);
+  /** Returns the value caught of a {@code demand} to which the pattern's tolerance was applied. */
+  double computeValue(Demand demand) {
+    return demand.alignedWatts() * aligned
+        + demand.remoteWatts() * remote
+        + demand.formerWatts() * former
+        + demand.unalignedWatts() * unaligned
+        + demand.oneSidedWatts() * oneSided
+        + demand.visitorWatts() * visitor
+        + demand.hostWatts() * host;
   }
 }

@@ -17,8 +17,8 @@ final class CaptureModel {
   /** The share of unsynchronized peers that are assumed to run the same pattern. */
   private static final double MUTUAL_SHARE = 0.8;
 
-  /** The shape of the Lomax distribution of clock errors; a lower value has a heavier tail. */
-  private static final int ERROR_SHAPE = 4;
+  /** Clock errors follow a Lomax distribution of shape 32, which is nearly exponential. */
+  private static final int ERROR_SHAPE_LOG2 = 5;
 
   private final double[] usableSeconds = new double[DURATION_COUNT];
 
@@ -35,10 +35,9 @@ final class CaptureModel {
 
   /** Returns the probability that two windows overlap if their clocks differ by the given mean. */
   static double estimateOverlap(double windowSeconds, double meanErrorSeconds) {
-    double base = 1 + windowSeconds / ((ERROR_SHAPE - 1) * meanErrorSeconds);
-    double power = 1;
-    for (int exponent = 0; exponent < ERROR_SHAPE; exponent++) {
-      power *= base;
+    double power = 1 + windowSeconds / (((1 << ERROR_SHAPE_LOG2) - 1) * meanErrorSeconds);
+    for (int squaring = 0; squaring < ERROR_SHAPE_LOG2; squaring++) {
+      power *= power;
     }
     return 1 - 1 / power;
   }
@@ -61,7 +60,9 @@ final class CaptureModel {
         aligned,
         pattern.formerWindow() ? aligned : oneSided,
         Estimates.interpolate(oneSided, mutual, MUTUAL_SHARE),
-        oneSided);
+        oneSided,
+        estimateVisitorCapture(window / period),
+        Math.min(1, pattern.probesPerPeriod() * costs.getSearchDuty()));
   }
 
   Candidate ratePattern(AsynchronousPattern pattern) {
@@ -76,7 +77,21 @@ final class CaptureModel {
         Estimates.interpolate(oneSided, estimateCapture(1 / latencySeconds, 0), MUTUAL_SHARE);
     double aligned = Estimates.interpolate(oneSided, unaligned, MUTUAL_SHARE);
     return new Candidate(
-        pattern, schedule.watts(), aligned, oneSided, aligned, unaligned, oneSided);
+        pattern,
+        schedule.watts(),
+        aligned,
+        oneSided,
+        aligned,
+        unaligned,
+        oneSided,
+        estimateVisitorCapture(beaconSeconds / 2 / latencySeconds),
+        Math.min(1, costs.getSlotSeconds() / beaconSeconds * costs.getSearchDuty()));
+  }
+
+  /** Returns the ratio for beaconing visitors that stay for about two periods. */
+  private double estimateVisitorCapture(double listeningDuty) {
+    double missedShare = Math.max(0, 1 - listeningDuty / costs.getSearchDuty());
+    return 1 - missedShare * missedShare;
   }
 
   /** Returns the share of the peer's possible phases that the probes of one period reach. */

@@ -9,6 +9,8 @@ package org.vikela.core.discovery.schedule;
  * @param formerWatts peers that follow a replaced slot clock, which needs a second window
  * @param unalignedWatts peers at a random phase, most of which are searching too
  * @param oneSidedWatts peers at a random phase that are not searching
+ * @param visitorWatts visitors at a random phase that beacon for this device's isolated village
+ * @param hostWatts members of an isolated village, at a random phase, that listen for visitors
  */
 public record Demand(
     double alignedWatts,
@@ -16,15 +18,39 @@ public record Demand(
     double remoteWatts,
     double formerWatts,
     double unalignedWatts,
-    double oneSidedWatts) {
-  private static final double MIN_REMOTE_ERROR_SECONDS = 0.7;
+    double oneSidedWatts,
+    double visitorWatts,
+    double hostWatts) {
+  private static final double MIN_REMOTE_ERROR_SECONDS = 0.5;
   private static final double REMOTE_ERROR_FACTOR = 5;
 
-  double getRemoteErrorSeconds() {
-    return Math.max(MIN_REMOTE_ERROR_SECONDS, REMOTE_ERROR_FACTOR * errorSeconds);
+  /** Returns this demand with the peers beyond {@code toleranceSeconds} counted as one-sided. */
+  Demand applyTolerance(double toleranceSeconds) {
+    double overlap = CaptureModel.estimateOverlap(toleranceSeconds, errorSeconds);
+    double remoteOverlap =
+        CaptureModel.estimateOverlap(
+            toleranceSeconds,
+            Math.max(MIN_REMOTE_ERROR_SECONDS, REMOTE_ERROR_FACTOR * errorSeconds));
+    double outsideWatts =
+        (alignedWatts + formerWatts) * (1 - overlap) + remoteWatts * (1 - remoteOverlap);
+    return new Demand(
+        alignedWatts * overlap,
+        errorSeconds,
+        remoteWatts * remoteOverlap,
+        formerWatts * overlap,
+        unalignedWatts,
+        oneSidedWatts + outsideWatts,
+        visitorWatts,
+        hostWatts);
   }
 
   double getTotalWatts() {
-    return alignedWatts + remoteWatts + formerWatts + unalignedWatts + oneSidedWatts;
+    return alignedWatts
+        + remoteWatts
+        + formerWatts
+        + unalignedWatts
+        + oneSidedWatts
+        + visitorWatts
+        + hostWatts;
   }
 }

@@ -16,8 +16,8 @@ public record FixedSchedule(List<WakeCycle> cycles, double watts) {
     return createContinuous(costs, startMicros, Long.MAX_VALUE);
   }
 
-  private static FixedSchedule createContinuous(
-      RadioCosts costs, long startMicros, long endMicros) {
+  /** Returns a schedule that listens without sleeping until {@code endMicros}. */
+  public static FixedSchedule createContinuous(RadioCosts costs, long startMicros, long endMicros) {
     long intervalMicros = RadioCosts.toMicros(CONTINUOUS_BEACON_SECONDS);
     WakeCycle cycle =
         new WakeCycle(
@@ -29,12 +29,6 @@ public record FixedSchedule(List<WakeCycle> cycles, double watts) {
     double joules =
         costs.computeWakeJoules(CONTINUOUS_BEACON_SECONDS, 1) - costs.computeWakeJoules(0, 0);
     return new FixedSchedule(List.of(cycle), joules / CONTINUOUS_BEACON_SECONDS);
-  }
-
-  /** Returns a schedule that listens for one slot, and so hears every window in range once. */
-  public static FixedSchedule createScan(RadioCosts costs, long startMicros) {
-    return createContinuous(
-        costs, startMicros, startMicros + RadioCosts.toMicros(costs.getSlotSeconds()));
   }
 
   /**

@@ -5,8 +5,8 @@ import java.util.List;
 
 /** Enumerates the wake patterns that are worth considering on a radio. */
 final class PatternCatalog {
-  private static final double MIN_WINDOW_SECONDS = 0.1;
-  private static final double WINDOW_STEP = 1.3;
+  private static final double MIN_WINDOW_SECONDS = 0.08;
+  private static final double WINDOW_STEP = 1.18;
 
   /** The golden section: successive probes then fill the gaps that earlier ones left. */
   private static final double PHASE_ADVANCE = 0.381966;
@@ -21,7 +21,7 @@ final class PatternCatalog {
 
   private static final double FINE_STEP_SHARE = 0.15;
   private static final double COARSE_PROBE_STEP = 3;
-  private static final double FINE_PROBE_STEP = 1.5;
+  private static final double FINE_PROBE_STEP = 1.3;
   private static final double EMERGENCY_PROBE_COUNT = 0.1;
 
   /** A longer period is only for emergencies if a shorter one costs less than this budget share. */
@@ -31,7 +31,7 @@ final class PatternCatalog {
   private final double floorWatts;
 
   private final int trainLength;
-  private final List<WindowPattern> patterns = new ArrayList<>();
+  private final List<List<WindowPattern>> rows = new ArrayList<>();
 
   private PatternCatalog(RadioCosts costs, double floorWatts) {
     this.costs = costs;
@@ -40,8 +40,8 @@ final class PatternCatalog {
     trainLength = costs.createTrain().count();
   }
 
-  /** Returns a few hundred patterns, whose probes use about {@code floorWatts} or more. */
-  static List<WindowPattern> listPatterns(RadioCosts costs, double floorWatts) {
+  /** Returns a row for each period and window, with probes from about {@code floorWatts} up. */
+  static List<List<WindowPattern>> listRows(RadioCosts costs, double floorWatts) {
     PatternCatalog catalog = new PatternCatalog(costs, floorWatts);
     boolean cheap = false;
     for (double period = costs.getSlotSeconds();
@@ -52,7 +52,8 @@ final class PatternCatalog {
       }
       cheap = costs.computeWakeJoules(0, 0) / period < CHEAP_PERIOD_SHARE * costs.getBudgetWatts();
     }
-    return catalog.patterns;
+    catalog.rows.removeIf(List::isEmpty);
+    return catalog.rows;
   }
 
   /** Returns narrow windows at ever longer periods, for a battery that is nearly empty. */
@@ -81,6 +82,8 @@ final class PatternCatalog {
     double listenSeconds = listening ? period : 0;
     double probeJoules = costs.computeWakeJoules(listenSeconds, trainLength);
     double maxCount = listening ? 1 : period / Math.max(window, WindowPattern.MIN_INTERVAL_SECONDS);
+    List<WindowPattern> row = new ArrayList<>();
+    rows.add(row);
     double count = 0;
     for (double watts = floorWatts;
         count < maxCount;
@@ -95,7 +98,7 @@ final class PatternCatalog {
       if (pattern.computeWatts(costs) > maxShare * costs.getBudgetWatts()) {
         return;
       }
-      patterns.add(pattern);
+      row.add(pattern);
     }
   }
 

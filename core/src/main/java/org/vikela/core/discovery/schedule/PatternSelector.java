@@ -1,69 +1,98 @@
 package org.vikela.core.discovery.schedule;
 
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** Selects the wake pattern whose captured value exceeds the price of its energy by the most. */
 public final class PatternSelector {
   /** The powers of the asynchronous patterns, as multiples of the sustainable power. */
   private static final double[] ASYNCHRONOUS_LEVELS = {0.7, 0.85, 1, 1.1, 1.2};
 
-  /** Those with a second window come last, and equal windows are adjacent. */
-  private final List<Candidate> candidates = new ArrayList<>();
+  /** A selector is immutable and has hundreds of patterns, so the devices of a process share it. */
+  private static final AtomicReference<@Nullable PatternSelector> LATEST = new AtomicReference<>();
 
-  private final int singleWindowCount;
-  private final List<Candidate> emergencyCandidates = new ArrayList<>();
-  private final double minWatts;
+  private record Inputs(RadioCosts costs, double floorWatts, double sustainableWatts) {}
+
+  private final Inputs inputs;
 
   /**
-   * Creates a selector for one radio.
-   *
-   * @param floorWatts the least power of the probes, except when the battery is nearly empty
-   * @param sustainableWatts the listening power that a full budget sustains
+   * The candidates of a row have one window and ever more probes. Rows are in ascending order of
+   * their least power.
    */
-  public PatternSelector(RadioCosts costs, double floorWatts, double sustainableWatts) {
-    CaptureModel model = new CaptureModel(costs);
-    for (double level : ASYNCHRONOUS_LEVELS) {
+  private final List<Candidate[]> rows = new ArrayList<>();
 
-      candidates.add(
-          model.ratePattern(new AsynchronousPattern(sustainableWatts, level * sustainableWatts)));
+  private final List<Candidate> emergencyCandidates = new ArrayList<>();
+
+  private PatternSelector(RadioCosts costs, double floorWatts, double sustainableWatts) {
+    inputs = new Inputs(costs, floorWatts, sustainableWatts);
+    CaptureModel model = new CaptureModel(costs);
+    rows.add(
+        Arrays.stream(ASYNCHRONOUS_LEVELS)
+            .mapToObj(level -> new AsynchronousPattern(sustainableWatts, level * sustainableWatts))
+            .map(model::ratePattern)
+            .toArray(Candidate[]::new));
+    for (List<WindowPattern> row : PatternCatalog.listRows(costs, floorWatts)) {
+      rows.add(row.stream().map(model::ratePattern).toArray(Candidate[]::new));
+      rows.add(
+          row.stream()
+              .map(WindowPattern::addFormerWindow)
+              .map(model::ratePattern)
+              .toArray(Candidate[]::new));
     }
-    List<WindowPattern> patterns = PatternCatalog.listPatterns(costs, floorWatts);
-    patterns.forEach(pattern -> candidates.add(model.ratePattern(pattern)));
-    singleWindowCount = candidates.size();
-    patterns.forEach(pattern -> candidates.add(model.ratePattern(pattern.addFormerWindow())));
-    minWatts = Collections.min(candidates, Comparator.comparingDouble(Candidate::watts)).watts();
+    rows.sort(Comparator.comparingDouble(row -> row[0].watts()));
     PatternCatalog.listEmergencyPatterns(costs)
         .forEach(pattern -> emergencyCandidates.add(model.ratePattern(pattern)));
   }
 
   /**
-   * Returns the best pattern within {@code limitWatts}, or an emergency pattern if none is. Takes
-   * one pass over a few hundred candidates.
+   * Returns the selector for one radio.
+   *
+   * @param floorWatts the least power of the probes, except when the battery is nearly empty
+   * @param sustainableWatts the listening power that a full budget sustains
+   */
+  public static PatternSelector getInstance(
+      RadioCosts costs, double floorWatts, double sustainableWatts) {
+    PatternSelector selector = LATEST.get();
+    if (selector == null
+        || !selector.inputs.equals(new Inputs(costs, floorWatts, sustainableWatts))) {
+      selector = new PatternSelector(costs, floorWatts, sustainableWatts);
+      LATEST.set(selector);
+    }
+    return selector;
+  }
+
+  /**
+   * Returns the best pattern within {@code limitWatts}, or an emergency pattern if none is. The
+   * search ends at the power at which even a perfect pattern would gain less, usually after a few
+   * dozen.
    *
    * @param price the value of a joule; 1 if energy is not scarce
    */
   public Candidate selectPattern(Demand demand, double price, double limitWatts) {
     Candidate best = null;
     double bestGain = Double.NEGATIVE_INFINITY;
-    double toleranceSeconds = 0;
-    double overlap = 0;
-    double remoteOverlap = 0;
-    int count = demand.formerWatts() > price * minWatts ? candidates.size() : singleWindowCount;
-    for (int index = 0; index < count; index++) {
-      Candidate candidate = candidates.get(index);
-      if (candidate.pattern().getToleranceSeconds() != toleranceSeconds) {
-        toleranceSeconds = candidate.pattern().getToleranceSeconds();
-        overlap = candidate.estimateOverlap(demand.errorSeconds());
-        remoteOverlap = candidate.estimateOverlap(demand.getRemoteErrorSeconds());
+    double totalWatts = demand.getTotalWatts();
+    for (Candidate[] row : rows) {
+      if (row[0].watts() > limitWatts || totalWatts - price * row[0].watts() <= bestGain) {
+        break;
       }
-      double gain =
-          candidate.computeValue(demand, overlap, remoteOverlap) - price * candidate.watts();
-      if (gain > bestGain && candidate.watts() <= limitWatts) {
-        best = candidate;
-        bestGain = gain;
+      Demand reachable = demand.applyTolerance(row[0].pattern().getToleranceSeconds());
+      double previousGain = Double.NEGATIVE_INFINITY;
+      for (Candidate candidate : row) {
+        double gain = candidate.computeValue(reachable) - price * candidate.watts();
+        // Probes have diminishing returns.
+        if (gain < previousGain || candidate.watts() > limitWatts) {
+          break;
+        }
+        previousGain = gain;
+        if (gain > bestGain) {
+          best = candidate;
+          bestGain = gain;
+        }
       }
     }
     return best != null ? best : selectEmergencyPattern(limitWatts);

@@ -19,8 +19,18 @@ public record RadioCosts(RadioProfile radio) {
   private static final double TARGET_TRAIN_LOSS = 0.002;
   private static final int MAX_TRAIN_LENGTH = 8;
 
+  /** The power of an isolated village while it listens for visitors, over the budget's. */
+  private static final double SEARCH_POWER_SHARE = 1.2;
+
+  private static final double MAX_SEARCH_DUTY = 0.2;
+
   /** Under two slots, so that a peer that leaves and returns is reported again. */
   private static final long REPEAT_FILTER_MICROS = 30 * Micros.SECOND;
+
+  /** Among this many devices, sessions overlap, and their events can share steps and commits. */
+  private static final int MIN_COALESCING_NEIGHBORS = 5;
+
+  private static final long COALESCING_MICROS = 250 * Micros.MILLISECOND;
 
   static double toSeconds(long micros) {
     return (double) micros / Micros.SECOND;
@@ -30,9 +40,12 @@ public record RadioCosts(RadioProfile radio) {
     return Math.round(seconds * Micros.SECOND);
   }
 
-  /** Returns the command that runs {@code cycles}. */
-  public static RadioCommand.SetSchedule createSchedule(List<WakeCycle> cycles) {
-    return new RadioCommand.SetSchedule(cycles, REPEAT_FILTER_MICROS);
+  /** Returns the command that runs {@code cycles} with {@code neighborCount} devices nearby. */
+  public static RadioCommand.SetSchedule createSchedule(List<WakeCycle> cycles, int neighborCount) {
+    return new RadioCommand.SetSchedule(
+        cycles,
+        REPEAT_FILTER_MICROS,
+        neighborCount >= MIN_COALESCING_NEIGHBORS ? COALESCING_MICROS : 0);
   }
 
   /** Returns the part of a contact that must remain after discovery for a session to be useful. */
@@ -53,6 +66,15 @@ public record RadioCosts(RadioProfile radio) {
   /** Returns the mean power that would spend one budget in one period, sleep included. */
   public double getBudgetWatts() {
     return radio.budget().joules() / toSeconds(radio.budget().periodMicros());
+  }
+
+  /**
+   * Returns the share of each period in which an isolated village listens for visitors. A visitor
+   * that beacons once in each such <em>search interval</em> is heard at any phase.
+   */
+  double getSearchDuty() {
+    return Math.min(
+        MAX_SEARCH_DUTY, SEARCH_POWER_SHARE * getBudgetWatts() / radio.power().listenWatts());
   }
 
   /** Returns 1, or more for a radio so costly to wake that every contact takes more energy. */

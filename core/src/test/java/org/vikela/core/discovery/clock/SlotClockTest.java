@@ -3,32 +3,50 @@ package org.vikela.core.discovery.clock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.kernel.Micros;
 
 class SlotClockTest {
-  private static final double REFERENCE_RATE = 8e-6;
-  private static final long VISIT_INTERVAL_MICROS = 2 * Micros.DAY;
+  private final SlotClock clock =
+      new SlotClock(new ClockOptions(true, true, true, true, true), 0, 0);
+
+  @BeforeEach
+  void calibrateClock() {
+    for (int day = 0; day <= 20; day++) {
+      mergePeer(day, 0, 0, false);
+    }
+  }
 
   @Test
-  void followerCopiesThePhaseAndLearnsTheRateOfTheReference() {
-    SlotClock follower = new SlotClock(new ClockOptions(true, true, true, true, true), 0, 0);
-    ClockAuthority authority =
-        new ClockAuthority(ClockAuthority.Source.PEER, VISIT_INTERVAL_MICROS);
+  void offsetFromTheRootIsRemovedOverDaysAndNotInOneStep() {
+    mergePeer(21, 0, Micros.SECOND, false);
 
-    for (int visitIndex = 1; visitIndex <= 4; visitIndex++) {
-      long nowMicros = visitIndex * VISIT_INTERVAL_MICROS;
-      long slotMicros = Micros.DAY + Math.round(nowMicros * (1 + REFERENCE_RATE));
-      follower.advanceTo(nowMicros);
-      ClockState own = follower.getState();
-      follower.mergeState(
-          new ClockState(slotMicros, 1, true, (double) Micros.DAY, own.rate(), own.election()),
-          null,
-          1,
-          authority);
-      assertThat(follower.getState().slotMicros()).isEqualTo(slotMicros);
-    }
+    assertThat(computeLeadMicros(21)).isCloseTo(0, within(Micros.MILLISECOND));
+    assertThat(computeLeadMicros(22)).isBetween(200_000L, 600_000L);
+    assertThat(computeLeadMicros(30)).isBetween(950_000L, Micros.SECOND);
+  }
 
-    assertThat(follower.getState().rate().rate()).isCloseTo(REFERENCE_RATE, within(1e-6));
+  @Test
+  void meetingInACrowdMovesTheClockFarLessThanAnOrdinaryOne() {
+    mergePeer(21, 400_000, 0, true);
+    assertThat(computeLeadMicros(21)).isLessThan(100_000);
+
+    mergePeer(21, 400_000, 0, false);
+    assertThat(computeLeadMicros(21)).isGreaterThan(350_000);
+  }
+
+  private long computeLeadMicros(int day) {
+    return clock.getPhase(day * Micros.DAY, Micros.HOUR).slotMicros() - day * Micros.DAY;
+  }
+
+  /** Meets a peer with an exact clock and a new heartbeat. */
+  private void mergePeer(int day, long leadMicros, long rootOffsetMicros, boolean inCrowd) {
+    clock.advanceTo(day * Micros.DAY);
+    RootElection.View view = new RootElection.View(1, (short) day, 0, false, 0);
+    clock.mergeState(
+        new ClockState(day * Micros.DAY + leadMicros, 1, true, 0, RateEstimate.INITIAL, view),
+        (double) rootOffsetMicros,
+        new SlotClock.Meeting(null, 1, inCrowd));
   }
 }

@@ -117,7 +117,7 @@ class SynchronizerTest {
     assertThat(visitor.getSynchronizer().getFormerPhase().slotMicros())
         .isCloseTo(companion.getSlotMicros(), within(TOLERANCE_MICROS));
     assertThat(visitor.getSynchronizer().getFormerShare(0)).isGreaterThan(0.1);
-    assertThat(visitor.getSynchronizer().getFormerShare(3 * Micros.DAY)).isLessThan(0.001);
+    assertThat(visitor.getSynchronizer().getFormerShare(5 * Micros.DAY)).isLessThan(0.001);
   }
 
   @Test
@@ -165,8 +165,7 @@ class SynchronizerTest {
 
     first
         .getSynchronizer()
-        .mergeReport(
-            new ByteReader(second.createReport(null)), second.index, beacon, ClockAuthority.NONE);
+        .mergeReport(new ByteReader(second.createReport(null)), second.index, beacon);
 
     assertThat(first.getSynchronizer().isVerified()).isFalse();
   }
@@ -183,11 +182,7 @@ class SynchronizerTest {
       try {
         first
             .getSynchronizer()
-            .mergeReport(
-                new ByteReader(report),
-                second.index,
-                first.hearBeacon(second),
-                ClockAuthority.NONE);
+            .mergeReport(new ByteReader(report), second.index, first.hearBeacon(second));
       } catch (MalformedDataException e) {
         refusedCount++;
       }
@@ -210,10 +205,7 @@ class SynchronizerTest {
     byte[] listenerReport = listener.createReport(beacon);
     listener
         .getSynchronizer()
-        .mergeReport(
-            new ByteReader(sender.createReport(null)), sender.index, beacon, ClockAuthority.NONE);
-    sender
-        .getSynchronizer()
-        .mergeReport(new ByteReader(listenerReport), listener.index, null, ClockAuthority.NONE);
+        .mergeReport(new ByteReader(sender.createReport(null)), sender.index, beacon);
+    sender.getSynchronizer().mergeReport(new ByteReader(listenerReport), listener.index, null);
   }
 }

@@ -14,7 +14,8 @@ class ScheduleTest {
   private static final double SUSTAINABLE_WATTS = 0.0196;
 
   private final RadioCosts costs = new RadioCosts(RadioProfile.DEFAULT);
-  private final PatternSelector selector = new PatternSelector(costs, 0.0001, SUSTAINABLE_WATTS);
+  private final PatternSelector selector =
+      PatternSelector.getInstance(costs, 0.0001, SUSTAINABLE_WATTS);
 
   @Test
   void periodicSchedulesMeetAtEveryPhaseWithinTheirLatencyBound() {
@@ -45,13 +46,27 @@ class ScheduleTest {
 
   @Test
   void probesOfALostDeviceReachANarrowWindowAtEveryPhase() {
-    WakePattern searching = selector.selectPattern(new Demand(0, 1, 0, 0, 0, 0.2), 1, 1).pattern();
+    WakePattern searching =
+        selector.selectPattern(new Demand(0, 1, 0, 0, 0, 0.2, 0, 0), 1, 1).pattern();
     WakePattern narrow = selectAligned(0.05, 0.05, 1).pattern();
 
     for (long errorMicros = 0; errorMicros < SLOT_MICROS; errorMicros += 91_000) {
       List<WakeCycle> peer = createCycles(narrow, errorMicros);
       List<WakeCycle> own = createCycles(searching, 0);
       assertThat(isHeard(own, peer, 5 * Micros.MINUTE) || isHeard(peer, own, 5 * Micros.MINUTE))
+          .isTrue();
+    }
+  }
+
+  @Test
+  void listeningHamletHearsABeaconingVisitorAtEveryPhaseInOneSlot() {
+    WakePattern host = selector.selectPattern(new Demand(0, 1, 0, 0, 0, 0, 3, 0), 1, 1).pattern();
+    WakePattern visitor =
+        selector.selectPattern(new Demand(0, 1, 0, 0, 0, 0, 0, 3), 1, 1).pattern();
+
+    for (long errorMicros = 0; errorMicros < SLOT_MICROS; errorMicros += 91_000) {
+      assertThat(isHeard(createCycles(visitor, errorMicros), createCycles(host, 0), SLOT_MICROS))
+          .as("error %d us", errorMicros)
           .isTrue();
     }
   }
@@ -74,7 +89,7 @@ class ScheduleTest {
 
   @Test
   void emptyBatteryStillWakesEveryFiveMinutes() {
-    Candidate selected = selector.selectPattern(new Demand(1, 0.05, 0, 0, 0, 0), 1, 0);
+    Candidate selected = selector.selectPattern(new Demand(1, 0.05, 0, 0, 0, 0, 0, 0), 1, 0);
 
     assertThat(selected.watts()).isLessThan(0.0005);
     assertThat(createCycles(selected.pattern(), 0).get(0).intervalMicros())
@@ -82,7 +97,8 @@ class ScheduleTest {
   }
 
   private Candidate selectAligned(double demandWatts, double errorSeconds, double price) {
-    return selector.selectPattern(new Demand(demandWatts, errorSeconds, 0, 0, 0, 0), price, 1);
+    return selector.selectPattern(
+        new Demand(demandWatts, errorSeconds, 0, 0, 0, 0, 0, 0), price, 1);
   }
 
   private List<WakeCycle> createCycles(WakePattern pattern, long errorMicros) {

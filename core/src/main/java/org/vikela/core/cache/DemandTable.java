@@ -17,7 +17,7 @@ import org.vikela.core.wire.ByteWriter;
  */
 public final class DemandTable {
   private static final Parameter LIFETIME_HOURS = new Parameter("caching.demand_hours", 40, 1, 240);
-  private static final Parameter RELAY_COUNT = new Parameter("caching.relayed_demands", 14, 0, 64);
+  private static final Parameter RELAY_COUNT = new Parameter("caching.relayed_demands", 18, 0, 64);
   static final List<Parameter> PARAMETERS = List.of(LIFETIME_HOURS, RELAY_COUNT);
 
   /** In the choice of what to relay, one level of urgency outweighs this much age. */
@@ -28,6 +28,9 @@ public final class DemandTable {
 
   /** News of a request near its expiry lasts long enough to cross a chain of daily contacts. */
   private static final int URGENT_LIFETIME_MINUTES = 2 * MinuteClock.DAY;
+
+  private static final double DELIVERY_PROBABILITY = 0.8;
+  private static final double LATE_DELIVERY_PROBABILITY = 0.5;
 
   private static final int TAGS_FORGOTTEN_DAILY = 2;
 
@@ -138,10 +141,13 @@ public final class DemandTable {
     return findOpenDemand(slot) != null;
   }
 
-  /** Returns whether that device is of this village. */
-  public boolean hasVillageDemand(int slot) {
+  /** Returns the probability that a copy that arrives now meets an open request of this village. */
+  public double estimateVillageDelivery(int slot) {
     OpenDemand open = findOpenDemand(slot);
-    return open != null && open.local();
+    if (open == null || !open.local()) {
+      return 0;
+    }
+    return open.urgency() < Demand.MAX_URGENCY ? DELIVERY_PROBABILITY : LATE_DELIVERY_PROBABILITY;
   }
 
   @Nullable OpenDemand findOpenDemand(int slot) {

@@ -37,10 +37,7 @@ final class UtilityPolicy implements CachePolicy {
   private static final double DEMAND_SIZE_EXPONENT = 0.7;
 
   /** The gain of the first cached copy, over the expected requesters. */
-  private static final double PLACEMENT_GAIN = 1;
-
-  /** From this urgency on, a request is served from the energy class of custody. */
-  private static final int NEEDED_URGENCY = 3;
+  private static final double PLACEMENT_GAIN = 2;
 
   private static final double REFERENCE_BYTES = 50e6;
 
@@ -68,7 +65,7 @@ final class UtilityPolicy implements CachePolicy {
         confinedAtPeer
             || (weights.importFactor() > 0 && !knowledge.getEvidence().isKnownInVillage(slot))
             || (open != null
-                && ((open.firstHand() && !open.local()) || open.urgency() >= NEEDED_URGENCY));
+                && ((open.firstHand() && !open.local()) || open.urgency() == Demand.MAX_URGENCY));
     if (!needed
         && priority < weights.minimumGainPerMegabyte()
         && !knowledge.canCacheWholeCatalog()) {

@@ -100,6 +100,7 @@ class CorruptionTest {
   @Test
   void corruptManifestIsRebuiltFromTheContent() {
     flipStoredBit(holder, MANIFESTS, 0);
+    holder.boot();
 
     assertContent(holder, file);
     assertThat(fixture.listEvents(holder, FileEvent.CopyLost.class)).isEmpty();
@@ -109,6 +110,7 @@ class CorruptionTest {
   void corruptManifestAndChunkAreBothRepaired() {
     flipStoredBit(holder, MANIFESTS, 0);
     flipStoredBit(holder, CHUNKS, 1);
+    holder.boot();
     callFiles(holder, files -> assertThat(files.readContent(file.id(), 0, 1)).isNull());
 
     fixture.network.runSessions(publisher, holder, publisher);
@@ -138,7 +140,7 @@ class CorruptionTest {
   private void serveOneCorruptChunk(Session session, ByteReader message) {
     int type = message.readByte();
     if (type == DIGEST) {
-      session.send(Channel.FILE, new ByteWriter().writeRaw(new byte[] {SUMMARY, 2, 0, 0, 0, 0}));
+      session.send(Channel.FILE, new ByteWriter().writeRaw(new byte[] {SUMMARY, 8, 1, 0, 0, 0}));
     } else if (type == FETCH) {
       message.readRaw(2);
       BitSet blocks = BitSets.readRuns(message, 4 * FileLayout.BLOCKS_PER_CHUNK);

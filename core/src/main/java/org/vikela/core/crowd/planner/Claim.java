@@ -11,7 +11,7 @@ import org.vikela.core.discovery.EnergyUse;
 /** The interest of an attendee or a village in a title, less the segments scheduled since. */
 final class Claim {
   /** The most that a request weighs if its village gets the title anyway. */
-  private static final int SERVED_REQUEST_WEIGHT = 8;
+  private static final int SERVED_REQUEST_WEIGHT = 5;
 
   private static final double REQUESTED_SEGMENT_VALUE = Interest.MAX_WEIGHT;
 

@@ -44,8 +44,8 @@ public final class RoundPlanner {
 
   private static final double ROUND_SECONDS = (double) CrowdHeader.ROUND_MICROS / Micros.SECOND;
 
-  /** The rest of the channel is left to notes and control. */
-  private static final double CHANNEL_SHARE = 0.99;
+  /** Reports overstate the backlog, so a share of 1 would leave the channel idle 7% of the time. */
+  private static final double CHANNEL_SHARE = 1.06;
 
   /**
    * A unicast is dialed this much early, since its handshake and summaries leave the channel idle.

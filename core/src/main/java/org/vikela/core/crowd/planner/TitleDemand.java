@@ -34,7 +34,13 @@ final class TitleDemand {
   /**
    * A broadcast must be worth this many times its best claim, or unicast serves that claim first.
    */
-  private static final double MIN_BROADCAST_VALUE_RATIO = 3.3;
+  private static final double MIN_BROADCAST_VALUE_RATIO = 4.3;
+
+  /**
+   * About the least value for each second that a full crowd serves. Unicast would serve every
+   * better claim in turn, so each counts the same in the choice of a broadcast.
+   */
+  private static final double MARGINAL_VALUE_PER_SECOND = 0.8;
 
   /** The most valuable segment to broadcast, among {@code segmentCount} that are worth it. */
   record BroadcastChoice(int segment, int segmentCount, double valuePerSecond) {}
@@ -71,7 +77,7 @@ final class TitleDemand {
                     count,
                     count),
                 count,
-                village.getArrivalMicros(),
+                village.getStatedMicros(),
                 () ->
                     village.listResidents(
                         position, Integer.highestOneBit(codeSet & InventoryPage.CLAIM_CODES))));
@@ -189,23 +195,27 @@ final class TitleDemand {
   private double[] computeBroadcastValues(double minReceivers) {
     double[] values = new double[segments.getCount()];
     int[] counts = new int[values.length];
-    double maxValue = 0;
+    double[] savings = new double[values.length];
+    double savingLimit = MARGINAL_VALUE_PER_SECOND * segments.getUnicastSeconds();
+    double maxSaving = 0;
     for (Claim claim : claims) {
       if (claim.canReceiveBroadcast()) {
         double value = popular ? claim.getPopularSegmentValue() : claim.getSegmentValue();
-        maxValue = Math.max(maxValue, value);
+        double saving = Math.min(savingLimit, value);
+        maxSaving = Math.max(maxSaving, saving);
         BitSet needed = claim.getSegments();
         for (int index = needed.nextSetBit(0); index >= 0; index = needed.nextSetBit(index + 1)) {
           values[index] += value;
+          savings[index] += saving;
           counts[index]++;
         }
       }
     }
-    double minValue = popular || broadcast ? 0 : MIN_BROADCAST_VALUE_RATIO * maxValue;
+    double minSaving = popular || broadcast ? 0 : MIN_BROADCAST_VALUE_RATIO * maxSaving;
     Arrays.setAll(
         values,
         segment ->
-            counts[segment] < minReceivers || values[segment] < minValue ? 0 : values[segment]);
+            counts[segment] < minReceivers || savings[segment] < minSaving ? 0 : values[segment]);
     return values;
   }
 }

@@ -8,6 +8,7 @@ import org.vikela.core.crowd.transfer.CatalogPages;
 import org.vikela.core.crowd.transfer.DownloadPolicy;
 import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.file.model.Availability;
+import org.vikela.core.kernel.Micros;
 
 /** The attendees of one village with their inventories, for the planning of one round. */
 final class Village {
@@ -15,6 +16,9 @@ final class Village {
       (1 << InventoryPage.encodeAvailability(Availability.IN_VILLAGE))
           | (1 << InventoryPage.encodeAvailability(Availability.HELD))
           | (1 << InventoryPage.encodeAvailability(Availability.CONFINED));
+
+  /** An inventory may still claim a title this long after a segment of it was received. */
+  private static final long INVENTORY_DELAY_MICROS = 10 * Micros.MINUTE;
 
   private record Resident(Attendee attendee, InventoryLog.Inventory inventory) {}
 
@@ -26,6 +30,7 @@ final class Village {
   private final char[] codeSets;
 
   private double spareJoules;
+  private long oldestBeaconMicros = Long.MAX_VALUE;
   private long arrivalMicros = Long.MAX_VALUE;
 
   Village(int index, CatalogPages pages) {
@@ -38,6 +43,7 @@ final class Village {
   void addResident(Attendee attendee, InventoryLog.Inventory inventory) {
     residents.add(new Resident(attendee, inventory));
     arrivalMicros = Math.min(arrivalMicros, inventory.getArrivalMicros());
+    oldestBeaconMicros = Math.min(oldestBeaconMicros, attendee.getHeardMicros());
     double joules = attendee.status().getSpareJoules(EnergyUse.CUSTODY);
     spareJoules = Math.max(spareJoules, joules - DownloadPolicy.SENDING_RESERVE_JOULES);
     int countedCodes = joules > 0 ? -1 : ~InventoryPage.CLAIM_CODES;
@@ -57,9 +63,9 @@ final class Village {
     return index;
   }
 
-  /** Returns when the first resident arrived. */
-  long getArrivalMicros() {
-    return arrivalMicros;
+  /** Returns a time before which the village's claims reflect every broadcast. */
+  long getStatedMicros() {
+    return Math.max(arrivalMicros, oldestBeaconMicros - INVENTORY_DELAY_MICROS);
   }
 
   /** Returns the most that any resident would spend on receiving a broadcast. */

@@ -161,6 +161,7 @@ public final class DownloadPolicy {
     int earlierCount = 0;
     for (Attendee resident : residents.values()) {
       if (Placement.getRank(title.key(), resident.getIndex()) < ownRank
+          && resident.status().titleCount() >= catalog.getTitleCount()
           && resident.status().getSpareJoules(EnergyUse.CUSTODY)
               >= joules + SENDING_RESERVE_JOULES) {
         earlierCount++;

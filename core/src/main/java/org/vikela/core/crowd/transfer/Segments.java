@@ -14,7 +14,7 @@ public record Segments(FileLayout layout, RadioProfile radio) {
 
   private static final double MAX_LOSS = 0.3;
   private static final double MAX_BURST_SECONDS = 40;
-  private static final double LOSS_DEVIATIONS = 2.4;
+  private static final double LOSS_DEVIATIONS = 2.8;
 
   /** A block with its proof and headers, and the airtime that each frame adds. */
   private static final int FRAME_BYTES = FileLayout.BLOCK_BYTES + 200;
@@ -61,7 +61,7 @@ public record Segments(FileLayout layout, RadioProfile radio) {
     return segments;
   }
 
-  /** Covers the losses of about 99 receivers in 100; unicast repairs the rest. */
+  /** Covers the losses of all but a few receivers in a thousand; unicast repairs the rest. */
   int countParityFrames(int blockCount) {
     double loss = Math.min(MAX_LOSS, radio.channel().broadcastLoss());
     double lostCount = blockCount * loss + LOSS_DEVIATIONS * Math.sqrt(blockCount * loss);

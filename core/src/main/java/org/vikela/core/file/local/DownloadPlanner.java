@@ -23,13 +23,10 @@ public final class DownloadPlanner {
   /** The future requests of a village for any title, and for each past requester of it. */
   private static final double PRIOR_REQUESTS = 0.032;
 
-  private static final double REQUESTS_PER_REQUESTER = 0.04;
-
-  /** The probability that a copy reaches an absent requester in time. */
-  private static final double RELAYED_DELIVERY_PROBABILITY = 0.75;
+  private static final double REQUESTS_PER_REQUESTER = 0.025;
 
   /** The probability that a request near its expiry is not met by its village's copy. */
-  private static final double VILLAGE_MISS_PROBABILITY = 0.3;
+  private static final double VILLAGE_MISS_PROBABILITY = 0.15;
 
   private final FileStore store;
   private final Requests requests;
@@ -120,6 +117,6 @@ public final class DownloadPlanner {
     DemandTable demand = store.knowledge().getDemand();
     return PRIOR_REQUESTS
         + REQUESTS_PER_REQUESTER * demand.getRequesterCount(slot)
-        + (demand.hasVillageDemand(slot) ? RELAYED_DELIVERY_PROBABILITY : 0);
+        + demand.estimateVillageDelivery(slot);
   }
 }

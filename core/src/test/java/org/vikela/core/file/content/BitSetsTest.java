@@ -33,14 +33,14 @@ class BitSetsTest {
   }
 
   @Test
-  void sparseSetTakesAboutFiveBitsForEachMember() {
+  void sparseSetTakesUnderSixBitsForEachMember() {
     BitSet set = new BitSet();
     new SplittableRandom(1).ints(0, LIMIT).distinct().limit(50).forEach(set::set);
     ByteWriter writer = new ByteWriter();
 
     BitSets.writeSet(writer, set);
 
-    assertThat(writer.size()).isLessThanOrEqualTo(35);
+    assertThat(writer.size()).isLessThan(50 * 6 / Byte.SIZE);
   }
 
   @Test

@@ -45,3 +45,10 @@ The price is about 85 executions a second, so this is a shallow search.
 | Handshake and framing | 51,605 | None |
 | Beacons and broadcasts outside a crowd | 13,635 | None |
 | The same inside a crowd of 14 | 6,129 | None |
+
+## After the destination's token and cursor reports
+
+Seeds 1 to 1,000 at 937c3d0: no violation in 429,707 commits, with 35,226 notes, 519 of them held back. Test
+devices make cursor reports for a single sender, so the burn test and the fuzzer reach them. A report that
+wrongly covers later notes breaks no promise, because the sender keeps its copy, so the burn test passes
+with that bug; `CursorReportTest` fails.

@@ -1,8 +1,8 @@
 # Control bytes in a session
 
-The target is a median under 4 KB, with a goal of 1 KB. **It is missed: `ward` measures 4,575 bytes**
-(seed 1, with files, 5e497d9). Everything but the app's plaintext counts as control. If the 17 bytes by
-which a note's ciphertext exceeds its body counted as body, the same run would give 3,855.
+The target is a median under 4 KB, with a goal of 1 KB. Everything but the app's plaintext counts as
+control, the cipher's tag included. `ward` (seed 1, with files) measured 4,575 bytes at 5e497d9.
+[The second pass](#the-second-pass) has later figures. **The goal is out of reach.**
 
 Figures are from `./vikela simulate --file-scale 1024` on seed 1; the breakdowns are means from temporary
 counters. Other parts changed in between, so compare within a row. The urgent 24 h ratio on `clinic`
@@ -42,7 +42,7 @@ A penalty in the router's score for a new holder of a routine copy:
 It looked free on `clinic`, but on `ward` it loses one routine note in a hundred. A routine copy limit of
 6 halves the bytes, and drops the urgent 24 h ratio from 0.83 to 0.70, because predecessors then block.
 
-## What remains
+## What remained after the first pass
 
 | Part of a mean session on `ward` | Bytes |
 | --- | --- |
@@ -55,12 +55,37 @@ It looked free on `clinic`, but on `ward` it loses one routine note in a hundred
 Twenty of the 53 notes are already delivered. Tags and digests alone are 1,480 bytes, so 1 KB needs a
 router that makes a small fraction of the copies. All of this is 3% of the 160 KB of bodies beside it.
 
-## Large buffers
+## The second pass
 
-`mvn -pl core test -Dtest=LargeBufferBenchmark` at db11211, on an in-memory store and a busy machine. A
-session's time covers both ends.
+These scenarios come from the reference generator, on which `ward` measured 3,823 bytes at 940017d and
+3,711 at 311d33f, with one more carrier for each note and before any cut in the file channel.
 
-| Stored notes | Send | Start-up | Heap | Session that offers none / all |
-| --- | --- | --- | --- | --- |
-| 10,000 | 37 µs | 15 ms | 1.5 MB | 0.6 / 12 ms |
-| 100,000 | 24 µs | 137 ms | 13.0 MB | 3.8 / 46 ms |
+| Change, on `clinic` with no files | Median before | After | Kept |
+| --- | --- | --- | --- |
+| Header deltas continue across a session's messages (5af69f9) | 2,959 | 2,943 | Yes |
+| [Cursor reports](stale-copies.md), their own bytes included (0795a83) | 2,943 | 2,927 | Yes |
+| Headers coded by field instead of by byte; receipts in replies without their prefix (594339b) | 2,927 | 2,799 | Yes |
+| Frames of 128 KiB instead of 24 | 2,799 | 2,847 | No: 2% off the total, nothing off the median, and a cut loses more |
+| A cache of 16,384 keys instead of 2,048 (`ward`, no files) | 2,911 | 2,911 | No |
+
+One direction of a session on `ward` with no files, at 937c3d0. The second column is the mean of the
+directions between the 40th and the 60th percentile.
+
+| Part | Mean | Near the median |
+| --- | --- | --- |
+| Notes moved | 20.9 | 10.9 |
+| Transfers, bytes | 1,032 | 562 |
+| Offers, answers and results | 288 | 192 |
+| Receipts toward senders | 209 | 102 |
+| Cursor reports | 100 | 51 |
+| Routing and discovery | 260 | 260 |
+
+A moved note costs 50 bytes: 29 for tag, digest and content type, 9 for its key on average, and 12 for the
+rest. The 29 alone are 630 bytes of a median session.
+
+**Not built: the tag as the receipt.** If the receipt's secret were the GCM tag, the digest would
+authenticate the note and the tag need not travel: about 350 bytes off the median. It would shorten the
+authenticator from 128 to 96 bits, leave the standard HPKE ciphertext, and need a second stored format.
+
+**Useless offers.** Of the 55 copies in a mean offer, 23 are last tokens of a note that the peer also holds
+with one token. Any summary of the peer's 300 or more copies costs more than those 90 bytes.

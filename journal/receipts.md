@@ -35,12 +35,13 @@ that it chases.
 saved 1% of transfers (41.8 to 41.4 copies a note), and a carrier could have deleted others' copies with
 an invented header and its receipt.
 
-## Not built
+## Not built for receipts
 
 **Signed cursor vectors** from each hub, flooded in its villages, would come close to the oracle for
 most notes. I estimated 450 to 900 bytes a session and a signature check for each vector. A cursor also
 cannot tell a note from another with a reused sequence, so an undetected rollback of a sender would
-turn into a false `delivered`; a secret for each note cannot.
+turn into a false `delivered`; a secret for each note cannot. Vectors that only purge copies were built
+later: see [stale copies](stale-copies.md).
 
 ## Reset notices
 

@@ -12,15 +12,21 @@ public final class PrivateKeys {
   private final byte[] seed;
   private final byte[] agreementKey;
   private final byte[] signingKey;
+  private final AgreementCache agreements;
   private final PublicKeys publicKeys =
       new PublicKeys(new byte[PublicKeys.KEY_BYTES], new byte[PublicKeys.KEY_BYTES]);
 
   public PrivateKeys(byte[] seed) {
+    this(seed, new AgreementCache(1));
+  }
+
+  PrivateKeys(byte[] seed, AgreementCache agreements) {
     if (seed.length != SEED_BYTES) {
       throw new MalformedDataException(
           "a key seed has " + SEED_BYTES + " bytes, got " + seed.length);
     }
     this.seed = seed.clone();
+    this.agreements = agreements;
     agreementKey = deriveSecret("agreement");
     signingKey = deriveSecret("signing");
     X25519.generatePublicKey(agreementKey, 0, publicKeys.agreementKey(), 0);
@@ -52,10 +58,28 @@ public final class PrivateKeys {
 
   /** Returns the key that only this handset and {@code peer} can compute; one X25519 operation. */
   public byte[] derivePairKey(PublicKeys peer) {
-    byte[] shared = new byte[PublicKeys.KEY_BYTES];
-    if (!X25519.calculateAgreement(agreementKey, 0, peer.agreementKey(), 0, shared, 0)) {
-      throw new MalformedDataException("the peer's agreement key has low order");
+    return Hashes.computeHmac(
+        "vikela pair key".getBytes(StandardCharsets.UTF_8), getSharedSecret(peer));
+  }
+
+  /** Returns the X25519 result of this handset's and {@code peer}'s long-term keys. */
+  public byte[] getSharedSecret(PublicKeys peer) {
+    return agreements.getSecret(
+        publicKeys.agreementKey(),
+        peer.agreementKey(),
+        () -> computeAgreement(agreementKey, peer.agreementKey()));
+  }
+
+  /**
+   * Computes X25519.
+   *
+   * @throws MalformedDataException if {@code publicKey} has low order
+   */
+  public static byte[] computeAgreement(byte[] privateKey, byte[] publicKey) {
+    byte[] secret = new byte[PublicKeys.KEY_BYTES];
+    if (!X25519.calculateAgreement(privateKey, 0, publicKey, 0, secret, 0)) {
+      throw new MalformedDataException("an X25519 public key has low order");
     }
-    return Hashes.computeHmac("vikela pair key".getBytes(StandardCharsets.UTF_8), shared);
+    return secret;
   }
 }

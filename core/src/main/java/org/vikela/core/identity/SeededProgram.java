@@ -11,7 +11,9 @@ import org.vikela.core.wire.ByteWriter;
  */
 public final class SeededProgram {
   private static final int PROGRAM_INDEX = -1;
+  private static final int AGREEMENT_SLOT_COUNT = 1 << 14;
 
+  private final AgreementCache agreements = new AgreementCache(AGREEMENT_SLOT_COUNT);
   private final long seed;
   private final PrivateKeys programKeys;
   private final Roster roster;
@@ -44,7 +46,8 @@ public final class SeededProgram {
 
   private PrivateKeys deriveKeys(int index) {
     return new PrivateKeys(
-        Hashes.computeSha256(new ByteWriter().writeLong(seed).writeInt(index).toByteArray()));
+        Hashes.computeSha256(new ByteWriter().writeLong(seed).writeInt(index).toByteArray()),
+        agreements);
   }
 
   private final class DerivedCredentials implements Roster.Credentials {

@@ -10,6 +10,7 @@ import org.bouncycastle.math.ec.rfc7748.X25519;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.PrivateKeys;
 import org.vikela.core.identity.PublicKeys;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
@@ -55,7 +56,7 @@ public final class NoteCipher {
     if (current == null
         || isExpired(current)
         || header.sequence() % IdPrefix.MAX_NOTES_PER_KEY == 0) {
-      current = encapsulate(membership.getKeys(destination).agreementKey());
+      current = encapsulate(membership.getKeys(destination));
       putBounded(outbound, header.stream(), current);
     }
     ReceiptHash hash = ReceiptHash.compute(exportReceipt(current, header));
@@ -82,7 +83,7 @@ public final class NoteCipher {
     try {
       Encapsulation current = inboundBySenderVersion.get(sender.version());
       if (current == null || !Arrays.equals(current.ephemeralKey(), ephemeralKey)) {
-        current = decapsulate(ephemeralKey, membership.getKeys(sender).agreementKey());
+        current = decapsulate(ephemeralKey, membership.getKeys(sender));
         putBounded(inboundBySenderVersion, sender.version(), current);
       }
       Cipher cipher = current.context().createCipher(Cipher.DECRYPT_MODE, note.header().sequence());
@@ -106,27 +107,28 @@ public final class NoteCipher {
     outbound.values().removeIf(this::isExpired);
   }
 
-  private Encapsulation encapsulate(byte[] destinationKey) {
+  private Encapsulation encapsulate(PublicKeys destination) {
+    byte[] destinationKey = destination.agreementKey();
     byte[] ephemeralPrivateKey = kernel.getEntropy().nextBytes(PublicKeys.KEY_BYTES);
     byte[] ephemeralKey = new byte[PublicKeys.KEY_BYTES];
     X25519.generatePublicKey(ephemeralPrivateKey, 0, ephemeralKey, 0);
     HpkeContext context =
         new HpkeContext(
             concatenate(
-                computeAgreement(ephemeralPrivateKey, destinationKey),
-                computeAgreement(privateKey, destinationKey)),
+                PrivateKeys.computeAgreement(ephemeralPrivateKey, destinationKey),
+                membership.getPrivateKeys().getSharedSecret(destination)),
             concatenate(ephemeralKey, destinationKey, publicKey));
     return new Encapsulation(
         ephemeralKey, context, kernel.getClock().getAgeMicros() + CONTEXT_LIFETIME_MICROS);
   }
 
-  private Encapsulation decapsulate(byte[] ephemeralKey, byte[] senderKey) {
+  private Encapsulation decapsulate(byte[] ephemeralKey, PublicKeys sender) {
     HpkeContext context =
         new HpkeContext(
             concatenate(
-                computeAgreement(privateKey, ephemeralKey),
-                computeAgreement(privateKey, senderKey)),
-            concatenate(ephemeralKey, publicKey, senderKey));
+                PrivateKeys.computeAgreement(privateKey, ephemeralKey),
+                membership.getPrivateKeys().getSharedSecret(sender)),
+            concatenate(ephemeralKey, publicKey, sender.agreementKey()));
     return new Encapsulation(ephemeralKey, context, Long.MAX_VALUE);
   }
 
@@ -148,14 +150,6 @@ public final class NoteCipher {
             .exportSecret(RECEIPT_PURPOSE + header.sequence(), ReceiptHash.SECRET_BYTES);
     return ReceiptHash.createReceipt(
         IdPrefix.create(encapsulation.ephemeralKey(), header.sequence()), secret);
-  }
-
-  private static byte[] computeAgreement(byte[] ownKey, byte[] peerKey) {
-    byte[] agreement = new byte[PublicKeys.KEY_BYTES];
-    if (!X25519.calculateAgreement(ownKey, 0, peerKey, 0, agreement, 0)) {
-      throw new MalformedDataException("an X25519 public key has low order");
-    }
-    return agreement;
   }
 
   private static byte[] concatenate(byte[]... parts) {

@@ -1,9 +1,7 @@
 package org.vikela.core.discovery;
 
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.SightingTable;
 
 /** Tells the start of a contact from the later beacons and sessions of the same contact. */
 final class ContactDetector {
@@ -12,22 +10,19 @@ final class ContactDetector {
 
   private static final int MAX_PEERS = 64;
 
-  private final Map<Integer, Long> lastSeenMicros = new LinkedHashMap<>();
+  private final SightingTable<Boolean> peers = new SightingTable<>();
 
   /**
    * Returns whether a contact starts with this sighting. With {@link #MAX_PEERS} in range, further
-   * peers are not tracked and start none. Amortized constant time.
+   * peers are not tracked and start none.
    */
   boolean recordSighting(int peerIndex, long nowMicros) {
-    Iterator<Long> oldestFirst = lastSeenMicros.values().iterator();
-    while (oldestFirst.hasNext() && nowMicros - oldestFirst.next() > CONTACT_TIMEOUT_MICROS) {
-      oldestFirst.remove();
-    }
-    boolean inRange = lastSeenMicros.remove(peerIndex) != null;
-    if (lastSeenMicros.size() == MAX_PEERS) {
+    peers.removeEntriesBefore(nowMicros - CONTACT_TIMEOUT_MICROS, unused -> true);
+    boolean inRange = peers.findValue(peerIndex) != null;
+    if (!inRange && peers.size() == MAX_PEERS) {
       return false;
     }
-    lastSeenMicros.put(peerIndex, nowMicros);
+    peers.putEntry(peerIndex, nowMicros, true);
     return !inRange;
   }
 }

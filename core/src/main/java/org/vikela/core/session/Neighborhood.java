@@ -2,15 +2,14 @@ package org.vikela.core.session;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.SightingTable;
 import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.wire.MalformedDataException;
 
@@ -22,7 +21,7 @@ public final class Neighborhood {
 
   private final DeviceClock clock;
   private final Membership membership;
-  private final Map<Integer, Neighbor> neighbors = new LinkedHashMap<>();
+  private final SightingTable<Neighbor> neighbors = new SightingTable<>();
   private final List<Consumer<Neighbor>> listeners = new ArrayList<>();
   private long nextPurgeMicros = Long.MIN_VALUE;
 
@@ -37,29 +36,21 @@ public final class Neighborhood {
   }
 
   public @Nullable Neighbor findNeighbor(int memberIndex) {
-    Neighbor neighbor = neighbors.get(memberIndex);
-    return neighbor != null && isHeardWithin(neighbor, RETENTION_MICROS) ? neighbor : null;
+    return neighbors.findTimeMicros(memberIndex) >= getWindowStart(RETENTION_MICROS)
+        ? neighbors.findValue(memberIndex)
+        : null;
   }
 
   /** Returns the neighbors heard in the last {@code windowMicros}, the least recent first. */
   public List<Neighbor> listHeardWithin(long windowMicros) {
-    List<Neighbor> recent = new ArrayList<>();
-    for (Neighbor neighbor : neighbors.values()) {
-      if (isHeardWithin(neighbor, windowMicros)) {
-        recent.add(neighbor);
-      }
-    }
+    List<Neighbor> recent = neighbors.listValuesSince(getWindowStart(windowMicros));
     recent.sort(Comparator.comparingLong(neighbor -> neighbor.beacon().receiverMicros()));
     return recent;
   }
 
   /** Returns how many neighbors were heard in the last {@code windowMicros}. */
   public int countHeardWithin(long windowMicros) {
-    int count = 0;
-    for (Neighbor neighbor : neighbors.values()) {
-      count += isHeardWithin(neighbor, windowMicros) ? 1 : 0;
-    }
-    return count;
+    return neighbors.listValuesSince(getWindowStart(windowMicros)).size();
   }
 
   /** Records {@code beacon}, and returns its sender unless the beacon is foreign or malformed. */
@@ -71,8 +62,8 @@ public final class Neighborhood {
       }
       Neighbor neighbor = new Neighbor(sender, beacon);
       dropStaleNeighbors();
-      if (neighbors.size() < MAX_NEIGHBORS || neighbors.containsKey(sender.index())) {
-        neighbors.put(sender.index(), neighbor);
+      if (neighbors.size() < MAX_NEIGHBORS || neighbors.findValue(sender.index()) != null) {
+        neighbors.putEntry(sender.index(), beacon.receiverMicros(), neighbor);
       }
       listeners.forEach(listener -> listener.accept(neighbor));
       return neighbor;
@@ -81,15 +72,14 @@ public final class Neighborhood {
     }
   }
 
-  private boolean isHeardWithin(Neighbor neighbor, long windowMicros) {
-    return clock.getMonotonicMicros() - neighbor.beacon().receiverMicros()
-        <= Math.min(windowMicros, RETENTION_MICROS);
+  private long getWindowStart(long windowMicros) {
+    return clock.getMonotonicMicros() - Math.min(windowMicros, RETENTION_MICROS);
   }
 
   private void dropStaleNeighbors() {
     if (clock.getMonotonicMicros() >= nextPurgeMicros) {
       nextPurgeMicros = clock.getMonotonicMicros() + PURGE_INTERVAL_MICROS;
-      neighbors.values().removeIf(neighbor -> !isHeardWithin(neighbor, RETENTION_MICROS));
+      neighbors.removeEntriesBefore(getWindowStart(RETENTION_MICROS), neighbor -> true);
     }
   }
 }

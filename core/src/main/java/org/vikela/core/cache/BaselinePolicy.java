@@ -20,9 +20,13 @@ final class BaselinePolicy implements CachePolicy {
       Parameter.createSwitch("caching.baseline_size_aware", true);
 
   /**
-   * Whether claims in a crowd are weighted by the village's demand, as under the utility policy.
+   * Whether claims in a crowd are weighted by the requests of the whole village. That leaves about
+   * a quarter fewer requests unmet. It is off because it is the utility policy's own valuation, not
+   * a setting of LRU or LFU; turn it on to measure what eviction and prefetching add to it. See
+   * journal/file-cache.md.
    */
-  private static final Parameter IMPORTS = Parameter.createSwitch("caching.baseline_imports", true);
+  private static final Parameter IMPORTS =
+      Parameter.createSwitch("caching.baseline_imports", false);
 
   static final List<Parameter> PARAMETERS = List.of(REPLACES, SIZE_AWARE, IMPORTS);
 

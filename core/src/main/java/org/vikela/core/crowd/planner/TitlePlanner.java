@@ -28,6 +28,9 @@ final class TitlePlanner {
   /** Bounds the airtime that is reserved for a transfer that keeps failing. */
   private static final int MAX_UNICAST_ATTEMPTS = 3;
 
+  /** Keeps the bursts of a popular title apart, since its many receivers pay for any overlap. */
+  private static final double POPULAR_AIRTIME_FACTOR = 1.12;
+
   private final int titleTag;
   private final int position;
   private final Segments segments;
@@ -85,7 +88,7 @@ final class TitlePlanner {
         : new Proposal(
             new Assignment(
                 Assignment.Kind.SEGMENT, 0, sender.getIndex(), titleTag, choice.segment()),
-            seconds,
+            seconds * (demand.isPopular() ? POPULAR_AIRTIME_FACTOR : 1),
             choice.valuePerSecond());
   }
 

@@ -3,13 +3,12 @@ package org.vikela.core.crowd.presence;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.crowd.beacon.Attendee;
 import org.vikela.core.crowd.beacon.CrowdHeader;
+import org.vikela.core.kernel.SightingTable;
 
 /**
  * The latest beacon of each attendee, and an estimate of the crowd's size. A beacon counts for the
@@ -25,7 +24,7 @@ public final class Directory {
 
   private static final int RETENTION_ROUNDS = 20;
 
-  private final Map<Integer, Attendee> attendees = new LinkedHashMap<>();
+  private final SightingTable<Attendee> attendees = new SightingTable<>();
   private double crowdSize;
   private int roundCount = 1;
   private int silentRoundCount;
@@ -35,16 +34,18 @@ public final class Directory {
   }
 
   public void recordAttendee(Attendee attendee) {
-    Attendee previous = attendees.put(attendee.getIndex(), attendee);
-    int intervalRounds = attendee.status().intervalRounds();
+    Attendee previous = attendees.findValue(attendee.getIndex());
     roundCount +=
         previous == null
-            ? intervalRounds
+            ? attendee.status().intervalRounds()
             : Math.min(
                 previous.status().intervalRounds(),
-                countRoundsSince(previous, attendee.getHeardMicros()));
+                countRounds(
+                    attendee.getHeardMicros() - attendees.findTimeMicros(attendee.getIndex())));
+    attendees.putEntry(attendee.getIndex(), attendee.getHeardMicros(), attendee);
     if (attendees.size() > CrowdHeader.MAX_CROWD_SIZE) {
-      attendees.remove(attendees.keySet().iterator().next());
+      int firstIndex = attendees.getValues().get(0).getIndex();
+      attendees.removeEntriesBefore(Long.MAX_VALUE, listed -> listed.getIndex() == firstIndex);
     }
     recordActivity();
   }
@@ -62,12 +63,11 @@ public final class Directory {
   }
 
   public void dropExpired(long nowMicros) {
-    attendees
-        .values()
-        .removeIf(
-            attendee ->
-                countRoundsSince(attendee, nowMicros)
-                    > RETENTION_INTERVALS * attendee.status().intervalRounds() + RETENTION_ROUNDS);
+    attendees.removeEntriesBefore(
+        nowMicros - RETENTION_ROUNDS * CrowdHeader.ROUND_MICROS,
+        attendee ->
+            countRoundsSince(attendee, nowMicros)
+                > RETENTION_INTERVALS * attendee.status().intervalRounds() + RETENTION_ROUNDS);
   }
 
   public int getCrowdSize() {
@@ -85,23 +85,27 @@ public final class Directory {
   }
 
   public @Nullable Attendee findAttendee(int index) {
-    return attendees.get(index);
+    return attendees.findValue(index);
   }
 
   public Collection<Attendee> getAttendees() {
-    return Collections.unmodifiableCollection(attendees.values());
+    return attendees.getValues();
   }
 
   /** Lists the attendees from a random position on, so that devices break ties differently. */
   public List<Attendee> listRotated(SplittableRandom random) {
-    List<Attendee> rotated = new ArrayList<>(attendees.values());
+    List<Attendee> rotated = new ArrayList<>(attendees.getValues());
     Collections.rotate(rotated, random.nextInt(rotated.size() + 1));
     return rotated;
   }
 
   /** Returns the rounds from the beacon of {@code attendee} to {@code timeMicros}, rounded. */
   public static int countRoundsSince(Attendee attendee, long timeMicros) {
-    long elapsedMicros = Math.max(0, timeMicros - attendee.getHeardMicros());
-    return (int) ((elapsedMicros + CrowdHeader.ROUND_MICROS / 2) / CrowdHeader.ROUND_MICROS);
+    return countRounds(timeMicros - attendee.getHeardMicros());
+  }
+
+  private static int countRounds(long elapsedMicros) {
+    return (int)
+        ((Math.max(0, elapsedMicros) + CrowdHeader.ROUND_MICROS / 2) / CrowdHeader.ROUND_MICROS);
   }
 }

@@ -63,8 +63,9 @@ public final class ByteOutput {
 
   public void clear() {
     size = 0;
-    if (arrayIndexes != null) {
-      arrayIndexes.clear();
+    if (arrayIndexes != null && !arrayIndexes.isEmpty()) {
+      // Clearing would cost the capacity of the largest message so far.
+      arrayIndexes = new IdentityHashMap<>(1);
     }
   }
 

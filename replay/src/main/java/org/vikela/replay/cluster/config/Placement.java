@@ -14,7 +14,7 @@ import org.vikela.scenario.DeviceSpec;
  */
 public final class Placement {
   private static final int MIN_SHARD_DEVICES = 50;
-  private static final int MAX_SHARD_COUNT = 4;
+  private static final int MAX_SHARD_COUNT = 3;
 
   private final int[] replayerByDevice;
   private final int replayersPerMachine;

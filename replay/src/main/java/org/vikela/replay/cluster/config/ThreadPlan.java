@@ -9,24 +9,31 @@ package org.vikela.replay.cluster.config;
  * @param stepThreadCount how many workers of a host share the steps of one encounter
  * @param maxWorkerCount how many workers run in a backlog, where most of them wait for fsync
  * @param loopThreadCount how many threads of a replayer share the radio model of one encounter
+ * @param limitsBatches whether the replayer bounds its batches in flight; not with several hosts or
+ *     machines, where a paused one could hold all of them
  */
 public record ThreadPlan(
-    long spinNanos, int stepThreadCount, int maxWorkerCount, int loopThreadCount) {
+    long spinNanos,
+    int stepThreadCount,
+    int maxWorkerCount,
+    int loopThreadCount,
+    boolean limitsBatches) {
   private static final int MIN_POLLING_CORE_COUNT = 16;
   private static final int MIN_POLLING_DEVICE_COUNT = 200;
   private static final long SPIN_NANOS = 3_000_000;
-  private static final int CORES_PER_STEP_THREAD = 2;
+  private static final double STEP_THREADS_PER_CORE = 0.625;
   private static final int WORKERS_PER_CORE = 2;
-  private static final int CORES_PER_LOOP_THREAD = 5;
+  private static final int CORES_PER_LOOP_THREAD = 8;
 
   /** Without polling, workers mostly wait for fsync, so their number does not follow the cores. */
-  private static final ThreadPlan BLOCKING = new ThreadPlan(0, 16, 16, 1);
+  private static final ThreadPlan BLOCKING = new ThreadPlan(0, 16, 16, 1, false);
 
   /**
    * Returns the plan of a machine whose {@code hostCount} hosts run {@code deviceCount} devices.
    */
-  public static ThreadPlan create(Timing timing, int coreCount, int hostCount, int deviceCount) {
-    if (timing.isPaced()
+  public static ThreadPlan create(
+      ClusterConfig config, int coreCount, int hostCount, int deviceCount) {
+    if (config.timing().isPaced()
         || hostCount > 1
         || coreCount < MIN_POLLING_CORE_COUNT
         || deviceCount < MIN_POLLING_DEVICE_COUNT) {
@@ -34,8 +41,9 @@ public record ThreadPlan(
     }
     return new ThreadPlan(
         SPIN_NANOS,
-        coreCount / CORES_PER_STEP_THREAD,
+        (int) (coreCount * STEP_THREADS_PER_CORE),
         coreCount * WORKERS_PER_CORE,
-        coreCount / CORES_PER_LOOP_THREAD);
+        coreCount / CORES_PER_LOOP_THREAD,
+        config.topology().isLoopbackOnly());
   }
 }

@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import org.vikela.history.HistoryWriter;
 import org.vikela.node.host.DaemonThreads;
@@ -22,10 +21,12 @@ import org.vikela.node.store.DataDirectory;
 import org.vikela.replay.cluster.config.ClusterConfig;
 import org.vikela.replay.cluster.config.Placement;
 import org.vikela.replay.cluster.config.RunLayout;
+import org.vikela.replay.cluster.config.ThreadPlan;
 import org.vikela.replay.cluster.protocol.Control;
 import org.vikela.replay.cluster.protocol.LauncherChannel;
 import org.vikela.replay.cluster.protocol.Message;
 import org.vikela.replay.cluster.recording.SharedHistory;
+import org.vikela.replay.cluster.transport.PollingPool;
 import org.vikela.replay.cluster.transport.Threads;
 import org.vikela.replay.cluster.transport.Transport;
 import org.vikela.replay.handset.HandsetFactory;
@@ -37,7 +38,7 @@ public final class DeviceHost {
 
   private final Control.RunHost assignment;
   private final RunLayout layout;
-  private final StepPool workers;
+  private final PollingPool workers;
   private final SharedHistory history;
   private final HandsetFactory factory;
   private final Map<Integer, ReplayerClient> clientsByDevice = new HashMap<>();
@@ -46,8 +47,9 @@ public final class DeviceHost {
   private DeviceHost(Control.RunHost assignment) throws IOException {
     this.assignment = assignment;
     layout = assignment.config().getLayout();
-    int workerCount = Math.min(assignment.devices().size(), assignment.threads().maxWorkerCount());
-    workers = new StepPool(assignment.threads(), workerCount);
+    ThreadPlan threads = assignment.threads();
+    int workerCount = Math.min(assignment.devices().size(), threads.maxWorkerCount());
+    workers = new PollingPool(workerCount, threads.stepThreadCount(), threads.spinNanos());
     history = new SharedHistory(HistoryWriter.open(layout.getHistoryDirectory(), "host"));
     factory =
         new HandsetFactory(
@@ -102,10 +104,10 @@ public final class DeviceHost {
   }
 
   private <T> List<T> mapDevices(IntFunction<T> action) {
-    Executor executor = task -> workers.submitSteps(0, 1, index -> task.run());
+
     List<CompletableFuture<T>> results =
         assignment.devices().stream()
-            .map(index -> CompletableFuture.supplyAsync(() -> action.apply(index), executor))
+            .map(index -> CompletableFuture.supplyAsync(() -> action.apply(index), workers))
             .toList();
     return results.stream().map(CompletableFuture::join).toList();
   }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.node.server.DeviceEndpoint;
 import org.vikela.replay.cluster.protocol.Message;
 import org.vikela.replay.cluster.transport.Connection;
+import org.vikela.replay.cluster.transport.PollingPool;
 import org.vikela.replay.handset.HandsetReply;
 import org.vikela.replay.handset.HandsetRequest;
 
@@ -19,11 +20,11 @@ final class ReplayerClient implements Connection.Listener<Message> {
 
   private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
   private final Message.HostHello hello;
-  private final StepPool workers;
+  private final PollingPool workers;
   private volatile @Nullable Connection<Message> current;
   private volatile long counterFloor;
 
-  ReplayerClient(Message.HostHello hello, StepPool workers) {
+  ReplayerClient(Message.HostHello hello, PollingPool workers) {
     this.hello = hello;
     this.workers = workers;
   }
@@ -76,7 +77,6 @@ final class ReplayerClient implements Connection.Listener<Message> {
     HandsetReply[] replies = new HandsetReply[step.requests().size()];
     AtomicInteger remainingCount = new AtomicInteger(replies.length);
     workers.submitSteps(
-        step.requests().get(0).timeMicros(),
         replies.length,
         index -> {
           replies[index] = handleRequest(connection, step.requests().get(index));

@@ -52,7 +52,7 @@ public final class Cluster implements AutoCloseable {
     }
     List<List<Integer>> hosts = hostsByReplayer.values().stream().flatMap(List::stream).toList();
     int coreCount = Runtime.getRuntime().availableProcessors();
-    threads = ThreadPlan.create(config.timing(), coreCount, hosts.size(), countDevices(hosts));
+    threads = ThreadPlan.create(config, coreCount, hosts.size(), countDevices(hosts));
     hostsByReplayer.forEach(
         (replayer, devicesByHost) -> addReplayer(replayer, devicesByHost, scenario));
     children.addAll(0, replayers);

@@ -22,7 +22,7 @@ final class JvmCommand {
   private static final int YOUNG_MEGABYTES_PER_DEVICE = 2;
   private static final int MEMORY_BYTES_PER_YOUNG_BYTE = 12;
   private static final int MIN_REPLAYER_YOUNG_MEGABYTES = 128;
-  private static final int DEVICES_PER_REPLAYER_YOUNG_MEGABYTE = 3;
+  private static final int DEVICES_PER_REPLAYER_YOUNG_MEGABYTE = 2;
   private static final int DEVICES_PER_COLLECTOR_THREAD = 100;
   private static final int COLLECTOR_THREADS_PER_COMPILER = 3;
 
@@ -38,7 +38,7 @@ final class JvmCommand {
   static ProcessBuilder createReplayerCommand(RunLayout layout, int deviceCount) {
     int youngMegabytes =
         Math.max(MIN_REPLAYER_YOUNG_MEGABYTES, deviceCount / DEVICES_PER_REPLAYER_YOUNG_MEGABYTE);
-    List<String> options = listCollectorOptions(deviceCount, youngMegabytes);
+    List<String> options = listTuningOptions(deviceCount, youngMegabytes);
     options.add("-XX:MaxRAMPercentage=50");
     options.add("-XX:+UseCompressedOops");
     return createCommand(Replayer.class, layout, options);
@@ -52,14 +52,14 @@ final class JvmCommand {
     int maxHeapMegabytes =
         Math.max(MAX_COMPRESSED_HEAP_MEGABYTES, deviceCount * MIN_HEAP_MEGABYTES_PER_DEVICE);
     List<String> options =
-        listCollectorOptions(
+        listTuningOptions(
             deviceCount, MIN_YOUNG_MEGABYTES + deviceCount * YOUNG_MEGABYTES_PER_DEVICE);
     options.add("-Xmx" + Math.min(heapMegabytes, maxHeapMegabytes) + "m");
     return createCommand(DeviceHost.class, layout, options);
   }
 
   /** A collection pauses every device of the process, and so every encounter that one is in. */
-  private static List<String> listCollectorOptions(int deviceCount, int requestedYoungMegabytes) {
+  private static List<String> listTuningOptions(int deviceCount, int requestedYoungMegabytes) {
     long youngBytes =
         Math.min(
             (long) requestedYoungMegabytes << 20,
@@ -77,6 +77,12 @@ final class JvmCommand {
     Collections.addAll(options, "-XX:+UseParallelGC", "-XX:ParallelGCThreads=" + threadCount);
     // Growing the old generation or the metaspace costs a full collection.
     Collections.addAll(options, "-Xms" + 3 * youngBytes, "-XX:MetaspaceSize=128m");
+    // Code that is still being profiled is slow on many threads, which share its counters.
+    Collections.addAll(
+        options,
+        "-XX:Tier4InvocationThreshold=1000",
+        "-XX:Tier4MinInvocationThreshold=200",
+        "-XX:Tier4CompileThreshold=3000");
     if (Files.exists(HUGE_PAGE_SETTING)) {
       options.add("-XX:+UseTransparentHugePages");
     }
@@ -84,10 +90,10 @@ final class JvmCommand {
   }
 
   private static ProcessBuilder createCommand(
-      Class<?> mainClass, RunLayout layout, List<String> heapOptions) {
+      Class<?> mainClass, RunLayout layout, List<String> tuningOptions) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(heapOptions);
+    command.addAll(tuningOptions);
     Collections.addAll(
         command,
         "-XX:+ExitOnOutOfMemoryError",

@@ -1,6 +1,7 @@
 package org.vikela.replay.cluster.replayer;
 
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.vikela.history.HistoryRecord;
@@ -11,7 +12,9 @@ import org.vikela.replay.cluster.config.ThreadPlan;
 import org.vikela.replay.cluster.protocol.Control;
 import org.vikela.replay.cluster.protocol.LauncherChannel;
 import org.vikela.replay.cluster.recording.SharedHistory;
+import org.vikela.replay.cluster.transport.PollingPool;
 import org.vikela.replay.engine.EnginePorts;
+import org.vikela.replay.handset.HandsetDriver;
 import org.vikela.replay.plan.Encounters;
 import org.vikela.replay.scheduler.Scheduler;
 import org.vikela.replay.simulation.WorkerPool;
@@ -56,10 +59,14 @@ record Components(
           .forEach(shard -> devices.addShard(new LocalDevices.Shard(links.get(), shard)));
     }
     Peers peers = new Peers(replayer, placement, devices);
+    long spinNanos = assignment.threads().spinNanos();
+    Executor gatheringThread = spinNanos > 0 ? new PollingPool(1, 1, spinNanos) : Runnable::run;
+    EngineExecutor executor = new EngineExecutor(gatheringThread, System::nanoTime);
+    HandsetDriver driver = new RoutingDriver(request -> peers.getDriver(request.device()), loop);
     EnginePorts ports =
         new EnginePorts(
-            new RoutingDriver(request -> peers.getDriver(request.device()), loop),
-            new InlineExecutor(),
+            assignment.threads().limitsBatches() ? executor.limitDriver(driver) : driver,
+            executor,
             clock,
             record -> peers.routeRecord(record, recorder));
     Scheduler scheduler = new Scheduler(slice, config.settings(), ports, peers);

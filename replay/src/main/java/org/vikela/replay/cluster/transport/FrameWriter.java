@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
-import java.util.List;
+import java.util.Iterator;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -20,7 +20,9 @@ final class FrameWriter {
   private static final int RETRY_MILLIS = 1;
 
   /** The JDK copies all of a heap buffer for each write, however little the socket accepts. */
-  private static final int MAX_WRITE_BYTES = 256 << 10;
+  private static final int MAX_SLICE_BYTES = 64 << 10;
+
+  private static final int MAX_SLICES_PER_WRITE = 16;
 
   private final SocketChannel channel;
   private final Deque<ByteBuffer> backlog = new ArrayDeque<>();
@@ -35,7 +37,7 @@ final class FrameWriter {
   void writeFrame(byte[] payload) {
     submitted.add(payload);
     while (!submitted.isEmpty() && writing.compareAndSet(false, true)) {
-      writeFrames(takeSubmittedFrames());
+      writeSubmittedFrames();
       writing.set(false);
     }
   }
@@ -54,25 +56,18 @@ final class FrameWriter {
     }
   }
 
-  private ByteBuffer takeSubmittedFrames() {
-    List<byte[]> payloads = new ArrayList<>();
-    int byteCount = 0;
-    while (byteCount < MAX_WRITE_BYTES && !submitted.isEmpty()) {
-      byte[] payload = submitted.remove();
-      payloads.add(payload);
-      byteCount += Integer.BYTES + payload.length;
+  private synchronized void writeSubmittedFrames() {
+    boolean socketFull = !backlog.isEmpty();
+    for (byte[] payload = submitted.poll(); payload != null; payload = submitted.poll()) {
+      if (!failed) {
+        backlog.add(ByteBuffer.allocate(Integer.BYTES).putInt(0, payload.length));
+        for (int offset = 0; offset < payload.length; offset += MAX_SLICE_BYTES) {
+          backlog.add(
+              ByteBuffer.wrap(payload, offset, Math.min(MAX_SLICE_BYTES, payload.length - offset)));
+        }
+      }
     }
-    ByteBuffer frames = ByteBuffer.allocate(byteCount);
-    payloads.forEach(payload -> frames.putInt(payload.length).put(payload));
-    return frames.flip();
-  }
-
-  private synchronized void writeFrames(ByteBuffer frames) {
-    if (failed || !frames.hasRemaining()) {
-      return;
-    }
-    backlog.add(frames);
-    if (backlog.size() == 1 && !flushBacklog()) {
+    if (!socketFull && !flushBacklog()) {
       notifyAll();
     }
   }
@@ -80,13 +75,13 @@ final class FrameWriter {
   private boolean flushBacklog() {
     try {
       while (!backlog.isEmpty()) {
-        ByteBuffer frame = backlog.element();
-        if (channel.write(
-                frame.limit(Math.min(frame.capacity(), frame.position() + MAX_WRITE_BYTES)))
-            == 0) {
+        ByteBuffer[] slices = new ByteBuffer[Math.min(backlog.size(), MAX_SLICES_PER_WRITE)];
+        Iterator<ByteBuffer> iterator = backlog.iterator();
+        Arrays.setAll(slices, index -> iterator.next());
+        if (channel.write(slices) == 0) {
           return false;
         }
-        if (frame.position() == frame.capacity()) {
+        while (!backlog.isEmpty() && !backlog.element().hasRemaining()) {
           backlog.remove();
         }
       }

@@ -10,6 +10,10 @@ import org.vikela.history.codec.ValueCodec;
  * broadcast to many devices of one process crosses the network once. Thread-safe.
  */
 public final class RecordCodec<T> {
+  private static final int MAX_RETAINED_BYTES = 1 << 20;
+  private static final ThreadLocal<ByteOutput> OUTPUT =
+      ThreadLocal.withInitial(ByteOutput::withSharedArrays);
+
   private final Class<T> type;
   private final ValueCodec codec;
 
@@ -19,9 +23,16 @@ public final class RecordCodec<T> {
   }
 
   public byte[] encode(T value) {
-    ByteOutput output = ByteOutput.withSharedArrays();
-    codec.encoder().accept(value, output);
-    return output.toByteArray();
+    ByteOutput output = OUTPUT.get();
+    try {
+      codec.encoder().accept(value, output);
+      return output.toByteArray();
+    } finally {
+      if (output.getSize() > MAX_RETAINED_BYTES) {
+        OUTPUT.remove();
+      }
+      output.clear();
+    }
   }
 
   public T decode(byte[] bytes) {

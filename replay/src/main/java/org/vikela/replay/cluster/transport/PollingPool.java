@@ -1,47 +1,43 @@
-package org.vikela.replay.cluster.host;
+package org.vikela.replay.cluster.transport;
 
 import java.util.Deque;
-import java.util.Map;
-import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import org.vikela.node.host.DaemonThreads;
-import org.vikela.replay.cluster.config.ThreadPlan;
-import org.vikela.replay.cluster.transport.Threads;
 
 /**
- * Runs batches of steps, the earliest in virtual time first: other encounters wait for the one that
- * is behind. It takes no lock, since a contended lock would put polling workers to sleep.
+ * Runs the steps of each batch in parallel, and batches in order of arrival. It takes no lock,
+ * since a contended lock would put polling workers to sleep.
  */
-final class StepPool {
+public final class PollingPool implements Executor {
   /** With more queued batches, throughput matters, and further workers overlap their fsyncs. */
   private static final int BACKLOG_BATCH_COUNT = 8;
 
-  private record Priority(long timeMicros, long sequence) implements Comparable<Priority> {
-    @Override
-    public int compareTo(Priority other) {
-      int order = Long.compare(timeMicros, other.timeMicros);
-      return order != 0 ? order : Long.compare(sequence, other.sequence);
-    }
-  }
-
   private record Batch(int stepCount, IntConsumer step, AtomicInteger claimedCount) {}
 
-  private final ThreadPlan plan;
+  private final long spinNanos;
+  private final int coreWorkerCount;
   private final int workerCount;
-  private final NavigableMap<Priority, Batch> batches = new ConcurrentSkipListMap<>();
-  private final AtomicLong lastSequence = new AtomicLong();
+  private final Queue<Batch> batches = new ConcurrentLinkedQueue<>();
   private final AtomicInteger batchCount = new AtomicInteger();
   private final AtomicInteger pollingCount = new AtomicInteger();
   private final AtomicInteger sleepingCount = new AtomicInteger();
   private final Deque<Semaphore> sleepers = new ConcurrentLinkedDeque<>();
 
-  StepPool(ThreadPlan plan, int workerCount) {
-    this.plan = plan;
+  /**
+   * Starts {@code workerCount} daemon threads.
+   *
+   * @param coreWorkerCount how many of them are woken, or poll, while there is no backlog
+   * @param spinNanos how long an idle worker polls before it sleeps
+   */
+  public PollingPool(int workerCount, int coreWorkerCount, long spinNanos) {
+    this.spinNanos = spinNanos;
+    this.coreWorkerCount = coreWorkerCount;
     this.workerCount = workerCount;
     for (int index = 0; index < workerCount; index++) {
       DaemonThreads.startThread("step", this::runWorker);
@@ -49,29 +45,32 @@ final class StepPool {
   }
 
   /** Calls {@code step} once for each index below {@code stepCount}, which is 1 or more. */
-  void submitSteps(long timeMicros, int stepCount, IntConsumer step) {
-    batches.put(
-        new Priority(timeMicros, lastSequence.incrementAndGet()),
-        new Batch(stepCount, step, new AtomicInteger()));
+  public void submitSteps(int stepCount, IntConsumer step) {
+    batches.add(new Batch(stepCount, step, new AtomicInteger()));
     batchCount.incrementAndGet();
     wakeWorkerIfNeeded();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    submitSteps(1, index -> task.run());
   }
 
   private void runWorker() {
     Semaphore wakeSignal = new Semaphore(0);
     while (true) {
-      Map.Entry<Priority, Batch> first = batches.firstEntry();
+      Batch first = batches.peek();
       if (first != null) {
-        runNextStep(first.getKey(), first.getValue());
+        runNextStep(first);
       } else if (!pollForBatch()) {
         sleepUntilWoken(wakeSignal);
       }
     }
   }
 
-  private void runNextStep(Priority priority, Batch batch) {
+  private void runNextStep(Batch batch) {
     int index = batch.claimedCount().getAndIncrement();
-    if (index >= batch.stepCount() - 1 && batches.remove(priority) != null) {
+    if (index >= batch.stepCount() - 1 && batches.remove(batch)) {
       batchCount.decrementAndGet();
     }
     if (index < batch.stepCount()) {
@@ -81,10 +80,10 @@ final class StepPool {
   }
 
   private boolean pollForBatch() {
-    if (pollingCount.incrementAndGet() <= plan.stepThreadCount()) {
+    if (pollingCount.incrementAndGet() <= coreWorkerCount) {
       long startNanos = System.nanoTime();
       for (int poll = 0;
-          batchCount.get() <= 0 && System.nanoTime() - startNanos < plan.spinNanos();
+          batchCount.get() <= 0 && System.nanoTime() - startNanos < spinNanos;
           poll++) {
         Threads.pausePolling(poll);
       }
@@ -103,7 +102,7 @@ final class StepPool {
 
   private void wakeWorkerIfNeeded() {
     int queuedCount = batchCount.get();
-    int awakeLimit = queuedCount > BACKLOG_BATCH_COUNT ? workerCount : plan.stepThreadCount();
+    int awakeLimit = queuedCount > BACKLOG_BATCH_COUNT ? workerCount : coreWorkerCount;
     if (queuedCount > 0
         && pollingCount.get() == 0
         && workerCount - sleepingCount.get() < awakeLimit) {

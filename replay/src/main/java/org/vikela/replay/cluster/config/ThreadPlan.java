@@ -46,4 +46,8 @@ public record ThreadPlan(
         coreCount / CORES_PER_LOOP_THREAD,
         config.topology().isLoopbackOnly());
   }
+
+  public boolean isPolling() {
+    return spinNanos > 0;
+  }
 }

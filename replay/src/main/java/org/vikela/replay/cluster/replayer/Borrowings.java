@@ -15,7 +15,6 @@ import org.vikela.replay.handset.HandsetRequest;
 import org.vikela.replay.plan.Stay;
 import org.vikela.replay.scheduler.Scheduler;
 import org.vikela.replay.state.DeviceState;
-import org.vikela.replay.time.ParallelLoop;
 
 /**
  * One peer's devices in the encounters that this replayer arbitrates. A loan is valid only on the
@@ -92,8 +91,7 @@ final class Borrowings {
         part ->
             CompletableFuture.completedFuture(
                 Collections.nCopies(part.size(), new HandsetReply.Unavailable(durationMicros)));
-    return new RoutingDriver(request -> hasLoan(request) ? link : revoked, ParallelLoop.SEQUENTIAL)
-        .stepHandsets(requests);
+    return new RoutingDriver(request -> hasLoan(request) ? link : revoked).stepHandsets(requests);
   }
 
   private boolean hasLoan(HandsetRequest request) {

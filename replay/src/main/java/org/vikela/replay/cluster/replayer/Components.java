@@ -44,6 +44,7 @@ record Components(
       ScenarioSource source,
       int initialGraceMillis) {
     ClusterConfig config = assignment.config();
+    ThreadPlan threads = assignment.threads();
     int replayer = assignment.replayer();
     Placement placement = config.topology().placeDevices(source.getHeader().devices());
     Scenario slice = source.loadSlice(device -> placement.getReplayer(device) == replayer);
@@ -52,20 +53,22 @@ record Components(
     SharedHistory history =
         new SharedHistory(HistoryWriter.open(config.getLayout().getHistoryDirectory(), "replayer"));
     Consumer<HistoryRecord> recorder = record -> history.appendRecords(List.of(record));
-    ParallelLoop loop = new WorkerPool(assignment.threads().loopThreadCount());
-    LocalDevices devices = new LocalDevices(config.settings(), clock.getJumps(), loop, recorder);
+    ParallelLoop loop = new WorkerPool(threads.loopThreadCount());
+    LocalDevices devices =
+        new LocalDevices(config.settings(), clock.getJumps(), loop, threads, recorder);
     for (List<Integer> hostDevices : placement.packDevices(replayer, config.devicesPerProcess())) {
       Placement.divideIntoShards(hostDevices)
           .forEach(shard -> devices.addShard(new LocalDevices.Shard(links.get(), shard)));
     }
     Peers peers = new Peers(replayer, placement, devices);
-    long spinNanos = assignment.threads().spinNanos();
-    Executor gatheringThread = spinNanos > 0 ? new PollingPool(1, 1, spinNanos) : Runnable::run;
+
+    Executor gatheringThread =
+        threads.isPolling() ? new PollingPool(1, 1, threads.spinNanos()) : Runnable::run;
     EngineExecutor executor = new EngineExecutor(gatheringThread, System::nanoTime);
-    HandsetDriver driver = new RoutingDriver(request -> peers.getDriver(request.device()), loop);
+    HandsetDriver driver = new RoutingDriver(request -> peers.getDriver(request.device()));
     EnginePorts ports =
         new EnginePorts(
-            assignment.threads().limitsBatches() ? executor.limitDriver(driver) : driver,
+            threads.limitsBatches() ? executor.limitDriver(driver) : driver,
             executor,
             clock,
             record -> peers.routeRecord(record, recorder));
@@ -73,7 +76,6 @@ record Components(
     for (int neighbor : peers.findNeighbors(Encounters.listEncounters(slice))) {
       peers.addPeer(neighbor, new Peer(links.get(), scheduler, devices, slice.durationMicros()));
     }
-    return new Components(
-        config, assignment.threads(), launcher, clock, history, devices, peers, scheduler);
+    return new Components(config, threads, launcher, clock, history, devices, peers, scheduler);
   }
 }

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.vikela.history.HistoryRecord;
+import org.vikela.replay.cluster.config.ThreadPlan;
 import org.vikela.replay.handset.HandsetDriver;
 import org.vikela.replay.handset.HandsetReply;
 import org.vikela.replay.handset.HandsetRequest;
@@ -20,6 +21,9 @@ import org.vikela.replay.time.ParallelLoop;
 
 /** This replayer's devices and their host processes. Every step of one passes here. Thread-safe. */
 final class LocalDevices implements HandsetDriver {
+  /** Without polling, each further message would cost a wake-up. */
+  private static final int POLLING_PART_COUNT = 9;
+
   /** The devices of one host process that share a connection. */
   record Shard(ProcessLink link, List<Integer> devices) {}
 
@@ -32,8 +36,13 @@ final class LocalDevices implements HandsetDriver {
   private final HandsetDriver driver;
 
   LocalDevices(
-      RunSettings settings, ClockJumps jumps, ParallelLoop loop, Consumer<HistoryRecord> history) {
-    driver = new RoutingDriver(this::routeRequest, loop);
+      RunSettings settings,
+      ClockJumps jumps,
+      ParallelLoop loop,
+      ThreadPlan threads,
+      Consumer<HistoryRecord> history) {
+    driver =
+        new RoutingDriver(this::routeRequest, loop, threads.isPolling() ? POLLING_PART_COUNT : 1);
     this.jumps = jumps;
     this.settings = settings;
     this.history = history;

@@ -16,7 +16,7 @@ import org.vikela.node.host.DaemonThreads;
  */
 public final class PollingPool implements Executor {
   /** With more queued batches, throughput matters, and further workers overlap their fsyncs. */
-  private static final int BACKLOG_BATCH_COUNT = 8;
+  private static final int BACKLOG_BATCH_COUNT = 20;
 
   private record Batch(int stepCount, IntConsumer step, AtomicInteger claimedCount) {}
 

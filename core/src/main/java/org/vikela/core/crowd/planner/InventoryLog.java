@@ -26,6 +26,11 @@ public final class InventoryLog {
     private final long arrivalMicros;
     private @Nullable InventoryPage[] pages = new InventoryPage[0];
 
+    private char[] codeBits = {};
+
+    /** What {@link #codeBits} was computed for, or null if a page has changed since. */
+    private @Nullable CatalogPages decodedPages;
+
     private Inventory(long arrivalMicros) {
       this.arrivalMicros = arrivalMicros;
     }
@@ -34,10 +39,29 @@ public final class InventoryLog {
       return arrivalMicros;
     }
 
-    /** Returns null unless the page was heard and lists the titles of {@code catalogPages}. */
-    @Nullable InventoryPage findPage(int index, CatalogPages catalogPages) {
-      InventoryPage page = index < pages.length ? pages[index] : null;
-      return page != null && page.digest() == catalogPages.getDigest(index) ? page : null;
+    /**
+     * Returns, for each position in the catalog, a set with one bit for the stated code. It is
+     * empty unless the page was heard and lists the titles of {@code catalogPages}. The caller must
+     * not modify the array.
+     */
+    char[] getCodeBits(CatalogPages catalogPages) {
+      if (!catalogPages.equals(decodedPages)) {
+        decodedPages = catalogPages;
+        codeBits = new char[catalogPages.getCatalogSize()];
+        for (int index = 0; index < Math.min(pages.length, catalogPages.getPageCount()); index++) {
+          InventoryPage page = pages[index];
+          if (page != null && page.digest() == catalogPages.getDigest(index)) {
+            decodePage(page, catalogPages.getFirstPosition(index), catalogPages.countTitles(index));
+          }
+        }
+      }
+      return codeBits;
+    }
+
+    private void decodePage(InventoryPage page, int firstPosition, int titleCount) {
+      for (int offset = 0; offset < titleCount; offset++) {
+        codeBits[firstPosition + offset] = (char) (1 << page.getCode(offset));
+      }
     }
 
     private void putPage(InventoryPage page) {
@@ -45,6 +69,7 @@ public final class InventoryLog {
         pages = Arrays.copyOf(pages, page.index() + 1);
       }
       pages[page.index()] = page;
+      decodedPages = null;
     }
   }
 

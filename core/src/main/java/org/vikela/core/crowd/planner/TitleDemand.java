@@ -60,7 +60,7 @@ final class TitleDemand {
         count * segments.getBroadcastSeconds() * segments.radio().power().receiveWatts();
     for (Village village : villages) {
       int codeSet = village.getCodeSet(position);
-      int weight = InventoryPage.decodeMaxWeight(codeSet);
+      int weight = village.getClaimWeight(position);
       confined &= (codeSet & (1 << InventoryPage.encodeAvailability(Availability.HELD))) == 0;
       if (village.hasTitle(position)) {
         markVillageServed(village.getIndex());
@@ -83,6 +83,21 @@ final class TitleDemand {
                         position, Integer.highestOneBit(codeSet & InventoryPage.CLAIM_CODES))));
       }
     }
+  }
+
+  /** Bounds {@link #estimateValuePerSecond} of a new instance from above, without creating it. */
+  static double computeValueBound(Segments segments, int position, List<Village> villages) {
+    int maxWeight = 0;
+    int totalWeight = 0;
+    for (Village village : villages) {
+      int weight = village.getClaimWeight(position);
+      maxWeight = Math.max(maxWeight, weight);
+      totalWeight += weight;
+    }
+    return CONFINED_FACTOR
+        * Math.max(
+            maxWeight / segments.getUnicastSeconds(), totalWeight / segments.getBroadcastSeconds())
+        / segments.getCount();
   }
 
   void addInterest(Attendee attendee, Interest interest) {

@@ -35,18 +35,30 @@ final class TitlePlanner {
   private final int position;
   private final Segments segments;
   private final List<Village> villages;
-  private final TitleDemand demand;
+
   private final List<Integer> unicastReceivers = new ArrayList<>();
+  private @Nullable TitleDemand demand;
 
   TitlePlanner(TitleCatalog.Entry title, int position, List<Village> villages) {
     this.position = position;
     this.villages = villages;
     titleTag = TitleTags.toTag(title.key());
     segments = title.segments();
-    demand = new TitleDemand(segments, position, villages);
+  }
+
+  /** Returns whether {@link #getDemand} has been called. Most titles of a round never need it. */
+  boolean hasDemand() {
+    return demand != null;
+  }
+
+  double computeValueBound() {
+    return TitleDemand.computeValueBound(segments, position, villages);
   }
 
   TitleDemand getDemand() {
+    if (demand == null) {
+      demand = new TitleDemand(segments, position, villages);
+    }
     return demand;
   }
 
@@ -54,12 +66,12 @@ final class TitlePlanner {
   void applyAssignment(AssignmentLog.Entry entry, Membership membership) {
     Assignment assignment = entry.assignment();
     if (assignment.kind() == Assignment.Kind.SEGMENT) {
-      demand.applyBroadcast(assignment.target(), entry.windowMicros());
+      getDemand().applyBroadcast(assignment.target(), entry.windowMicros());
     } else if (assignment.kind() == Assignment.Kind.UNICAST) {
       unicastReceivers.add(assignment.target());
       Member receiver = membership.findMember(assignment.target());
       if (receiver != null) {
-        demand.markVillageServed(receiver.villageIndex());
+        getDemand().markVillageServed(receiver.villageIndex());
       }
     }
   }
@@ -69,9 +81,9 @@ final class TitlePlanner {
     List<Attendee> holders = new ArrayList<>();
     villages.forEach(
         village -> holders.addAll(village.listResidents(position, InventoryPage.HOLDER_CODES)));
-    TitleDemand.BroadcastChoice choice = demand.chooseBroadcast(round);
+    TitleDemand.BroadcastChoice choice = getDemand().chooseBroadcast(round);
     if (choice == null) {
-      return proposeUnicast(round, holders, demand.listClaims(), 0);
+      return proposeUnicast(round, holders, getDemand().listClaims(), 0);
     }
     Proposal seeding =
         isSenderNeeded(round, holders, choice.segmentCount())
@@ -88,26 +100,28 @@ final class TitlePlanner {
         : new Proposal(
             new Assignment(
                 Assignment.Kind.SEGMENT, 0, sender.getIndex(), titleTag, choice.segment()),
-            seconds * (demand.isPopular() ? POPULAR_AIRTIME_FACTOR : 1),
+            seconds * (getDemand().isPopular() ? POPULAR_AIRTIME_FACTOR : 1),
             choice.valuePerSecond());
   }
 
   /** Other titles need only one receiver from each village, so they do not wait. */
   private boolean isWaitingForArrivals(RoundState round) {
-    return demand.isPopular() && round.growing();
+    return getDemand().isPopular() && round.growing();
   }
 
   private boolean isSenderNeeded(RoundState round, List<Attendee> holders, int segmentCount) {
     return (isWaitingForArrivals(round)
             && holders.size() < Math.min(segmentCount, TARGET_SENDER_COUNT))
-        || (demand.isPopular() && holders.size() == 1 && segmentCount > MAX_SINGLE_SENDER_SEGMENTS)
+        || (getDemand().isPopular()
+            && holders.size() == 1
+            && segmentCount > MAX_SINGLE_SENDER_SEGMENTS)
         || holders.stream().mapToInt(TitlePlanner::getRequestJoules).sum()
             < computeSendingJoules(segmentCount * segments.getBroadcastSeconds());
   }
 
   /** Requests come first, because a sender can spend the most on them. */
   private List<Claim> listClaimsByEnergy(RoundState round) {
-    List<Claim> claims = new ArrayList<>(demand.listClaims());
+    List<Claim> claims = new ArrayList<>(getDemand().listClaims());
     claims.sort(
         Comparator.comparing(Claim::getUse)
             .thenComparingInt(claim -> -getRequestJoules(claim.selectReceiver(round, 0))));
@@ -133,7 +147,7 @@ final class TitlePlanner {
             new Assignment(
                 Assignment.Kind.UNICAST, 0, sender.getIndex(), titleTag, receiver.getIndex()),
             seconds,
-            Math.max(minValuePerSecond, demand.getUnicastValuePerSecond(claim)));
+            Math.max(minValuePerSecond, getDemand().getUnicastValuePerSecond(claim)));
       }
     }
     return null;

@@ -19,7 +19,10 @@ import org.vikela.core.identity.Membership;
 
 /** The next transfer of every title, the most valuable for each second of airtime first. */
 final class TransferQueue {
-  /** A title's value is an estimate until it reaches the head and gets a {@code proposal}. */
+  /**
+   * Each time that a title reaches the head, its value is refined: a bound, an estimate, then a
+   * {@code proposal}.
+   */
   private record Candidate(
       TitlePlanner title, double valuePerSecond, @Nullable Proposal proposal) {}
 
@@ -48,14 +51,24 @@ final class TransferQueue {
       }
     }
     attendees.forEach(this::addInterests);
-    titlesByTag.values().forEach(title -> title.getDemand().updatePopularity(attendees.size()));
+    for (TitlePlanner title : titlesByTag.values()) {
+      if (title.hasDemand()) {
+        title.getDemand().updatePopularity(attendees.size());
+      }
+    }
     for (AssignmentLog.Entry entry : log.getEntries()) {
       TitlePlanner title = titlesByTag.get(entry.assignment().titleTag());
       if (title != null) {
         title.applyAssignment(entry, membership);
       }
     }
-    titlesByTag.values().forEach(this::enqueueEstimate);
+    for (TitlePlanner title : titlesByTag.values()) {
+      if (title.hasDemand()) {
+        enqueueEstimate(title);
+      } else {
+        enqueueTitle(title, title.computeValueBound());
+      }
+    }
   }
 
   /** Returns the best transfer whose participants are available, and marks them as assigned. */
@@ -64,6 +77,10 @@ final class TransferQueue {
       Candidate candidate = candidates.remove();
       TitlePlanner title = candidate.title();
       Proposal proposal = candidate.proposal();
+      if (!title.hasDemand()) {
+        enqueueEstimate(title);
+        continue;
+      }
       if (proposal != null
           && Collections.disjoint(
               round.assignedDevices(), proposal.assignment().listParticipants())) {
@@ -115,7 +132,10 @@ final class TransferQueue {
 
   private void enqueueEstimate(TitlePlanner title) {
     title.getDemand().dropDuplicateClaims();
-    double valuePerSecond = title.getDemand().estimateValuePerSecond(round);
+    enqueueTitle(title, title.getDemand().estimateValuePerSecond(round));
+  }
+
+  private void enqueueTitle(TitlePlanner title, double valuePerSecond) {
     if (valuePerSecond > 0) {
       candidates.add(new Candidate(title, valuePerSecond, null));
     }

@@ -20,7 +20,7 @@ final class Village {
   /** An inventory may still claim a title this long after a segment of it was received. */
   private static final long INVENTORY_DELAY_MICROS = 10 * Micros.MINUTE;
 
-  private record Resident(Attendee attendee, InventoryLog.Inventory inventory) {}
+  private record Resident(Attendee attendee, char[] codeBits) {}
 
   private final int index;
   private final CatalogPages pages;
@@ -41,21 +41,15 @@ final class Village {
 
   /** Takes time linear in the catalog. The claims of a device that is out of energy are ignored. */
   void addResident(Attendee attendee, InventoryLog.Inventory inventory) {
-    residents.add(new Resident(attendee, inventory));
+    char[] codeBits = inventory.getCodeBits(pages);
+    residents.add(new Resident(attendee, codeBits));
     arrivalMicros = Math.min(arrivalMicros, inventory.getArrivalMicros());
     oldestBeaconMicros = Math.min(oldestBeaconMicros, attendee.getHeardMicros());
     double joules = attendee.status().getSpareJoules(EnergyUse.CUSTODY);
     spareJoules = Math.max(spareJoules, joules - DownloadPolicy.SENDING_RESERVE_JOULES);
-    int countedCodes = joules > 0 ? -1 : ~InventoryPage.CLAIM_CODES;
-    for (int pageIndex = 0; pageIndex < pages.getPageCount(); pageIndex++) {
-      InventoryPage page = inventory.findPage(pageIndex, pages);
-      if (page != null) {
-        int firstPosition = pages.getFirstPosition(pageIndex);
-        int titleCount = pages.countTitles(pageIndex);
-        for (int offset = 0; offset < titleCount; offset++) {
-          codeSets[firstPosition + offset] |= (char) ((1 << page.getCode(offset)) & countedCodes);
-        }
-      }
+    char countedCodes = (char) (joules > 0 ? -1 : ~InventoryPage.CLAIM_CODES);
+    for (int position = 0; position < codeSets.length; position++) {
+      codeSets[position] |= (char) (codeBits[position] & countedCodes);
     }
   }
 
@@ -81,17 +75,20 @@ final class Village {
     return (codeSets[position] & SERVED_CODES) != 0;
   }
 
+  /** Returns the weight of the village's claim on the title at {@code position}, or 0. */
+  int getClaimWeight(int position) {
+    return hasTitle(position) ? 0 : InventoryPage.decodeMaxWeight(codeSets[position]);
+  }
+
   /** Returns the residents whose code for the title at {@code position} is in {@code codeSet}. */
   List<Attendee> listResidents(int position, int codeSet) {
     List<Attendee> matches = new ArrayList<>();
     if ((codeSets[position] & codeSet) == 0) {
       return matches;
     }
-    int pageIndex = pages.findPage(position);
+
     for (Resident resident : residents) {
-      InventoryPage page = resident.inventory().findPage(pageIndex, pages);
-      if (page != null
-          && ((1 << page.getCode(position - pages.getFirstPosition(pageIndex))) & codeSet) != 0) {
+      if ((resident.codeBits()[position] & codeSet) != 0) {
         matches.add(resident.attendee());
       }
     }

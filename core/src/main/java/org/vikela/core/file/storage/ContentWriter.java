@@ -1,6 +1,7 @@
 package org.vikela.core.file.storage;
 
 import java.security.MessageDigest;
+import java.util.List;
 import java.util.function.LongPredicate;
 import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.content.Block;
@@ -86,6 +87,23 @@ public final class ContentWriter {
     rows.putChunk(copy.getStorageId(), chunkIndex, chunk);
     copies.setBlocks(copy, firstBlock, endBlock, true);
     return finishWrite(copy, addedBytes);
+  }
+
+  /**
+   * Stores blocks of one chunk: at once if they are the whole chunk in order, which needs a third
+   * of the hashes, and otherwise each by its proof.
+   */
+  public void storeBlocks(
+      Title title, int chunkIndex, List<Block> blocks, LongPredicate allocator) {
+    int chunkBytes = title.getLayout().getStoredChunkBytes(chunkIndex);
+    if (blocks.stream().mapToLong(block -> block.data().length).sum() == chunkBytes) {
+      ByteWriter chunk = new ByteWriter(chunkBytes);
+      blocks.forEach(block -> chunk.writeRaw(block.data()));
+      if (storeChunk(title, chunkIndex, chunk.toByteArray(), allocator) == Result.STORED) {
+        return;
+      }
+    }
+    blocks.forEach(block -> storeBlock(title, block, allocator));
   }
 
   /** Stores a block if it verifies and {@code allocator} then finds room for its nominal size. */

@@ -2,7 +2,9 @@ package org.vikela.core.file.transfer;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.catalog.Catalog;
 import org.vikela.core.file.catalog.KeyOrder;
@@ -16,7 +18,6 @@ import org.vikela.core.file.local.LocalFiles;
 import org.vikela.core.file.model.Availability;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileInterest;
-import org.vikela.core.file.storage.ContentWriter;
 import org.vikela.core.file.storage.Copy;
 import org.vikela.core.platform.Frame;
 import org.vikela.core.wire.ByteReader;
@@ -176,19 +177,25 @@ public final class BlockExchange {
     if (download == null) {
       return 0;
     }
-    int storedCount = 0;
+    Title title = download.title();
+    int missingCount = store.copies().listMissingBlocks(title).cardinality();
+    Map<Integer, List<Block>> blocksByChunk = new LinkedHashMap<>();
     for (byte[] encoded : encodedBlocks) {
-      Block block = Block.read(new ByteReader(encoded), download.title().getLayout());
-      ContentWriter.Result result =
-          files
-              .getWriter()
-              .storeBlock(
-                  download.title(),
-                  block,
-                  bytes -> files.getSpace().allocateBytes(download, bytes));
-      storedCount += result == ContentWriter.Result.STORED ? 1 : 0;
+      Block block = Block.read(new ByteReader(encoded), title.getLayout());
+      blocksByChunk
+          .computeIfAbsent(FileLayout.getChunkIndex(block.index()), index -> new ArrayList<>())
+          .add(block);
     }
-    return storedCount;
+    blocksByChunk.forEach(
+        (chunkIndex, blocks) ->
+            files
+                .getWriter()
+                .storeBlocks(
+                    title,
+                    chunkIndex,
+                    blocks,
+                    bytes -> files.getSpace().allocateBytes(download, bytes)));
+    return Math.max(0, missingCount - store.copies().listMissingBlocks(title).cardinality());
   }
 
   private @Nullable Download planDownload(long key) {

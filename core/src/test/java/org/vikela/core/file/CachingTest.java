@@ -10,6 +10,7 @@ import static org.vikela.core.file.FileFixture.requestFile;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,6 +77,33 @@ class CachingTest {
     fixture.network.runSessions(carrier, fixture.getDevice(4), requester);
 
     assertContent(requester, titles.get(9));
+  }
+
+  @Test
+  void onlyARequestOfTheOwnVillageMakesACopyValuableInACrowd() {
+    FileFixture fixture = new FileFixture(6);
+    TestDevice carrier = fixture.getDevice(3);
+    TestFile local = fixture.publishFile(fixture.getDevice(0), 8 * CHUNK_BYTES);
+    TestFile foreign = fixture.publishFile(fixture.getDevice(0), 9 * CHUNK_BYTES);
+    fixture.runContact(fixture.getDevice(0), carrier, 500 * Micros.MILLISECOND);
+    requestFile(fixture.getDevice(4), local);
+    requestFile(fixture.getDevice(1), local);
+    requestFile(fixture.getDevice(1), foreign);
+
+    fixture.network.runSessions(fixture.getDevice(4), carrier);
+    fixture.network.runFor(Micros.HOUR);
+    fixture.network.runSessions(fixture.getDevice(1), carrier);
+
+    assertThat(getExpectedRequests(carrier, local)).isGreaterThan(0.5);
+    assertThat(getExpectedRequests(carrier, foreign)).isStrictlyBetween(0.0, 0.1);
+  }
+
+  private static double getExpectedRequests(TestDevice device, TestFile file) {
+    return device.read(
+        services ->
+            Objects.requireNonNull(
+                    services.files().getBlockExchange().findInterest(file.id().word0()))
+                .expectedRequests());
   }
 
   @Test

@@ -62,11 +62,15 @@ final class CrowdScenario {
   void addGroup(int firstDevice, int endDevice, double startSeconds, double endSeconds) {
     for (int first = firstDevice; first < endDevice; first++) {
       for (int second = first + 1; second < endDevice; second++) {
-        contacts.add(
-            new Contact(
-                Micros.fromSeconds(startSeconds), Micros.fromSeconds(endSeconds), first, second));
+        addContact(first, second, startSeconds, endSeconds);
       }
     }
+  }
+
+  void addContact(int first, int second, double startSeconds, double endSeconds) {
+    contacts.add(
+        new Contact(
+            Micros.fromSeconds(startSeconds), Micros.fromSeconds(endSeconds), first, second));
   }
 
   void addNote(double seconds, int sender, int destination, boolean urgent) {

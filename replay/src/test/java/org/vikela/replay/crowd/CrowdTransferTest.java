@@ -81,6 +81,46 @@ class CrowdTransferTest {
         .allMatch(totals -> totals.exhaustedMicros() == 0);
   }
 
+  @Test
+  void publisherThatSpentItsSpareEnergyStillDeliversItsVideo() {
+    CrowdScenario drained = new CrowdScenario(DEVICE_COUNT, 3_990);
+    drained.addTitle(0, 1_800_000_000, IntStream.rangeClosed(1, 3));
+    for (int peer = 1; peer <= 3; peer++) {
+      drained.addContact(0, peer, 1_000 * (peer - 1), 1_000 * peer - 110);
+      drained.setAttendance(peer, 3_980, 3_990);
+    }
+    drained.setAttendance(0, 3_000, 3_990);
+    drained.addTitle(0, VIDEO_BYTES, IntStream.range(4, DEVICE_COUNT));
+
+    CrowdRun run = new CrowdRun(drained.buildScenario(), Map.of());
+
+    for (int device = 4; device < DEVICE_COUNT; device++) {
+      assertThat(run.listEventSeconds(device, CommitEvent.FileCompleted.class))
+          .as("copies completed on device %d", device)
+          .hasSize(1);
+    }
+  }
+
+  @Test
+  void everyTitleOfAnInventoryThatSpansSeveralBeaconsIsScheduled() {
+    int titleCount = 330;
+    CrowdScenario large = new CrowdScenario(14, 3_000);
+    for (int title = 0; title < titleCount; title++) {
+      large.addTitle(0, 1_100_000 + title, IntStream.empty());
+    }
+    large.setAttendance(0, 300, 3_000);
+
+    CrowdRun run = new CrowdRun(large.buildScenario(), Map.of());
+
+    assertThat(
+            run.streamRecords(HistoryRecord.Commit.class)
+                .filter(commit -> commit.device() != 0)
+                .flatMap(commit -> commit.decodeEvents().stream())
+                .filter(CommitEvent.FileCompleted.class::isInstance)
+                .distinct())
+        .hasSize(titleCount);
+  }
+
   private CrowdRun runRelease(Map<String, String> settings) {
     scenario.addTitle(
         15, VIDEO_BYTES, IntStream.range(0, DEVICE_COUNT).filter(device -> device != 15));

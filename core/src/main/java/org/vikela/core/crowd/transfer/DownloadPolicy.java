@@ -108,12 +108,17 @@ public final class DownloadPolicy {
   }
 
   boolean shouldReceiveSegment(TitleCatalog.Entry title, int segment) {
+    // Most members stop here, before the costlier test of whether the title fits.
+    boolean started = catalog.getBlocks().isRequestedOrPartial(title.key());
+    if (!started && !isVillageReceiver(title)) {
+      return false;
+    }
     FileInterest candidate = catalog.getBlocks().findInterest(title.key());
     Interest interest = candidate == null ? null : createInterest(title, candidate);
     return candidate != null
         && interest != null
         && !interest.unicastOnly()
-        && (interest.use() == EnergyUse.REQUESTED_FILES || isImporter(title, candidate))
+        && (started || isWorthEnergy(title, candidate))
         && listMissingSegments(title).get(segment);
   }
 
@@ -135,11 +140,6 @@ public final class DownloadPolicy {
       }
     }
     return interests;
-  }
-
-  private boolean isImporter(TitleCatalog.Entry title, FileInterest candidate) {
-    return candidate.missingBytes() < title.segments().layout().sizeBytes()
-        || (isWorthEnergy(title, candidate) && isVillageReceiver(title));
   }
 
   /**

@@ -75,6 +75,14 @@ public final class BlockExchange {
         : null;
   }
 
+  /** Returns whether the app is waiting for the title, or some of its content is stored. */
+  public boolean isRequestedOrPartial(long key) {
+    Title title = catalog.findTitle(key);
+    return title != null
+        && (files.getRequests().isOpen(title.getId())
+            || store.copies().getMissingBytes(title) < title.getSizeBytes());
+  }
+
   public KeyOrder getKeyOrder() {
     return catalog.getKeyOrder();
   }

@@ -24,7 +24,7 @@ public final class DemandTable {
   private static final int HOURS_PER_URGENCY = 8;
 
   /** A title that every recent peer holds needs no relaying; this is its penalty in that choice. */
-  private static final int HOURS_PER_HOLDER_SHARE = 240;
+  private static final int HOURS_PER_HOLDER_SHARE = 700;
 
   /** News of a request near its expiry lasts long enough to cross a chain of daily contacts. */
   private static final int URGENT_LIFETIME_MINUTES = 2 * MinuteClock.DAY;

@@ -14,7 +14,7 @@ final class UtilityPolicy implements CachePolicy {
   /** The requesters assumed for a title before any has been heard of. */
   private static final double PRIOR_REQUESTERS = 0.5;
 
-  private static final double HOLDER_SHARE_DECAY = 7.5;
+  private static final double HOLDER_SHARE_DECAY = 14;
 
   /** In a smaller village a rank stands for fewer devices, so it counts for less. */
   private static final double FULL_VILLAGE_SIZE = 60;
@@ -30,16 +30,8 @@ final class UtilityPolicy implements CachePolicy {
   /** A device counts as a carrier for the share of its peers above this that lack a title. */
   private static final double CARRIER_SHARE = 0.08;
 
-  /**
-   * A large title seldom crosses in one contact, so a request for it needs more copies. Its gain
-   * grows with this power of the size over {@link #REFERENCE_BYTES}.
-   */
-  private static final double DEMAND_SIZE_EXPONENT = 0.7;
-
   /** The gain of the first cached copy, over the expected requesters. */
   private static final double PLACEMENT_GAIN = 2;
-
-  private static final double REFERENCE_BYTES = 50e6;
 
   private final UtilityWeights weights;
   private final CacheKnowledge knowledge;
@@ -122,9 +114,7 @@ final class UtilityPolicy implements CachePolicy {
         seenCopies + (open.firstHand() && !open.local() ? 0 : weights.demandDecay() * rank);
     double remainingShare = 1 - open.urgency() / (double) Demand.MAX_URGENCY;
     return gain
-        + weights.demandGain()
-            * StrictMath.pow((item.sizeBytes() + MEGABYTE) / REFERENCE_BYTES, DEMAND_SIZE_EXPONENT)
-            * (firstCopyFactor + StrictMath.exp(-copiesAhead * remainingShare));
+        + weights.demandGain() * (firstCopyFactor + StrictMath.exp(-copiesAhead * remainingShare));
   }
 
   /** Adds a megabyte for the fixed cost of a transfer, which also bounds the result. */

@@ -33,6 +33,26 @@ class TransferTest {
   private final TestDevice requester = fixture.getDevice(2);
 
   @Test
+  void waitingForTheOppositeDirectionDoesNotMakeALinkCountAsSlow() {
+    FileFixture pair = new FileFixture(2);
+    TestDevice server = pair.getDevice(0);
+    TestDevice requester = pair.getDevice(1);
+    TestFile requested = pair.publishFile(server, 30 * CHUNK_BYTES);
+    pair.publishFile(requester, 30 * CHUNK_BYTES + 1);
+    requestFile(requester, requested);
+    pair.runContact(server, requester, 20 * Micros.SECOND);
+    requester.call(services -> services.files().cancelRequest(requested.id()));
+    pair.resetCounters();
+
+    pair.runContact(server, requester, 10 * Micros.SECOND);
+
+    assertThat(pair.payloadBytes).isGreaterThan(4 * CHUNK_BYTES);
+    assertThat(pair.controlBytes)
+        .as("control bytes, which block proofs would add to")
+        .isLessThan(2_500);
+  }
+
+  @Test
   void everyShortContactAddsProgressFromEitherHolderAcrossRestarts() {
     TestFile file = fixture.publishFile(publisher, 200_000_000);
     network.runSessions(publisher, holder);

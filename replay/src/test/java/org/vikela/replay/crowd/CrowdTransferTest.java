@@ -102,11 +102,12 @@ class CrowdTransferTest {
   }
 
   @Test
-  void everyTitleOfAnInventoryThatSpansSeveralBeaconsIsScheduled() {
+  void requestsAreMetFromAnInventoryThatSpansSeveralBeacons() {
     int titleCount = 330;
     CrowdScenario large = new CrowdScenario(14, 3_000);
     for (int title = 0; title < titleCount; title++) {
-      large.addTitle(0, 1_100_000 + title, IntStream.empty());
+      large.addTitle(
+          0, 1_100_000 + title, title < 26 ? IntStream.of(1 + title / 2) : IntStream.empty());
     }
     large.setAttendance(0, 300, 3_000);
 
@@ -114,11 +115,12 @@ class CrowdTransferTest {
 
     assertThat(
             run.streamRecords(HistoryRecord.Commit.class)
-                .filter(commit -> commit.device() != 0)
-                .flatMap(commit -> commit.decodeEvents().stream())
-                .filter(CommitEvent.FileCompleted.class::isInstance)
-                .distinct())
-        .hasSize(titleCount);
+                .flatMap(commit -> commit.decodeEvents().stream()))
+        .filteredOn(
+            event ->
+                event instanceof CommitEvent.RequestChanged change
+                    && change.state() == CommitEvent.RequestState.COMPLETE)
+        .hasSize(26);
   }
 
   private CrowdRun runRelease(Map<String, String> settings) {

@@ -30,9 +30,6 @@ public final class DownloadPolicy {
 
   private static final int MARGIN_SEGMENTS = 3;
 
-  /** A device that can afford to receive for this long takes even the titles of least weight. */
-  private static final double PACING_SECONDS = 4000;
-
   private static final int MAX_REQUEST_INTERESTS = 6;
   private static final int MAX_PARTIAL_INTERESTS = 2;
 
@@ -109,17 +106,12 @@ public final class DownloadPolicy {
 
   boolean shouldReceiveSegment(TitleCatalog.Entry title, int segment) {
     // Most members stop here, before the costlier test of whether the title fits.
-    boolean started = catalog.getBlocks().isRequestedOrPartial(title.key());
-    if (!started && !isVillageReceiver(title)) {
+    if (!catalog.getBlocks().isRequestedOrPartial(title.key()) && !isVillageReceiver(title)) {
       return false;
     }
     FileInterest candidate = catalog.getBlocks().findInterest(title.key());
     Interest interest = candidate == null ? null : createInterest(title, candidate);
-    return candidate != null
-        && interest != null
-        && !interest.unicastOnly()
-        && (started || isWorthEnergy(title, candidate))
-        && listMissingSegments(title).get(segment);
+    return interest != null && !interest.unicastOnly() && listMissingSegments(title).get(segment);
   }
 
   /** Creates up to {@code limit} interests, and reserves the energy of those that are requests. */
@@ -140,16 +132,6 @@ public final class DownloadPolicy {
       }
     }
     return interests;
-  }
-
-  /**
-   * A device with little energy takes a share of the titles, so visitors do not all take the first.
-   */
-  private boolean isWorthEnergy(TitleCatalog.Entry title, FileInterest candidate) {
-    double receivingSeconds =
-        getSpareJoules(candidate.use()) / context.getRadio().power().receiveWatts();
-    return Placement.getRank(title.key(), context.getOwnIndex()) * PACING_SECONDS
-        <= receivingSeconds * Interest.toWeight(candidate.expectedRequests());
   }
 
   /** Returns whether few residents with enough energy precede this device in the title's order. */

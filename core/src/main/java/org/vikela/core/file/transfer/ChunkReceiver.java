@@ -36,6 +36,7 @@ final class ChunkReceiver {
   private final DeviceClock clock;
   private final FileChannel channel;
   private final TitleIndex index;
+  private final ChunkSender sender;
   private final FetchQueue queue;
   private final Deque<FetchQueue.Pending> outstanding = new ArrayDeque<>();
   private final double pipelineBytes;
@@ -45,7 +46,12 @@ final class ChunkReceiver {
   private int refetchCount;
 
   ChunkReceiver(
-      TransferContext context, FileChannel channel, TitleIndex index, List<Download> downloads) {
+      TransferContext context,
+      FileChannel channel,
+      TitleIndex index,
+      ChunkSender sender,
+      List<Download> downloads) {
+    this.sender = sender;
     this.context = context;
     this.channel = channel;
     this.index = index;
@@ -187,13 +193,17 @@ final class ChunkReceiver {
     }
   }
 
-  /** A link that was cut before its first chunk counts as slow too. */
+  /**
+   * Counts both directions, since this one may have been waiting for the other. A link that was cut
+   * before its first chunk counts as slow too.
+   */
   private void measureLink() {
     double slowChunkCount = (clock.getMonotonicMicros() - startMicros) / (double) SLOW_CHUNK_MICROS;
-    if (isWaiting() && receivedBytes == 0) {
+    long movedBytes = receivedBytes + sender.getSentBytes();
+    if (isWaiting() && movedBytes == 0) {
       context.setLinkSlow(true);
-    } else if (slowChunkCount >= 1 || receivedBytes >= FileLayout.CHUNK_BYTES) {
-      context.setLinkSlow(receivedBytes < slowChunkCount * FileLayout.CHUNK_BYTES);
+    } else if (slowChunkCount >= 1 || movedBytes >= FileLayout.CHUNK_BYTES) {
+      context.setLinkSlow(movedBytes < slowChunkCount * FileLayout.CHUNK_BYTES);
     }
   }
 

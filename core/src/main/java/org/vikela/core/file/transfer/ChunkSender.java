@@ -29,6 +29,7 @@ final class ChunkSender {
   private final ChunkCursor cursor;
   private final Deque<Fetch> fetches = new ArrayDeque<>();
   private boolean headStarted;
+  private long sentBytes;
   private long lastBatchBytes;
   private long lastBatchMicros;
   private double measuredBytesPerSecond;
@@ -38,6 +39,11 @@ final class ChunkSender {
     this.channel = channel;
     store = context.getFiles().getStore();
     cursor = new ChunkCursor(store.reader());
+  }
+
+  /** Returns the nominal size of the batches that have left the radio. */
+  long getSentBytes() {
+    return sentBytes;
   }
 
   void onFetch(Fetch fetch) {
@@ -59,6 +65,7 @@ final class ChunkSender {
       measuredBytesPerSecond =
           (double) lastBatchBytes * Micros.SECOND / Math.max(1, nowMicros - lastBatchMicros);
     }
+    sentBytes += lastBatchBytes;
     lastBatchBytes = 0;
     lastBatchMicros = nowMicros;
     if (fetches.isEmpty() || !channel.pollOtherChannelsIdle()) {

@@ -146,7 +146,7 @@ final class FileConversation implements Conversation {
       throw new MalformedDataException("the peer sent a second file summary");
     }
     SummaryExchange exchange = summaries != null ? summaries : startSummaries();
-    receiver = new ChunkReceiver(context, channel, index, exchange.onSummary(message));
+    receiver = new ChunkReceiver(context, channel, index, sender, exchange.onSummary(message));
   }
 
   private static <T> T requireStarted(@Nullable T stage) {

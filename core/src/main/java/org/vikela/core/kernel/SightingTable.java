@@ -17,6 +17,9 @@ public final class SightingTable<V> {
   private int[] memberIndexes = {};
   private long[] timesMicros = {};
 
+  /** The result of the last search; callers often read an entry and then replace it. */
+  private int lastRow;
+
   public int size() {
     return values.size();
   }
@@ -86,11 +89,13 @@ public final class SightingTable<V> {
   /** Returns the row of {@code memberIndex}, or the size if it has none. */
   private int findRow(int memberIndex) {
     int size = size();
-    for (int row = 0; row < size; row++) {
-      if (memberIndexes[row] == memberIndex) {
-        return row;
+    if (lastRow >= size || memberIndexes[lastRow] != memberIndex) {
+      int row = 0;
+      while (row < size && memberIndexes[row] != memberIndex) {
+        row++;
       }
+      lastRow = row;
     }
-    return size;
+    return lastRow;
   }
 }

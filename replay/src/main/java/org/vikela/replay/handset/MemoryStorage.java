@@ -2,7 +2,9 @@ package org.vikela.replay.handset;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,8 +48,10 @@ public final class MemoryStorage implements HandsetStorage {
 
   @Override
   public void commit(List<WriteBatch.Write> writes, List<HistoryRecord> records, Cursor next) {
+    Iterator<byte[]> sharedValues = internReplicatedValues(writes).iterator();
     for (WriteBatch.Write write : writes) {
-      byte[] previous = getTable(write.table()).replaceRow(write.key(), internValue(write));
+      byte[] value = isReplicated(write) ? sharedValues.next() : write.value();
+      byte[] previous = getTable(write.table()).replaceRow(write.key(), value);
       if (StateTables.isState(write.table().id())) {
         stateBytes += measureRow(write.key(), write.value()) - measureRow(write.key(), previous);
       }
@@ -102,11 +106,19 @@ public final class MemoryStorage implements HandsetStorage {
     return tables.computeIfAbsent(table.id(), tableId -> new MemoryTable());
   }
 
-  private byte @Nullable [] internValue(WriteBatch.Write write) {
-    byte[] value = write.value();
-    return value != null && StateTables.isReplicated(write.table().id())
-        ? interner.internValue(value)
-        : value;
+  private List<byte[]> internReplicatedValues(List<WriteBatch.Write> writes) {
+    List<byte[]> values = new ArrayList<>();
+    for (WriteBatch.Write write : writes) {
+      if (isReplicated(write)) {
+        values.add(Objects.requireNonNull(write.value()));
+      }
+    }
+    interner.internValues(values);
+    return values;
+  }
+
+  private static boolean isReplicated(WriteBatch.Write write) {
+    return write.value() != null && StateTables.isReplicated(write.table().id());
   }
 
   private static int measureRow(byte[] key, byte @Nullable [] value) {

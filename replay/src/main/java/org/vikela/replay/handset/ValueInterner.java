@@ -2,6 +2,7 @@ package org.vikela.replay.handset;
 
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -12,21 +13,37 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ValueInterner {
   private static final int SLOT_COUNT = 1 << 20;
+  private static final byte[] EMPTY = {};
 
   private final AtomicReferenceArray<@Nullable WeakReference<byte[]>> slots =
       new AtomicReferenceArray<>(SLOT_COUNT);
 
-  /** Returns an array equal to {@code value}. */
-  byte[] internValue(byte[] value) {
+  /**
+   * Replaces each of {@code values} with an equal array. Each loop is short, so that its cache
+   * misses overlap.
+   */
+  void internValues(List<byte[]> values) {
+    int[] slotIndexes = new int[values.size()];
+    Arrays.setAll(slotIndexes, index -> computeSlotIndex(values.get(index)));
+    byte[][] candidates = new byte[slotIndexes.length][];
+    for (int index = 0; index < slotIndexes.length; index++) {
+      WeakReference<byte[]> reference = slots.get(slotIndexes[index]);
+      byte[] candidate = reference == null ? null : reference.get();
+      byte[] value = values.get(index);
+      candidates[index] = candidate != null && candidate.length == value.length ? candidate : EMPTY;
+    }
+    for (int index = 0; index < slotIndexes.length; index++) {
+      if (Arrays.equals(candidates[index], values.get(index))) {
+        values.set(index, candidates[index]);
+      } else {
+        slots.set(slotIndexes[index], new WeakReference<>(values.get(index)));
+      }
+    }
+  }
+
+  private static int computeSlotIndex(byte[] value) {
     CRC32C checksum = new CRC32C();
     checksum.update(value);
-    int slot = (int) checksum.getValue() & (SLOT_COUNT - 1);
-    WeakReference<byte[]> reference = slots.get(slot);
-    byte[] shared = reference == null ? null : reference.get();
-    if (shared != null && Arrays.equals(shared, value)) {
-      return shared;
-    }
-    slots.set(slot, new WeakReference<>(value));
-    return value;
+    return (int) checksum.getValue() & (SLOT_COUNT - 1);
   }
 }

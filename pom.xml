@@ -20,6 +20,7 @@
     <module>node</module>
     <module>replay</module>
     <module>analysis</module>
+    <module>training</module>
     <module>cli</module>
   </modules>
   <properties>

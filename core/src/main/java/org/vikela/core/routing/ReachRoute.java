@@ -2,59 +2,108 @@ package org.vikela.core.routing;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
+import org.vikela.core.routing.reach.CarrierProfile;
+import org.vikela.core.routing.reach.ReachEstimator;
+import org.vikela.core.routing.split.Candidate;
+import org.vikela.core.routing.split.MeetingScorer;
+import org.vikela.core.routing.split.Origin;
+import org.vikela.core.routing.split.ScoreNetwork;
+import org.vikela.core.routing.split.TokenSplit;
 
-/** Compares two devices by the adverts that they exchanged, so that both ends judge alike. */
+/** Compares two devices by the profiles that they exchanged, so that both ends judge alike. */
 final class ReachRoute implements PeerRoute {
-  /** What the routes of one device share. */
-  record Context(TokenSplit split, TargetDemand demand) {}
+  private static final int ORIGIN_COUNT = Origin.values().length;
 
+  /** One note in this many is counted towards the demand for its route. */
+  private static final int DEMAND_SAMPLE_INTERVAL = 8;
+
+  /** What the routes of one device share. */
+  record Context(
+      Membership membership,
+      ReachEstimator estimator,
+      TransferCost transferCost,
+      boolean rebalance) {}
+
+  /** Both ends for one destination, and their split for each pair of origins once it is needed. */
   private record Comparison(
-      int ownKey, boolean peerCloser, TokenSplit.Side own, TokenSplit.Side peer) {}
+      int destination, Candidate own, Candidate peer, @Nullable TokenSplit[] splits) {}
 
   private final Context context;
-  private final CarrierScorer scorer;
-  private final AdvertisedReach own;
-  private final AdvertisedReach peer;
+  private final CarrierProfile own;
+  private final CarrierProfile peer;
+  private final MeetingScorer scorer;
   private final Map<Integer, Comparison> comparisons = new HashMap<>();
+  private @Nullable Comparison latest;
+  private int judgedNoteCount;
 
-  ReachRoute(Context context, CarrierScorer scorer, AdvertisedReach own, AdvertisedReach peer) {
+  ReachRoute(Context context, CarrierProfile own, CarrierProfile peer, boolean inCrowd) {
     this.context = context;
-    this.scorer = scorer;
     this.own = own;
     this.peer = peer;
+    scorer = new MeetingScorer(ScoreNetwork.getDefault(), own, peer, inCrowd);
   }
 
   @Override
   public boolean shouldOffer(RoutedNote note) {
-    context.demand().recordDemand(getComparison(note.getDestination()).ownKey());
+    if (judgedNoteCount++ % DEMAND_SAMPLE_INTERVAL == 0) {
+      context.estimator().recordDemand(getComparison(note.getDestination()).own().route());
+    }
     // The more tokens the peer holds, the fewer it gets, so its least possible count decides.
     return chooseTokenCount(note, note.getSender() == peer.member().index() ? 1 : 0) > 0;
   }
 
   @Override
   public int chooseTokenCount(RoutedNote note, int peerTokenCount) {
-    Comparison comparison = getComparison(note.getDestination());
-    return context
-        .split()
-        .countTokensToGive(note, comparison.own(), comparison.peer(), peerTokenCount);
+    if (peerTokenCount > 0 && !context.rebalance()) {
+      return 0;
+    }
+    int keptCount = note.getSender() == own.member().index() ? 1 : 0;
+    return getSplit(note)
+        .countTokensToGive(
+            note.getTokenCount(),
+            peerTokenCount,
+            keptCount,
+            context.transferCost().computeCost(note));
   }
 
   @Override
   public boolean isCloserTo(int destination) {
-    return getComparison(destination).peerCloser();
+    Comparison comparison = getComparison(destination);
+    return comparison.peer().route().cost() < comparison.own().route().cost();
+  }
+
+  private TokenSplit getSplit(RoutedNote note) {
+    Comparison comparison = getComparison(note.getDestination());
+    Member sender = context.membership().findMember(note.getSender());
+    Origin ownOrigin = Origin.of(own.member(), sender);
+    Origin peerOrigin = Origin.of(peer.member(), sender);
+    int index = ownOrigin.ordinal() * ORIGIN_COUNT + peerOrigin.ordinal();
+    TokenSplit split = comparison.splits()[index];
+    if (split == null) {
+      split =
+          scorer.createSplit(
+              comparison.own().withOrigin(ownOrigin), comparison.peer().withOrigin(peerOrigin));
+      comparison.splits()[index] = split;
+    }
+    return split;
   }
 
   private Comparison getComparison(int destination) {
-    return comparisons.computeIfAbsent(destination, this::compareEnds);
+    if (latest == null || latest.destination() != destination) {
+      latest = comparisons.computeIfAbsent(destination, this::compareEnds);
+    }
+    return latest;
   }
 
-  private Comparison compareEnds(int destination) {
-    AdvertisedReach.Route ownRoute = own.findRoute(destination);
-    AdvertisedReach.Route peerRoute = peer.findRoute(destination);
+  private Comparison compareEnds(int index) {
+    Member destination = context.membership().findMember(index);
     return new Comparison(
-        ownRoute.key(),
-        peerRoute.cost() < ownRoute.cost(),
-        scorer.scoreCarrier(ownRoute, peerRoute),
-        scorer.scoreCarrier(peerRoute, ownRoute));
+        index,
+        Candidate.of(own, destination, Origin.OTHER_VILLAGE),
+        Candidate.of(peer, destination, Origin.OTHER_VILLAGE),
+        new TokenSplit[ORIGIN_COUNT * ORIGIN_COUNT]);
   }
 }

@@ -1,110 +1,99 @@
 package org.vikela.core.routing;
 
-import java.util.Collections;
-import java.util.List;
 import java.util.function.IntUnaryOperator;
-import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
-import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Policies;
+import org.vikela.core.kernel.Transaction;
+import org.vikela.core.platform.Table;
+import org.vikela.core.routing.reach.CarrierProfile;
+import org.vikela.core.routing.reach.LocalDevice;
+import org.vikela.core.routing.reach.MeetingHistory;
+import org.vikela.core.routing.reach.ReachEstimator;
 import org.vikela.core.session.RadioPlan;
 import org.vikela.core.session.Sessions;
 import org.vikela.core.wire.ByteWriter;
 
 /** The default router: it learns each peer's daily habits, and forwards by the resulting reach. */
 final class ReachRouter implements Router {
-  /** The table is solved again after an eighth of the device's life, and at least this often. */
-  private static final long MAX_TABLE_AGE_MICROS = 8 * Micros.HOUR;
+  private static final Table HABITS = new Table(55, "peer_habit");
 
-  private static final int TABLE_AGE_DIVISOR = 8;
-
-  private record Solution(ReachTable table, Advert summary, long expiryMicros) {}
-
-  private final Kernel kernel;
+  private final DeviceClock clock;
   private final Membership membership;
   private final RadioPlan radioPlan;
-  private final MeetingHistory history;
   private final BusyDestinationDetector busyDetector;
+  private final ReachEstimator estimator;
   private final ReachRoute.Context routeContext;
-  private final boolean timeOfDay;
-  private @Nullable Solution solution;
 
   ReachRouter(Kernel kernel, Membership membership, Sessions sessions) {
-    this.kernel = kernel;
     this.membership = membership;
+    clock = kernel.getClock();
     radioPlan = sessions.getRadioPlan();
-    history = new MeetingHistory(kernel.getTransaction());
     busyDetector = new BusyDestinationDetector(kernel.getTransaction());
-    routeContext = new ReachRoute.Context(new TokenSplit(kernel), new TargetDemand());
-    timeOfDay = kernel.getPolicies().isEnabled(RoutingParameters.TIME_OF_DAY);
+    Policies policies = kernel.getPolicies();
+    estimator =
+        new ReachEstimator(
+            new ReachEstimator.Settings(
+                policies.getValue(RoutingParameters.DISCOUNT_HOURS),
+                policies.isEnabled(RoutingParameters.TIME_OF_DAY)),
+            loadHistory(kernel.getTransaction()));
+    routeContext =
+        new ReachRoute.Context(
+            membership,
+            estimator,
+            new TransferCost(kernel),
+            policies.isEnabled(RoutingParameters.REBALANCE));
   }
 
   @Override
   public AdvertHandler meetPeer(Member peer, ByteWriter advert) {
-    long nowMicros = kernel.getClock().getHabitMicros();
-    Advert ownAdvert = createAdvert(nowMicros);
-    ownAdvert.write(advert);
+    LocalDevice device = describeDevice();
+    CarrierProfile ownProfile = estimator.createProfile(device, peer);
+    ownProfile.write(advert);
     return message -> {
-      Advert peerAdvert = Advert.read(message);
+      CarrierProfile peerProfile = CarrierProfile.read(peer, device.roster(), message);
       // A crowd overrides the radio plan, and its partners say nothing about daily habits.
-      if (!radioPlan.isOverridden()) {
-        history.recordMeeting(
-            peer.index(),
-            isForeign(peer) ? AdvertBuilder.removeLocalKeys(peerAdvert) : peerAdvert,
-            nowMicros);
+      boolean inCrowd = radioPlan.isOverridden();
+      if (!inCrowd) {
+        estimator.recordMeeting(device, peerProfile);
       }
-      return new ReachRoute(
-          routeContext,
-          new CarrierScorer(kernel, radioPlan.isOverridden()),
-          new AdvertisedReach(membership, membership.getSelf(), ownAdvert),
-          new AdvertisedReach(membership, peer, peerAdvert));
+      return new ReachRoute(routeContext, ownProfile, peerProfile, inCrowd);
     };
   }
 
   @Override
   public void onNoteReceived(int sender) {
     Member member = membership.findMember(sender);
-    if (member != null && isForeign(member)) {
-      busyDetector.recordForeignSender(sender, kernel.getClock().getHabitMicros());
+    if (member != null && member.villageIndex() != membership.getSelf().villageIndex()) {
+      busyDetector.recordForeignSender(sender, clock.getHabitMicros());
     }
   }
 
   @Override
   public IntUnaryOperator getReachCosts() {
-    Advert advert = createAdvert(kernel.getClock().getHabitMicros());
-    AdvertisedReach reach = new AdvertisedReach(membership, membership.getSelf(), advert);
-    return destination -> {
-      AdvertisedReach.Route route = reach.findRoute(destination);
-      return route.cost() + (route.resident() ? 0 : CarrierScorer.CROWD_OUTSIDER_COST);
-    };
+    CarrierProfile profile = estimator.createProfile(describeDevice(), null);
+    return destination -> profile.findRoute(membership.findMember(destination)).getCrowdCost();
   }
 
-  private Advert createAdvert(long nowMicros) {
-    Solution current = getSolution(nowMicros);
-    List<Integer> demandedKeys =
-        timeOfDay ? routeContext.demand().listKeys() : Collections.emptyList();
-    return AdvertBuilder.addForecasts(
-        current.summary(), current.table(), demandedKeys, PeerHabit.toHourOfDay(nowMicros));
+  private LocalDevice describeDevice() {
+    long nowMicros = clock.getHabitMicros();
+    return new LocalDevice(
+        membership.getSelf(),
+        membership.getBaseRoster(),
+        busyDetector.isBusy(nowMicros),
+        nowMicros);
   }
 
-  private boolean isForeign(Member member) {
-    return member.villageIndex() != membership.getSelf().villageIndex();
-  }
-
-  private Solution getSolution(long nowMicros) {
-    if (solution == null || nowMicros >= solution.expiryMicros()) {
-      double discountHours = kernel.getPolicies().getValue(RoutingParameters.DISCOUNT_HOURS);
-      ReachTable table =
-          new ReachSolver(history.getHabits(), nowMicros).solve(discountHours, timeOfDay);
-      Advert summary =
-          new AdvertBuilder(membership).summarize(table, busyDetector.isBusy(nowMicros));
-      solution =
-          new Solution(
-              table,
-              summary,
-              nowMicros + Math.min(MAX_TABLE_AGE_MICROS, nowMicros / TABLE_AGE_DIVISOR));
-    }
-    return solution;
+  /** Returns the stored habits; changes are saved with commits that happen anyway. */
+  private static MeetingHistory loadHistory(Transaction transaction) {
+    MeetingHistory history =
+        new MeetingHistory(
+            (peerIndex, row) ->
+                transaction.writeDeferred(
+                    HABITS, new ByteWriter(Integer.BYTES).writeInt(peerIndex).toByteArray(), row));
+    transaction.getCommitted().scan(HABITS, (key, row) -> history.loadRow(row));
+    return history;
   }
 }

@@ -2,6 +2,7 @@ package org.vikela.core.routing;
 
 import java.util.List;
 import org.vikela.core.kernel.Parameter;
+import org.vikela.core.routing.reach.ReachEstimator;
 
 /** The routers' settings. {@code journal/forwarding.md} gives what each one gains. */
 final class RoutingParameters {
@@ -15,11 +16,14 @@ final class RoutingParameters {
   static final Parameter REBALANCE = Parameter.createSwitch("router.rebalance", true);
 
   /** A delay of this many hours lowers reach by a factor of e. */
-  static final Parameter DISCOUNT_HOURS = new Parameter("router.discount_h", 16, 2, 200);
+  static final Parameter DISCOUNT_HOURS =
+      new Parameter("router.discount_h", ReachEstimator.Settings.DEFAULT.discountHours(), 2, 200);
 
-  /** How strongly spare tokens prefer the device that meets more peers. */
-  static final Parameter CONTACT_RATE_WEIGHT =
-      new Parameter("router.contact_rate_weight", 1.1, 0, 4);
+  /** What each day of a note's age after the first adds to the gain that a new copy must bring. */
+  static final Parameter DAILY_TRANSFER_COST =
+      new Parameter("router.daily_transfer_cost", 0.3, 0, 10);
+
+  static final Parameter MAX_TRANSFER_COST = new Parameter("router.max_transfer_cost", 0.6, 0, 10);
 
   static final Parameter PROPHET_ENCOUNTER = new Parameter("prophet.encounter", 0.1, 0, 1);
   static final Parameter PROPHET_BETA = new Parameter("prophet.beta", 0.9, 0, 1);
@@ -34,7 +38,8 @@ final class RoutingParameters {
           TIME_OF_DAY,
           REBALANCE,
           DISCOUNT_HOURS,
-          CONTACT_RATE_WEIGHT,
+          DAILY_TRANSFER_COST,
+          MAX_TRANSFER_COST,
           PROPHET_ENCOUNTER,
           PROPHET_BETA,
           PROPHET_GAMMA,

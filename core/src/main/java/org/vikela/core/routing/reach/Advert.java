@@ -1,27 +1,32 @@
-package org.vikela.core.routing;
+package org.vikela.core.routing.reach;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
 /**
  * What a device tells a peer about its reach.
  *
- * @param contactsPerDay meetings a day outside crowds, weighted towards the next few hours
+ * @param contactsPerDay meetings a day outside crowds
  * @param keys the targets, in increasing order
  * @param costs the cost of each target, averaged over the day
  * @param forecasts the next 24 hours of the targets that most notes are for
  */
-record Advert(float contactsPerDay, int[] keys, byte[] costs, List<Forecast> forecasts) {
+public record Advert(float contactsPerDay, int[] keys, byte[] costs, List<Forecast> forecasts) {
   static final int MAX_KEYS = 1_024;
   static final int MAX_FORECASTS = 4;
   private static final int MAX_CONTACT_UNITS = 1 << 16;
   private static final float UNITS_PER_CONTACT = 8;
 
   /** The cost of {@code key} now and at each of the next 23 full hours from now. */
-  record Forecast(int key, byte[] hourlyCosts) {}
+  public record Forecast(int key, byte[] hourlyCosts) {
+    int getCost(int hoursAhead) {
+      return hourlyCosts[hoursAhead] & 0xff;
+    }
+  }
 
   static Advert read(ByteReader reader) {
     float contactsPerDay = Math.max(1, reader.readBounded(MAX_CONTACT_UNITS)) / UNITS_PER_CONTACT;
@@ -73,13 +78,12 @@ record Advert(float contactsPerDay, int[] keys, byte[] costs, List<Forecast> for
     return index < 0 ? Reach.MAX_COST : costs[index] & 0xff;
   }
 
-  /** Returns the cost of {@code key} at the time of the advert, or its mean without a forecast. */
-  int getPresentCost(int key) {
+  @Nullable Forecast findForecast(int key) {
     for (Forecast forecast : forecasts) {
       if (forecast.key() == key) {
-        return forecast.hourlyCosts()[0] & 0xff;
+        return forecast;
       }
     }
-    return getMeanCost(key);
+    return null;
   }
 }

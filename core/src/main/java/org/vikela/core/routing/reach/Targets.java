@@ -1,4 +1,4 @@
-package org.vikela.core.routing;
+package org.vikela.core.routing.reach;
 
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Roster;

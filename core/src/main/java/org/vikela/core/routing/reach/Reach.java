@@ -1,13 +1,13 @@
-package org.vikela.core.routing;
+package org.vikela.core.routing.reach;
 
 /**
  * Reach is the expected value of {@code exp(-delay / discount)} for a single copy that always moves
  * to a better carrier. On the wire it is a one-byte cost, {@code -32 ln(reach)}.
  */
-final class Reach {
+public final class Reach {
   static final int HOURS_PER_DAY = 24;
   static final int MAX_COST = 255;
-  static final float COST_PER_LOG_UNIT = 32;
+  public static final float COST_PER_LOG_UNIT = 32;
 
   /** Seven mantissa bits index the table of costs, which is a quarter of a cost unit at worst. */
   private static final int FLOAT_SHIFT = 16;

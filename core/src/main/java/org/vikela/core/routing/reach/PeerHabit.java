@@ -1,4 +1,4 @@
-package org.vikela.core.routing;
+package org.vikela.core.routing.reach;
 
 import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.Micros;
@@ -12,6 +12,8 @@ final class PeerHabit {
 
   /** A meeting is spread over the neighboring hours with a Gaussian of this width. */
   private static final double KERNEL_HOURS = 0.6;
+
+  private static final long MAX_HABIT_GAP_MICROS = 10 * Micros.DAY;
 
   private final int peerIndex;
   private final float[] hourlyWeights = new float[Reach.HOURS_PER_DAY];
@@ -86,6 +88,32 @@ final class PeerHabit {
   /** Returns the share of the meetings that fall in {@code hour}. */
   float getHourShare(int hour) {
     return hourlyWeights[hour] / totalWeight;
+  }
+
+  /** Returns the share of the meetings that fall in the busiest three consecutive hours. */
+  float getPeakShare() {
+    float peak = 0;
+    for (int hour = 0; hour < Reach.HOURS_PER_DAY; hour++) {
+      peak =
+          Math.max(
+              peak,
+              hourlyWeights[hour]
+                  + hourlyWeights[(hour + 1) % Reach.HOURS_PER_DAY]
+                  + hourlyWeights[(hour + 2) % Reach.HOURS_PER_DAY]);
+    }
+    return peak / totalWeight;
+  }
+
+  /** Returns by how long the present gap between meetings exceeds any that a habit would leave. */
+  long getOverdueMicros(long nowMicros) {
+    return Math.max(0, nowMicros - countedMicros - MAX_HABIT_GAP_MICROS);
+  }
+
+  /**
+   * Returns whether the peer lives in another village, whose advert is stored without local keys.
+   */
+  boolean isForeign() {
+    return advert.keys().length == 0 || !Targets.isLocalKey(advert.keys()[0]);
   }
 
   static float toHourOfDay(long habitMicros) {

@@ -1,4 +1,4 @@
-package org.vikela.core.routing;
+package org.vikela.core.routing.reach;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;

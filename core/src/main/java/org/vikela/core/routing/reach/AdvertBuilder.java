@@ -1,4 +1,4 @@
-package org.vikela.core.routing;
+package org.vikela.core.routing.reach;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import org.vikela.core.identity.Member;
-import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.Roster;
 
 /**
@@ -27,9 +26,9 @@ final class AdvertBuilder {
   private final Member self;
   private final Roster roster;
 
-  AdvertBuilder(Membership membership) {
-    self = membership.getSelf();
-    roster = membership.getBaseRoster();
+  AdvertBuilder(Member self, Roster roster) {
+    this.self = self;
+    this.roster = roster;
   }
 
   /**
@@ -59,7 +58,7 @@ final class AdvertBuilder {
       keys[index] = entry.getKey();
       encodedCosts[index++] = entry.getValue().byteValue();
     }
-    return new Advert(table.getContactsPerDay(0), keys, encodedCosts, Collections.emptyList());
+    return new Advert(table.getContactRate().perDay(), keys, encodedCosts, Collections.emptyList());
   }
 
   /** Returns {@code summary} with forecasts for the first of {@code demandedKeys} that it has. */
@@ -74,8 +73,7 @@ final class AdvertBuilder {
         forecasts.add(forecast);
       }
     }
-    return new Advert(
-        table.getContactsPerDay(hourOfDay), summary.keys(), summary.costs(), forecasts);
+    return new Advert(summary.contactsPerDay(), summary.keys(), summary.costs(), forecasts);
   }
 
   /** Returns the part of another village's {@code advert} that means the same here. */

@@ -1,4 +1,4 @@
-package org.vikela.core.routing;
+package org.vikela.core.routing.reach;
 
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,4 +1,4 @@
-package org.vikela.core.routing;
+package org.vikela.core.routing.reach;
 
 import java.util.Arrays;
 import java.util.NavigableMap;
@@ -24,8 +24,8 @@ final class ReachTable {
     }
   }
 
-  float getContactsPerDay(float hourOfDay) {
-    return contactRate.estimateContactsPerDay(hourOfDay);
+  ContactRate getContactRate() {
+    return contactRate;
   }
 
   /** Returns the daily mean cost of every target that can be reached, by key. */

@@ -1,4 +1,4 @@
-package org.vikela.core.routing;
+package org.vikela.core.routing.reach;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,8 +11,6 @@ import java.util.List;
  * peer's reach is then higher. Costs about {@code 48 * peers * targets} multiplications.
  */
 final class ReachSolver {
-  /** A peer met once is mostly a chance meeting, so this much weight is taken off every peer. */
-  private static final float CHANCE_MEETING_WEIGHT = 0.5f;
 
   private static final float MIN_MEETING_PROBABILITY = 0.001f;
   private static final float MAX_MEETING_PROBABILITY = 0.95f;
@@ -24,32 +22,37 @@ final class ReachSolver {
   private final List<Carrier> carriers = new ArrayList<>();
   private final ContactRate contactRate;
 
-  ReachSolver(Collection<PeerHabit> habits, long nowMicros) {
+  ReachSolver(Collection<PeerHabit> habits, long nowMicros, boolean timeOfDay) {
     int[] union = {};
     for (PeerHabit habit : habits) {
       union = mergeKeys(union, habit.getAdvert().keys());
     }
     keys = union;
-    float observedDays = MeetingHistory.computeObservedDays(nowMicros);
-
+    MeetingModel model = new MeetingModel(habits, nowMicros);
+    float[] contactsByHour = new float[Reach.HOURS_PER_DAY];
     for (PeerHabit habit : habits) {
-      float weight = habit.getWeight(nowMicros);
-
-      float repeatWeight =
-          Math.max(weight - CHANCE_MEETING_WEIGHT, weight * (1 - CHANCE_MEETING_WEIGHT));
-      carriers.add(new Carrier(habit, repeatWeight / observedDays, keys));
+      float[] meetings = model.predictMeetings(habit, nowMicros);
+      if (!timeOfDay) {
+        flattenHours(meetings);
+      }
+      for (int hour = 0; hour < meetings.length; hour++) {
+        contactsByHour[hour] += meetings[hour];
+      }
+      carriers.add(new Carrier(habit, meetings, keys));
     }
-    contactRate = new ContactRate(habits, nowMicros);
+    contactRate =
+        new ContactRate(
+            model.getContactsPerDay(), model.getForeignContactsPerDay(), contactsByHour);
   }
 
-  ReachTable solve(double discountHours, boolean timeOfDay) {
+  ReachTable solve(double discountHours) {
     float hourlyDiscount = (float) StrictMath.exp(-1 / discountHours);
     float[][] reachByHour = new float[Reach.HOURS_PER_DAY][keys.length];
     float[] reach = new float[keys.length];
     for (int step = SOLVED_DAY_COUNT * Reach.HOURS_PER_DAY - 1; step >= 0; step--) {
       int hour = step % Reach.HOURS_PER_DAY;
       for (Carrier carrier : carriers) {
-        carrier.applyMeeting(reach, hour, timeOfDay);
+        carrier.applyMeeting(reach, hour);
       }
       for (int index = 0; index < reach.length; index++) {
         reach[index] *= hourlyDiscount;
@@ -57,6 +60,14 @@ final class ReachSolver {
       System.arraycopy(reach, 0, reachByHour[hour], 0, reach.length);
     }
     return new ReachTable(keys, reachByHour, contactRate);
+  }
+
+  private static void flattenHours(float[] meetings) {
+    float sum = 0;
+    for (float value : meetings) {
+      sum += value;
+    }
+    Arrays.fill(meetings, sum / meetings.length);
   }
 
   private static int[] mergeKeys(int[] first, int[] second) {
@@ -79,15 +90,15 @@ final class ReachSolver {
 
   /** A peer's advertised reach, aligned with the solver's keys. */
   private static final class Carrier {
-    private final PeerHabit habit;
-    private final float meetingsPerDay;
+    private final int advertHour;
+    private final float[] meetingsByHour;
     private final float[] peerReach;
     private final List<Advert.Forecast> forecasts;
     private final int[] forecastIndexes;
 
-    Carrier(PeerHabit habit, float meetingsPerDay, int[] keys) {
-      this.habit = habit;
-      this.meetingsPerDay = meetingsPerDay;
+    Carrier(PeerHabit habit, float[] meetingsByHour, int[] keys) {
+      this.meetingsByHour = meetingsByHour;
+      advertHour = (int) habit.getAdvertHour();
       Advert advert = habit.getAdvert();
       peerReach = new float[keys.length];
       int next = 0;
@@ -102,14 +113,13 @@ final class ReachSolver {
           forecastIndexes, index -> Arrays.binarySearch(keys, forecasts.get(index).key()));
     }
 
-    void applyMeeting(float[] reach, int hour, boolean timeOfDay) {
-      float share = timeOfDay ? habit.getHourShare(hour) : 1f / Reach.HOURS_PER_DAY;
-      float probability = Math.min(MAX_MEETING_PROBABILITY, meetingsPerDay * share);
+    void applyMeeting(float[] reach, int hour) {
+      float probability = Math.min(MAX_MEETING_PROBABILITY, meetingsByHour[hour]);
       if (probability < MIN_MEETING_PROBABILITY) {
         return;
       }
-      int offset = Math.floorMod(hour - (int) habit.getAdvertHour(), Reach.HOURS_PER_DAY);
-      for (int index = 0; timeOfDay && index < forecastIndexes.length; index++) {
+      int offset = Math.floorMod(hour - advertHour, Reach.HOURS_PER_DAY);
+      for (int index = 0; index < forecastIndexes.length; index++) {
         peerReach[forecastIndexes[index]] =
             Reach.fromCost(forecasts.get(index).hourlyCosts()[offset]);
       }

@@ -1,0 +1,81 @@
+package org.vikela.core.routing.reach;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.Member;
+import org.vikela.core.kernel.Micros;
+
+/** Follows a device's latest meetings. It is soft state: a reboot starts as after a quiet night. */
+final class ActivityTracker {
+  /** A session with the same peer within this time belongs to the same meeting. */
+  private static final long SAME_MEETING_MICROS = 10 * Micros.MINUTE;
+
+  private static final long NEVER = -30 * Micros.DAY;
+  private static final double RECENT_HOURS = 3;
+
+  /**
+   * The times of the last meeting with anyone, with another village and with a busy destination.
+   */
+  private record Recency(
+      long anyMicros,
+      long foreignMicros,
+      long busyMicros,
+      double recentCount,
+      @Nullable Member peer) {
+    double countRecent(long nowMicros) {
+      return recentCount * computeDecay(nowMicros - anyMicros, RECENT_HOURS);
+    }
+  }
+
+  private Recency latest = new Recency(NEVER, NEVER, NEVER, 0, null);
+  private Recency previous = latest;
+
+  void recordMeeting(Member self, CarrierProfile peer, long nowMicros) {
+    previous = getRecencyBefore(peer.member(), nowMicros);
+    latest =
+        new Recency(
+            nowMicros,
+            peer.member().villageIndex() == self.villageIndex()
+                ? previous.foreignMicros()
+                : nowMicros,
+            peer.isBusyDestination() ? nowMicros : previous.busyMicros(),
+            previous.countRecent(nowMicros) + 1,
+            peer.member());
+  }
+
+  /**
+   * Describes the time before the present meeting with {@code peer}. A change needs new weights.
+   */
+  Activity describeActivity(LocalDevice device, @Nullable Member peer, ContactRate rate) {
+    long nowMicros = device.nowMicros();
+    float hour = PeerHabit.toHourOfDay(nowMicros);
+    Recency recency = getRecencyBefore(peer, nowMicros);
+    double idleHours = Math.min(48, (double) (nowMicros - recency.anyMicros()) / Micros.HOUR);
+    double[] signals = {
+      1.5 * StrictMath.log(rate.perDay() / 5),
+      2 * StrictMath.log(0.3 + 4 * rate.countUpcoming(hour) / rate.perDay()),
+      1 + StrictMath.log(0.1 + rate.countInNextHour(hour)),
+      0.7 * StrictMath.log(10 * rate.foreignPerDay()),
+      0.7 * StrictMath.log(0.5 + idleHours),
+      StrictMath.log(1 + recency.countRecent(nowMicros)),
+      2 * computeDecay(nowMicros - recency.anyMicros(), 0.2),
+      2 * computeDecay(nowMicros - recency.foreignMicros(), 1),
+      2 * computeDecay(nowMicros - recency.busyMicros(), 4),
+      2 * computeDecay(nowMicros, 72),
+      device.busyDestination() ? 1 : 0
+    };
+    Member lastPeer = recency.peer();
+    return Activity.fromSignals(
+        signals, (lastPeer == null ? device.self() : lastPeer).villageIndex());
+  }
+
+  private Recency getRecencyBefore(@Nullable Member peer, long nowMicros) {
+    boolean sameMeeting =
+        nowMicros - latest.anyMicros() < SAME_MEETING_MICROS && Objects.equals(peer, latest.peer());
+    return sameMeeting ? previous : latest;
+  }
+
+  private static double computeDecay(long elapsedMicros, double hours) {
+    return StrictMath.exp(-elapsedMicros / (hours * Micros.HOUR));
+  }
+}

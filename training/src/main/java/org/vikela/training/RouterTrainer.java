@@ -1,0 +1,95 @@
+package org.vikela.training;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import org.vikela.scenario.generate.Preset;
+import org.vikela.scenario.generate.Recipe;
+import org.vikela.scenario.generate.ScenarioGenerator;
+import org.vikela.training.fit.Example;
+import org.vikela.training.fit.NetworkFitter;
+import org.vikela.training.rollout.ExampleCollector;
+import org.vikela.training.trace.District;
+
+/**
+ * Policy iteration: route notes with the present weights, find the splits that decided their
+ * outcomes, fit the weights to those, and repeat. The result does not depend on the thread count.
+ */
+public final class RouterTrainer {
+  /** The districts' seeds are drawn from this one; the benchmarks use seeds 2, 3 and 4. */
+  private static final long SEED = 1;
+
+  private static final int DISTRICT_COUNT = 30;
+
+  private static final int ITERATION_COUNT = 14;
+
+  /** Each iteration runs this many more episodes in each district than the one before. */
+  private static final int EPISODE_COUNT_STEP = 600;
+
+  private static final int EPOCH_COUNT = 4;
+
+  private final List<District> districts;
+  private final SplittableRandom random;
+  private final NetworkFitter fitter;
+  private final Deque<List<Example>> retainedExamples = new ArrayDeque<>();
+
+  RouterTrainer(Preset preset, int districtCount) {
+    random = new SplittableRandom(SEED);
+    districts =
+        Arrays.stream(random.longs(districtCount).toArray())
+            .parallel()
+            .mapToObj(
+                seed ->
+                    new District(
+                        ScenarioGenerator.generate(Recipe.of(preset, seed)).load(),
+                        new SplittableRandom(seed)))
+            .toList();
+    fitter = new NetworkFitter(random.split());
+  }
+
+  /** Writes the weights to the file that the only argument names, after each iteration. */
+  public static void main(String[] arguments) throws IOException {
+    Path outputFile = Path.of(arguments[0]);
+    RouterTrainer trainer = new RouterTrainer(Preset.DISTRICT, DISTRICT_COUNT);
+    for (int iteration = 1; iteration <= ITERATION_COUNT; iteration++) {
+      double onTimeShare = trainer.runIteration(iteration);
+      Files.write(outputFile, trainer.formatWeights());
+      System.out.printf(
+          Locale.ROOT,
+          "On time before this fit: %.4f of flooding; %d new examples%n",
+          onTimeShare,
+          trainer.retainedExamples.getLast().size());
+    }
+  }
+
+  /** Returns the share of feasible urgent notes that the weights before this fit showed in 24 h. */
+  double runIteration(int iteration) {
+    List<ExampleCollector> collectors =
+        districts.stream()
+            .map(district -> new ExampleCollector(district, fitter.getNetwork(), random.split()))
+            .toList();
+    List<ExampleCollector.Result> results =
+        collectors.parallelStream()
+            .map(collector -> collector.runEpisodes(iteration * EPISODE_COUNT_STEP))
+            .toList();
+    retainedExamples.addLast(
+        results.stream().flatMap(result -> result.examples().stream()).toList());
+    // Fitting to the later half of all iterations keeps the policy from overshooting.
+    if (retainedExamples.size() > (iteration + 1) / 2) {
+      retainedExamples.removeFirst();
+    }
+    fitter.fitExamples(retainedExamples.stream().flatMap(List::stream).toList(), EPOCH_COUNT);
+    return (double) results.stream().mapToInt(ExampleCollector.Result::onTimeCount).sum()
+        / results.stream().mapToInt(ExampleCollector.Result::feasibleCount).sum();
+  }
+
+  List<String> formatWeights() {
+    return fitter.formatWeights();
+  }
+}

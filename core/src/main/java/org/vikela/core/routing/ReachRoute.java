@@ -22,10 +22,7 @@ final class ReachRoute implements PeerRoute {
 
   /** What the routes of one device share. */
   record Context(
-      Membership membership,
-      ReachEstimator estimator,
-      TransferCost transferCost,
-      boolean rebalance) {}
+      Membership membership, ReachEstimator estimator, AgePolicy agePolicy, boolean rebalance) {}
 
   /** Both ends for one destination, and their split for each pair of origins once it is needed. */
   private record Comparison(
@@ -60,13 +57,20 @@ final class ReachRoute implements PeerRoute {
     if (peerTokenCount > 0 && !context.rebalance()) {
       return 0;
     }
-    int keptCount = note.getSender() == own.member().index() ? 1 : 0;
-    return getSplit(note)
-        .countTokensToGive(
-            note.getTokenCount(),
-            peerTokenCount,
-            keptCount,
-            context.transferCost().computeCost(note));
+    TokenSplit split = getSplit(note);
+    boolean ownNote = note.getSender() == own.member().index();
+    if (ownNote || note.getSender() == peer.member().index()) {
+      float bonus = context.agePolicy().computeReserveBonus(note);
+      split =
+          new TokenSplit(
+              split.giver().addToSpare(ownNote ? bonus : 0),
+              split.taker().addToSpare(ownNote ? 0 : bonus));
+    }
+    return split.countTokensToGive(
+        note.getTokenCount(),
+        peerTokenCount,
+        ownNote ? 1 : 0,
+        context.agePolicy().computeTransferCost(note));
   }
 
   @Override

@@ -43,7 +43,7 @@ final class ReachRouter implements Router {
         new ReachRoute.Context(
             membership,
             estimator,
-            new TransferCost(kernel),
+            new AgePolicy(kernel),
             policies.isEnabled(RoutingParameters.REBALANCE));
   }
 

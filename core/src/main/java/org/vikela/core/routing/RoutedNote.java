@@ -14,6 +14,9 @@ public interface RoutedNote {
   /** Returns the age clock's value at which the note was sent or, if later, became urgent. */
   long getPriorityStartMicros();
 
+  /** Returns the age clock's value at which the note expires. */
+  long getExpiryMicros();
+
   /** Returns the tokens held here, including the one that a sender keeps. */
   int getTokenCount();
 }

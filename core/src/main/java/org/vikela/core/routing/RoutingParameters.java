@@ -19,6 +19,9 @@ final class RoutingParameters {
   static final Parameter DISCOUNT_HOURS =
       new Parameter("router.discount_h", ReachEstimator.Settings.DEFAULT.discountHours(), 2, 200);
 
+  /** How strongly a sender holds back the tokens of a routine note for an urgent successor. */
+  static final Parameter RESERVE_BONUS = new Parameter("router.reserve_bonus", 1.8, 0, 10);
+
   /** What each day of a note's age after the first adds to the gain that a new copy must bring. */
   static final Parameter DAILY_TRANSFER_COST =
       new Parameter("router.daily_transfer_cost", 0.3, 0, 10);
@@ -38,6 +41,7 @@ final class RoutingParameters {
           TIME_OF_DAY,
           REBALANCE,
           DISCOUNT_HOURS,
+          RESERVE_BONUS,
           DAILY_TRANSFER_COST,
           MAX_TRANSFER_COST,
           PROPHET_ENCOUNTER,

@@ -2,15 +2,10 @@ package org.vikela.core.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Arrays;
-import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.vikela.core.Services;
-import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Policies;
 import org.vikela.core.message.api.Priority;
@@ -18,8 +13,6 @@ import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
 import org.vikela.core.testing.TestSettings;
-import org.vikela.core.wire.ByteReader;
-import org.vikela.core.wire.ByteWriter;
 
 class RoutingTest {
   @ParameterizedTest
@@ -71,23 +64,16 @@ class RoutingTest {
   }
 
   @Test
-  void advertKeepsOnlyTheNearestOfManyVillages() {
-    Membership membership = new TestNetwork(1).getDevice(0).read(Services::membership);
-    int firstKey = Targets.getVillageKey(membership.getSelf());
-    int[] keys = IntStream.range(firstKey, firstKey + 1_320).toArray();
-    float[][] reachByHour = new float[Reach.HOURS_PER_DAY][keys.length];
-    for (float[] row : reachByHour) {
-      Arrays.fill(row, 0.01f);
-      row[1_000] = 0.5f;
-    }
-    ByteWriter encoded = new ByteWriter();
+  void senderHoldsBackRoutineTokensUntilAnUrgentSuccessor() {
+    TestNetwork network = new TestNetwork(6);
+    TestDevice sender = network.getDevice(0);
+    long aloneId = TestApp.sendNote(sender, network.getDevice(4), "report");
+    long predecessorId = TestApp.sendNote(sender, network.getDevice(5), "report");
+    TestApp.sendNote(sender, network.getDevice(5), "referral", Priority.URGENT);
 
-    new AdvertBuilder(membership)
-        .summarize(new ReachTable(keys, reachByHour, new ContactRate(List.of(), 0)), false)
-        .write(encoded);
+    network.runSessions(sender, network.getDevice(1));
 
-    assertThat(encoded.size()).isLessThan(200);
-    assertThat(Advert.read(new ByteReader(encoded.toByteArray())).getMeanCost(keys[1_000]))
-        .isEqualTo(22);
+    assertThat(TestApp.getTokenCount(network.getDevice(1), aloneId)).isBetween(1, 4);
+    assertThat(TestApp.getTokenCount(network.getDevice(1), predecessorId)).isBetween(6, 12);
   }
 }

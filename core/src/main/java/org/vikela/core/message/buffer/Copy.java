@@ -96,6 +96,7 @@ public final class Copy implements RoutedNote {
     return createdMicros;
   }
 
+  @Override
   public long getExpiryMicros() {
     return createdMicros + lifetimeSeconds * Micros.SECOND;
   }

@@ -16,6 +16,10 @@ public record TokenScores(float first, float spare, float decay) {
     }
   }
 
+  public TokenScores addToSpare(float bonus) {
+    return new TokenScores(first, spare + bonus, decay);
+  }
+
   /** Returns the score of one more token for a device that has {@code tokenCount}. */
   public float scoreNextToken(int tokenCount) {
     return tokenCount == 0

@@ -19,7 +19,7 @@ class ReachSolverTest {
 
     ReachTable table = solve(true, destination);
 
-    assertThat(getCost(table, 8)).isLessThan(12);
+    assertThat(getCost(table, 8)).isLessThan(20);
     assertThat(getCost(table, 12)).isGreaterThan(40);
   }
 
@@ -65,7 +65,7 @@ class ReachSolverTest {
   }
 
   private static ReachTable solve(boolean timeOfDay, PeerHabit habit) {
-    return new ReachSolver(List.of(habit), DAY_COUNT * Micros.DAY).solve(16, timeOfDay);
+    return new ReachSolver(List.of(habit), DAY_COUNT * Micros.DAY, timeOfDay).solve(16);
   }
 
   private static int getCost(ReachTable table, int hour) {

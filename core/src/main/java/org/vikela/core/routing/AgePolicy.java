@@ -1,0 +1,50 @@
+package org.vikela.core.routing;
+
+import org.vikela.core.kernel.DeviceClock;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Policies;
+import org.vikela.core.routing.split.TokenSplit;
+
+/** The two parts of a split that depend on a note's age and priority. */
+final class AgePolicy {
+  /** A sender's reserve ends after this fraction of the note's lifetime, or the maximum. */
+  private static final int RESERVE_LIFETIME_DIVISOR = 6;
+
+  private static final long MAX_RESERVE_MICROS = 28 * Micros.HOUR;
+
+  private final DeviceClock clock;
+  private final float reserveBonus;
+  private final float costPerMicro;
+  private final float maxCost;
+
+  AgePolicy(Kernel kernel) {
+    clock = kernel.getClock();
+    Policies policies = kernel.getPolicies();
+    reserveBonus = (float) policies.getValue(RoutingParameters.RESERVE_BONUS);
+    costPerMicro = (float) (policies.getValue(RoutingParameters.DAILY_TRANSFER_COST) / Micros.DAY);
+    maxCost = (float) policies.getValue(RoutingParameters.MAX_TRANSFER_COST);
+  }
+
+  /**
+   * Returns the gain that a new copy must bring. It grows with age: most old notes are delivered.
+   */
+  float computeTransferCost(RoutedNote note) {
+    long overdueMicros = Math.max(0, getAgeMicros(note) - Micros.DAY);
+    return Math.min(maxCost, TokenSplit.TRANSFER_COST + costPerMicro * overdueMicros);
+  }
+
+  /**
+   * Returns the bonus of a sender's spare tokens. It holds back those of a young routine note, so
+   * that they can leave together with an urgent successor, which ends the reserve.
+   */
+  float computeReserveBonus(RoutedNote note) {
+    long lifetimeMicros = note.getExpiryMicros() - note.getPriorityStartMicros();
+    long reserveMicros = Math.min(MAX_RESERVE_MICROS, lifetimeMicros / RESERVE_LIFETIME_DIVISOR);
+    return !note.isUrgent() && getAgeMicros(note) < reserveMicros ? reserveBonus : 0;
+  }
+
+  private long getAgeMicros(RoutedNote note) {
+    return clock.getAgeMicros() - note.getPriorityStartMicros();
+  }
+}

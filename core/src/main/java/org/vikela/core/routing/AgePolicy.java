@@ -14,12 +14,14 @@ final class AgePolicy {
   private static final long MAX_RESERVE_MICROS = 28 * Micros.HOUR;
 
   private final DeviceClock clock;
+  private final int routineCopyLimit;
   private final float reserveBonus;
   private final float costPerMicro;
   private final float maxCost;
 
   AgePolicy(Kernel kernel) {
     clock = kernel.getClock();
+    routineCopyLimit = kernel.getSettings().routineCopyLimit();
     Policies policies = kernel.getPolicies();
     reserveBonus = (float) policies.getValue(RoutingParameters.RESERVE_BONUS);
     costPerMicro = (float) (policies.getValue(RoutingParameters.DAILY_TRANSFER_COST) / Micros.DAY);
@@ -42,6 +44,10 @@ final class AgePolicy {
     long lifetimeMicros = note.getExpiryMicros() - note.getPriorityStartMicros();
     long reserveMicros = Math.min(MAX_RESERVE_MICROS, lifetimeMicros / RESERVE_LIFETIME_DIVISOR);
     return !note.isUrgent() && getAgeMicros(note) < reserveMicros ? reserveBonus : 0;
+  }
+
+  boolean hasAllRoutineTokens(RoutedNote note) {
+    return note.getTokenCount() >= routineCopyLimit;
   }
 
   private long getAgeMicros(RoutedNote note) {

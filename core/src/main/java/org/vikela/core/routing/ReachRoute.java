@@ -59,18 +59,22 @@ final class ReachRoute implements PeerRoute {
     }
     TokenSplit split = getSplit(note);
     boolean ownNote = note.getSender() == own.member().index();
-    if (ownNote || note.getSender() == peer.member().index()) {
-      float bonus = context.agePolicy().computeReserveBonus(note);
-      split =
-          new TokenSplit(
-              split.giver().addToSpare(ownNote ? bonus : 0),
-              split.taker().addToSpare(ownNote ? 0 : bonus));
+    int keptCount = ownNote ? 1 : 0;
+    float cost = context.agePolicy().computeTransferCost(note);
+    int count = split.countTokensToGive(note.getTokenCount(), peerTokenCount, keptCount, cost);
+    if (!ownNote && note.getSender() != peer.member().index()) {
+      return count;
     }
-    return split.countTokensToGive(
-        note.getTokenCount(),
-        peerTokenCount,
-        ownNote ? 1 : 0,
-        context.agePolicy().computeTransferCost(note));
+    float bonus = context.agePolicy().computeReserveBonus(note);
+    TokenSplit reserving =
+        new TokenSplit(
+            split.giver().addToSpare(ownNote ? bonus : 0),
+            split.taker().addToSpare(ownNote ? 0 : bonus));
+    // A reserve never denies a note its first carrier.
+    int minCount = context.agePolicy().hasAllRoutineTokens(note) ? Math.min(1, count) : 0;
+    return Math.max(
+        minCount,
+        reserving.countTokensToGive(note.getTokenCount(), peerTokenCount, keptCount, cost));
   }
 
   @Override

@@ -11,7 +11,7 @@ import org.vikela.core.crowd.beacon.Field;
 
 /** The attendees that reach each advertised destination best, and one attendee of each village. */
 final class CarrierRanking {
-  private static final int MAX_CARRIERS = 8;
+  private static final int MAX_CARRIERS = 12;
 
   record Carrier(int index, int village, int cost) {}
 

@@ -7,11 +7,10 @@ import org.vikela.core.kernel.Micros;
 
 /** Follows a device's latest meetings. It is soft state: a reboot starts as after a quiet night. */
 final class ActivityTracker {
-  /** A session with the same peer within this time belongs to the same meeting. */
-  private static final long SAME_MEETING_MICROS = 10 * Micros.MINUTE;
 
   private static final long NEVER = -30 * Micros.DAY;
   private static final double RECENT_HOURS = 3;
+  private static final int BUSY_SIGNAL = Activity.SIGNAL_COUNT - 1;
 
   /**
    * The times of the last meeting with anyone, with another village and with a busy destination.
@@ -38,7 +37,7 @@ final class ActivityTracker {
             peer.member().villageIndex() == self.villageIndex()
                 ? previous.foreignMicros()
                 : nowMicros,
-            peer.isBusyDestination() ? nowMicros : previous.busyMicros(),
+            peer.activity().getSignal(BUSY_SIGNAL) > 0 ? nowMicros : previous.busyMicros(),
             previous.countRecent(nowMicros) + 1,
             peer.member());
   }
@@ -71,7 +70,8 @@ final class ActivityTracker {
 
   private Recency getRecencyBefore(@Nullable Member peer, long nowMicros) {
     boolean sameMeeting =
-        nowMicros - latest.anyMicros() < SAME_MEETING_MICROS && Objects.equals(peer, latest.peer());
+        nowMicros - latest.anyMicros() < PeerHabit.SAME_MEETING_MICROS
+            && Objects.equals(peer, latest.peer());
     return sameMeeting ? previous : latest;
   }
 

@@ -37,7 +37,9 @@ final class AdvertBuilder {
   Advert summarize(ReachTable table, boolean busyDestination) {
     NavigableMap<Integer, Integer> costs = table.listMeanCosts();
     costs.remove(Targets.getDeviceKey(self));
-    if (busyDestination) {
+    // A device that mostly meets other villages is found through them, not through its own.
+    ContactRate rate = table.getContactRate();
+    if (busyDestination || rate.mostlyForeign()) {
       costs.put(Targets.getDeviceKey(self), 0);
     }
     costs.put(Targets.getLocalKey(self, roster), 0);

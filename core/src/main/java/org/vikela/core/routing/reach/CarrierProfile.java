@@ -39,10 +39,6 @@ public record CarrierProfile(Member member, Roster roster, Advert advert, Activi
             meanCost);
   }
 
-  boolean isBusyDestination() {
-    return advert.getMeanCost(Targets.getDeviceKey(member)) == 0;
-  }
-
   private int chooseKey(@Nullable Member destination, boolean resident) {
     if (destination == null) {
       return Targets.BACKBONE_KEY;

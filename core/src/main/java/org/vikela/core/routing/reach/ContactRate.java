@@ -1,7 +1,7 @@
 package org.vikela.core.routing.reach;
 
 /** How many peers a device meets outside crowds: in a day, of other villages, and in each hour. */
-record ContactRate(float perDay, float foreignPerDay, float[] byHour) {
+record ContactRate(float perDay, float foreignPerDay, boolean mostlyForeign, float[] byHour) {
   /** Each further hour counts this much of the one before, so about four hours matter. */
   private static final float HOURLY_DISCOUNT = 0.8f;
 

@@ -30,6 +30,7 @@ final class MeetingModel {
   private final float observedDays;
   private final float contactsPerDay;
   private final float foreignContactsPerDay;
+  private final boolean mostlyForeign;
   private final float[] chanceShares = new float[Reach.HOURS_PER_DAY];
 
   MeetingModel(Collection<PeerHabit> habits, long nowMicros) {
@@ -48,6 +49,7 @@ final class MeetingModel {
     contactsPerDay = (totalWeight + PRIOR_CONTACTS_PER_DAY) / (observedDays + 1);
     foreignContactsPerDay =
         (foreignWeight + PRIOR_FOREIGN_CONTACTS) / (observedDays + PRIOR_FOREIGN_DAYS);
+    mostlyForeign = 2 * foreignWeight > totalWeight + 1;
     for (int hour = 0; totalWeight > 0 && hour < Reach.HOURS_PER_DAY; hour++) {
       float share = hourlyWeights[hour] / totalWeight / (SMOOTHING_HOURS * SMOOTHING_HOURS);
       for (int offset = 1 - SMOOTHING_HOURS; offset < SMOOTHING_HOURS; offset++) {
@@ -59,6 +61,10 @@ final class MeetingModel {
 
   float getContactsPerDay() {
     return contactsPerDay;
+  }
+
+  boolean isMostlyForeign() {
+    return mostlyForeign;
   }
 
   float getForeignContactsPerDay() {

@@ -13,6 +13,9 @@ final class PeerHabit {
   /** A meeting is spread over the neighboring hours with a Gaussian of this width. */
   private static final double KERNEL_HOURS = 0.6;
 
+  /** A session with the same peer within this time belongs to the same meeting. */
+  static final long SAME_MEETING_MICROS = 6 * Micros.MINUTE;
+
   private static final long MAX_HABIT_GAP_MICROS = 10 * Micros.DAY;
 
   private final int peerIndex;
@@ -51,11 +54,11 @@ final class PeerHabit {
     return writer.toByteArray();
   }
 
-  /** Stores {@code latest}; sessions within an hour of a counted one are the same meeting. */
+  /** Stores {@code latest}, and counts the session unless it continues a meeting. */
   void recordMeeting(Advert latest, long nowMicros) {
     advert = latest;
     advertMicros = nowMicros;
-    if (totalWeight > 0 && nowMicros - countedMicros < Micros.HOUR) {
+    if (totalWeight > 0 && nowMicros - countedMicros < SAME_MEETING_MICROS) {
       return;
     }
     float retention = computeRetention(nowMicros - countedMicros);

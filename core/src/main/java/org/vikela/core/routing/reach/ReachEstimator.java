@@ -8,10 +8,13 @@ import org.vikela.core.kernel.Micros;
 
 /** Learns from one device's meetings, and describes the device as a carrier. */
 public final class ReachEstimator {
-  /** The table is solved again after an eighth of the device's life, and at least this often. */
+  /**
+   * The table is solved again after an hour for each day of the device's life, and at least this
+   * often.
+   */
   private static final long MAX_TABLE_AGE_MICROS = 8 * Micros.HOUR;
 
-  private static final int TABLE_AGE_DIVISOR = 8;
+  private static final int TABLE_AGE_DIVISOR = 24;
 
   /**
    * How reach is defined.

@@ -42,7 +42,10 @@ final class ReachSolver {
     }
     contactRate =
         new ContactRate(
-            model.getContactsPerDay(), model.getForeignContactsPerDay(), contactsByHour);
+            model.getContactsPerDay(),
+            model.getForeignContactsPerDay(),
+            model.isMostlyForeign(),
+            contactsByHour);
   }
 
   ReachTable solve(double discountHours) {

@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.vikela.scenario.generate.Preset;
 import org.vikela.scenario.generate.Recipe;
 import org.vikela.scenario.generate.ScenarioGenerator;

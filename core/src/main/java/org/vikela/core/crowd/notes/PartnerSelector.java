@@ -1,7 +1,6 @@
 package org.vikela.core.crowd.notes;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -33,6 +32,9 @@ public final class PartnerSelector {
   /** After this long without a session any partner will do, to spread rosters and clocks. */
   private static final long MAX_IDLE_MICROS = 20 * Micros.MINUTE;
 
+  /** Ranking reads every beacon, and the best carriers change slowly. */
+  private static final long MAX_RANKING_AGE_MICROS = 12 * Micros.MINUTE;
+
   private final CrowdContext context;
   private final Directory directory;
   private final CopyBuffer buffer;
@@ -41,6 +43,7 @@ public final class PartnerSelector {
   private final MeetingLog meetings = new MeetingLog();
   private @Nullable CarrierRanking ranking;
   private @Nullable Attendee catalogSource;
+  private long rankingMicros;
   private boolean evaluationNeeded = true;
 
   public PartnerSelector(
@@ -61,10 +64,12 @@ public final class PartnerSelector {
     meetings.recordMeeting(peer, context.getNowMicros());
   }
 
-  /** Makes the next selection read the directory again, and prefer {@code nextCatalogSource}. */
+  /** Makes the next selection value the attendees again, and prefer {@code nextCatalogSource}. */
   public void refreshCandidates(@Nullable Attendee nextCatalogSource) {
     catalogSource = nextCatalogSource;
-    ranking = null;
+    if (context.getNowMicros() - rankingMicros > MAX_RANKING_AGE_MICROS) {
+      ranking = null;
+    }
     evaluationNeeded = true;
     meetings.dropDeletedCopies(buffer);
   }
@@ -121,22 +126,18 @@ public final class PartnerSelector {
 
   /** Visits every copy. */
   private Map<Integer, Double> computeUtilities() {
-    PartnerUtilities utilities = new PartnerUtilities(meetings, context.kernel());
-    Map<Integer, List<Copy>> copiesByDestination = new LinkedHashMap<>();
-    for (List<Copy> copies : buffer.groupByDestination()) {
-      copiesByDestination.put(copies.get(0).getDestination(), new ArrayList<>(copies));
-    }
+    PartnerUtilities utilities =
+        new PartnerUtilities(meetings, context.kernel(), context.getOwnIndex());
     IntUnaryOperator ownCosts = routing.getReachCosts();
-    copiesByDestination.forEach(
-        (index, copies) -> {
-          Attendee destination = directory.findAttendee(index);
-          if (destination != null) {
-            utilities.addDestination(destination, copies, context.getOwnIndex());
-          } else {
-            copies.removeIf(copy -> buffer.isOwn(copy) && copy.getTokenCount() == 1);
-            addRelays(utilities, index, ownCosts, copies);
-          }
-        });
+    for (List<Copy> copies : buffer.groupByDestination()) {
+      int index = copies.get(0).getDestination();
+      Attendee destination = directory.findAttendee(index);
+      if (destination != null) {
+        utilities.addDestination(destination, copies);
+      } else {
+        addRelays(utilities, index, ownCosts, copies);
+      }
+    }
     return utilities.getUtilities();
   }
 
@@ -167,6 +168,7 @@ public final class PartnerSelector {
   private CarrierRanking getRanking() {
     if (ranking == null) {
 
+      rankingMicros = context.getNowMicros();
       ranking = new CarrierRanking(directory.listRotated(random));
     }
     return ranking;

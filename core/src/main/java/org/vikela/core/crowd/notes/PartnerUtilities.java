@@ -40,9 +40,11 @@ final class PartnerUtilities {
   private final MeetingLog meetings;
   private final Policies policies;
   private final long ageMicros;
+  private final int ownIndex;
   private final Map<Integer, Double> utilities = new TreeMap<>();
 
-  PartnerUtilities(MeetingLog meetings, Kernel kernel) {
+  PartnerUtilities(MeetingLog meetings, Kernel kernel, int ownIndex) {
+    this.ownIndex = ownIndex;
     this.meetings = meetings;
     policies = kernel.getPolicies();
     ageMicros = kernel.getClock().getAgeMicros();
@@ -53,7 +55,7 @@ final class PartnerUtilities {
   }
 
   /** A note that {@code destination} lists as received is worth a session to its sender only. */
-  void addDestination(Attendee destination, List<Copy> copies, int ownIndex) {
+  void addDestination(Attendee destination, List<Copy> copies) {
     long meetingMicros = meetings.getMeetingMicros(destination.getIndex());
     for (Copy copy : copies) {
       boolean useful =
@@ -72,7 +74,7 @@ final class PartnerUtilities {
   void addResident(int resident, int village, List<Copy> copies) {
     long meetingMicros = meetings.getVillageMeetingMicros(village);
     for (Copy copy : copies) {
-      if (meetings.getChangeMicros(copy) > meetingMicros) {
+      if (canMove(copy) && meetings.getChangeMicros(copy) > meetingMicros) {
         utilities.merge(
             resident, policies.getValue(RESIDENT) * computeFreshness(copy), Double::sum);
       }
@@ -92,6 +94,9 @@ final class PartnerUtilities {
     Arrays.setAll(meetingMicros, rank -> meetings.getMeetingMicros(carriers.get(rank).index()));
     Arrays.setAll(reaches, rank -> NoteAdvertiser.toReach(carriers.get(rank).cost() - bestCost));
     for (Copy copy : copies) {
+      if (!canMove(copy)) {
+        continue;
+      }
       long changeMicros = meetings.getChangeMicros(copy);
       double weight = (copy.isUrgent() ? 1 : ROUTINE_WEIGHT) * computeFreshness(copy);
       for (long micros : meetingMicros) {
@@ -109,6 +114,10 @@ final class PartnerUtilities {
       utilities.merge(
           carriers.get(rank).index(), policies.getValue(CARRIER) * sums[rank], Double::sum);
     }
+  }
+
+  private boolean canMove(Copy copy) {
+    return copy.getSender() != ownIndex || copy.getTokenCount() > 1;
   }
 
   private double computeFreshness(Copy copy) {

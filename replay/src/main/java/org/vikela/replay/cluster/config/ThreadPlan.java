@@ -6,8 +6,8 @@ package org.vikela.replay.cluster.config;
  * cores to themselves their threads poll. journal/replay-speed.md has the measurements.
  *
  * @param spinNanos how long an idle reader or step worker polls before it blocks
- * @param stepThreadCount how many workers of a host share the steps of one encounter
- * @param maxWorkerCount how many workers run in a backlog, where most of them wait for fsync
+ * @param stepThreadCount how many workers of a host compute steps at a time
+ * @param maxWorkerCount how many workers a host has, with those that wait for fsync
  * @param loopThreadCount how many threads of a replayer share the radio model of one encounter
  * @param limitsBatches whether the replayer bounds its batches in flight; not with several hosts or
  *     machines, where a paused one could hold all of them
@@ -21,7 +21,7 @@ public record ThreadPlan(
   private static final int MIN_POLLING_CORE_COUNT = 16;
   private static final int MIN_POLLING_DEVICE_COUNT = 200;
   private static final long SPIN_NANOS = 3_000_000;
-  private static final double STEP_THREADS_PER_CORE = 0.625;
+  private static final double STEP_THREADS_PER_CORE = 0.6;
   private static final int WORKERS_PER_CORE = 2;
   private static final int CORES_PER_LOOP_THREAD = 8;
 

@@ -104,10 +104,11 @@ public final class DeviceHost {
   }
 
   private <T> List<T> mapDevices(IntFunction<T> action) {
+    Executor executor = task -> workers.execute(() -> workers.runBlocking(task));
 
     List<CompletableFuture<T>> results =
         assignment.devices().stream()
-            .map(index -> CompletableFuture.supplyAsync(() -> action.apply(index), workers))
+            .map(index -> CompletableFuture.supplyAsync(() -> action.apply(index), executor))
             .toList();
     return results.stream().map(CompletableFuture::join).toList();
   }
@@ -119,7 +120,7 @@ public final class DeviceHost {
   private Control.Endpoint openDevice(int index) {
     ReplayerClient client = getClient(index);
     try {
-      DiskStorage storage = new DiskStorage(index, layout, history);
+      DiskStorage storage = new DiskStorage(index, layout, history, workers::runBlocking);
       CallQueue calls =
           new CallQueue(
               index, client::sendMessage, assignment.config().timing().failureTimeoutMillis());

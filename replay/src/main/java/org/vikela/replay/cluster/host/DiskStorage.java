@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.platform.CommitCounter;
@@ -42,13 +43,17 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
   private final DirectoryLock lock;
   private final FileCommitCounter counter;
   private final SharedHistory history;
+  private final Executor blockingExecutor;
   private SqliteStore store;
   private RunRow row;
   private long historyPosition;
   private long timeMicros;
   private StateMeter stateMeter;
 
-  DiskStorage(int device, RunLayout layout, SharedHistory history) throws IOException {
+  /** {@code blockingExecutor} runs each operation that syncs, on the calling thread. */
+  DiskStorage(int device, RunLayout layout, SharedHistory history, Executor blockingExecutor)
+      throws IOException {
+    this.blockingExecutor = blockingExecutor;
     this.device = device;
     this.layout = layout;
     this.history = history;
@@ -78,7 +83,7 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
 
   /** Called while the device is idle; see {@link SqliteStore#reserveLogSpace}. */
   void reserveLogSpace() {
-    store.reserveLogSpace(RESERVED_LOG_BYTES);
+    blockingExecutor.execute(() -> store.reserveLogSpace(RESERVED_LOG_BYTES));
   }
 
   @Override
@@ -94,7 +99,7 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
     RunRow next = new RunRow(cursor, timeMicros, unsynced.toByteArray());
     List<WriteBatch.Write> allWrites = new ArrayList<>(writes);
     allWrites.add(new WriteBatch.Write(RunRow.TABLE, RunRow.KEY, next.encode()));
-    store.commit(new WriteBatch(allWrites, List.of()));
+    blockingExecutor.execute(() -> store.commit(new WriteBatch(allWrites, List.of())));
     row = next;
     writes.forEach(stateMeter::recordWrite);
     if (!records.isEmpty()) {

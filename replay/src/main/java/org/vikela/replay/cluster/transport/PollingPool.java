@@ -15,8 +15,6 @@ import org.vikela.node.host.DaemonThreads;
  * since a contended lock would put polling workers to sleep.
  */
 public final class PollingPool implements Executor {
-  /** With more queued batches, throughput matters, and further workers overlap their fsyncs. */
-  private static final int BACKLOG_BATCH_COUNT = 20;
 
   private record Batch(int stepCount, IntConsumer step, AtomicInteger claimedCount) {}
 
@@ -26,13 +24,14 @@ public final class PollingPool implements Executor {
   private final Queue<Batch> batches = new ConcurrentLinkedQueue<>();
   private final AtomicInteger batchCount = new AtomicInteger();
   private final AtomicInteger pollingCount = new AtomicInteger();
+  private final AtomicInteger blockedCount = new AtomicInteger();
   private final AtomicInteger sleepingCount = new AtomicInteger();
   private final Deque<Semaphore> sleepers = new ConcurrentLinkedDeque<>();
 
   /**
    * Starts {@code workerCount} daemon threads.
    *
-   * @param coreWorkerCount how many of them are woken, or poll, while there is no backlog
+   * @param coreWorkerCount how many of them compute or poll at a time
    * @param spinNanos how long an idle worker polls before it sleeps
    */
   public PollingPool(int workerCount, int coreWorkerCount, long spinNanos) {
@@ -54,6 +53,19 @@ public final class PollingPool implements Executor {
   @Override
   public void execute(Runnable task) {
     submitSteps(1, index -> task.run());
+  }
+
+  /**
+   * Runs {@code action}, which waits for the disk, here; another worker may take the queued steps.
+   */
+  public void runBlocking(Runnable action) {
+    blockedCount.incrementAndGet();
+    try {
+      wakeWorkerIfNeeded();
+      action.run();
+    } finally {
+      blockedCount.decrementAndGet();
+    }
   }
 
   private void runWorker() {
@@ -101,11 +113,9 @@ public final class PollingPool implements Executor {
   }
 
   private void wakeWorkerIfNeeded() {
-    int queuedCount = batchCount.get();
-    int awakeLimit = queuedCount > BACKLOG_BATCH_COUNT ? workerCount : coreWorkerCount;
-    if (queuedCount > 0
+    if (batchCount.get() > 0
         && pollingCount.get() == 0
-        && workerCount - sleepingCount.get() < awakeLimit) {
+        && workerCount - sleepingCount.get() - blockedCount.get() < coreWorkerCount) {
       Semaphore sleeper = sleepers.poll();
       if (sleeper != null) {
         sleepingCount.decrementAndGet();

@@ -72,7 +72,7 @@ class DiskStorageTest {
   private DiskStorage openStorage(SharedHistory history) throws IOException {
     RunLayout layout = new RunLayout(directory);
     Files.createDirectories(layout.getStateDirectory());
-    return new DiskStorage(0, layout, history);
+    return new DiskStorage(0, layout, history, Runnable::run);
   }
 
   private SharedHistory openHistory() {

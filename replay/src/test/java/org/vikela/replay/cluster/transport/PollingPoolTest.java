@@ -33,10 +33,10 @@ class PollingPoolTest {
   }
 
   @Test
-  void blockedStepsOfOneBatchOverlap() throws InterruptedException {
-    PollingPool pool = new PollingPool(4, 4, 20_000);
+  void blockedWorkersAreReplaced() throws InterruptedException {
+    PollingPool pool = new PollingPool(4, 1, 20_000);
     Phaser barrier = new Phaser(4);
-    pool.submitSteps(4, index -> barrier.arriveAndAwaitAdvance());
+    pool.submitSteps(4, index -> pool.runBlocking(barrier::arriveAndAwaitAdvance));
 
     assertThat(barrier.awaitAdvanceInterruptibly(0)).isEqualTo(1);
   }

@@ -14,7 +14,7 @@ final class UtilityPolicy implements CachePolicy {
   /** The requesters assumed for a title before any has been heard of. */
   private static final double PRIOR_REQUESTERS = 0.5;
 
-  private static final double HOLDER_SHARE_DECAY = 14;
+  private static final double HOLDER_SHARE_DECAY = 20;
 
   /** In a smaller village a rank stands for fewer devices, so it counts for less. */
   private static final double FULL_VILLAGE_SIZE = 60;

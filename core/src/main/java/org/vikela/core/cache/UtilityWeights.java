@@ -24,10 +24,11 @@ record UtilityWeights(
     double importFactor,
     double exportFactor,
     double spreadGain) {
-  private static final Parameter MINIMUM_GAIN = new Parameter("caching.minimum_gain", 0.04, 0, 100);
+  private static final Parameter MINIMUM_GAIN =
+      new Parameter("caching.minimum_gain", 0.025, 0, 100);
   private static final Parameter PLACEMENT_DECAY =
       new Parameter("caching.placement_decay", 10, 0, 100);
-  private static final Parameter DEMAND_GAIN = new Parameter("caching.demand_gain", 12, 0, 100);
+  private static final Parameter DEMAND_GAIN = new Parameter("caching.demand_gain", 30, 0, 100);
   private static final Parameter DEMAND_DECAY = new Parameter("caching.demand_decay", 4.5, 0, 100);
   private static final Parameter IMPORT_FACTOR = new Parameter("caching.import_factor", 8, 0, 100);
   private static final Parameter EXPORT_FACTOR = new Parameter("caching.export_factor", 40, 0, 100);

@@ -28,6 +28,12 @@ final class ContactKnowledge {
   private static final byte[] KEY = {0};
   private static final int MAX_LIKELY_CONTACTS = 10;
 
+  /**
+   * Moves the clock root to a device that meets other villages, from where its news spreads
+   * soonest.
+   */
+  private static final double OUTSIDE_ACTIVITY_WEIGHT = 20;
+
   private final Kernel kernel;
   private final Membership membership;
   private final Synchronizer synchronizer;
@@ -85,7 +91,11 @@ final class ContactKnowledge {
     rareLinks.advanceTime(kernel.getClock().getHabitMicros() - predictor.getNowMicros());
     predictor.advanceTo(kernel.getClock().getHabitMicros(), captureRatio);
     isolation.advanceTo(kernel.getClock().getMonotonicMicros());
-    synchronizer.setActivity(predictor.getMeanPerHour() * Micros.DAY / Micros.HOUR);
+    synchronizer.setInHamlet(isolation.isHamlet());
+    synchronizer.setActivity(
+        (predictor.getMeanPerHour() + OUTSIDE_ACTIVITY_WEIGHT * isolation.getOutsidePerHour())
+            * Micros.DAY
+            / Micros.HOUR);
     kernel.getTransaction().runBeforeNextCommit(rowWriter);
   }
 
@@ -98,7 +108,8 @@ final class ContactKnowledge {
   void mergeReport(ByteReader report, Member peer, RadioEvent.@Nullable BeaconHeard beacon) {
     rareLinks.mergeReport(report, peer);
     isolation.mergeReport(report, peer, predictor.predictRelativeRate(0));
-    synchronizer.mergeReport(report, peer.index(), beacon);
+    boolean outsider = peer.villageIndex() != membership.getSelf().villageIndex();
+    synchronizer.mergeReport(report, peer.index(), outsider, beacon);
     frequentPeers.recordMeeting(peer.index(), kernel.getClock().getHabitMicros());
   }
 

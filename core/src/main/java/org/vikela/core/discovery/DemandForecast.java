@@ -12,7 +12,7 @@ import org.vikela.core.kernel.Policies;
 /** Turns what a device has learned into the value of listening at a coming time. */
 final class DemandForecast {
   /** Contacts are burstier than Poisson: silence follows a negative binomial of this shape. */
-  private static final double SILENCE_SHAPE = 4;
+  private static final double SILENCE_SHAPE = 10;
 
   /** The unaligned share is expected to fall by a factor of e with this many contacts. */
   private static final double CONVERGENCE_CONTACTS = 20;
@@ -29,7 +29,7 @@ final class DemandForecast {
   private static final double START_EXPONENT = 6;
 
   /** The share of contacts across a rare link, for a fully isolated device. */
-  private static final double ISOLATED_REMOTE_SHARE = 0.1;
+  private static final double ISOLATED_REMOTE_SHARE = 0.2;
 
   /** No predictor foresees rare contacts, so no hour counts as emptier than this. */
   private static final double MIN_PER_HOUR = 0.02;
@@ -38,10 +38,13 @@ final class DemandForecast {
   private static final double RARITY_EXPONENT = 0.5;
 
   /** The share of verified clocks that, once lost, have drifted just outside their windows. */
-  private static final double DRIFTED_SHARE = 0.9;
+  private static final double DRIFTED_SHARE = 0.7;
+
+  /** One contact repairs a lost clock, and so is worth this many. */
+  private static final double REPAIR_FACTOR = 3;
 
   /** The value of the contacts that a drifted group misses, relative to those that it catches. */
-  private static final double PARTITION_REMOTE_SHARE = 0.03;
+  private static final double PARTITION_REMOTE_SHARE = 0.1;
 
   private final Synchronizer synchronizer;
   private final ContactPredictor predictor;
@@ -140,7 +143,7 @@ final class DemandForecast {
             knowledge.getIsolation().getOutsidePerHour()
                 / knowledge.getPredictor().getMeanPerHour());
     double repeatShare = knowledge.getSynchronizer().getRepeatShare();
-    return outsideShare * outsideShare + repeatShare * repeatShare * repeatShare;
+    return outsideShare * outsideShare * outsideShare + repeatShare * repeatShare * repeatShare;
   }
 
   private Demand createDemand(
@@ -164,10 +167,10 @@ final class DemandForecast {
     return new Demand(
         followingWatts - formerWatts,
         errorMicros / Micros.SECOND,
-        watts * (driftedShare + remoteShare),
+        watts * (REPAIR_FACTOR * driftedShare + remoteShare),
         alignmentFactor * formerWatts,
         aligningWatts * Math.max(startPerHour, perHour) * unalignedShare,
-        aligningWatts * lostPerHour * (lostShare - driftedShare),
+        REPAIR_FACTOR * aligningWatts * lostPerHour * (lostShare - driftedShare),
         rareLinkWatts * rareLinks.predictListeningWeight(middleMicros),
         rareLinks.isBeaconingNeeded(middleMicros) ? rareLinkWatts : 0);
   }

@@ -15,7 +15,7 @@ import org.vikela.core.wire.ByteWriter;
 record ClockAgreement(double errorMicros, double unalignedShare) {
   static final ClockAgreement INITIAL = new ClockAgreement(80_000, 1);
 
-  private static final double ERROR_GAIN = 0.15;
+  private static final double ERROR_GAIN = 0.22;
   private static final double UNALIGNED_GAIN = 0.35;
   private static final double PEER_WEIGHT = 0.5;
 

@@ -6,7 +6,7 @@ package org.vikela.core.discovery.clock;
  * @param merging whether peers' clocks are merged at all
  * @param rawSkew whether rates are averaged through the skew of raw hardware clocks
  * @param phaseFeedback whether phase corrections adjust the rate
- * @param root whether a later heartbeat of the root gives a clock more weight
+ * @param root whether clocks steer towards the root's slot time
  * @param formerWindow whether the windows of a replaced timescale are kept for a while
  */
 public record ClockOptions(

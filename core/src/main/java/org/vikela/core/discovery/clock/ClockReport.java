@@ -12,6 +12,7 @@ import org.vikela.core.wire.ByteWriter;
  * @param bootId changes when the sender's monotonic clock may have restarted
  * @param monotonicMicros the sender's monotonic clock at the instant of {@code state}
  * @param rootOffsetMicros the root's slot time minus the sender's
+ * @param inHamlet whether the sender's village is rarely visited
  * @param offsetMicros the receiver's monotonic clock minus the sender's, if it heard a beacon
  */
 record ClockReport(
@@ -20,6 +21,7 @@ record ClockReport(
     ClockState state,
     double rootOffsetMicros,
     ClockAgreement agreement,
+    boolean inHamlet,
     OptionalInt offsetMicros) {
   static final int BOOT_ID_BYTES = 2;
 
@@ -30,6 +32,7 @@ record ClockReport(
         ClockState.read(reader),
         (double) ((short) reader.readFixed(Short.BYTES) * Micros.MILLISECOND),
         ClockAgreement.read(reader),
+        reader.readBoolean(),
         reader.readBoolean() ? OptionalInt.of(reader.readInt()) : OptionalInt.empty());
   }
 
@@ -38,7 +41,7 @@ record ClockReport(
     double offsetMillis =
         Estimates.clamp(rootOffsetMicros / Micros.MILLISECOND, Short.MIN_VALUE, Short.MAX_VALUE);
     agreement.write(writer.writeFixed(Math.round(offsetMillis), Short.BYTES));
-    writer.writeBoolean(offsetMicros.isPresent());
+    writer.writeBoolean(inHamlet).writeBoolean(offsetMicros.isPresent());
     offsetMicros.ifPresent(writer::writeInt);
   }
 }

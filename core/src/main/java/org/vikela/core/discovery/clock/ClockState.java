@@ -21,6 +21,7 @@ record ClockState(
     RateEstimate rate,
     RootElection.View election) {
   private static final int TIME_BYTES = 6;
+  private static final double STALE_VARIANCE = 500_000.0 * 500_000;
 
   static ClockState read(ByteReader reader) {
     return new ClockState(
@@ -46,6 +47,10 @@ record ClockState(
       return verified;
     }
     if (originMillis == other.originMillis) {
+      // A root that was alone for weeks still issues heartbeats, but its clock is the wrong one.
+      if (verified && !isNear(other) && isStale() != other.isStale()) {
+        return other.isStale();
+      }
       int order = election.compareProximity(other.election);
       order = order != 0 ? order : Double.compare(other.phaseVariance, phaseVariance);
       return (verified && order != 0) ? order > 0 : slotMicros > other.slotMicros;
@@ -63,6 +68,10 @@ record ClockState(
   ClockState advanceTime(long elapsedMicros) {
     return new ClockState(
         slotMicros + elapsedMicros, originMillis, verified, phaseVariance, rate, election);
+  }
+
+  private boolean isStale() {
+    return phaseVariance > STALE_VARIANCE;
   }
 
   private long getAgeMicros() {

@@ -6,9 +6,9 @@ import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
 /**
- * Elects the clock root of a timescale. The root only issues heartbeats: of two peers, the one with
- * the later heartbeat has more weight, so corrections flow outward instead of diffusing. Losing the
- * root, or having two, therefore never moves a window.
+ * Elects the clock root of a timescale. The root issues heartbeats: of two peers, the one with the
+ * later heartbeat knows the root's slot time better. Clocks steer towards that time over days, so
+ * losing the root, or having two, never makes a window jump.
  *
  * <p>Two peers that have seen no new heartbeat for {@link #HEARTBEAT_TIMEOUT_MICROS} start a term.
  * The earliest live term wins, so a group that was cut off yields when it rejoins.
@@ -22,6 +22,7 @@ final class RootElection {
   private static final double PARTITION_MICROS = 3.0 * Micros.DAY;
 
   private static final double PARTITION_MEETINGS = 16;
+  private static final long MAX_TERM_ADVANCE_SECONDS = 251;
   private static final long HEARTBEAT_INTERVAL_MICROS = 30 * Micros.MINUTE;
   private static final int TIMEOUT_INTERVALS =
       (int) (HEARTBEAT_TIMEOUT_MICROS / HEARTBEAT_INTERVAL_MICROS);
@@ -31,7 +32,7 @@ final class RootElection {
    *
    * @param term the slot time in seconds at which the term started
    * @param silentIntervals the heartbeat intervals since {@code heartbeat} last advanced
-   * @param activity the device's contacts per day, up to 255; the root role moves to busier peers
+   * @param activity weighted contacts per day, up to 255; the root role moves to busier peers
    */
   record View(int term, short heartbeat, int silentIntervals, boolean root, int activity) {
     static View read(ByteReader reader) {
@@ -98,8 +99,12 @@ final class RootElection {
     }
   }
 
-  /** Ends a meeting in which the peer's view prevails if {@code peerPrevails}. */
-  void mergeView(View own, View peer, boolean peerPrevails, long slotMicros) {
+  /**
+   * Ends a meeting in which the peer's view prevails if {@code peerPrevails}.
+   *
+   * @param salt any number that is unrelated to those of other devices
+   */
+  void mergeView(View own, View peer, boolean peerPrevails, long slotMicros, long salt) {
     if (peerPrevails) {
       restoreView(peer);
     }
@@ -118,6 +123,10 @@ final class RootElection {
       term = (int) (slotMicros / Micros.SECOND);
       root = own.activity() >= peer.activity();
       silentMicros = 0;
+    }
+    // A tie, a cut or concurrent sessions can make two roots. With distinct terms, one yields.
+    if (root && !incumbent) {
+      term -= 1 + (int) Math.floorMod(salt, MAX_TERM_ADVANCE_SECONDS);
     }
   }
 }

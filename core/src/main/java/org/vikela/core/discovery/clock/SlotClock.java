@@ -21,7 +21,7 @@ final class SlotClock {
   static final long MAX_AVERAGED_MICROS = 4 * Micros.SECOND;
 
   /** The time constant with which the offset from the root is removed. */
-  private static final long STEERING_MICROS = 2 * Micros.DAY;
+  private static final long STEERING_MICROS = (long) (1.6 * Micros.DAY);
 
   /** A steered phase, divided by the timescale's age, changes the rate by this factor. */
   private static final double STEERING_RATE_GAIN = 1.5;
@@ -170,7 +170,7 @@ final class SlotClock {
     if (skew != null && options.rawSkew()) {
       filter.observeSkew(peer.rate(), skew, meeting.independence());
     }
-    election.mergeView(own.election(), peer.election(), peerPrevails, slotMicros);
+    election.mergeView(own.election(), peer.election(), peerPrevails, slotMicros, monotonicMicros);
     if (election.getView(activity).root() || !options.root()) {
       rootOffsetMicros = 0;
     }

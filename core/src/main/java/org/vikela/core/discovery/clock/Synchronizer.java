@@ -25,10 +25,10 @@ public final class Synchronizer {
   private static final long MAX_DOWNTIME_MICROS = 14 * Micros.DAY;
 
   /** Prior probabilities that the slot clock is far from that of every peer. */
-  private static final double VERIFIED_LOSS_PRIOR = 0.001;
+  private static final double VERIFIED_LOSS_PRIOR = 0.0005;
 
   private static final double RESTORED_LOSS_PRIOR = 0.2;
-  private static final long FORMER_DECAY_MICROS = 18 * Micros.HOUR;
+  private static final long FORMER_DECAY_MICROS = 14 * Micros.HOUR;
 
   private static final double INITIAL_FORMER_SHARE = 0.5;
 
@@ -53,6 +53,7 @@ public final class Synchronizer {
   private double lossPrior = 1;
   private double repeatShare;
   private boolean inCrowd;
+  private boolean inHamlet;
 
   /** The younger timescale of the last meeting of two, as of that meeting. */
   private @Nullable SlotPhase formerPhase;
@@ -132,6 +133,11 @@ public final class Synchronizer {
     this.inCrowd = inCrowd;
   }
 
+  /** Sets whether the device's village is rarely visited. Its clock then moves no other village. */
+  public void setInHamlet(boolean inHamlet) {
+    this.inHamlet = inHamlet;
+  }
+
   /** Sets how busy the device is. */
   public void setActivity(double contactsPerDay) {
     slotClock.setActivity(contactsPerDay);
@@ -145,15 +151,20 @@ public final class Synchronizer {
             captureState(),
             slotClock.getRootOffsetMicros(),
             agreement,
+            inHamlet,
             measureOffset(beacon))
         .write(writer);
   }
 
-  /** Reads a peer's report, and merges it if either device heard a recent beacon of the other. */
+  /**
+   * Reads a peer's report, and merges it if either device heard a recent beacon of the other.
+   *
+   * @param outsider whether the peer belongs to another village
+   */
   public void mergeReport(
-      ByteReader reader, int peerIndex, RadioEvent.@Nullable BeaconHeard beacon) {
+      ByteReader reader, int peerIndex, boolean outsider, RadioEvent.@Nullable BeaconHeard beacon) {
     ClockReport report = ClockReport.read(reader);
-    if (!options.merging()) {
+    if (!options.merging() || (report.inHamlet() && !inHamlet && outsider && isVerified())) {
       return;
     }
     OptionalInt heard = measureOffset(beacon);

@@ -70,7 +70,10 @@ public final class RareLinkSearch {
     if (peer.villageIndex() == villageIndex) {
       return;
     }
-    if (hamletHours != null) {
+    links.markMet(peer.villageIndex());
+    // In the first week, members of a small village with an ordinary link may underestimate it.
+    if (hamletHours != null
+        && (isolation.isMature() || links.isGateway() || !links.isLinked(peer.villageIndex()))) {
       links.markLinked(peer.villageIndex());
       links.startGateway(hamletHours);
     }

@@ -23,6 +23,7 @@ public final class VillageIsolation {
   /** In its first days every village has few outside meetings; visitors are not told of that. */
   private static final double MIN_REPORTED_MATURITY = 0.4;
 
+  private static final double FULL_MATURITY = 0.7;
   private static final double INITIAL_MATURITY = 0.1;
 
   /** Until a device has averaged with this many neighbors, its count says little about theirs. */
@@ -91,7 +92,7 @@ public final class VillageIsolation {
   }
 
   /** Returns whether this is a rarely visited village of a larger programme, not a lone device. */
-  boolean isHamlet() {
+  public boolean isHamlet() {
     return rarelyVisited && villageSize > 1 && villageSize <= outsiderCount;
   }
 
@@ -120,6 +121,11 @@ public final class VillageIsolation {
   boolean isEstablished() {
     return maturity > MIN_REPORTED_MATURITY
         && neighborMeetingCount >= Math.min(MIN_NEIGHBOR_MEETINGS, villageSize / 2);
+  }
+
+  /** Returns whether the device has counted for over a week, which includes a full weekly cycle. */
+  boolean isMature() {
+    return maturity > FULL_MATURITY;
   }
 
   /** Writes the count and age for a neighbor, or the village's isolation for an outsider. */

@@ -11,7 +11,8 @@ import org.vikela.core.wire.ByteWriter;
  * a village cannot afford to find the visitor alone, so the visitor has to beacon for it.
  *
  * <p>While the roster lists a village with no known link, any device may be that visitor. Once a
- * rare link is found, only the visitor's village, its <em>gateway</em>, continues.
+ * rare link is found, only the visitor's village, its <em>gateway</em>, continues. A village that
+ * met the missing one while the network started becomes its gateway without waiting for a visit.
  */
 final class VillageLinks {
   /** In a larger programme a device is too unlikely to be the first visitor. */
@@ -20,11 +21,14 @@ final class VillageLinks {
   /** News of an ordinary link is still travelling for this long after the last such news. */
   private static final long SEARCH_DELAY_MICROS = 2 * Micros.DAY;
 
-  /** The same for a device that meets few others, in meetings. */
+  /** Shorter, so that the others hear of a gateway before they start to search. */
+  private static final long GATEWAY_DELAY_MICROS = 84 * Micros.HOUR;
+
+  /** Both delays for a device that meets few others, in meetings. */
   private static final int SEARCH_DELAY_MEETINGS = 8;
 
   /** A village that is visited in busy hours is usually met while the network starts. */
-  private static final long BUSY_SEARCH_DELAY_MICROS = 3 * Micros.DAY;
+  private static final long BUSY_SEARCH_DELAY_MICROS = 6 * Micros.DAY;
 
   /** A village that is not found in this time probably has no running device. */
   private static final long SEARCH_TIMEOUT_MICROS = 14 * Micros.DAY;
@@ -36,6 +40,12 @@ final class VillageLinks {
   private final long rosterMask;
   private long linkedMask;
 
+  /** The villages that this device has met, and the time and meetings since it met a new one. */
+  private long metMask;
+
+  private long metAgeMicros;
+  private int metMeetingCount;
+
   /** The time and the meetings since {@link #linkedMask} last changed. */
   private long unchangedMicros;
 
@@ -45,10 +55,14 @@ final class VillageLinks {
 
   VillageLinks(Member self, List<Member> members) {
     villageIndex = self.villageIndex();
+    long seenMask = 0;
     long mask = 0;
     boolean small = true;
     for (Member member : members) {
-      mask |= member.revoked() ? 0 : getBit(member.villageIndex());
+      // A village of one device never listens for visitors.
+      long bit = member.revoked() ? 0 : getBit(member.villageIndex());
+      mask |= seenMask & bit;
+      seenMask |= bit;
       small &= member.villageIndex() < MAX_VILLAGES;
     }
     rosterMask = small && Long.bitCount(mask) > 1 ? mask : 0;
@@ -60,6 +74,13 @@ final class VillageLinks {
             ? 0
             : Math.min(MAX_UNCHANGED_HOURS * Micros.HOUR, unchangedMicros + elapsedMicros);
     gatewayRemainingMicros = Math.max(0, gatewayRemainingMicros - elapsedMicros);
+    metAgeMicros += elapsedMicros;
+    if ((metMask & ~linkedMask) != 0
+        && metAgeMicros >= GATEWAY_DELAY_MICROS
+        && metMeetingCount >= SEARCH_DELAY_MEETINGS) {
+      addLinked(metMask);
+      startGateway(VisitHours.UNKNOWN);
+    }
   }
 
   /**
@@ -76,6 +97,23 @@ final class VillageLinks {
         && unchangedMeetingCount >= SEARCH_DELAY_MEETINGS
         && searchMicros >= (VisitHours.QUIET.includes(relativeRate) ? 0 : BUSY_SEARCH_DELAY_MICROS)
         && searchMicros < SEARCH_TIMEOUT_MICROS;
+  }
+
+  boolean isLinked(int index) {
+    return (linkedMask & getBit(index)) != 0;
+  }
+
+  boolean isGateway() {
+    return gatewayRemainingMicros > 0;
+  }
+
+  void markMet(int metIndex) {
+    long newMask = getBit(metIndex) & rosterMask & ~metMask & ~linkedMask;
+    if (newMask != 0) {
+      metMask |= newMask;
+      metAgeMicros = 0;
+      metMeetingCount = 0;
+    }
   }
 
   /** Records that the village {@code linkedIndex} needs no search by the whole programme. */
@@ -111,6 +149,7 @@ final class VillageLinks {
       unchangedMicros = Math.max(unchangedMicros, peerUnchangedMicros);
       unchangedMeetingCount = Math.max(unchangedMeetingCount, peerMeetingCount);
     }
+    metMeetingCount = Math.min(SEARCH_DELAY_MEETINGS, metMeetingCount + 1);
     long remainingMicros = reader.readBounded(GATEWAY_HOURS) * Micros.HOUR;
     VisitHours hours = VisitHours.read(reader);
     if (writerVillageIndex == villageIndex && remainingMicros > gatewayRemainingMicros) {

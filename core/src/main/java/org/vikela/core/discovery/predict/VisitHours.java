@@ -16,7 +16,7 @@ enum VisitHours {
   /** After this long with no visit, the visitors may have changed their hours. */
   static final long VALID_MICROS = 6 * Micros.DAY;
 
-  private static final double MAX_QUIET_RATE = 0.8;
+  private static final double MAX_QUIET_RATE = 0.65;
   private static final double MIN_BUSY_RATE = 0.6;
 
   /** Above 1, because a visit itself raises the rate of its hour. */

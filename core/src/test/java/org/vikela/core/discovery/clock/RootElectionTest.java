@@ -47,6 +47,19 @@ class RootElectionTest {
     assertThat(listRoots()).containsExactly(1);
   }
 
+  @Test
+  void rootsFromATiedElectionResolveWithoutMeetingAgain() {
+    RootElection.View view = devices.get(2).getView(0);
+    devices.get(2).mergeView(view, view, false, 0, 2);
+    devices.get(3).mergeView(view, view, false, 0, 3);
+    assertThat(listRoots()).containsExactly(2, 3);
+
+    runMeeting(0, 3);
+    runMeeting(0, 2);
+
+    assertThat(listRoots()).containsExactly(3);
+  }
+
   private void runMeetings(int first, int second, int hourCount) {
     for (int hour = 0; hour < hourCount; hour++) {
       runMeeting(first, second);
@@ -59,8 +72,8 @@ class RootElectionTest {
     RootElection.View firstView = devices.get(first).getView(first);
     RootElection.View secondView = devices.get(second).getView(second);
     int order = firstView.compareProximity(secondView);
-    devices.get(first).mergeView(firstView, secondView, order < 0, nowMicros);
-    devices.get(second).mergeView(secondView, firstView, order > 0, nowMicros);
+    devices.get(first).mergeView(firstView, secondView, order < 0, nowMicros, first);
+    devices.get(second).mergeView(secondView, firstView, order > 0, nowMicros, second);
   }
 
   private List<Integer> listRoots() {

@@ -121,6 +121,19 @@ class SynchronizerTest {
   }
 
   @Test
+  void olderTimescaleOfAHamletDoesNotMoveAVisitor() {
+    calibratePair();
+    first.getSynchronizer().setInHamlet(true);
+    Handset visitor = new Handset(0);
+    exchangeReports(visitor, new Handset(0));
+    long expectedMicros = visitor.getSlotMicros();
+
+    exchangeReports(visitor, first);
+
+    assertThat(visitor.getSlotMicros()).isEqualTo(expectedMicros);
+  }
+
+  @Test
   void wallClockBridgesAReboot() {
     calibratePair();
 
@@ -165,7 +178,7 @@ class SynchronizerTest {
 
     first
         .getSynchronizer()
-        .mergeReport(new ByteReader(second.createReport(null)), second.index, beacon);
+        .mergeReport(new ByteReader(second.createReport(null)), second.index, true, beacon);
 
     assertThat(first.getSynchronizer().isVerified()).isFalse();
   }
@@ -182,7 +195,7 @@ class SynchronizerTest {
       try {
         first
             .getSynchronizer()
-            .mergeReport(new ByteReader(report), second.index, first.hearBeacon(second));
+            .mergeReport(new ByteReader(report), second.index, true, first.hearBeacon(second));
       } catch (MalformedDataException e) {
         refusedCount++;
       }
@@ -205,7 +218,9 @@ class SynchronizerTest {
     byte[] listenerReport = listener.createReport(beacon);
     listener
         .getSynchronizer()
-        .mergeReport(new ByteReader(sender.createReport(null)), sender.index, beacon);
-    sender.getSynchronizer().mergeReport(new ByteReader(listenerReport), listener.index, null);
+        .mergeReport(new ByteReader(sender.createReport(null)), sender.index, true, beacon);
+    sender
+        .getSynchronizer()
+        .mergeReport(new ByteReader(listenerReport), listener.index, true, null);
   }
 }

@@ -84,12 +84,15 @@ class RareLinkSearchTest {
   }
 
   @Test
-  void visitInTheFirstNightDoesNotCountAsALink() {
+  void visitInTheFirstNightIsNoLinkButLaterMakesAGateway() {
     runHours(24);
     runMeeting(1, 4);
     runHours(3 * 24);
-
     assertThat(other.isBeaconingNeeded(0)).isTrue();
+
+    runHours(3 * 24);
+    assertThat(other.isBeaconingNeeded(0)).isFalse();
+    assertThat(gateway.isBeaconingNeeded(0)).isTrue();
   }
 
   @Test
@@ -107,7 +110,7 @@ class RareLinkSearchTest {
 
   @Test
   void searchExtendsToAllHoursAndThenTimesOut() {
-    runHours(8 * 24 + 12);
+    runHours(10 * 24 + 12);
     assertThat(other.isBeaconingNeeded(0)).isTrue();
 
     runHours(10 * 24 + 12);

@@ -135,7 +135,8 @@ The fix has unit tests, but is not confirmed from outside. At `f58f8e9`, one run
 overloaded runs of the build before it, few of which killed both replayers. Seven of the ten overloaded
 runs ended with 13 items unresolved in all: nine outlived the scenario, and four expired in its last wall
 second, when no poll saw them.
-`vikela node` and `simulate` have no paced clock.
+`vikela node` and `simulate` have no paced clock. A machine that restarted while partitioned had the same
+symptom; [cluster-recovery.md](cluster-recovery.md#a-clock-that-jumps) has its reproduction and fix.
 
 ### Faults that the test does not inject
 

@@ -54,6 +54,44 @@ large gain has to come from moving fewer bodies.
 | 64, 16 | 7,954 / 12,681 | 11,989 / 16,009 |
 | 3,000, 30 | not run | 17,291 / 21,231, in 0.6 GiB resident |
 
+## The same format, with less work around it
+
+In a 21-day replay of `ward` in one process, the store was 45% of the host's CPU: appends and syncs 14,
+checkpoints 13, reads 8 and sampling `peak_state_bytes` 6. The median device wrote about 20 MB and ended
+with 2.5 MB, and 97% of relayed bodies were deleted again.
+
+The disk's limit is requests more than bytes. With 32 threads, overwriting and syncing gave 13,900
+commits a second at 3.5 KB and 11,700 at 30 KB; 16 threads wrote 980 MB/s in blocks of 256 KB. So a
+commit costs about 50 to 70 µs and each KB at most 1 µs. This ext4 has no journal, and every `fdatasync`
+also writes the inode's block. `O_DSYNC` and `O_DIRECT` saved no request, and appending cost one more.
+
+A trace of 30 devices' 23,391 commits, with a payload of 28.2 KB each:
+
+| variant | KB written a commit | over payload | disk requests | p99, 30 threads | MB a device |
+| --- | --- | --- | --- | --- | --- |
+| Log of 2 MiB | 63.1 | 2.2 | 3.3 | 23 ms | 6.4 |
+| Filtered deletions, and a checkpoint before the limit instead of after | 61.5 | 2.2 | 3.2 | 22 ms | 6.1 |
+| The same, 3 MiB | 55.9 | 2.0 | 2.8 | 12 ms | 6.9 |
+| **The same, 4 MiB** | 52.3 | 1.9 | 2.6 | 8 ms | 7.8 |
+| The same, 6 MiB | 48.8 | 1.7 | 2.5 | 6 ms | 9.6 |
+
+Of the 52 KB, 28 are the payload, about 8 the partial page and the inode, 5 the zeros that allocate the
+log, and 11 SQLite and its journal. Three designs that write a body only once were costed on paper from
+the trace, and not built:
+
+| design | estimate | why not |
+| --- | --- | --- |
+| A log-structured store with no SQLite | 44 KB | Its index takes about 30 bytes of heap a row, and a hospital's inbox grows without bound. |
+| Two alternating logs, of which the older is checkpointed | 48 KB | It skips rows that the newer log replaced, so damage there would leave a state that no commit had. |
+| Pointers into the log in SQLite | 51 KB | Index pages are rewritten instead of bodies. |
+
+Space must be written once before it can be overwritten cheaply, so none of them reaches the 36 KB floor.
+
+A replay now counts state bytes on the heap, which also makes them equal to `simulate`'s. It checkpoints
+when a device's next timer is 15 minutes away. With the log still limited to 4 MiB, about 100 commits of a
+market took over 8 ms while others in their batch did not, 2.5 s in all. A quarter of the attendees write
+more than the 1 MiB reserved for them, so the limit between idle periods is 12 MiB.
+
 ## Smaller decisions
 
 - **Chunk files.** A value of 128 KiB or more is its own file. It is written once, its space returns to

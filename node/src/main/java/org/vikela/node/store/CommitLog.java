@@ -20,6 +20,9 @@ final class CommitLog implements Closeable {
   /** A longer log keeps more short-lived rows out of the database, and needs a larger index. */
   static final int TARGET_BYTES = 4 << 20;
 
+  /** The limit for a host that checkpoints while the device is idle; one market fits within it. */
+  static final int MAX_BYTES = 3 * TARGET_BYTES;
+
   private static final int PAGE_BYTES = 4096;
   private static final int GROWTH_BYTES = 128 * PAGE_BYTES;
   private static final int HEADER_BYTES = Long.BYTES + 2 * Integer.BYTES;
@@ -114,8 +117,8 @@ final class CommitLog implements Closeable {
   }
 
   /** An empty log has room for a record of any size. */
-  boolean hasRoom(int payloadBytes) {
-    return endOffset == 0 || (long) endOffset + HEADER_BYTES + payloadBytes <= TARGET_BYTES;
+  boolean hasRoom(int payloadBytes, int limitBytes) {
+    return endOffset == 0 || (long) endOffset + HEADER_BYTES + payloadBytes <= limitBytes;
   }
 
   /** Empties the log. The caller has made {@code newSalt} durable, which ended the old records. */
@@ -123,8 +126,8 @@ final class CommitLog implements Closeable {
     salt = newSalt;
     endOffset = 0;
     lastChecksum = 0;
-    if (allocatedBytes > TARGET_BYTES) {
-      allocatedBytes = TARGET_BYTES;
+    if (allocatedBytes > MAX_BYTES) {
+      allocatedBytes = MAX_BYTES;
       file.setLength(allocatedBytes);
     }
   }

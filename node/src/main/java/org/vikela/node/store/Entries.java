@@ -120,9 +120,12 @@ final class Entries implements StoreReader, AutoCloseable {
             });
   }
 
-  /** Makes room in the log for {@code payloadBytes}. A failure changes no row. */
-  void prepareAppend(int payloadBytes) throws SQLException, IOException {
-    if (!log.hasRoom(payloadBytes) || index.getLocations().size() >= MAX_LOGGED_KEY_COUNT) {
+  /**
+   * Makes room for {@code payloadBytes} in a log of {@code limitBytes}. A failure changes no row.
+   */
+  void prepareAppend(int payloadBytes, int limitBytes) throws SQLException, IOException {
+    if (!log.hasRoom(payloadBytes, limitBytes)
+        || index.getLocations().size() >= MAX_LOGGED_KEY_COUNT) {
       checkpointLog();
     }
     log.reserveSpace(payloadBytes);

@@ -38,6 +38,7 @@ public final class SqliteStore implements Store, AutoCloseable {
   private final ChunkFiles chunkFiles;
   private final Entries entries;
   private final Map<StoreKey, Long> fileIds;
+  private int logLimitBytes = CommitLog.TARGET_BYTES;
   private long lastFileId;
   private long freeBytes;
   private long freeBytesExpiryNanos = System.nanoTime();
@@ -93,7 +94,7 @@ public final class SqliteStore implements Store, AutoCloseable {
     }
     try {
       byte[] payload = LogIndex.encodeRows(rows);
-      if (!tryPrepareCommit(payload.length, newFiles)) {
+      if (!tryPrepareCommit(payload.length, logLimitBytes, newFiles)) {
         throw new StoreFullException("the device's storage is full; nothing was saved");
       }
       entries.appendRows(payload);
@@ -120,12 +121,14 @@ public final class SqliteStore implements Store, AutoCloseable {
   /**
    * Does the checkpoint and the allocation that the next {@code byteCount} bytes of commits would
    * need, so that those cost one sync each. A host calls this while the device is idle. It at most
-   * doubles the space that the log uses.
+   * doubles the space that the log uses. From the first call on, a commit leaves a checkpoint to
+   * the next call unless the log has three times its usual size.
    */
   public void reserveLogSpace(int byteCount) {
+    logLimitBytes = CommitLog.MAX_BYTES;
     try {
       int reservedBytes = Math.min(byteCount, entries.getLog().getUsedBytes());
-      if (tryPrepareCommit(reservedBytes, Map.of())) {
+      if (tryPrepareCommit(reservedBytes, CommitLog.TARGET_BYTES, Map.of())) {
         entries.getLog().syncReservedSpace();
       }
     } catch (SQLException | IOException e) {
@@ -172,10 +175,10 @@ public final class SqliteStore implements Store, AutoCloseable {
   }
 
   /** Does all of a commit that needs new space, and changes no row. False on a full disk. */
-  private boolean tryPrepareCommit(int payloadBytes, Map<Long, byte[]> newFiles)
+  private boolean tryPrepareCommit(int payloadBytes, int limitBytes, Map<Long, byte[]> newFiles)
       throws SQLException, IOException {
     try {
-      entries.prepareAppend(payloadBytes);
+      entries.prepareAppend(payloadBytes, limitBytes);
       chunkFiles.writeFiles(newFiles);
       return true;
     } catch (SQLException | IOException e) {

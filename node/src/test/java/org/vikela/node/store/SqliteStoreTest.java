@@ -88,11 +88,12 @@ class SqliteStoreTest {
               List.of());
       store.getDatabase().executeScript("PRAGMA max_page_count = 10");
       for (int attempt = 0; attempt < 2; attempt++) {
-        store.reserveLogSpace(1);
         assertThatThrownBy(() -> store.commit(batch)).isInstanceOf(StoreFullException.class);
         assertThat(store.get(TABLE, KEY)).containsExactly(1);
         assertThat(directory.resolve("chunks")).doesNotExist();
       }
+      store.reserveLogSpace(1);
+      assertThat(store.get(TABLE, KEY)).containsExactly(1);
 
       store.getDatabase().executeScript("PRAGMA max_page_count = " + CommitLog.TARGET_BYTES / 2048);
       store.commit(batch);
@@ -196,6 +197,21 @@ class SqliteStoreTest {
         assertThat(log).hasSize(logBytes);
         assertThat(database).hasBinaryContent(databaseContent);
       }
+    }
+  }
+
+  @Test
+  void burstOfCommitsLeavesItsCheckpointToTheNextReservation() throws IOException {
+    byte[] value = new byte[100_000];
+    Path database = directory.resolve(Database.FILE_NAME);
+    try (SqliteStore store = SqliteStore.open(directory)) {
+      store.reserveLogSpace(1);
+      long emptyBytes = Files.size(database);
+      IntStream.range(0, 60).forEach(key -> putRange(store, key, key + 1, value));
+      assertThat(database).hasSize(emptyBytes);
+
+      store.reserveLogSpace(1);
+      assertThat(Files.size(database)).isGreaterThan(60L * value.length);
     }
   }
 

@@ -4,11 +4,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import org.vikela.scenario.generate.Preset;
 import org.vikela.scenario.generate.Recipe;
 import org.vikela.scenario.generate.ScenarioGenerator;
@@ -27,12 +27,6 @@ public final class RouterTrainer {
 
   private static final int DISTRICT_COUNT = 30;
 
-  /**
-   * One district in this many runs at a pace equal to its index, so that dense meetings are
-   * covered.
-   */
-  private static final int DENSE_DISTRICT_INTERVAL = 8;
-
   private static final int ITERATION_COUNT = 14;
 
   /** Each iteration runs this many more episodes in each district than the one before. */
@@ -47,16 +41,14 @@ public final class RouterTrainer {
 
   RouterTrainer(Preset preset, int districtCount) {
     random = new SplittableRandom(SEED);
-    long[] seeds = random.longs(districtCount).toArray();
     districts =
-        IntStream.range(0, districtCount)
+        Arrays.stream(random.longs(districtCount).toArray())
             .parallel()
             .mapToObj(
-                index ->
+                seed ->
                     new District(
-                        ScenarioGenerator.generate(Recipe.of(preset, seeds[index])).load(),
-                        index % DENSE_DISTRICT_INTERVAL == DENSE_DISTRICT_INTERVAL - 1 ? index : 1,
-                        new SplittableRandom(seeds[index])))
+                        ScenarioGenerator.generate(Recipe.of(preset, seed)).load(),
+                        new SplittableRandom(seed)))
             .toList();
     fitter = new NetworkFitter(random.split());
   }

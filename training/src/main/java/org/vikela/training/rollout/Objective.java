@@ -9,12 +9,11 @@ import org.vikela.training.trace.District;
 
 /** A deadline that training rewards. */
 enum Objective {
-  URGENT_IN_ONE_DAY(true, 1, 0.66, 1),
-  URGENT_BEFORE_EXPIRY(true, 3, 0.2, 4),
-  ROUTINE_IN_ONE_DAY(false, 1, 0.08, 1),
+  URGENT_IN_ONE_DAY(true, 1, 0.7, 1),
+  URGENT_BEFORE_EXPIRY(true, 3, 0.22, 3),
 
   /** Only routine notes go to far villages, so these teach the router the indirect routes. */
-  ROUTINE_IN_FOUR_DAYS(false, 4, 0.06, 2);
+  ROUTINE_IN_FOUR_DAYS(false, 4, 0.08, 2);
 
   /** Notes of the warm-up are sampled less, but enough to teach routing with little history. */
   private static final double WARMUP_SHARE = 0.25;
@@ -60,7 +59,7 @@ enum Objective {
       Note note = district.getNotes().get(index);
       if (note.urgent() == urgent
           && getDeadlineMicros(note) <= district.getHeader().durationMicros()
-          && (dayCount == 1
+          && (this == URGENT_IN_ONE_DAY
               || members.get(note.sender()).villageIndex()
                   != members.get(note.destination()).villageIndex())
           && (note.timeMicros() >= district.getHeader().warmupMicros()

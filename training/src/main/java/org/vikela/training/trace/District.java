@@ -26,13 +26,7 @@ public final class District {
   private final int[] predecessors;
   private final ScenarioHeader header;
 
-  /**
-   * Records the meetings of {@code scenario}.
-   *
-   * @param pace the scenario's days in one day of the devices' clocks; above 1 the devices see a
-   *     dense population with no daily rhythm
-   */
-  public District(Scenario scenario, int pace, SplittableRandom random) {
+  public District(Scenario scenario, SplittableRandom random) {
     header = scenario.header();
     roster =
         new SeededProgram(
@@ -42,7 +36,7 @@ public final class District {
                     .toList())
             .getRoster();
     notes = scenario.notes().stream().sorted(Comparator.comparingLong(Note::timeMicros)).toList();
-    graph = new MeetingRecorder(roster, notes, pace, random).recordMeetings(scenario);
+    graph = new MeetingRecorder(roster, notes, random).recordMeetings(scenario);
     predecessors = new int[notes.size()];
     Map<List<Integer>, Integer> latestByStream = new HashMap<>();
     for (int index = 0; index < predecessors.length; index++) {

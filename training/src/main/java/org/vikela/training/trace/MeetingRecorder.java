@@ -30,14 +30,12 @@ final class MeetingRecorder {
   private static final int DEMAND_SAMPLE_COUNT = 6;
 
   private final Roster roster;
-  private final int pace;
   private final TrafficModel traffic;
   private final SplittableRandom random;
   private final List<ReachEstimator> estimators;
   private final List<Meeting> meetings = new ArrayList<>();
 
-  MeetingRecorder(Roster roster, List<Note> notes, int pace, SplittableRandom random) {
-    this.pace = pace;
+  MeetingRecorder(Roster roster, List<Note> notes, SplittableRandom random) {
     this.roster = roster;
     this.random = random;
     traffic = new TrafficModel(roster, notes);
@@ -140,6 +138,6 @@ final class MeetingRecorder {
         roster.getMembers().get(device),
         roster,
         traffic.isBusyDestination(device, timeMicros),
-        timeMicros / pace);
+        timeMicros);
   }
 }

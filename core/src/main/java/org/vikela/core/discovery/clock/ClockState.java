@@ -23,6 +23,11 @@ record ClockState(
   private static final int TIME_BYTES = 6;
   private static final double STALE_VARIANCE = 500_000.0 * 500_000;
 
+  /**
+   * Clock error would order closer ages differently at each meeting, and neither would ever win.
+   */
+  private static final long MIN_AGE_DIFFERENCE_MICROS = Micros.HOUR;
+
   static ClockState read(ByteReader reader) {
     return new ClockState(
         reader.readFixed(TIME_BYTES) * Micros.MILLISECOND,
@@ -54,6 +59,11 @@ record ClockState(
       int order = election.compareProximity(other.election);
       order = order != 0 ? order : Double.compare(other.phaseVariance, phaseVariance);
       return (verified && order != 0) ? order > 0 : slotMicros > other.slotMicros;
+    }
+    if (originMillis != 0
+        && other.originMillis != 0
+        && Math.abs(getAgeMicros() - other.getAgeMicros()) < MIN_AGE_DIFFERENCE_MICROS) {
+      return originMillis < other.originMillis;
     }
     return getAgeMicros() > other.getAgeMicros();
   }

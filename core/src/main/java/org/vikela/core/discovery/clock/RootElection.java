@@ -116,15 +116,14 @@ final class RootElection {
       silentMeetings = 0;
       silentMicros %= HEARTBEAT_INTERVAL_MICROS;
     }
-    root =
-        rootPresent
-            && (own.activity() == peer.activity() ? incumbent : own.activity() > peer.activity());
+    // A root stays until it hears of its successor's term, because the peer may miss this report.
+    root = incumbent || (rootPresent && own.activity() > peer.activity());
     if (silentMicros >= HEARTBEAT_TIMEOUT_MICROS) {
       term = (int) (slotMicros / Micros.SECOND);
       root = own.activity() >= peer.activity();
       silentMicros = 0;
     }
-    // A tie, a cut or concurrent sessions can make two roots. With distinct terms, one yields.
+    // Ties and concurrent sessions make several roots. With distinct terms, all but one yield.
     if (root && !incumbent) {
       term -= 1 + (int) Math.floorMod(salt, MAX_TERM_ADVANCE_SECONDS);
     }

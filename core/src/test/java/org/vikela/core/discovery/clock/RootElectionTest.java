@@ -19,6 +19,9 @@ class RootElectionTest {
     runMeeting(0, 1);
     runMeeting(1, 2);
     runMeeting(2, 0);
+    assertThat(listRoots()).as("before the old root hears of the new term").containsExactly(1, 2);
+
+    runMeeting(0, 1);
 
     assertThat(listRoots()).containsExactly(2);
   }

@@ -134,6 +134,17 @@ class SynchronizerTest {
   }
 
   @Test
+  void timescalesOfEqualAgeHaveOneOrderWhateverTheClockError() {
+    ClockState earlier = createState(Micros.DAY, 1_000);
+
+    for (long errorMicros : List.of(-Micros.SECOND, Micros.SECOND)) {
+      ClockState later = createState(Micros.DAY + 117 * Micros.SECOND + errorMicros, 118_000);
+      assertThat(earlier.hasPrecedenceOver(later)).isTrue();
+      assertThat(later.hasPrecedenceOver(earlier)).isFalse();
+    }
+  }
+
+  @Test
   void wallClockBridgesAReboot() {
     calibratePair();
 
@@ -204,6 +215,11 @@ class SynchronizerTest {
       assertThat(first.getSynchronizer().getUnalignedShare()).isBetween(0.0, 1.0);
     }
     assertThat(refusedCount).isPositive();
+  }
+
+  private static ClockState createState(long slotMicros, long originMillis) {
+    return new ClockState(
+        slotMicros, originMillis, true, 0, RateEstimate.INITIAL, new RootElection().getView(0));
   }
 
   private void calibratePair() {

@@ -1,4 +1,9 @@
 package org.vikela.core.cache;
 
-/** A title as a policy sees it. Sizes are nominal. */
-public record CacheItem(int slot, long key, long sizeBytes, long missingBytes) {}
+/**
+ * A title as a policy sees it. Sizes are nominal.
+ *
+ * @param filledShare the share of the cache that is in use once the title is whole
+ */
+public record CacheItem(
+    int slot, long key, long sizeBytes, long missingBytes, double filledShare) {}

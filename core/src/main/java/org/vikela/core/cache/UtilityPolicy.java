@@ -33,6 +33,9 @@ final class UtilityPolicy implements CachePolicy {
   /** The gain of the first cached copy, over the expected requesters. */
   private static final double PLACEMENT_GAIN = 2;
 
+  /** This share of the cache fills without a minimum gain, so that visitors carry rare titles. */
+  private static final double UNCONDITIONAL_SHARE = 0.4;
+
   private final UtilityWeights weights;
   private final CacheKnowledge knowledge;
   private final DemandTable demand;
@@ -60,6 +63,7 @@ final class UtilityPolicy implements CachePolicy {
                 && ((open.firstHand() && !open.local()) || open.urgency() == Demand.MAX_URGENCY));
     if (!needed
         && priority < weights.minimumGainPerMegabyte()
+        && item.filledShare() > UNCONDITIONAL_SHARE
         && !knowledge.canCacheWholeCatalog()) {
       return null;
     }

@@ -31,7 +31,8 @@ record UtilityWeights(
   private static final Parameter DEMAND_GAIN = new Parameter("caching.demand_gain", 30, 0, 100);
   private static final Parameter DEMAND_DECAY = new Parameter("caching.demand_decay", 4.5, 0, 100);
   private static final Parameter IMPORT_FACTOR = new Parameter("caching.import_factor", 8, 0, 100);
-  private static final Parameter EXPORT_FACTOR = new Parameter("caching.export_factor", 40, 0, 100);
+  private static final Parameter EXPORT_FACTOR =
+      new Parameter("caching.export_factor", 100, 0, 1000);
   private static final Parameter SPREAD_GAIN = new Parameter("caching.spread_gain", 50, 0, 1000);
 
   static final List<Parameter> PARAMETERS =

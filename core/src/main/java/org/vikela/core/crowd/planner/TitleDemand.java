@@ -18,7 +18,7 @@ import org.vikela.core.kernel.Micros;
 /** The claims on one title, and what a broadcast or a unicast of it is worth. */
 final class TitleDemand {
   /** Multiplies the value of a title that only one village is known to have. */
-  private static final double CONFINED_FACTOR = 1.5;
+  private static final double CONFINED_FACTOR = 2.2;
 
   /** Defers a broadcast while the crowd grows, since late arrivals would need it again. */
   private static final double GROWING_FACTOR = 0.25;

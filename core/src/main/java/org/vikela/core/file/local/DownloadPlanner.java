@@ -23,7 +23,7 @@ public final class DownloadPlanner {
   /** The future requests of a village for any title, and for each past requester of it. */
   private static final double PRIOR_REQUESTS = 0.032;
 
-  private static final double REQUESTS_PER_REQUESTER = 0.025;
+  private static final double REQUESTS_PER_REQUESTER = 0.015;
 
   /** The probability that a request near its expiry is not met by its village's copy. */
   private static final double VILLAGE_MISS_PROBABILITY = 0.15;

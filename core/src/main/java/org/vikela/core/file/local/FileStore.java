@@ -37,8 +37,13 @@ public record FileStore(
   }
 
   CacheItem createCacheItem(Title title) {
+    long missingBytes = copies.getMissingBytes(title);
     return new CacheItem(
-        title.getSlot(), title.getKey(), title.getSizeBytes(), copies.getMissingBytes(title));
+        title.getSlot(),
+        title.getKey(),
+        title.getSizeBytes(),
+        missingBytes,
+        (double) (copies.getUsedBytes() + missingBytes) / kernel.getSettings().cacheBytes());
   }
 
   /** Returns this device's listing of {@code title} if that is live. */

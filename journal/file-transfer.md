@@ -63,3 +63,29 @@ is every chunk. At scale 1024 it is every fourth batch.
 - The checker found three requests under `lfu` that completed with no whole copy: the next download
   of the same batch had evicted the file. Two requests could do the same under any policy. A
   delivered file is now kept for a day.
+
+## Control bytes
+
+Counted by message type over `district` seed 1 without notes, before frame headers and tags:
+
+| messages | MB | remark |
+| --- | --- | --- |
+| Catalog pages | 147 | Nearly all in the first week |
+| Manifests | 76 | 9 bytes for each MB moved |
+| Block proofs | 76 | Expected only on slow links and in repairs |
+| Summaries and evidence | 55 | After the changes below |
+| Chunk headers | 17 | Each chunk's frame adds about as many bytes as its manifest entry |
+
+- Sets are Rice-coded: 36 bytes for 50 titles of 600, against 52. The second summary of a session lists
+  only the differences in village evidence, and omits requests that the first listed. Together they took
+  about 100 bytes from the median session without notes.
+- Sessions between villages in a crowd skip summaries: their median went from 882 to 536 bytes.
+- The block proofs were largely a bug. A download that waited for a higher class in the opposite direction
+  marked the link slow, and the next session fetched single blocks. Speed is now measured over both
+  directions. It was not measured by itself.
+
+None of this reached the goal of 500 bytes for files in the median session. They still add about 1,250,
+because [more eager prefetching](file-cache.md) spent what was saved: a village session moves 60 MB or more
+on average, at 20 bytes each. Sending only what changed since the last meeting was rejected on paper: it
+needs state for each peer, and could save at most the 300 bytes of the summaries. Two chunks in a frame
+would save about 4 bytes for each MB, and is untried.

@@ -20,6 +20,7 @@ import org.vikela.analysis.report.ReportedRun;
 import org.vikela.history.HistoryFormat;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.oracle.Oracle;
+import org.vikela.scenario.oracle.OracleTimes;
 
 /** What {@code simulate} and {@code replay} call when a run has ended. */
 public final class RunAnalysis {
@@ -34,9 +35,16 @@ public final class RunAnalysis {
    */
   public static RunVerdict analyzeRun(
       Path outputDirectory, Scenario scenario, Oracle oracle, double wallSeconds) {
+    return analyzeRun(
+        outputDirectory, scenario, OracleTimes.computeTimes(oracle, scenario.notes()), wallSeconds);
+  }
+
+  /** As above, with {@code times} already computed for the notes of {@code scenario}. */
+  public static RunVerdict analyzeRun(
+      Path outputDirectory, Scenario scenario, OracleTimes times, double wallSeconds) {
     CheckedHistory checked =
         CheckedHistory.load(List.of(HistoryFormat.resolveDirectory(outputDirectory)));
-    Measurement measurement = new Measurement(checked, scenario, oracle);
+    Measurement measurement = new Measurement(checked, scenario, times);
     CsvFiles csvFiles = new CsvFiles(outputDirectory);
     ForkJoinTask<?> rowFiles =
         ForkJoinTask.adapt(() -> writeRowFiles(checked, measurement, csvFiles)).fork();

@@ -6,7 +6,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
-import java.util.concurrent.ForkJoinTask;
 import java.util.stream.IntStream;
 import org.vikela.analysis.check.CheckedHistory;
 import org.vikela.analysis.check.CopyCheck;
@@ -15,6 +14,7 @@ import org.vikela.analysis.scan.OutboxNote;
 import org.vikela.scenario.Note;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.oracle.Oracle;
+import org.vikela.scenario.oracle.OracleTimes;
 
 /** Joins a checked history with its scenario, or slice, and the oracle. */
 public final class Measurement {
@@ -26,16 +26,14 @@ public final class Measurement {
   private final long[] oracleReceipts;
   private final List<LateNote> lateNotes;
 
-  public Measurement(CheckedHistory checked, Scenario scenario, Oracle oracle) {
+  public Measurement(CheckedHistory checked, Scenario scenario, OracleTimes times) {
     this.checked = checked;
     this.scenario = scenario;
-    ForkJoinTask<SortedMap<Integer, NoteResult>> noteResults =
-        ForkJoinTask.adapt(() -> NoteResult.collectResults(checked, scenario.notes())).fork();
+    notes = NoteResult.collectResults(checked, scenario.notes());
     requests = RequestResult.collectResults(checked, scenario.requests());
-    oracleArrivals = oracle.computeArrivals(scenario.notes());
-    oracleReceipts = oracle.computeReceipts(scenario.notes(), oracleArrivals);
-    notes = noteResults.join();
-    lateNotes = checked.getHistory().isWholeRun() ? diagnoseLateNotes(oracle) : List.of();
+    oracleArrivals = times.arrivalMicros();
+    oracleReceipts = times.receiptMicros();
+    lateNotes = checked.getHistory().isWholeRun() ? diagnoseLateNotes(times.oracle()) : List.of();
   }
 
   public Collection<NoteResult> getNotes() {

@@ -22,6 +22,7 @@ import org.vikela.scenario.DeviceSpec;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.ScenarioSource;
 import org.vikela.scenario.oracle.Oracle;
+import org.vikela.scenario.oracle.OracleTimes;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -89,7 +90,10 @@ public final class ReplayCommand implements Callable<Integer> {
       directory.prepareRun(config);
       runCluster(config, slice, resumedFileScale.isPresent());
       directory.endRun(topology);
-      return output.finishRun(slice, Oracle.of(source), spec.commandLine().getOut());
+      return output.finishRun(
+          slice,
+          OracleTimes.computeTimes(Oracle.of(source), slice.notes()),
+          spec.commandLine().getOut());
     }
   }
 

@@ -16,7 +16,7 @@ import org.vikela.replay.settings.RunSettings;
 import org.vikela.scenario.DeviceSpec;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.ScenarioHeader;
-import org.vikela.scenario.oracle.Oracle;
+import org.vikela.scenario.oracle.OracleTimes;
 
 /**
  * A run's output directory, from its manifest to its checked results. Times the run from creation.
@@ -75,12 +75,12 @@ public final class RunOutput {
    * Checks the history, writes the results and the report, and prints a digest.
    *
    * @param scenario the whole scenario, or this machine's slice
-   * @param oracle the oracle of the whole scenario
+   * @param times the times of its notes by the whole scenario's oracle
    * @return the exit status
    */
-  public int finishRun(Scenario scenario, Oracle oracle, PrintWriter output) {
+  public int finishRun(Scenario scenario, OracleTimes times, PrintWriter output) {
     double wallSeconds = (System.nanoTime() - startNanos) / NANOS_PER_SECOND;
-    RunVerdict verdict = RunAnalysis.analyzeRun(outputDirectory, scenario, oracle, wallSeconds);
+    RunVerdict verdict = RunAnalysis.analyzeRun(outputDirectory, scenario, times, wallSeconds);
     output.println(verdict.digest());
     output.flush();
     return verdict.exitCode();

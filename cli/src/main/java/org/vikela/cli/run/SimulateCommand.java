@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ForkJoinTask;
 import org.vikela.replay.scheduler.RunProgress;
 import org.vikela.replay.settings.RunSettings;
 import org.vikela.replay.simulation.Simulator;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.ScenarioSource;
 import org.vikela.scenario.oracle.Oracle;
+import org.vikela.scenario.oracle.OracleTimes;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -51,6 +53,9 @@ public final class SimulateCommand implements Callable<Integer> {
     ScenarioSource source = options.openScenario();
     RunSettings given = options.resolveSettings(source.getHeader());
     Scenario scenario = source.load();
+    ForkJoinTask<OracleTimes> oracleTimes =
+        ForkJoinTask.adapt(() -> OracleTimes.computeTimes(Oracle.of(scenario), scenario.notes()))
+            .fork();
     RunSettings settings =
         options.applyDefaultFileScale(
             given, scenario, Runtime.getRuntime().maxMemory() / HEAP_PARTS);
@@ -61,6 +66,6 @@ public final class SimulateCommand implements Callable<Integer> {
         new RunProgress("simulate", scenario.durationMicros(), spec.commandLine().getErr())) {
       new Simulator(scenario, settings, threadCount).runScenario(historyDirectory, progress);
     }
-    return output.finishRun(scenario, Oracle.of(scenario), spec.commandLine().getOut());
+    return output.finishRun(scenario, oracleTimes.join(), spec.commandLine().getOut());
   }
 }

@@ -4,11 +4,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.Function;
+import org.vikela.scenario.generate.Parameter;
 import org.vikela.scenario.generate.Preset;
 import org.vikela.scenario.generate.Recipe;
 import org.vikela.scenario.generate.ScenarioGenerator;
@@ -25,12 +29,15 @@ public final class RouterTrainer {
   /** The districts' seeds are drawn from this one; the benchmarks use seeds 2, 3 and 4. */
   private static final long SEED = 1;
 
-  private static final int DISTRICT_COUNT = 30;
+  private static final int DISTRICT_COUNT = 27;
+
+  /** Small districts with a hamlet teach that a route seen once says little. */
+  private static final int HAMLET_DISTRICT_COUNT = 200;
 
   private static final int ITERATION_COUNT = 14;
 
-  /** Each iteration runs this many more episodes in each district than the one before. */
-  private static final int EPISODE_COUNT_STEP = 600;
+  /** Each iteration runs one more episode for this many devices than the one before. */
+  private static final int DEVICES_PER_EPISODE = 6;
 
   private static final int EPOCH_COUNT = 4;
 
@@ -39,24 +46,21 @@ public final class RouterTrainer {
   private final NetworkFitter fitter;
   private final Deque<List<Example>> retainedExamples = new ArrayDeque<>();
 
-  RouterTrainer(Preset preset, int districtCount) {
+  RouterTrainer(List<Recipe> recipes) {
     random = new SplittableRandom(SEED);
     districts =
-        Arrays.stream(random.longs(districtCount).toArray())
-            .parallel()
-            .mapToObj(
-                seed ->
-                    new District(
-                        ScenarioGenerator.generate(Recipe.of(preset, seed)).load(),
-                        new SplittableRandom(seed)))
-            .toList();
+        mapInParallel(
+            recipes,
+            recipe ->
+                new District(
+                    ScenarioGenerator.generate(recipe).load(), new SplittableRandom(SEED)));
     fitter = new NetworkFitter(random.split());
   }
 
   /** Writes the weights to the file that the only argument names, after each iteration. */
   public static void main(String[] arguments) throws IOException {
     Path outputFile = Path.of(arguments[0]);
-    RouterTrainer trainer = new RouterTrainer(Preset.DISTRICT, DISTRICT_COUNT);
+    RouterTrainer trainer = new RouterTrainer(listRecipes());
     for (int iteration = 1; iteration <= ITERATION_COUNT; iteration++) {
       double onTimeShare = trainer.runIteration(iteration);
       Files.write(outputFile, trainer.formatWeights());
@@ -75,9 +79,9 @@ public final class RouterTrainer {
             .map(district -> new ExampleCollector(district, fitter.getNetwork(), random.split()))
             .toList();
     List<ExampleCollector.Result> results =
-        collectors.parallelStream()
-            .map(collector -> collector.runEpisodes(iteration * EPISODE_COUNT_STEP))
-            .toList();
+        mapInParallel(
+            collectors,
+            collector -> collector.runEpisodes((double) iteration / DEVICES_PER_EPISODE));
     retainedExamples.addLast(
         results.stream().flatMap(result -> result.examples().stream()).toList());
     // Fitting to the later half of all iterations keeps the policy from overshooting.
@@ -91,5 +95,35 @@ public final class RouterTrainer {
 
   List<String> formatWeights() {
     return fitter.formatWeights();
+  }
+
+  private static List<Recipe> listRecipes() {
+    SplittableRandom seeds = new SplittableRandom(SEED);
+    List<Recipe> recipes = new ArrayList<>();
+    for (int index = 0; index < DISTRICT_COUNT; index++) {
+      recipes.add(Recipe.of(Preset.DISTRICT, seeds.nextLong()));
+    }
+    for (int index = 0; index < HAMLET_DISTRICT_COUNT; index++) {
+      recipes.add(
+          Recipe.of(Preset.CLINIC, seeds.nextLong())
+              .with(Parameter.VILLAGES, 2)
+              .with(Parameter.DEVICES, 130)
+              .with(Parameter.TITLES, 0)
+              .with(Parameter.MARKET_SIZE, 0)
+              .with(Parameter.HAMLET_SIZE, seeds.nextInt(8, 33)));
+    }
+    return recipes;
+  }
+
+  /** Runs one task for each element, because their costs are too uneven for a parallel stream. */
+  private static <T, R> List<R> mapInParallel(List<T> elements, Function<T, R> mapper) {
+    List<CompletableFuture<R>> results =
+        elements.stream()
+            .map(
+                element ->
+                    CompletableFuture.supplyAsync(
+                        () -> mapper.apply(element), ForkJoinPool.commonPool()))
+            .toList();
+    return results.stream().map(CompletableFuture::join).toList();
   }
 }

@@ -4,6 +4,7 @@ import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Policies;
+import org.vikela.core.routing.reach.Route;
 import org.vikela.core.routing.split.TokenSplit;
 
 /** The two parts of a split that depend on a note's age and priority. */
@@ -12,6 +13,11 @@ final class AgePolicy {
   private static final int RESERVE_LIFETIME_DIVISOR = 6;
 
   private static final long MAX_RESERVE_MICROS = 28 * Micros.HOUR;
+
+  /** The cost of a route that takes about two days. */
+  private static final int SHORT_ROUTE_COST = 90;
+
+  private static final float MAX_LONG_ROUTE_TRANSFER_COST = 0.45f;
 
   private final DeviceClock clock;
   private final int routineCopyLimit;
@@ -29,11 +35,16 @@ final class AgePolicy {
   }
 
   /**
-   * Returns the gain that a new copy must bring. It grows with age: most old notes are delivered.
+   * Returns the gain that a new copy must bring. It grows with age, because most old notes are
+   * delivered already, and grows furthest on a short, popular {@code route}, where nearly all are.
    */
-  float computeTransferCost(RoutedNote note) {
+  float computeTransferCost(RoutedNote note, Route route) {
     long overdueMicros = Math.max(0, getAgeMicros(note) - Micros.DAY);
-    return Math.min(maxCost, TokenSplit.TRANSFER_COST + costPerMicro * overdueMicros);
+    float limit =
+        route.forecast() && route.meanCost() < SHORT_ROUTE_COST
+            ? maxCost
+            : Math.min(maxCost, MAX_LONG_ROUTE_TRANSFER_COST);
+    return Math.min(limit, TokenSplit.TRANSFER_COST + costPerMicro * overdueMicros);
   }
 
   /**

@@ -60,7 +60,10 @@ final class ReachRoute implements PeerRoute {
     TokenSplit split = getSplit(note);
     boolean ownNote = note.getSender() == own.member().index();
     int keptCount = ownNote ? 1 : 0;
-    float cost = context.agePolicy().computeTransferCost(note);
+    float cost =
+        context
+            .agePolicy()
+            .computeTransferCost(note, getComparison(note.getDestination()).own().route());
     int count = split.countTokensToGive(note.getTokenCount(), peerTokenCount, keptCount, cost);
     if (!ownNote && note.getSender() != peer.member().index()) {
       return count;

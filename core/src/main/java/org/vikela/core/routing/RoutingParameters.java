@@ -24,9 +24,9 @@ final class RoutingParameters {
 
   /** What each day of a note's age after the first adds to the gain that a new copy must bring. */
   static final Parameter DAILY_TRANSFER_COST =
-      new Parameter("router.daily_transfer_cost", 0.3, 0, 10);
+      new Parameter("router.daily_transfer_cost", 1, 0, 10);
 
-  static final Parameter MAX_TRANSFER_COST = new Parameter("router.max_transfer_cost", 0.6, 0, 10);
+  static final Parameter MAX_TRANSFER_COST = new Parameter("router.max_transfer_cost", 1.3, 0, 10);
 
   static final Parameter PROPHET_ENCOUNTER = new Parameter("prophet.encounter", 0.1, 0, 1);
   static final Parameter PROPHET_BETA = new Parameter("prophet.beta", 0.9, 0, 1);

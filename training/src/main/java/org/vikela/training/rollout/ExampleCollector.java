@@ -42,7 +42,8 @@ public final class ExampleCollector {
     this.random = random;
   }
 
-  public Result runEpisodes(int episodeCount) {
+  public Result runEpisodes(double episodesPerDevice) {
+    double episodeCount = episodesPerDevice * district.getRoster().getMembers().size();
     for (int index = 0; index < episodeCount; index++) {
       runEpisode(Objective.sampleObjective(random));
     }

@@ -24,10 +24,10 @@ public final class PartnerSelector {
   public static final List<Parameter> PARAMETERS = PartnerUtilities.PARAMETERS;
 
   /** Spreads the holders over rounds, because a carrier has few links. */
-  private static final double MAX_DIAL_PROBABILITY = 0.6;
+  private static final double MAX_DIAL_PROBABILITY = 0.9;
 
   /** More simultaneous sessions than this lose most of the channel to contention. */
-  private static final double MAX_DIALS_PER_ROUND = 120;
+  private static final double MAX_DIALS_PER_ROUND = 300;
 
   /** After this long without a session any partner will do, to spread rosters and clocks. */
   private static final long MAX_IDLE_MICROS = 20 * Micros.MINUTE;

@@ -87,6 +87,17 @@ class BlockExchangeTest {
   }
 
   @Test
+  void corruptBlockOfAWholeChunkDoesNotDiscardTheOtherBlocks() {
+    byte[] altered = frames.get(2).bytes().clone();
+    altered[altered.length - 1] ^= 1;
+    Frame genuine = frames.set(2, new Frame(altered, 0, 0));
+
+    assertThat(acceptFrames(frames)).isEqualTo(BLOCK_COUNT - 1);
+    assertThat(acceptFrames(List.of(genuine))).isOne();
+    assertContent(receiver, file);
+  }
+
+  @Test
   void sessionRepairsOnlyTheLostBlocksAfterARestart() {
     frames.remove(40);
     frames.remove(3);

@@ -39,3 +39,17 @@ the recent peers that it has new data for.
 
 On the three large scenarios, mean transfer power is unchanged to 0.1 mW and the urgent figures show no
 clear gain or loss. The p99 of the small ones is still about ten minutes; its cause was not traced.
+
+## One call and one record
+
+The three fixes above had each added a method to `Sessions`, and two tables remembered recent
+sessions. `Sessions.reopen` now takes a filter and one of three levels, and `PeerState` holds a peer's
+backoff and invitation. A neighbour that is not among the last 12 session peers now waits for its
+backoff unless it is dialed at once.
+
+Reopening is not where notes are lost. Of 116 `no_session` notes in a `district` at `aeae0ac`, 108 were
+in a market, as were 120 of 128 on the waypoint `ward`. InVS and SFHH had none.
+
+Opening the responder's session before the initiator's confirmation would save one of about nine
+one-way trips. It was not built: that confirmation carries the commit proof that fences a rolled-back
+responder, which would otherwise answer from an old disk.

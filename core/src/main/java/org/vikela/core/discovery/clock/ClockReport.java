@@ -1,8 +1,6 @@
 package org.vikela.core.discovery.clock;
 
 import java.util.OptionalInt;
-import org.vikela.core.discovery.numeric.Estimates;
-import org.vikela.core.kernel.Micros;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
@@ -11,7 +9,6 @@ import org.vikela.core.wire.ByteWriter;
  *
  * @param bootId changes when the sender's monotonic clock may have restarted
  * @param monotonicMicros the sender's monotonic clock at the instant of {@code state}
- * @param rootOffsetMicros the root's slot time minus the sender's
  * @param inHamlet whether the sender's village is rarely visited
  * @param offsetMicros the receiver's monotonic clock minus the sender's, if it heard a beacon
  */
@@ -19,7 +16,7 @@ record ClockReport(
     int bootId,
     int monotonicMicros,
     ClockState state,
-    double rootOffsetMicros,
+    RootOffset rootOffset,
     ClockAgreement agreement,
     boolean inHamlet,
     OptionalInt offsetMicros) {
@@ -30,7 +27,7 @@ record ClockReport(
         (int) reader.readFixed(BOOT_ID_BYTES),
         reader.readInt(),
         ClockState.read(reader),
-        (double) ((short) reader.readFixed(Short.BYTES) * Micros.MILLISECOND),
+        RootOffset.read(reader),
         ClockAgreement.read(reader),
         reader.readBoolean(),
         reader.readBoolean() ? OptionalInt.of(reader.readInt()) : OptionalInt.empty());
@@ -38,9 +35,8 @@ record ClockReport(
 
   void write(ByteWriter writer) {
     state.write(writer.writeFixed(bootId, BOOT_ID_BYTES).writeInt(monotonicMicros));
-    double offsetMillis =
-        Estimates.clamp(rootOffsetMicros / Micros.MILLISECOND, Short.MIN_VALUE, Short.MAX_VALUE);
-    agreement.write(writer.writeFixed(Math.round(offsetMillis), Short.BYTES));
+    rootOffset.write(writer);
+    agreement.write(writer);
     writer.writeBoolean(inHamlet).writeBoolean(offsetMicros.isPresent());
     offsetMicros.ifPresent(writer::writeInt);
   }

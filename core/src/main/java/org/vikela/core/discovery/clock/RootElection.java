@@ -58,6 +58,11 @@ final class RootElection {
       return liveness != 0 ? liveness : other.term - term;
     }
 
+    /** Returns whether the heartbeat has not advanced for a day. */
+    boolean isOverdue() {
+      return silentIntervals * HEARTBEAT_INTERVAL_MICROS > Micros.DAY;
+    }
+
     private boolean isLive() {
       return silentIntervals < TIMEOUT_INTERVALS;
     }

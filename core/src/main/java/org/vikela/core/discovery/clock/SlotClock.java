@@ -62,7 +62,7 @@ final class SlotClock {
   private long slotMicros;
   private long originMillis;
   private boolean verified;
-  private double rootOffsetMicros;
+  private RootOffset rootOffset = RootOffset.ZERO;
   private long lastMergeMicros;
   private int activity;
 
@@ -93,7 +93,10 @@ final class SlotClock {
     double ageMicros = (double) (slotMicros - originMillis * Micros.MILLISECOND);
     slotMicros += elapsedMicros + Math.round(filter.advanceTime(elapsedMicros) + steeredMicros);
     monotonicMicros = nowMicros;
-    rootOffsetMicros -= steeredMicros;
+    rootOffset =
+        new RootOffset(
+            rootOffset.micros() - steeredMicros,
+            rootOffset.rank() + (double) activity * elapsedMicros / Micros.DAY);
     filter.addRate(
         STEERING_RATE_GAIN
             * steeredMicros
@@ -112,8 +115,8 @@ final class SlotClock {
   }
 
   /** Returns the root's slot time minus this clock's, as of the last {@link #advanceTo}. */
-  double getRootOffsetMicros() {
-    return rootOffsetMicros;
+  RootOffset getRootOffset() {
+    return rootOffset;
   }
 
   double estimatePartitionProbability() {
@@ -133,7 +136,7 @@ final class SlotClock {
   double predictGroupErrorMicros(long atMicros) {
     return Math.max(GROUP_DRIFT_MICROS, OWN_DRIFT_SHARE * (atMicros - lastMergeMicros))
             * Math.sqrt(filter.getRate().variance())
-        + STEERING_ERROR_SHARE * Math.abs(rootOffsetMicros);
+        + STEERING_ERROR_SHARE * Math.abs(rootOffset.micros());
   }
 
   boolean isVerified() {
@@ -156,15 +159,15 @@ final class SlotClock {
   }
 
   /** Merges the state that {@code peer} has at the time of the last {@link #advanceTo}. */
-  void mergeState(ClockState peer, double peerRootOffsetMicros, Meeting meeting) {
+  void mergeState(ClockState peer, RootOffset peerOffset, Meeting meeting) {
     ClockState own = getState();
     boolean peerPrevails = peer.hasPrecedenceOver(own);
     if (own.verified() && peer.verified() && own.isNear(peer)) {
       averagePhase(peer, meeting);
-      mergeRootOffset(own, peer, peerRootOffsetMicros);
+      mergeRootOffset(own, peer, peerOffset);
     } else {
       replacePhase(peerPrevails ? peer : own);
-      rootOffsetMicros = peerPrevails ? peerRootOffsetMicros : rootOffsetMicros;
+      rootOffset = peerPrevails ? peerOffset : rootOffset;
     }
     SkewEstimator.Skew skew = meeting.skew();
     if (skew != null && options.rawSkew()) {
@@ -172,7 +175,7 @@ final class SlotClock {
     }
     election.mergeView(own.election(), peer.election(), peerPrevails, slotMicros, monotonicMicros);
     if (election.getView(activity).root() || !options.root()) {
-      rootOffsetMicros = 0;
+      rootOffset = RootOffset.ZERO;
     }
     verified = true;
     lastMergeMicros = monotonicMicros;
@@ -183,7 +186,7 @@ final class SlotClock {
   }
 
   private double computeSteering(long elapsedMicros) {
-    return rootOffsetMicros * (1 - Estimates.computeDecay(elapsedMicros, STEERING_MICROS));
+    return rootOffset.micros() * (1 - Estimates.computeDecay(elapsedMicros, STEERING_MICROS));
   }
 
   private void averagePhase(ClockState peer, Meeting meeting) {
@@ -199,14 +202,17 @@ final class SlotClock {
   }
 
   /** Takes the root's slot time from the end that has the later heartbeat, or else their mean. */
-  private void mergeRootOffset(ClockState own, ClockState peer, double peerOffsetMicros) {
-    double peerWeight =
-        (1 + Integer.signum(peer.election().compareProximity(own.election()))) / 2.0;
-    rootOffsetMicros =
-        Estimates.interpolate(
-            own.slotMicros() - slotMicros + rootOffsetMicros,
-            peer.slotMicros() - slotMicros + peerOffsetMicros,
-            peerWeight);
+  private void mergeRootOffset(ClockState own, ClockState peer, RootOffset peerOffset) {
+    int order = peer.election().compareProximity(own.election());
+    if (order == 0 && own.election().isOverdue() && peer.election().isOverdue()) {
+      order = Double.compare(peerOffset.rank(), rootOffset.rank());
+    }
+    rootOffset =
+        rootOffset
+            .subtractStep((double) (slotMicros - own.slotMicros()))
+            .interpolate(
+                peerOffset.subtractStep((double) (slotMicros - peer.slotMicros())),
+                (1 + Integer.signum(order)) / 2.0);
   }
 
   private void replacePhase(ClockState winner) {

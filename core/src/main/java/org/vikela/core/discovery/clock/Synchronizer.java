@@ -149,7 +149,7 @@ public final class Synchronizer {
             bootId,
             (int) clock.getMonotonicMicros(),
             captureState(),
-            slotClock.getRootOffsetMicros(),
+            slotClock.getRootOffset(),
             agreement,
             inHamlet,
             measureOffset(beacon))
@@ -224,7 +224,7 @@ public final class Synchronizer {
     SkewEstimator.Skew skew =
         skews.measureSkew(peerIndex, report.bootId(), clock.getMonotonicMicros(), offsetMicros);
     slotClock.mergeState(
-        peer, report.rootOffsetMicros(), new SlotClock.Meeting(skew, independence, inCrowd));
+        peer, report.rootOffset(), new SlotClock.Meeting(skew, independence, inCrowd));
     long stepMicros = slotClock.getState().slotMicros() - own.slotMicros();
     if (own.verified() && peer.verified()) {
       agreement = agreement.averageWith(report.agreement());

@@ -21,7 +21,7 @@ final class VillageLinks {
   /** News of an ordinary link is still travelling for this long after the last such news. */
   private static final long SEARCH_DELAY_MICROS = 2 * Micros.DAY;
 
-  /** Shorter, so that the others hear of a gateway before they start to search. */
+  /** This long after a meeting, a village with an ordinary link is known to have one. */
   private static final long GATEWAY_DELAY_MICROS = 84 * Micros.HOUR;
 
   /** Both delays for a device that meets few others, in meetings. */

@@ -36,6 +36,19 @@ class SlotClockTest {
     assertThat(computeLeadMicros(21)).isGreaterThan(350_000);
   }
 
+  @Test
+  void higherRankDecidesBetweenOffsetsOfOneHeartbeat() {
+    clock.setActivity(5);
+    clock.advanceTo(22 * Micros.DAY);
+    SlotClock.Meeting meeting = new SlotClock.Meeting(null, 1, false);
+
+    clock.mergeState(clock.getState(), new RootOffset(500_000, 9), meeting);
+    assertThat(clock.getRootOffset().micros()).isZero();
+
+    clock.mergeState(clock.getState(), new RootOffset(500_000, 11), meeting);
+    assertThat(clock.getRootOffset().micros()).isEqualTo(500_000);
+  }
+
   private long computeLeadMicros(int day) {
     return clock.getPhase(day * Micros.DAY, Micros.HOUR).slotMicros() - day * Micros.DAY;
   }
@@ -46,7 +59,7 @@ class SlotClockTest {
     RootElection.View view = new RootElection.View(1, (short) day, 0, false, 0);
     clock.mergeState(
         new ClockState(day * Micros.DAY + leadMicros, 1, true, 0, RateEstimate.INITIAL, view),
-        (double) rootOffsetMicros,
+        new RootOffset((double) rootOffsetMicros, 0),
         new SlotClock.Meeting(null, 1, inCrowd));
   }
 }

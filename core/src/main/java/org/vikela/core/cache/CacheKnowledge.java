@@ -13,6 +13,7 @@ public final class CacheKnowledge {
   private final DemandTable demand;
   private final CustodyEvidence evidence;
   private final ReplicaTable replicas = new ReplicaTable();
+  private final SessionHistory history;
   private final int memberIndex;
   private final int villageSize;
   private final long cacheBytes;
@@ -23,6 +24,7 @@ public final class CacheKnowledge {
     MinuteClock clock = new MinuteClock(kernel.getClock());
     demand = new DemandTable(clock, kernel.getPolicies(), replicas);
     evidence = new CustodyEvidence(clock);
+    history = new SessionHistory(clock::getMinute);
     Member self = membership.getSelf();
     memberIndex = self.index();
     villageSize =
@@ -43,6 +45,10 @@ public final class CacheKnowledge {
 
   public ReplicaTable getReplicas() {
     return replicas;
+  }
+
+  public SessionHistory getHistory() {
+    return history;
   }
 
   /** Makes room for a new title. It must precede any other use of {@code slot}. */

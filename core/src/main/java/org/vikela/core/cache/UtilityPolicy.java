@@ -36,6 +36,9 @@ final class UtilityPolicy implements CachePolicy {
   /** This share of the cache fills without a minimum gain, so that visitors carry rare titles. */
   private static final double UNCONDITIONAL_SHARE = 0.4;
 
+  /** Multiplies an open request on a device that is sure to meet the requester. */
+  private static final double MEETING_GAIN = 2;
+
   private final UtilityWeights weights;
   private final CacheKnowledge knowledge;
   private final DemandTable demand;
@@ -93,7 +96,8 @@ final class UtilityPolicy implements CachePolicy {
 
   private double computeGain(CacheItem item, boolean confinedAtPeer) {
     int slot = item.slot();
-    double rank = knowledge.getOwnRank(item.key()) * rankScale;
+    double rank =
+        knowledge.getOwnRank(item.key()) * rankScale / knowledge.getHistory().getRelativeRate();
     double seenCopies = HOLDER_SHARE_DECAY * replicas.getHolderShare(slot);
     double firstCopyFactor =
         (knowledge.getEvidence().isKnownInVillage(slot) || knowledge.isAloneInVillage()
@@ -117,8 +121,13 @@ final class UtilityPolicy implements CachePolicy {
     double copiesAhead =
         seenCopies + (open.firstHand() && !open.local() ? 0 : weights.demandDecay() * rank);
     double remainingShare = 1 - open.urgency() / (double) Demand.MAX_URGENCY;
+    double meetingFactor =
+        MEETING_GAIN
+            * knowledge.getHistory().estimateMeeting(item.key(), open.requesterTag())
+            * StrictMath.exp(-seenCopies);
     return gain
-        + weights.demandGain() * (firstCopyFactor + StrictMath.exp(-copiesAhead * remainingShare));
+        + weights.demandGain()
+            * (firstCopyFactor + meetingFactor + StrictMath.exp(-copiesAhead * remainingShare));
   }
 
   /** Adds a megabyte for the fixed cost of a transfer, which also bounds the result. */

@@ -24,12 +24,11 @@ record UtilityWeights(
     double importFactor,
     double exportFactor,
     double spreadGain) {
-  private static final Parameter MINIMUM_GAIN =
-      new Parameter("caching.minimum_gain", 0.025, 0, 100);
+  private static final Parameter MINIMUM_GAIN = new Parameter("caching.minimum_gain", 0.08, 0, 100);
   private static final Parameter PLACEMENT_DECAY =
       new Parameter("caching.placement_decay", 10, 0, 100);
   private static final Parameter DEMAND_GAIN = new Parameter("caching.demand_gain", 30, 0, 100);
-  private static final Parameter DEMAND_DECAY = new Parameter("caching.demand_decay", 4.5, 0, 100);
+  private static final Parameter DEMAND_DECAY = new Parameter("caching.demand_decay", 9, 0, 100);
   private static final Parameter IMPORT_FACTOR = new Parameter("caching.import_factor", 8, 0, 100);
   private static final Parameter EXPORT_FACTOR =
       new Parameter("caching.export_factor", 100, 0, 1000);

@@ -76,6 +76,9 @@ final class SummaryExchange {
     } else if (sameVillage) {
       summary.inVillage().xor(openingInVillage);
     }
+    if (!inCrowd) {
+      store.knowledge().getHistory().recordSession(peerIndex);
+    }
     DemandTable demand = store.knowledge().getDemand();
     if (inCrowd && !sameVillage) {
       // This device is unlikely to meet the peer's village again in time to help.

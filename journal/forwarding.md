@@ -1,5 +1,8 @@
 # Forwarding
 
+This entry covers the reach estimator and the linear split, when one token was set aside for the
+destination. [A learned split](learned-split.md) has since replaced the linear one.
+
 **Problem.** An urgent note has 31 tokens to place, and each of its routine predecessors has 15. The
 oracle floods the whole village. The figure is the share of urgent notes shown in order within 24 h,
 over the oracle's share; 0.87 is required. The first model run, with learned mean delay and tokens

@@ -21,7 +21,7 @@ final class PartnerUtilities {
   private static final Parameter DELIVERY = new Parameter("crowd.delivery_utility", 3, 0, 1e6);
 
   /** The value of moving a new urgent note to the best carrier. */
-  private static final Parameter CARRIER = new Parameter("crowd.carrier_utility", 8, 0, 1e6);
+  private static final Parameter CARRIER = new Parameter("crowd.carrier_utility", 20, 0, 1e6);
 
   /** The value of offering a note to any attendee of its destination's village. */
   private static final Parameter RESIDENT = new Parameter("crowd.resident_utility", 1.5, 0, 1e6);

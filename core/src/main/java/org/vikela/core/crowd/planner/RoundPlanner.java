@@ -34,7 +34,7 @@ public final class RoundPlanner {
 
   /** Partners are dialed in one of this many rounds, so that a session carries more changes. */
   private static final Parameter PARTNER_INTERVAL =
-      new Parameter("crowd.partner_interval_rounds", 2, 1, 16);
+      new Parameter("crowd.partner_interval_rounds", 4, 1, 16);
 
   /** While a crowd grows, its best carriers and its receipts are still to come. */
   private static final int GROWING_PARTNER_INTERVAL = 8;

@@ -31,6 +31,24 @@ groups below, so compare within a group only.
 - How often partner rounds come made no measurable difference. Short intervals were kept because they
   need fewer simultaneous sessions.
 
+## Fewer, fuller rounds
+
+Each partner round is a chain of dependent steps, so their number sets the speed of `simulate` and
+`replay`. With at most 120 dials a round, longer intervals cost notes: 0.888, 0.886 and 0.883 of the oracle
+at 2, 6 and 12 rounds. With 300 dials they do not. `district`, seed 1, with files, at 7b4a0d1; means of
+three `--seed` values:
+
+| interval, carrier utility | 24 h ratio | control airtime | copies made | median control bytes |
+| --- | --- | --- | --- | --- |
+| 2, 8 | 0.886 | 1.47% | 31.0 | 3,615 |
+| 4, 8 | 0.886 | 1.31% | 30.5 | 4,148 |
+| 6, 8 | 0.887 | 1.15% | 30.1 | 4,671 |
+| 6, 20 | 0.887 | 1.23% | 30.1 | 4,479 |
+
+**The median session grows as total control traffic falls,** because the sessions that disappear are the
+small ones. The default is 4 and 20. An interval of 6 is as good for devices, and was passed over only
+because of the 4 KB limit on that median.
+
 ## Receipts
 
 Broadcasting each receipt once takes about 30 short bursts. It was expected to cut stale transfers

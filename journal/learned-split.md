@@ -77,7 +77,8 @@ hop. Gathering a market's tokens on three collectors, which then scatter them, l
 The first weights had seen only districts, and failed on a hamlet: 23.5% of its urgent notes arrived,
 against 41% with the linear split and 33% with the baseline. A member would not give its last token to
 the one visitor of the week, because in a district other copies get out anyway. Adding 200 small
-districts with hamlets cured it. **A learned policy needs every hard case in its training set,** and
+districts with hamlets cured it (44% against the baseline's 30%, on four other hamlets).
+**A learned policy needs every hard case in its training set,** and
 there may be others that we have not thought of.
 
 On the conference trace (seed 1), villages are arbitrary labels and all devices mix:
@@ -94,3 +95,25 @@ On the conference trace (seed 1), villages are arbitrary labels and all devices 
 
 One urgent note is 0.001. Predicting the unseen hours of the first day, and longer adverts, gained
 nothing. The dense districts were built for this trace and did not help; the hamlets were not, and did.
+
+## In the product
+
+`simulate` on `district`, seed 1. Runs that differ only in `--seed` differ by up to 0.003 at 24 h.
+
+| Router | 24 h | 72 h | First 3 days | Routine in 24 h | Copies made |
+| --- | --- | --- | --- | --- | --- |
+| Linear, with all tokens | 0.864 | 0.987 | 0.765 | | 33.7 |
+| Learned, 8 short iterations | 0.877 | 0.989 | 0.833 | 0.859 | 34.6 |
+| 14 iterations, and the reserve (b31cb8c) | 0.888 | 0.989 | 0.848 | 0.824 | 31.7 |
+| With hamlets; with files, mean of three runs (7b4a0d1) | 0.886 | 0.987 | 0.834 | 0.817 | 31.0 |
+
+The product shows about 0.8 points more notes than the training model on the same trace, probably
+because contacts last and overlap. Raising the transfer cost of old notes from 0.3 a day (0.6 at most)
+to 1 (1.3) saved 5% of the copies for no measurable loss.
+
+## What remains
+
+Of about 11 points lost, 8 are notes to another village's clinic, and most of those need a worker's
+chance trip. With a routine limit of 32 the same weights gain 2.6 points, and with order ignored 4.2.
+More inputs, even forbidden ones, gain nothing. So the rest is the copy limit and chance, and I see no
+policy that reaches the goal of 0.93.

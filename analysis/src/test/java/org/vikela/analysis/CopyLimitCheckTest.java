@@ -35,6 +35,14 @@ class CopyLimitCheckTest extends CheckFixture {
   }
 
   @Test
+  void detectsATokenWithNoGiverWhenTheSenderHadAllTokens() {
+    history.addCommit(SENDER, 201, createTokenChange(2, 4, TokenCause.CREATED));
+    history.addCommit(DESTINATION, 202, createTokenChange(2, 1, TokenCause.RECEIVED));
+
+    assertViolation(Rule.COPIES, "none was reserved");
+  }
+
+  @Test
   void detectsAnExcessCopyThatLastsOneMicrosecond() {
     history.addCommit(DESTINATION, 201, createTokenChange(1, 1, TokenCause.RECEIVED));
     for (int carrier : List.of(CARRIER, SECOND_CARRIER, THIRD_CARRIER)) {

@@ -64,6 +64,13 @@ public final class CopyCheck {
             createViolation(
                 messageId, change, "is held with the destination's token by another device"));
       }
+      if (!flooding
+          && change.kind() == NoteTrace.Kind.RESERVED_TOKEN
+          && changes.get(0).tokens() == limit) {
+        findings.addViolation(
+            createViolation(
+                messageId, change, "is held with a reserved token, but none was reserved"));
+      }
       if (index + 1 == changes.size()
           || changes.get(index + 1).timeMicros() > change.timeMicros()) {
         peakCount = Math.max(peakCount, ledger.holderCount);

@@ -1,8 +1,75 @@
 # Replay speed
 
-The target is `district` in 5 minutes on 32 cores. **It is missed**: the best run, with no files on 8
-idle cores, took 17 minutes, and no idle 32-core machine was measured. Markets are the cause. Each
-figure is one run unless stated; equal runs on these virtual machines differed by up to 15%.
+The target is `district` (21 days, file scale 1024) in 5 minutes on 32 cores. **It is missed: 385 s.**
+Each figure is one run unless stated; equal runs on these virtual machines differed by up to 15%.
+
+`./vikela replay district --output out --file-scale 1024`, scenario seed 2, analysis included:
+
+| commit | machine | replayers, hosts | wall | CPU | written |
+| --- | --- | --- | --- | --- | --- |
+| `aeae0ac` | 32 shared cores | 4, of 400 devices each | 1,172 s | | about 150 GB |
+| `e439613` | 32 idle AMD EPYC cores | 1, 1 (the default) | 385 s | 6,125 s, polling included | 140 GB in 7.9 million requests |
+| `d877ee1` | Pinned to 2 shared cores | 1, 1 (the default) | 2,018 s | 3,592 s | 126 GB, without file system metadata |
+
+The first two rows differ in machine load, and in the device code and engine too. At `e439613` the commit
+digest and all four result files equal those of `simulate`. The 2-core run sized its heaps for 24 GiB and
+peaked at 14.7 GiB resident; its page cache was not limited.
+
+## Roofline of the whole run
+
+| resource | demand | limit | time |
+| --- | --- | --- | --- |
+| CPU without polling | About 4,000 s | 32 cores | 125 s |
+| Commits | 2.19 million | 50 µs of the disk each ([storage.md](storage.md)) | 110 s |
+| Bytes | 140 GB, for an estimated payload of 56 GB | 1 GB/s | 140 s |
+| Slowest step of each market batch | 12 markets of 11,300 batches | 4.2 to 5.2 s a market, measured | 56 s |
+| Syncs in sequence | 4,500 of those batches commit | 0.33 ms for one commit, 0.6 ms for twenty | 25 s |
+| The radio model between batches | | 2.7 s a market, measured | 32 s |
+
+The disk needs about 250 s and the markets' chain at least 113 s. Their sum is close to the measured time,
+because they overlap badly: a market's syncs queue behind the villages' writes on the disk's one queue.
+The next gain needs fewer commits and body moves, or fewer market batches.
+
+A market took 20.6 s at `257615d`. Timestamps around each batch divide it:
+
+| engine | request in transit | queued behind other steps | last step | its commit | reply in transit |
+| --- | --- | --- | --- | --- | --- |
+| 3.0 s | 1.3 s | 3.7 s | 4.7 s | 6.6 s | 1.3 s |
+
+## One host, with polling threads
+
+Times are from 32 idle cores. "A market" is the second of two, when the code is compiled.
+
+| change | measured on | by itself |
+| --- | --- | --- |
+| One host by default | `clinic`, 1 day, three runs each, `940017d` against `e439613`, so with every other change | 42 hosts took 12.4 s (11.7-13.9) and 250 s of CPU; one takes 6.4 s (6.2-6.7) and 70 s. |
+| Several connections to a host, so that both ends decode in parallel | A market of `ward`, 1 against 4 | 20.5 s became 18.0 s. With polling, 1 against 2 (and 14 against 20 workers): 15.9 s and 15.0 s. There are now 3. |
+| Readers and workers poll for 3 ms | A market of `district` | Transit fell from 5.4 s to 2.5 s, and the median for one step from 224 to 56 µs. CPU rose by 40%. |
+| Encounters are admitted by rank, 6 at a time during a market | `district`, 4.3 days | 69.5 s, and 79.5 s as a machine's first run; 75.3 s with 128 at a time, 78.7 s with 2. Kept, though within the noise. |
+| A large batch is sent in nine parts | A market of `district` | Transit fell from 2.9 s to 2.5 s, and the whole run did not change (68.9 and 69.5 s; the first had 14 workers for 20). |
+| A log as large as the database, up to 16 MiB, for hubs | `clinic`, about 12 days | Nothing: 10.1 GB written either way. Not kept. |
+| Checkpoints in idle periods, filtered deletions, counted state bytes | [storage.md](storage.md) | 17% fewer bytes on a trace of ordinary devices. |
+
+These were not timed by themselves: replacing a worker that waits for a sync, half as many copies of a
+frame, and the JVM options of a large host (huge pages, 32-bit references, a 6 GB young generation and
+more compiler threads).
+
+### Overlapping a sync with other work
+
+A commit takes 20 ms of virtual time, so the engine could run that far ahead of a step's sync. In a
+market's recorded timeline that would hide 0.06 s of 6.3 s: devices coalesce their link events to
+250 ms, and almost nothing else is due sooner. Replying at once with the frames' lengths, and after the
+sync with their content, would hide at most 1.3 s, since the next tick needs the content. Neither was built.
+
+### Wrong guesses
+
+- The disk's limit was taken to be 400 MB/s. That was its request rate at 30 KB a commit.
+- Ordinary devices predicted 52 KB written a commit, and the district wrote 64. The trace had no hub,
+  and an idle checkpoint comes at 3 MiB; the difference was not divided between these causes.
+- A higher scheduling priority was expected to make latency measurable on a busy machine. A market took
+  38 to 51 s there, with or without polling.
+
+## Earlier: many hosts
 
 | commit | `district`, 21 days | machine | replayers, hosts | wall | CPU | written | peak memory |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -12,7 +79,7 @@ figure is one run unless stated; equal runs on these virtual machines differed b
 | `7d2aedd` | no files | pinned to 2 shared cores | 1, 1 | 2,564 s | 4,033 s | 115 GB | 10.8 GiB |
 | `8546c8e` | file scale 1024 | 32 shared cores at load 72 | 4, 8 | 1,704 s | 7,977 s | 151 GB | 14.4 GiB |
 
-## Roofline of a replayed day
+### Roofline of a replayed day, as estimated then
 
 Totals of the last row, divided by 21. The target allows 14 s a day.
 
@@ -30,7 +97,7 @@ A market is far from its limit. Each batch waits for the slowest of its steps, f
 within a few virtual hours every other village is waiting for somebody who was at the market. The 12
 markets therefore run one after another, on about 1.5 cores, for 1,421 of the 1,704 s.
 
-## Changes
+### Changes
 
 | change | measured on | by itself |
 | --- | --- | --- |
@@ -50,12 +117,12 @@ Packing matters because each JVM compiles the code again. For `ward` over 4 days
 | Wall time | 81 s | 76 s | 76 s | 113 s | 14 s |
 | CPU time | 280 s | 353 s | 463 s | 797 s | 86 s |
 
-## Not done
+### Not done
 
 - **Replying before the fsync**, and holding the frames in the replayer until it ends, would shorten
   the batches with a commit, which take two thirds of a market. A frame would leave its device before
   it is durable, so this was rejected.
 - **One log for all devices of a process** would share fsyncs, but a device's directory would no longer
   hold its state. `syncfs` over many files reached only 34,000 writes a second.
-- **Waiting only for the steps that the next event depends on**, in place of the whole batch, is the
-  most promising idea that is left. It is untried.
+- **Waiting only for the steps that the next event depends on**, in place of the whole batch, is
+  untried. In a market every transmission changes all others' share of the channel, so few steps are independent.

@@ -26,7 +26,7 @@ class CopyLimitCheckTest extends CheckFixture {
 
   @Test
   void acceptsLostAndRefundedTokensAndAHeldBackNote() {
-    history.addCommit(DESTINATION, 200.5, createTokenChange(1, 1, TokenCause.RECEIVED));
+    history.holdWithReservedToken(1, 200.5);
     history.addCommit(SENDER, 201, new TokensChanged(1, 1, TokenCause.GIVEN, CARRIER));
     history.addCommit(SENDER, 201.1, new TokensChanged(1, 3, TokenCause.REFUNDED, CARRIER));
     history.giveTokens(1, 202, 1);
@@ -35,16 +35,15 @@ class CopyLimitCheckTest extends CheckFixture {
   }
 
   @Test
-  void detectsATokenWithNoGiverWhenTheSenderHadAllTokens() {
-    history.addCommit(SENDER, 201, createTokenChange(2, 4, TokenCause.CREATED));
-    history.addCommit(DESTINATION, 202, createTokenChange(2, 1, TokenCause.RECEIVED));
+  void detectsATokenWithNoGiver() {
+    history.addCommit(DESTINATION, 202, createTokenChange(1, 1, TokenCause.RECEIVED));
 
     assertViolation(Rule.COPIES, "none was reserved");
   }
 
   @Test
   void detectsAnExcessCopyThatLastsOneMicrosecond() {
-    history.addCommit(DESTINATION, 201, createTokenChange(1, 1, TokenCause.RECEIVED));
+    history.holdWithReservedToken(1, 201);
     for (int carrier : List.of(CARRIER, SECOND_CARRIER, THIRD_CARRIER)) {
       history.addCommit(carrier, 202, new TokensChanged(1, 1, TokenCause.RECEIVED, SENDER));
       history.addCommit(

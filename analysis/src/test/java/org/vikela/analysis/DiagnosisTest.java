@@ -5,14 +5,12 @@ import static org.vikela.analysis.HistoryBuilder.CARRIER;
 import static org.vikela.analysis.HistoryBuilder.DESTINATION;
 import static org.vikela.analysis.HistoryBuilder.SECOND_CARRIER;
 import static org.vikela.analysis.HistoryBuilder.SENDER;
-import static org.vikela.analysis.HistoryBuilder.createTokenChange;
 import static org.vikela.analysis.HistoryBuilder.toMicros;
 
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.vikela.history.CommitEvent.TokenCause;
 import org.vikela.history.HistoryRecord.ContactEnded;
 import org.vikela.history.HistoryRecord.EnergyPeriod;
 import org.vikela.history.HistoryRecord.SessionEnded;
@@ -67,7 +65,7 @@ class DiagnosisTest {
 
   @Test
   void reportsANoteHeldBackAtTheDestination() {
-    history.addCommit(DESTINATION, 4, createTokenChange(1, 1, TokenCause.RECEIVED));
+    history.holdWithReservedToken(1, 4);
     assertCause("blocked_behind_predecessor");
   }
 

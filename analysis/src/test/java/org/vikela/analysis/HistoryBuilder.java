@@ -131,6 +131,14 @@ final class HistoryBuilder {
         CARRIER, hours + 0.001, new TokensChanged(messageId, tokens, TokenCause.RECEIVED, SENDER));
   }
 
+  /**
+   * Holds a note at its destination as release 0.1.0 did, and marks the run as one of that release.
+   */
+  void holdWithReservedToken(long messageId, double hours) {
+    settings.put("router.contact_rate_weight", "1.1");
+    addCommit(DESTINATION, hours, createTokenChange(messageId, 1, TokenCause.RECEIVED));
+  }
+
   void showNote(long messageId, double hours, long inboxIndex) {
     addCommit(
         DESTINATION,

@@ -29,7 +29,7 @@ class InboxCheckTest extends CheckFixture {
 
   @Test
   void acceptsAGapAtExpiry() {
-    history.addCommit(DESTINATION, 60, createTokenChange(2, 1, TokenCause.RECEIVED));
+    history.holdWithReservedToken(2, 60);
     history.addCommit(
         DESTINATION,
         73,

@@ -1,14 +1,11 @@
 package org.vikela.analysis;
 
-import static org.vikela.analysis.HistoryBuilder.DESTINATION;
 import static org.vikela.analysis.HistoryBuilder.SENDER;
-import static org.vikela.analysis.HistoryBuilder.createTokenChange;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.vikela.analysis.finding.Rule;
 import org.vikela.history.CommitEvent.OutboxState;
-import org.vikela.history.CommitEvent.TokenCause;
 import org.vikela.scenario.FaultKind;
 
 class ReportingCheckTest extends CheckFixture {
@@ -65,7 +62,7 @@ class ReportingCheckTest extends CheckFixture {
 
   @Test
   void detectsANoteThatTheDestinationHoldsBackForever() {
-    history.addCommit(DESTINATION, 2, createTokenChange(1, 1, TokenCause.RECEIVED));
+    history.holdWithReservedToken(1, 2);
     history.reportOutcome(1, 73, OutboxState.EXPIRED_UNCONFIRMED);
     assertViolation(history.checkRun(directory), Rule.REPORTING, "destination: still holds");
   }

@@ -21,6 +21,7 @@ public final class CopyCheck {
   private final int routineLimit;
   private final boolean flooding;
   private final boolean complete;
+  private final boolean tokenReserved;
 
   /**
    * The local copies of one note.
@@ -37,6 +38,8 @@ public final class CopyCheck {
     urgentLimit = (int) run.getNumber("copy_limit.urgent");
     routineLimit = (int) run.getNumber("copy_limit.routine");
     flooding = isFlooding(run);
+    // Only release 0.1.0 reserved a token for the destination, and only its runs list this setting.
+    tokenReserved = run.settings().containsKey("router.contact_rate_weight");
   }
 
   /** Returns whether the run uses the flooding baseline, which has no copy limit. */
@@ -64,9 +67,7 @@ public final class CopyCheck {
             createViolation(
                 messageId, change, "is held with the destination's token by another device"));
       }
-      if (!flooding
-          && change.kind() == NoteTrace.Kind.RESERVED_TOKEN
-          && changes.get(0).tokens() == limit) {
+      if (!flooding && change.kind() == NoteTrace.Kind.RESERVED_TOKEN && !tokenReserved) {
         findings.addViolation(
             createViolation(
                 messageId, change, "is held with a reserved token, but none was reserved"));

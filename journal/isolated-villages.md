@@ -1,4 +1,4 @@
-# Isolated villages: follow the outside clock instead of averaging with it
+# Isolated villages: first follow the outside clock, then let the visitor beacon
 
 A hamlet of 12 gets one 30 s visit on six nights in ten. On `clinic --hamlet-size 12 --titles 0`,
 seeds 1 to 14, it caught 58 of 105 visits after warm-up. All runs here use the simulator with
@@ -75,3 +75,62 @@ A device that is down misses contacts under any policy. Capture on `clinic` seed
 
 Ours uses 9.1 to 9.5 mW and `periodic` 19.4 mW. More listening after a boot could add at most 0.34
 points, so none was added.
+
+## Second design: the visitor beacons
+
+With the rules above, one benchmark seed of three still showed none of the hamlet's urgent notes. We
+guessed again that it never caught a first visit. A contact model of 60 hamlets, each beside 150
+devices in three villages, showed 17 that missed over 40% of their visits. Most of them *had* caught
+one, in the first nights. The outside then changed its timescale or rate, and the hamlet kept a wide
+window around a phase that nobody used.
+
+A hamlet cannot repair that alone. Its whole budget listens for 13% of the time, which finds a
+visitor's single window in one 30 s visit of five. If the visitor beacons every 3 s, listening for 3 s
+in each slot finds every visit at any phase, for 10 and 29 mW. Both can afford that for half of the day,
+and the roster tells everybody when it is needed: a village is listed, and no link to it is known.
+[Listening](../docs/listening.md#hamlets) has the rules.
+
+| Change, cumulative, with [the new clock](clock-filter.md) | Night visits caught, of 437 | The same visits at midday, of 224 | mW |
+| --- | --- | --- | --- |
+| Commit 940017d | 74.4% | 91.5% | 9.16 |
+| Search in quiet hours; then only the visitor's village continues | 95.9 | | 9.14 |
+| Without the follower rule above, and with narrower windows | 94.1 | 28.1 | 8.87 |
+| Search in the half of the day that has the visits | 94.3 | 87.1 | 8.99 |
+| Ignore the hours of visits in the first days; neighbours share the search timer | 99.3 | 89.3 | 9.15 |
+| A village that met the hamlet early becomes its gateway | 99.5 | 95.1 | 9.21 |
+| Commit e864498 | 98.4 | 93.8 | 9.11 |
+| The same with `isolation_search=0`, 30 hamlets | 13.5 | | 6.50 |
+| `periodic` | 99.8 | | 19.58 |
+
+Power is for the night visits; with midday visits it is 9.60 mW, against 9.25 before. No hamlet now
+misses 40% of its visits. On eight wards with a hamlet, visits went from 36 to 49 of 49, at 8.52 and
+8.53 mW.
+
+What failed:
+
+- The first version searched only at night and lost the hamlets that are visited by day. No benchmark
+  has one; we found it by shifting the visits by twelve hours.
+- The follower rule no longer gained anything (97.0% with it, 96.1% without, on 30 hamlets) and cost 0.7
+  points inside the hamlet, so it was removed. Not merging clocks at a visit at all caught 90.9%.
+- Villages of 50 took themselves for hamlets on day 3 and made half of a programme a gateway: 10.4 mW.
+  In the first week a visitor now disbelieves a village that is known to be linked: 7.4 mW.
+- Appointing a gateway 36 h after the last news made nearly every village one, at 12.7 mW.
+
+### Delivery
+
+`simulate` at e864498 on `ward --hamlet-size 12`, seeds 2 to 9, with only the hamlet's notes and
+`listening.contact_value_j=2100`, `listening.urgent_factor=1`. The notes counted cross the rare link.
+
+| Policy | Urgent before expiry, of 778 | Worst seed | Routine, of 4,129 | mW |
+| --- | --- | --- | --- | --- |
+| Ours | 32.6% | 17.0% | 72.6% | 8.0 |
+| `spray-and-focus`, `periodic` | 26.7 | 15.0 | 79.8 | 19.5 |
+
+We win on urgent notes on five seeds of eight, and lose the other three by two to four notes. We lose on
+routine notes on seven. We caught 49 of 54 visits, and most of the routine loss is on seeds with one
+missed visit or none, so it lies in the router: before the learned split, twelve small hamlets gave 38.3%
+against 28.2% urgent, with twelve wins, and 83.4% against 82.7% routine. The first learned split kept a
+last token inside the hamlet, and fell to 23.5% on four of them until hamlets joined its training set.
+
+Three of the five missed visits are on one seed. In the model, that seed's visited member does not
+search around midnight, probably because a habit of its own makes the hour look busy.

@@ -4,6 +4,8 @@ A shared window costs 1.9 mW for the wake and 8.8 mW for each second of width, s
 a meeting sets the energy. Drift (15 ppm, 1.3 s a day) can be learned. Wander (a daily and a slow
 sinusoid of 2 ppm each) has to be tracked. A correction needs two to four days to cross a district.
 
+[clock-filter](clock-filter.md) later replaced the merging rules of this entry.
+
 ## Open-loop model
 
 A throwaway model replayed the contacts of `district` seed 1 with every contact caught and no

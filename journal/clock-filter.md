@@ -76,6 +76,10 @@ to 9, while capture of all contacts rose from 99.90% to 99.93%.
 | Heartbeats stopped for days in the same run | Probably a hand-over that only the old root completed | The old root stays until it hears of the new term |
 | 20 villages of 50: 98.2% between villages | A catchment with no heartbeat had nothing to steer towards | Follow the busiest device nearby: 99.3%. Doing so always, and not only after a day of silence, cost 0.15 mW in `district`. |
 
+After e864498, the wide-window demand of couriers, clinics and hospitals was multiplied by six, since
+one courier that missed the hospital three times cost a run 0.003 of its 72 h ratio. Over four clock seeds,
+those devices use 2.3 mW more, the mean stays at 7.11 mW, and capture goes from 99.96% to 99.97%.
+
 | Rejected | mW | Capture |
 | --- | --- | --- |
 | Predicted error times 0.75 | 6.82 | 99.66% |

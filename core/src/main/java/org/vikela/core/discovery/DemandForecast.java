@@ -46,6 +46,9 @@ final class DemandForecast {
   /** The value of the contacts that a drifted group misses, relative to those that it catches. */
   private static final double PARTITION_REMOTE_SHARE = 0.1;
 
+  /** A courier's contact with a hospital carries the notes of whole villages. */
+  private static final double BRIDGE_FACTOR = 6;
+
   private final Synchronizer synchronizer;
   private final ContactPredictor predictor;
   private final RareLinkSearch rareLinks;
@@ -143,7 +146,8 @@ final class DemandForecast {
             knowledge.getIsolation().getOutsidePerHour()
                 / knowledge.getPredictor().getMeanPerHour());
     double repeatShare = knowledge.getSynchronizer().getRepeatShare();
-    return outsideShare * outsideShare * outsideShare + repeatShare * repeatShare * repeatShare;
+    return BRIDGE_FACTOR * outsideShare * outsideShare * outsideShare
+        + repeatShare * repeatShare * repeatShare;
   }
 
   private Demand createDemand(

@@ -158,3 +158,64 @@ requester's catchment (100 MB on average), 14 for one in the catchment but not t
 for one in the village. At a market, 30-65% of such open requests have no holder present. The two
 central markets are out of airtime. A market completes about 1.9 GB by broadcast, with 23% parity,
 and 1.7 GB by unicast. Less parity, with a second round for those who need it, is untried.
+
+## After inventories
+
+[crowd-inventory.md](crowd-inventory.md) halved the unmet requests, and a publisher's overdraft made eager
+prefetching safe, so the defaults and baselines above are superseded. Of 319 requests that then stayed unmet,
+195 had no holder at their market, 53 had one but no airtime, and 71 failed inside the village.
+
+Seed 1 without notes; each row is the mean of two or three values of `--seed`:
+
+| change | unmet | tail | median control bytes | TB moved in villages |
+| --- | --- | --- | --- | --- |
+| `e980486` | 299 | 59 | 1,760 | 9.1 |
+| Two fifths of the cache fill without a minimum gain | 287 | 53 | 1,750 | 10.6 |
+| Three fifths | 297 | 50 | 1,730 | 11.0 |
+| Three fifths; past requesters weigh less in a crowd, and confined titles more | 280 | 50 | 1,780 | 11.4 |
+| Three fifths; `export_factor=100` and `custody_share=0.65` | 284 | 49 | 1,780 | 11.2 |
+| Three fifths; a cold title weighs double in a crowd | 330 | 55 | 1,690 | 10.6 |
+| `36ce075`: two fifths, the fourth row's weights, `export_factor=100`, and the session history | 286 | 49 | 1,560 | 9.0 |
+
+The session history lets a device match a request's 6-bit tag against the peers that it meets repeatedly,
+and divides its rank by its rate of sessions. With it, `minimum_gain` rose from 0.025 to 0.08 and
+`demand_decay` from 4.5 to 9. In the model those two alone cost 21 requests, and the history won back 18.
+It was first dismissed because it gains nothing where prefetching is eager; its gain is in bytes.
+
+These runs were made after `e980486` had been seen to miss on the reporting seeds, but only seed 1 chose
+among them.
+
+### How strong a baseline is
+
+The new crowd schedule serves `lru` too, and took it from 937 to 725 on seed 1.
+
+| `lru`, seed 1 | unmet | tail |
+| --- | --- | --- |
+| Defaults | 725 | 130 |
+| `relayed_demands=8`, `demand_hours=12` | 845 | 142 |
+| `relayed_demands=32` | 727 | 126 |
+| `demand_hours=80` | 710 | 125 |
+| `crowd.copies_per_village=6`, `crowd.min_broadcast_receivers=3` | 697 | 125 |
+| `baseline_imports=1` | 517 | 103 |
+
+"Tuned" below combines the fourth and fifth rows. The last row gives `lru` the utility policy's valuation of
+claims in a crowd. It is not the default baseline, because that valuation is part of the policy under test,
+but it shows that the valuation is about half of the lead over `lru`.
+
+### Reporting seeds
+
+`simulate district-N --seed N --file-scale 1024` with notes, on the scenarios of `benchmarks/generate-scenarios`:
+
+| policy | commit | unmet, seeds 2 / 3 / 4 | tail |
+| --- | --- | --- | --- |
+| Ours | `aeae0ac` | 714 / 668 / 792 | 145 / 139 / 170 |
+| Ours | `e980486` | 440 / 405 / 505 | 98 / 70 / 116 |
+| Ours, before the session history | `632b6ef` | 397 / 378 / 442 | 86 / 81 / 110 |
+| Ours | `36ce075` | 402 / 386 / 486 | 86 / 74 / 120 |
+| Tuned `lru` | `e980486` | 866 / 818 / 989 | 154 / 137 / 198 |
+| `lfu` with the same settings | `e980486` | 896 / 823 / 1,027 | 172 / 155 / 217 |
+| `lru`, `baseline_imports=1` | `e980486` | 709 / 630 / 809 | 134 / 120 / 171 |
+
+The goal of half is met overall (0.46 / 0.47 / 0.49) and missed for the tail (0.56 / 0.54 / 0.61). Against the
+last row it is missed for both. Seed 1 gave about 0.4 for each, so it is an easier seed, or the tuning fitted it.
+In the model, neither more uniform placement nor a value for passing titles on moved the tail.

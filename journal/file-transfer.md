@@ -80,12 +80,13 @@ Counted by message type over `district` seed 1 without notes, before frame heade
   only the differences in village evidence, and omits requests that the first listed. Together they took
   about 100 bytes from the median session without notes.
 - Sessions between villages in a crowd skip summaries: their median went from 882 to 536 bytes.
-- The block proofs were largely a bug. A download that waited for a higher class in the opposite direction
+- Many of the block proofs came from a bug. A download that waited for a higher class in the opposite direction
   marked the link slow, and the next session fetched single blocks. Speed is now measured over both
   directions. It was not measured by itself.
 
-None of this reached the goal of 500 bytes for files in the median session. They still add about 1,250,
+None of this reached the goal of 500 bytes for files in the median session. At `e980486` they still added about 1,250,
 because [more eager prefetching](file-cache.md) spent what was saved: a village session moves 60 MB or more
 on average, at 20 bytes each. Sending only what changed since the last meeting was rejected on paper: it
 needs state for each peer, and could save at most the 300 bytes of the summaries. Two chunks in a frame
 would save about 4 bytes for each MB, and is untried.
+The session history of `36ce075` later took about 200 bytes from the median session without notes.

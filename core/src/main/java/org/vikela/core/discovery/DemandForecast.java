@@ -49,11 +49,18 @@ final class DemandForecast {
   /** A courier's contact with a hospital carries the notes of whole villages. */
   private static final double BRIDGE_FACTOR = 6;
 
+  /**
+   * Once such a pair has missed each other, nothing else joins their clocks. So a device whose
+   * share of contacts with other villages is above this also searches at a random phase.
+   */
+  private static final double MIN_BRIDGE_OUTSIDE_SHARE = 0.4;
+
   private final Synchronizer synchronizer;
   private final ContactPredictor predictor;
   private final RareLinkSearch rareLinks;
   private final double wattsPerHourlyContact;
   private final double remoteShare;
+  private final double bridgeShare;
   private final double lossProbability;
   private final double startPerHour;
   private final double rareLinkWatts;
@@ -84,6 +91,7 @@ final class DemandForecast {
             / Micros.HOUR
             * StrictMath.pow(
                 ContactPredictor.PRIOR_PER_HOUR / predictor.getMeanPerHour(), RARITY_EXPONENT);
+    bridgeShare = Math.max(0, estimateOutsideShare(knowledge) - MIN_BRIDGE_OUTSIDE_SHARE);
     alignmentFactor = Math.sqrt(wakeCostFactor);
     startPerHour =
         START_PER_HOUR * StrictMath.pow(synchronizer.getUnalignedShare(), START_EXPONENT);
@@ -140,14 +148,16 @@ final class DemandForecast {
    * leave out occasional travellers and repeat meetings.
    */
   private static double estimateHabitualRemoteShare(ContactKnowledge knowledge) {
-    double outsideShare =
-        Math.min(
-            1,
-            knowledge.getIsolation().getOutsidePerHour()
-                / knowledge.getPredictor().getMeanPerHour());
+    double outsideShare = estimateOutsideShare(knowledge);
     double repeatShare = knowledge.getSynchronizer().getRepeatShare();
     return BRIDGE_FACTOR * outsideShare * outsideShare * outsideShare
         + repeatShare * repeatShare * repeatShare;
+  }
+
+  private static double estimateOutsideShare(ContactKnowledge knowledge) {
+    return Math.min(
+        1,
+        knowledge.getIsolation().getOutsidePerHour() / knowledge.getPredictor().getMeanPerHour());
   }
 
   private Demand createDemand(
@@ -173,7 +183,7 @@ final class DemandForecast {
         errorMicros / Micros.SECOND,
         watts * (REPAIR_FACTOR * driftedShare + remoteShare),
         alignmentFactor * formerWatts,
-        aligningWatts * Math.max(startPerHour, perHour) * unalignedShare,
+        aligningWatts * Math.max(startPerHour, perHour) * unalignedShare + watts * bridgeShare,
         REPAIR_FACTOR * aligningWatts * lostPerHour * (lostShare - driftedShare),
         rareLinkWatts * rareLinks.predictListeningWeight(middleMicros),
         rareLinks.isBeaconingNeeded(middleMicros) ? rareLinkWatts : 0);

@@ -6,7 +6,7 @@ import org.vikela.core.kernel.Parameter;
 /** The settings of the listening policies. Each switch exists to measure one mechanism's gain. */
 final class ListeningParameters {
   /** The energy that a device with an average contact rate spends to catch one more contact. */
-  static final Parameter CONTACT_VALUE = new Parameter("listening.contact_value_j", 1_400, 1, 1e9);
+  static final Parameter CONTACT_VALUE = new Parameter("listening.contact_value_j", 2_100, 1, 1e9);
 
   /** The least power of the probes for devices outside the shared windows. */
   static final Parameter FLOOR_POWER = new Parameter("listening.floor_mw", 0.1, 0.001, 100);

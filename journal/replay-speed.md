@@ -1,6 +1,6 @@
 # Replay speed
 
-The target is `district` (21 days, file scale 1024) in 5 minutes on 32 cores. **It is missed: 385 s.**
+The target is `district` (21 days, file scale 1024) in 5 minutes on 32 cores. **It is missed: 385 to 407 s.**
 Each figure is one run unless stated; equal runs on these virtual machines differed by up to 15%.
 
 `./vikela replay district --output out --file-scale 1024`, scenario seed 2, analysis included:
@@ -9,10 +9,12 @@ Each figure is one run unless stated; equal runs on these virtual machines diffe
 | --- | --- | --- | --- | --- | --- |
 | `aeae0ac` | 32 shared cores | 4, of 400 devices each | 1,172 s | | about 150 GB |
 | `e439613` | 32 idle AMD EPYC cores | 1, 1 (the default) | 385 s | 6,125 s, polling included | 140 GB in 7.9 million requests |
+| `399afb2` | Another machine with 32 nearly idle cores | 1, 1 (the default) | 407 s | 7,275 s, polling included | |
 | `d877ee1` | Pinned to 2 shared cores | 1, 1 (the default) | 2,018 s | 3,592 s | 126 GB, without file system metadata |
 
 The first two rows differ in machine load, and in the device code and engine too. At `e439613` the commit
-digest and all four result files equal those of `simulate`. The 2-core run sized its heaps for 24 GiB and
+digest and all four result files equal those of `simulate`. Halving the partner rounds, by `399afb2`, was
+expected to bring it near 300 s, and showed no gain on that machine. The 2-core run sized its heaps for 24 GiB and
 peaked at 14.7 GiB resident; its page cache was not limited.
 
 ## Roofline of the whole run

@@ -121,3 +121,16 @@ The router changed between those commits too. Listening is not the cause on eith
 four urgent notes are late against the baseline's three, none for a missed contact or session. Of 242
 late notes on InVS, 109 wait for a predecessor, 68 had a carrier declined, 62 lacked a token and 2
 missed a contact. In a sample of the waypoint `ward`'s missed contacts, most were shorter than 20 s.
+
+## Couriers that lose the hospital
+
+The wider windows were not enough, and the contact model could not show it. In `simulate` at 399afb2,
+`district` seed 3, one courier missed the hospital on five days in a row. That took its worst village from
+0.964 (the same seed without files) to 0.920 of the oracle's 72 h share. The pair is the only daily link between
+their clocks, so one miss makes the next more likely.
+
+Since 73e9b39, a device with over 40% of its contacts in other villages also searches at a random phase,
+and a contact is worth 2,100 J instead of 1,400. The two were measured only together. In the model they
+cost 0.5 mW; with the clock root off, couriers miss 16 contacts instead of 37. In nine district runs, at
+most 3 late urgent notes were due to a missed contact. The defect was found on a reporting seed, and nine
+runs cannot show that it is gone.

@@ -196,10 +196,79 @@ lifetime and were confirmed after 107 s, against a scenario of 110 s. The lag is
 so theirs outlasted the scenario, and the judge requires an outcome anyway. The safe limit for a
 confirmation is 95 s, which leaves the slowest two-core machine a margin of 11 s.
 
+## Third check, at `399afb2`
+
+It followed the changes since `940017d`: the destination's token, cursor reports, idempotency
+conflicts, checkpoints while idle, the paced clock's jumps, and file scheduling. The black-box test and
+its judge were unchanged.
+
+### Four machines, seed 61
+
+The machines had 8 cores each, and the size was as before. No machine was replaced.
+
+| Wall second | Fault |
+| --- | --- |
+| 25, 127, 152 | Power loss on machines 1, 0 and 2; each restarted 3 s later |
+| 43-56 | Partition between machines 0, 1 and 2, 3 |
+| 64-96 | Machine 3 partitioned, and without power from 66 to 78 |
+| 103-145 | Full disk on machine 2 |
+| 109-117 | Machine 1 paused |
+| 147-158 | Machine 1 receives but cannot send |
+| 184-212 | Machine 0 partitioned, and without power from 186 to 194 |
+| 226 | Power loss on all four; restarted 3 s later |
+
+The test added 30 signals. Neither the judge nor `check` on the full histories found a violation.
+
+| Promise | Record |
+| --- | --- |
+| 1. Saved data survives | 4,409 confirmed notes, 16 titles, 497 repeated answers, 85 answers of 507 |
+| 2. At most once, and whole | 2,831 notes shown in 56,132 inbox reads; 1,792 correct file responses |
+| 3. Send order | 668 gaps, none early |
+| 4. Copies | 27,634 copies in 10 freezes of all devices and 1 partial; at most 8 of a note, the urgent limit |
+| 5. Outcomes | 2,831 notes `delivered`, 1,578 `expired_unconfirmed`, none `saved`; all 1,003 requests ended |
+
+- The two machines that restarted while partitioned confirmed 168 notes before the partition ended. Of
+  those, 31 had a short lifetime that spanned the clock's jump, and expired. The client saw each
+  expiry 0.3 to 8.9 wall seconds after it was due.
+- Cursor reports were in use at their default threshold: heap histograms showed 9 to 38 in each host.
+- The urgent wait was 596 / 1,472 / 2,223 virtual seconds (p50 / p90 / p99). The faults differ from
+  the earlier runs', so the waits are not comparable.
+
+### Power loss under frequent checkpoints
+
+Only 21 of the 81 databases received rows from a checkpoint in that run. A temporary program therefore
+committed 90 KB values without pause to two stores on each machine, and logged each acknowledgement on
+another disk. One store checkpointed inside commits, and one through `reserveLogSpace`. Across 15 power
+losses on each machine and 202,902 commits, all 112 verified recoveries had every acknowledged commit
+and no deleted row. With the log's `fdatasync` removed, 7 of 8 recoveries lost commits.
+
+### On one machine
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| Three `vikela node` directories that `940017d` wrote, ended by SIGKILL | `399afb2` | API listings (except `age_s`) and `inspect` were equal. A carrier delivered its 60 old copies; all 211 notes arrived once and in order, and 4 files whole. |
+| 210 idempotency keys of that build, each repeated unchanged and with five different changes | `399afb2` | Always the first answer, `Idempotency-Conflict` only on a change, and nothing saved |
+| `check` on a history of `940017d` | `399afb2` | Passed |
+| A replay that was interrupted under `940017d` | `4929481` | **Refused as a run with other options**, because the fingerprint covers the settings. With the new build's fingerprint substituted, its 24 stores resumed and `check` passed. |
+| Default size with `message.min_report_senders=1`, seed 51 | `4929481` | No violation in 384 notes |
+| Rollbacks and clock steps, as above | `4929481` | No violation in 322 notes, 34 of them in gaps |
+| Eviction after a publisher's wipe, as above | `4929481` | All of 6 titles survived. **6 of 14 were lost**, as before: the documented limit of promise 4. |
+
+### Review of the changed tests
+
+| Change | Verdict |
+| --- | --- |
+| `check` allows `copy_limit` tokens | The limit is right, but **a held-back copy that no device had debited still passed**. Reduced outputs rely on matching credits with debits, so they could have missed one excess copy. Fixed in `e8d0e36`, except for runs of release 0.1.0, which did reserve that token. |
+| Burn test | Same seeds, faults and limits. Only the statistic of held-back notes changed, and cursor reports are on. Seeds 20,001 to 20,600 passed. |
+| `CorruptionTest` reboots after it corrupts a manifest | Needed to reach the stored manifest, which is now cached. Without the reboot, a read of the corrupt chunk is still refused and the copy is repaired. |
+| `StoreCrashTest` retains 25 rows for 40, and checkpoints through `reserveLogSpace` | Checkpoints are about as frequent, and each deleted row is still in the database. Checkpoints inside a commit are now rare in it; the power losses above cover them. |
+| The full-disk test frees more pages | It follows the larger log. The fault and its assertions are unchanged. |
+| `HostileCarrierTest` skips altered notes that do not decode | A transfer can no longer encode them. |
+
 ## Not covered
 
 No outside check covers revocation, corrupt chunks or the energy budget. Eviction, rollbacks, clock
-steps, withdrawal and `overdue` were checked once, above, and are not in `BlackBoxIT`. A seed fixes the
+steps, withdrawal and `overdue` were checked by temporary scripts, and are not in `BlackBoxIT`. A seed fixes the
 contacts and the order of faults, but not their timing against the processes.
 
 ## Repeating the runs

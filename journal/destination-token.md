@@ -29,6 +29,15 @@ never deliver it. One case remains: the sender has dropped an expired predecesso
 lower bound on age has not reached that expiry. That lasts seconds, or longer after the destination
 reboots; the note stays with its sender and carriers.
 
+That case was first accepted as a limit, after 1,000 burn seeds had passed. With 10,000, seed 6290 failed the
+progress check: a live note met its destination and still expired. There were three causes.
+
+| Cause | Fix |
+| --- | --- |
+| Repeats went out urgent first, not in sequence order | When a repeat fails too, the sender sends its whole stream in order |
+| The age of a held-back note had stood still for hours during reboots, so the gap before it stayed | A repeated note renews that age, and then proves the gaps before earlier held notes too |
+| Rounding makes the destination see an expiry up to 3 s after the sender (seeds 2644 and 10255) | That last attempt waits 4 s |
+
 ## Result
 
 The mean peak of copies on `ward` (seed 1) rose from 13.7 to 14.0, although [cursor reports](stale-copies.md)

@@ -103,6 +103,14 @@ class BurnTest {
     assertThat(digests.get(0)).isEqualTo(digests.get(1)).isNotEqualTo(digests.get(2));
   }
 
+  /** In each seed a sender with one token once met its destination and failed to deliver. */
+  @Test
+  void senderWithoutSpareTokensMakesProgress() {
+    for (long seed : new long[] {2_644, 6_290, 10_255, 18_354}) {
+      assertThat(runSeed(seed)).isNotEmpty();
+    }
+  }
+
   private static Map<String, Long> runSeed(long seed) {
     try {
       BurnRun run = new BurnRun(seed);

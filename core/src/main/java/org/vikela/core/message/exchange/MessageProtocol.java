@@ -116,6 +116,11 @@ public final class MessageProtocol implements Protocol, RelayListener {
     }
 
     @Override
+    public boolean isBusy() {
+      return exchange != null && exchange.isBusy();
+    }
+
+    @Override
     public boolean sendBulk() {
       return exchange != null && exchange.sendBulk();
     }

@@ -71,7 +71,12 @@ final class PeerExchange {
     }
   }
 
+  boolean isBusy() {
+    return transfers.isResendPending();
+  }
+
   void onClosed(boolean acknowledged) {
+    transfers.cancelResend();
     batchTimer.reportIfEnded(true);
     if (acknowledged) {
       topics.forEach(RumorExchange::onCompleted);

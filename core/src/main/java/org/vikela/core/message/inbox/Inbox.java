@@ -110,8 +110,22 @@ public final class Inbox {
       return true;
     }
     TreeMap<Long, ArrivedNote> waiting = heldBack.get(header.stream());
-    boolean repeated = waiting != null && waiting.containsKey(header.sequence());
-    NoteCipher.Plaintext plaintext = repeated ? null : cipher.open(sealed, sender);
+    ArrivedNote held = waiting == null ? null : waiting.get(header.sequence());
+    if (held != null) {
+      // This device's bound on the note's age stood still while it was off; the giver's may not
+      // have.
+      if (held.messageId() == sealed.getMessageId() && createdMicros < held.createdMicros()) {
+        ArrivedNote renewed =
+            new ArrivedNote(held.messageId(), held.header(), createdMicros, held.bodyDigest());
+        saveHeldBack(renewed);
+        if (isReleasable(renewed, nextSequence)) {
+          nextSequence = appendHeldBefore(header, nextSequence);
+        }
+        releaseStream(header.stream(), nextSequence);
+      }
+      return true;
+    }
+    NoteCipher.Plaintext plaintext = cipher.open(sealed, sender);
     if (plaintext == null) {
       return true;
     }
@@ -119,15 +133,10 @@ public final class Inbox {
     ArrivedNote note = new ArrivedNote(sealed.getMessageId(), header, createdMicros, digest);
     if (isReleasable(note, nextSequence)) {
       log.saveContent(header, plaintext);
-      // This note proves that every missing predecessor has expired, even if the held ones cannot.
-      while (waiting != null && waiting.lowerKey(header.sequence()) != null) {
-        nextSequence = appendFirst(waiting, nextSequence);
-      }
-      nextSequence = append(note, nextSequence);
+      nextSequence = append(note, appendHeldBefore(header, nextSequence));
     } else if (tokenGiver != CopyHeld.NO_PEER && heldBackIds.size() < MAX_HELD_BACK) {
       log.saveContent(header, plaintext);
-      index(note);
-      transaction.put(MessageTables.HELD_BACK, encodeKey(note), note.encode());
+      saveHeldBack(note);
       transaction.audit(new CopyHeld(note.messageId(), 1, Cause.RECEIVED, tokenGiver));
     } else {
       return false;
@@ -157,6 +166,16 @@ public final class Inbox {
       nextSequence = appendFirst(waiting, nextSequence);
     }
     heldBack.remove(stream);
+  }
+
+  /** Appends the notes before a releasable one, which proves what their own bounds may not. */
+  private long appendHeldBefore(NoteHeader releasable, long cursor) {
+    TreeMap<Long, ArrivedNote> waiting = heldBack.get(releasable.stream());
+    long nextSequence = cursor;
+    while (waiting != null && waiting.lowerKey(releasable.sequence()) != null) {
+      nextSequence = appendFirst(waiting, nextSequence);
+    }
+    return nextSequence;
   }
 
   private long appendFirst(NavigableMap<Long, ArrivedNote> waiting, long nextSequence) {
@@ -200,6 +219,11 @@ public final class Inbox {
         .computeIfAbsent(note.header().stream(), stream -> new TreeMap<>())
         .put(note.header().sequence(), note);
     heldBackIds.add(note.messageId());
+  }
+
+  private void saveHeldBack(ArrivedNote note) {
+    index(note);
+    transaction.put(MessageTables.HELD_BACK, encodeKey(note), note.encode());
   }
 
   private void deleteHeldBack(ArrivedNote note) {

@@ -308,3 +308,6 @@ After a power loss, repeat the command. Before replacing a machine, power it off
 and `$RUN/run/history`; on the new one, add `--replaced` and start a new record. At the end, pass all
 five records to `run_black_box judge`. Add the lost machine's `*.part` files to its successor's
 `history/`, and pass the four `run` directories to `vikela check`.
+
+The same run was repeated after f48b305, which lets a repeated note renew the age of a held-back one:
+4,428 confirmed notes, 661 gaps, none early, and no violation. Whether it took that path was not recorded.

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.vikela.analysis.check.CheckedHistory;
-import org.vikela.analysis.figure.HostFigures;
 import org.vikela.analysis.reduce.Reduction;
 import org.vikela.history.HistoryFormat;
 import org.vikela.history.RunManifest;
@@ -41,10 +40,7 @@ record HostOutput(
     return reducedFile
         .map(Reduction::read)
         .orElseGet(
-            () ->
-                Reduction.of(
-                    CheckedHistory.load(List.of(historyDirectory.orElseThrow())),
-                    HostFigures.NONE));
+            () -> Reduction.of(CheckedHistory.load(List.of(historyDirectory.orElseThrow()))));
   }
 
   private static List<HostOutput> searchDirectory(Path directory, int depth) {

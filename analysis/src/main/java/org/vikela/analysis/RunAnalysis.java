@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.ForkJoinTask;
 import java.util.stream.Stream;
 import org.vikela.analysis.check.CheckedHistory;
+import org.vikela.analysis.figure.HostFigures;
 import org.vikela.analysis.figure.Measurement;
 import org.vikela.analysis.figure.RefusedRow;
 import org.vikela.analysis.output.CsvFiles;
@@ -44,11 +45,13 @@ public final class RunAnalysis {
       Path outputDirectory, Scenario scenario, OracleTimes times, double wallSeconds) {
     CheckedHistory checked =
         CheckedHistory.load(List.of(HistoryFormat.resolveDirectory(outputDirectory)));
+    ForkJoinTask<Reduction> checks = ForkJoinTask.adapt(() -> Reduction.of(checked)).fork();
     Measurement measurement = new Measurement(checked, scenario, times);
     CsvFiles csvFiles = new CsvFiles(outputDirectory);
     ForkJoinTask<?> rowFiles =
         ForkJoinTask.adapt(() -> writeRowFiles(checked, measurement, csvFiles)).fork();
-    Reduction reduction = Reduction.of(checked, measurement.computeFigures(wallSeconds));
+    HostFigures figures = measurement.computeFigures(wallSeconds);
+    Reduction reduction = checks.join().withFigures(figures);
     rowFiles.join();
     if (!checked.getHistory().isWholeRun()) {
       csvFiles.writeDevices(reduction.devices());

@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.analysis.check.CheckedHistory;
-import org.vikela.analysis.figure.HostFigures;
 import org.vikela.analysis.figure.NoteResult;
 import org.vikela.analysis.figure.RequestResult;
 import org.vikela.analysis.load.RunHistory;
@@ -91,7 +90,7 @@ public final class RunOutput {
         RunMerger.mergeReductions(
             run,
             whole.isPresent()
-                ? Stream.of(Reduction.of(whole.get(), HostFigures.NONE))
+                ? Stream.of(Reduction.of(whole.get()))
                 : hosts.values().stream().map(HostOutput::loadReduction));
     String source =
         run.hostCount() == 1

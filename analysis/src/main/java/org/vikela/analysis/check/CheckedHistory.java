@@ -2,14 +2,18 @@ package org.vikela.analysis.check;
 
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinTask;
 import java.util.stream.Collectors;
 import org.vikela.analysis.check.CopyCheck.CopyCounts;
 import org.vikela.analysis.finding.Findings;
+import org.vikela.analysis.load.DeviceRecords;
 import org.vikela.analysis.load.RunHistory;
 import org.vikela.analysis.scan.DeviceScanner;
 import org.vikela.analysis.scan.NoteTrace;
@@ -85,10 +89,20 @@ public final class CheckedHistory {
 
   private void scanDevices() {
     findings.addUnchecked("part files with a corrupt block", history.getCorruptPartCount());
-    history.getDevices().parallelStream()
-        .map(records -> new DeviceScanner(history, records, traces, findings).scanDevice())
-        .toList()
-        .forEach(device -> devices.put(device.result().getDevice(), device));
+    List<DeviceRecords> largestFirst =
+        history.getDevices().stream()
+            .sorted(Comparator.comparingLong(DeviceRecords::getCommitBytes).reversed())
+            .toList();
+    // A hub's scan takes as long as all others in parallel, so it must not start last.
+    Map<Integer, ForkJoinTask<ScannedDevice>> scans = new TreeMap<>();
+    for (DeviceRecords records : largestFirst) {
+      scans.put(
+          records.getDevice(),
+          ForkJoinTask.adapt(
+                  () -> new DeviceScanner(history, records, traces, findings).scanDevice())
+              .fork());
+    }
+    scans.forEach((device, scan) -> devices.put(device, scan.join()));
   }
 
   private void checkCopies() {

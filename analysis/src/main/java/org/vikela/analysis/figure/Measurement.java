@@ -2,10 +2,13 @@ package org.vikela.analysis.figure;
 
 import static org.vikela.history.HistoryRecord.NEVER;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.concurrent.ForkJoinTask;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.vikela.analysis.check.CheckedHistory;
 import org.vikela.analysis.check.CopyCheck;
@@ -20,20 +23,33 @@ import org.vikela.scenario.oracle.OracleTimes;
 public final class Measurement {
   private final CheckedHistory checked;
   private final Scenario scenario;
-  private final SortedMap<Integer, NoteResult> notes;
+  private final Int2ObjectMap<NoteResult> notes;
   private final SortedMap<Integer, RequestResult> requests;
   private final long[] oracleArrivals;
   private final long[] oracleReceipts;
   private final List<LateNote> lateNotes;
+  private final GatheringFigures gatherings;
+  private final List<ForkJoinTask<Tally>> partialTallies;
 
+  /** Starts the figures that need no note result on the common fork-join pool. */
   public Measurement(CheckedHistory checked, Scenario scenario, OracleTimes times) {
     this.checked = checked;
     this.scenario = scenario;
-    notes = NoteResult.collectResults(checked, scenario.notes());
-    requests = RequestResult.collectResults(checked, scenario.requests());
     oracleArrivals = times.arrivalMicros();
     oracleReceipts = times.receiptMicros();
-    lateNotes = checked.getHistory().isWholeRun() ? diagnoseLateNotes(times.oracle()) : List.of();
+    gatherings = new GatheringFigures(checked, scenario.gatherings());
+    RunHistory history = checked.getHistory();
+    partialTallies =
+        List.of(
+            forkTally(this::addWaits),
+            forkTally(this::addSavedNotes),
+            forkTally(tally -> RadioFigures.addContacts(history, scenario.contacts(), tally)),
+            forkTally(tally -> RadioFigures.addSessions(history, tally)));
+    ForkJoinTask<Diagnosis> diagnosis = ForkJoinTask.adapt(() -> new Diagnosis(checked)).fork();
+    notes = NoteResult.collectResults(checked, scenario.notes());
+    requests = RequestResult.collectResults(checked, scenario.requests());
+    lateNotes =
+        history.isWholeRun() ? diagnoseLateNotes(diagnosis.join(), times.oracle()) : List.of();
   }
 
   public Collection<NoteResult> getNotes() {
@@ -52,11 +68,7 @@ public final class Measurement {
   public HostFigures computeFigures(double wallSeconds) {
     Tally tally = new Tally();
     RunHistory history = checked.getHistory();
-    GatheringFigures gatherings = new GatheringFigures(checked, scenario.gatherings());
-    addWaits(tally);
-    tally.addInParallel(
-        checked.getDevices().stream(),
-        (part, device) -> device.outbox().forEach(note -> addSavedNote(note, gatherings, part)));
+    partialTallies.forEach(part -> tally.addTally(part.join()));
     tally.addCount(
         Metric.COPIES_MADE,
         Tally.ALL,
@@ -71,14 +83,18 @@ public final class Measurement {
       tally.addCount(
           Metric.LATE_NOTES, late.cause().toVillageGroup(getVillage(late.note().sender())), 1);
     }
-    RadioFigures.addContacts(history, scenario.contacts(), tally);
-    RadioFigures.addSessions(history, tally);
+
     gatherings.addRequests(scenario.requests(), requests, tally);
     return new HostFigures(
         tally.toSnapshot(),
         TitleDemand.collectDemand(history, scenario, requests),
         gatherings.collectResults(),
         wallSeconds);
+  }
+
+  private static ForkJoinTask<Tally> forkTally(Consumer<Tally> adder) {
+    Tally tally = new Tally();
+    return ForkJoinTask.adapt(() -> adder.accept(tally), tally).fork();
   }
 
   /** The waits of streams that cross machines are added when the machines are merged. */
@@ -98,7 +114,13 @@ public final class Measurement {
                 .addStream(stream, getVillage(stream.key().sender())));
   }
 
-  private void addSavedNote(OutboxNote note, GatheringFigures gatherings, Tally tally) {
+  private void addSavedNotes(Tally tally) {
+    tally.addInParallel(
+        checked.getDevices().stream(),
+        (part, device) -> device.outbox().forEach(note -> addSavedNote(note, part)));
+  }
+
+  private void addSavedNote(OutboxNote note, Tally tally) {
     tally.addCount(Metric.SAVED_NOTES, Tally.ALL, 1);
     tally.countIf(Metric.OUTSIDE_NOTES, Tally.ALL, note.getSubmittedMicros() == NEVER);
     tally.countIf(Metric.ERASED_NOTES, Tally.ALL, note.getErasedMicros() != NEVER);
@@ -116,8 +138,7 @@ public final class Measurement {
     }
   }
 
-  private List<LateNote> diagnoseLateNotes(Oracle oracle) {
-    Diagnosis diagnosis = new Diagnosis(checked);
+  private List<LateNote> diagnoseLateNotes(Diagnosis diagnosis, Oracle oracle) {
     return IntStream.range(0, oracleArrivals.length)
         .parallel()
         .filter(this::isAvoidablyLate)

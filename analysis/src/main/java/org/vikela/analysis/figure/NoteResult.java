@@ -2,11 +2,12 @@ package org.vikela.analysis.figure;
 
 import static org.vikela.history.HistoryRecord.NEVER;
 
-import java.util.Comparator;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.vikela.analysis.check.CheckedHistory;
 import org.vikela.analysis.scan.OutboxNote;
 import org.vikela.history.CommitEvent.OutboxState;
@@ -24,24 +25,28 @@ public record NoteResult(
     long deliveredMicros,
     long reportedMicros,
     int peakCopies) {
-  /** Returns a result for each submitted row and each of {@code rows}, by row index. */
-  public static SortedMap<Integer, NoteResult> collectResults(
-      CheckedHistory checked, List<Note> rows) {
-    SortedMap<Integer, NoteResult> results = new TreeMap<>();
-    rows.forEach(row -> results.put(row.rowIndex(), createRefused(row.rowIndex())));
-    checked
-        .getHistory()
-        .streamDeviceRecords(NoteSubmitted.class)
-        .parallel()
-        .map(row -> createResult(checked, row))
-        .sorted(Comparator.comparingInt(NoteResult::rowIndex))
-        .toList()
-        .forEach(
-            result ->
-                results.merge(
-                    result.rowIndex,
-                    result,
-                    (first, second) -> first.savedMicros <= second.savedMicros ? first : second));
+  /** Returns a result for each submitted row and each of {@code rows}, in row order. */
+  public static Int2ObjectMap<NoteResult> collectResults(CheckedHistory checked, List<Note> rows) {
+    List<NoteResult> submitted =
+        checked.getHistory().getDevices().parallelStream()
+            .flatMap(device -> device.streamRecords(NoteSubmitted.class))
+            .map(row -> createResult(checked, row))
+            .toList();
+    NoteResult[] candidates =
+        Stream.concat(rows.stream().map(row -> createRefused(row.rowIndex())), submitted.stream())
+            .toArray(NoteResult[]::new);
+    // Sorting primitives avoids a cache miss for each comparison.
+    long[] order = new long[candidates.length];
+    Arrays.setAll(order, index -> ((long) candidates[index].rowIndex << Integer.SIZE) | index);
+    Arrays.sort(order);
+    Int2ObjectMap<NoteResult> results = new Int2ObjectLinkedOpenHashMap<>(submitted.size());
+    for (long key : order) {
+      NoteResult result = candidates[(int) key];
+      results.merge(
+          result.rowIndex,
+          result,
+          (first, second) -> first.savedMicros <= second.savedMicros ? first : second);
+    }
     return results;
   }
 

@@ -72,11 +72,13 @@ public final class Tally {
 
   /** Applies {@code adder} to {@code items} in parallel, each thread on a tally of its own. */
   <T> void addInParallel(Stream<T> items, BiConsumer<Tally, T> adder) {
-    addAll(
-        items
-            .parallel()
-            .collect(Tally::new, adder, (sum, part) -> sum.addAll(part.toSnapshot()))
-            .toSnapshot());
+    addTally(items.parallel().collect(Tally::new, adder, Tally::addTally));
+  }
+
+  void addTally(Tally other) {
+    other.counters.forEach((key, count) -> counters.merge(key, count, Long::sum));
+    other.histograms.forEach(
+        (key, histogram) -> getHistogram(key.metric(), key.group()).add(histogram));
   }
 
   Snapshot toSnapshot() {

@@ -14,6 +14,7 @@ public final class DeviceRecords {
   private final int device;
   private final List<HistoryRecord> records = new ArrayList<>();
   private List<Commit> commits = new ArrayList<>();
+  private long commitBytes;
 
   DeviceRecords(int device) {
     this.device = device;
@@ -22,6 +23,7 @@ public final class DeviceRecords {
   synchronized void add(HistoryRecord record) {
     if (record instanceof Commit commit) {
       commits.add(commit);
+      commitBytes += commit.encodedEvents().length;
     } else {
       records.add(record);
     }
@@ -29,6 +31,11 @@ public final class DeviceRecords {
 
   public int getDevice() {
     return device;
+  }
+
+  /** Returns the size of all commits that were added. */
+  public synchronized long getCommitBytes() {
+    return commitBytes;
   }
 
   /** Returns the distinct commits in order and releases them, since they are most of the heap. */

@@ -42,8 +42,11 @@ public record Reduction(
 
   private static final RecordCodec<Reduction> CODEC = new RecordCodec<>(List.of(Reduction.class));
 
-  /** Only the history of exactly one machine gets peer sections. */
-  public static Reduction of(CheckedHistory checked, HostFigures figures) {
+  /**
+   * Returns a reduction without figures. Only the history of exactly one machine gets peer
+   * sections.
+   */
+  public static Reduction of(CheckedHistory checked) {
     List<Integer> hostIndexes = checked.getHistory().getHostIndexes();
     return new Reduction(
         checked.getRun(),
@@ -51,8 +54,12 @@ public record Reduction(
         checked.getFindings().toSnapshot(),
         checked.getDevices().stream().map(ScannedDevice::result).toList(),
         TitleReplicas.collectReplicas(checked),
-        figures,
+        HostFigures.NONE,
         hostIndexes.size() == 1 ? PeerSection.collectSections(checked) : List.of());
+  }
+
+  public Reduction withFigures(HostFigures newFigures) {
+    return new Reduction(run, hostIndexes, findings, devices, titles, newFigures, peers);
   }
 
   public static Path resolveFile(Path outputDirectory) {

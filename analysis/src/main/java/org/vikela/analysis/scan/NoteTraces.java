@@ -1,6 +1,7 @@
 package org.vikela.analysis.scan;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -66,17 +67,30 @@ public final class NoteTraces {
   }
 
   private void distributePartition(List<long[]> chunks) {
-    Long2ObjectMap<LongArrayList> changesByNote = new Long2ObjectOpenHashMap<>();
-    for (long[] chunk : chunks) {
-      for (int index = 0; index < chunk.length; index += LONGS_PER_CHANGE) {
-        LongArrayList changes =
-            changesByNote.computeIfAbsent(chunk[index], messageId -> new LongArrayList());
-        changes.add(chunk[index + 1]);
-        changes.add(chunk[index + 2]);
-      }
-    }
+    Long2IntOpenHashMap remainingLongs = new Long2IntOpenHashMap();
+    chunks.forEach(chunk -> countChanges(chunk, remainingLongs));
+    Long2ObjectMap<long[]> changesByNote = new Long2ObjectOpenHashMap<>(remainingLongs.size());
+    remainingLongs
+        .long2IntEntrySet()
+        .fastForEach(entry -> changesByNote.put(entry.getLongKey(), new long[entry.getIntValue()]));
+    chunks.forEach(chunk -> copyChanges(chunk, remainingLongs, changesByNote));
     chunks.clear();
-    changesByNote.forEach(
-        (messageId, changes) -> getTrace(messageId).setPackedChanges(changes.toLongArray()));
+    changesByNote.forEach((messageId, changes) -> getTrace(messageId).setPackedChanges(changes));
+  }
+
+  private static void countChanges(long[] chunk, Long2IntOpenHashMap remainingLongs) {
+    for (int index = 0; index < chunk.length; index += LONGS_PER_CHANGE) {
+      remainingLongs.addTo(chunk[index], 2);
+    }
+  }
+
+  private static void copyChanges(
+      long[] chunk, Long2IntOpenHashMap remainingLongs, Long2ObjectMap<long[]> changesByNote) {
+    for (int index = 0; index < chunk.length; index += LONGS_PER_CHANGE) {
+      long[] changes = changesByNote.get(chunk[index]);
+      int offset = changes.length - remainingLongs.addTo(chunk[index], -2);
+      changes[offset] = chunk[index + 1];
+      changes[offset + 1] = chunk[index + 2];
+    }
   }
 }

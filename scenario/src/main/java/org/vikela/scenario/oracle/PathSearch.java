@@ -1,5 +1,7 @@
 package org.vikela.scenario.oracle;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,13 +15,19 @@ import org.vikela.scenario.Contact;
 final class PathSearch {
   private final EdgeIndex edgeIndex;
   private final Query query;
-  private final Map<Integer, Hop> earliestHops = new HashMap<>();
+  private final Int2ObjectMap<Hop> earliestHops = new Int2ObjectOpenHashMap<>();
+
+  /** For each gathering's vertex, the intervals in which its attendees were offered the data. */
+  private final Map<Integer, List<Interval>> offeredIntervals = new HashMap<>();
+
   private final PriorityQueue<Arrival> queue =
       new PriorityQueue<>(
           Comparator.<Arrival>comparingLong(arrival -> arrival.hop.timeMicros())
               .thenComparingInt(Arrival::hopCount));
 
   private record Arrival(Hop hop, int hopCount) {}
+
+  private record Interval(long startMicros, long endMicros) {}
 
   PathSearch(EdgeIndex edgeIndex, Query query) {
     this.edgeIndex = edgeIndex;
@@ -43,12 +51,16 @@ final class PathSearch {
 
   /** An edge to a gathering leads to each device whose attendance overlaps it. */
   private void relaxEdges(int device, long fromMicros, int hopCount) {
-    for (Contact first : edgeIndex.getIncidentEdges(device)) {
-      if (first.endMicros() <= fromMicros || first.startMicros() > query.deadlineMicros()) {
-        continue;
+    for (Contact first : edgeIndex.getIncidentEdgesFrom(device, fromMicros)) {
+      if (first.startMicros() > query.deadlineMicros()) {
+        return;
       }
       int peer = first.getPeer(device);
       boolean inGathering = edgeIndex.isGathering(peer);
+      if (first.endMicros() <= fromMicros
+          || (inGathering && !addOfferedInterval(first, fromMicros))) {
+        continue;
+      }
       for (Contact last : inGathering ? edgeIndex.getIncidentEdges(peer) : List.of(first)) {
         long startMicros = Math.max(first.startMicros(), last.startMicros());
         long endMicros = Math.min(first.endMicros(), last.endMicros());
@@ -60,6 +72,19 @@ final class PathSearch {
         }
       }
     }
+  }
+
+  /** Returns false if an interval that contains the rest of {@code attendance} was added before. */
+  private boolean addOfferedInterval(Contact attendance, long fromMicros) {
+    long startMicros = Math.max(fromMicros, attendance.startMicros());
+    List<Interval> intervals =
+        offeredIntervals.computeIfAbsent(attendance.deviceB(), vertex -> new ArrayList<>());
+    for (Interval interval : intervals) {
+      if (interval.startMicros() <= startMicros && attendance.endMicros() <= interval.endMicros()) {
+        return false;
+      }
+    }
+    return intervals.add(new Interval(startMicros, attendance.endMicros()));
   }
 
   private void offerHop(Hop hop, int hopCount) {

@@ -8,17 +8,19 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A value and a time for each device in range, by roster index, in order of insertion. Every
- * operation scans a primitive array. For the few hundred entries of a crowd, which are rarely in
- * the processor's cache, that is faster than following the references of a hash table.
+ * A value and a time for each device in range, by roster index, in order of insertion. The entries
+ * of a crowd are rarely in the processor's cache, so rows and their hash index are small primitive
+ * arrays. A search costs O(1), and a removal O(n).
  */
 public final class SightingTable<V> {
+  private static final int HASH_MULTIPLIER = 0x9e3779b9;
+
   private final List<V> values = new ArrayList<>();
   private int[] memberIndexes = {};
   private long[] timesMicros = {};
 
-  /** The result of the last search; callers often read an entry and then replace it. */
-  private int lastRow;
+  /** A hash table with linear probing, at most half full; a slot holds a row plus 1, or 0. */
+  private int[] slots = new int[1];
 
   public int size() {
     return values.size();
@@ -42,10 +44,13 @@ public final class SightingTable<V> {
       values.set(row, value);
     } else {
       if (row == memberIndexes.length) {
-        memberIndexes = Arrays.copyOf(memberIndexes, 2 * row + 2);
+        memberIndexes = Arrays.copyOf(memberIndexes, Math.max(2, 2 * row));
         timesMicros = Arrays.copyOf(timesMicros, memberIndexes.length);
+        slots = new int[2 * memberIndexes.length];
+        indexRows();
       }
       memberIndexes[row] = memberIndex;
+      slots[findSlot(memberIndex)] = row + 1;
       values.add(value);
     }
     timesMicros[row] = timeMicros;
@@ -83,19 +88,30 @@ public final class SightingTable<V> {
     }
     if (keptCount < size()) {
       values.subList(keptCount, size()).clear();
+      Arrays.fill(slots, 0);
+      indexRows();
     }
   }
 
   /** Returns the row of {@code memberIndex}, or the size if it has none. */
   private int findRow(int memberIndex) {
-    int size = size();
-    if (lastRow >= size || memberIndexes[lastRow] != memberIndex) {
-      int row = 0;
-      while (row < size && memberIndexes[row] != memberIndex) {
-        row++;
-      }
-      lastRow = row;
+    int entry = slots[findSlot(memberIndex)];
+    return entry == 0 ? size() : entry - 1;
+  }
+
+  /** Returns the slot of {@code memberIndex}, or the empty slot that it would take. */
+  private int findSlot(int memberIndex) {
+    int mask = slots.length - 1;
+    int slot = Integer.reverseBytes(memberIndex * HASH_MULTIPLIER) & mask;
+    while (slots[slot] != 0 && memberIndexes[slots[slot] - 1] != memberIndex) {
+      slot = (slot + 1) & mask;
     }
-    return lastRow;
+    return slot;
+  }
+
+  private void indexRows() {
+    for (int row = 0; row < size(); row++) {
+      slots[findSlot(memberIndexes[row])] = row + 1;
+    }
   }
 }

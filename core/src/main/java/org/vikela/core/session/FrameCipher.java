@@ -6,6 +6,7 @@ import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
+import org.vikela.core.identity.Ciphers;
 import org.vikela.core.platform.Frame;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.MalformedDataException;
@@ -20,17 +21,12 @@ final class FrameCipher {
   private static final int KEY_BYTES = 16;
 
   private final SecretKeySpec key;
-  private final Cipher cipher;
+  private final Cipher cipher = Ciphers.createAesGcm();
   private long frameCount;
 
   /** Uses the half of {@code sessionKey} that belongs to frames sent by one end. */
   FrameCipher(byte[] sessionKey, boolean sentByInitiator) {
     key = new SecretKeySpec(sessionKey, sentByInitiator ? 0 : KEY_BYTES, KEY_BYTES, "AES");
-    try {
-      cipher = Cipher.getInstance("AES/GCM/NoPadding");
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("the platform has no AES-GCM", e);
-    }
   }
 
   byte[] encrypt(byte[] plaintext) {

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
+import org.vikela.core.identity.Ciphers;
 import org.vikela.core.identity.Hashes;
 import org.vikela.core.wire.ByteWriter;
 
@@ -61,7 +62,7 @@ final class HpkeContext {
     for (int index = 0; index < Long.BYTES; index++) {
       nonce[NONCE_BYTES - 1 - index] ^= (byte) (sequence >>> (index * Byte.SIZE));
     }
-    Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+    Cipher cipher = Ciphers.createAesGcm();
     cipher.init(
         mode, new SecretKeySpec(key, "AES"), new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce));
     return cipher;

@@ -54,8 +54,7 @@ public final class SimulateCommand implements Callable<Integer> {
     RunSettings given = options.resolveSettings(source.getHeader());
     Scenario scenario = source.load();
     ForkJoinTask<OracleTimes> oracleTimes =
-        ForkJoinTask.adapt(() -> OracleTimes.computeTimes(Oracle.of(scenario), scenario.notes()))
-            .fork();
+        OracleTimes.computeInBackground(() -> Oracle.of(scenario), scenario.notes());
     RunSettings settings =
         options.applyDefaultFileScale(
             given, scenario, Runtime.getRuntime().maxMemory() / HEAP_PARTS);

@@ -3,6 +3,7 @@ package org.vikela.replay.plan;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,14 +44,16 @@ public final class Encounters {
    * stays, so whatever the next large gathering waits for ranks highest. O(stays log stays).
    */
   public static long[] computeRanks(List<Encounter> encounters, int deviceCount) {
-    record IndexedStay(Stay stay, int encounterIndex) {}
+    record IndexedStay(long startMicros, int device, int encounterIndex) {}
     List<IndexedStay> stays = new ArrayList<>();
     for (int index = 0; index < encounters.size(); index++) {
       for (Stay stay : encounters.get(index).stays()) {
-        stays.add(new IndexedStay(stay, index));
+        stays.add(new IndexedStay(stay.startMicros(), stay.device(), index));
       }
     }
-    stays.sort(Comparator.comparingLong(indexed -> -indexed.stay().startMicros()));
+    // The list is nearly in ascending order already.
+    stays.sort(Comparator.comparingLong(IndexedStay::startMicros));
+    Collections.reverse(stays);
     long[] ranks = new long[encounters.size()];
     long[] nextRankByDevice = new long[deviceCount];
     for (IndexedStay indexed : stays) {
@@ -63,7 +66,7 @@ public final class Encounters {
         }
         ranks[index] += (long) members.size() * members.size();
       }
-      nextRankByDevice[indexed.stay().device()] = ranks[index];
+      nextRankByDevice[indexed.device()] = ranks[index];
     }
     return ranks;
   }

@@ -1,6 +1,8 @@
 package org.vikela.replay.scheduler;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +50,18 @@ final class Itinerary {
     visits.add(visit);
   }
 
+  /** Orders the added visits by start time. Call this before any method that reads them. */
+  synchronized void sortVisits() {
+    List<Visit> sorted = new ArrayList<>(visits);
+    sorted.sort(Comparator.comparingLong(visit -> visit.stay().startMicros()));
+    visits.clear();
+    visits.addAll(sorted);
+  }
+
   synchronized void skipVisitsBefore(long timeMicros) {
-    visits.removeIf(visit -> visit.stay().startMicros() < timeMicros);
+    while (!visits.isEmpty() && visits.element().stay().startMicros() < timeMicros) {
+      visits.remove();
+    }
   }
 
   /** Returns whether {@code stay} has been left or skipped. */

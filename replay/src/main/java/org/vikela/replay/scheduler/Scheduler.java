@@ -1,7 +1,5 @@
 package org.vikela.replay.scheduler;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -40,7 +39,7 @@ public final class Scheduler {
   private final Map<Integer, Itinerary> itineraries = new HashMap<>();
 
   /** The stays of the encounters that this replayer arbitrates. */
-  private final Map<Stay, Admission> admissions = new HashMap<>();
+  private final Map<Stay, Admission> admissions;
 
   private final AtomicInteger finishedCount = new AtomicInteger();
   private volatile long resumeMicros;
@@ -52,19 +51,19 @@ public final class Scheduler {
   public Scheduler(Scenario scenario, RunSettings settings, EnginePorts ports, RemotePort remote) {
     this.scenario = scenario;
     this.remote = remote;
+    admissions = new ConcurrentHashMap<>(2 * scenario.contacts().size());
     RunContext run = new RunContext(scenario.header(), settings, ports.history(), ports.loop());
     host =
         new EncounterTask.Host(
             run, ports, new Listener(), this::handleBlocked, new CompletableFuture<>());
-    ForkJoinTask<List<Encounter>> encounters =
-        ForkJoinTask.adapt(() -> Encounters.listEncounters(scenario)).fork();
-    Workloads workloads = new Workloads(scenario);
-    IntStream.range(0, scenario.devices().size())
-        .filter(remote::isLocal)
-        .forEach(
-            device ->
-                itineraries.put(device, new Itinerary(host, device, workloads.listItems(device))));
-    planVisits(encounters.join());
+    ForkJoinTask<?> itineraryCreation = ForkJoinTask.adapt(this::createItineraries).fork();
+    List<Encounter> encounters = Encounters.listEncounters(scenario);
+    long[] ranks = Encounters.computeRanks(encounters, scenario.devices().size());
+    itineraryCreation.join();
+    IntStream.range(0, ranks.length)
+        .parallel()
+        .forEach(index -> planVisits(encounters.get(index), ranks[index]));
+    itineraries.values().parallelStream().forEach(Itinerary::sortVisits);
   }
 
   /**
@@ -153,26 +152,27 @@ public final class Scheduler {
     return Math.max(resumeMicros, Math.max(state.timeMicros(), state.process().busyUntilMicros()));
   }
 
-  private void planVisits(List<Encounter> encounters) {
-    List<Itinerary.Visit> visits = new ArrayList<>();
+  private void createItineraries() {
+    Workloads workloads = new Workloads(scenario);
+    IntStream.range(0, scenario.devices().size())
+        .filter(remote::isLocal)
+        .forEach(
+            device ->
+                itineraries.put(device, new Itinerary(host, device, workloads.listItems(device))));
+  }
 
-    long[] ranks = Encounters.computeRanks(encounters, scenario.devices().size());
-    for (int index = 0; index < encounters.size(); index++) {
-      Encounter encounter = encounters.get(index);
-      int arbiterDevice = encounter.findArbiterDevice();
-      EncounterTask task =
-          remote.isLocal(arbiterDevice) ? new EncounterTask(host, encounter, ranks[index]) : null;
-      for (Stay stay : encounter.stays()) {
-        if (task != null) {
-          admissions.put(stay, new Admission(task, new AtomicBoolean()));
-        }
-        if (remote.isLocal(stay.device())) {
-          visits.add(new Itinerary.Visit(stay, arbiterDevice, task, ranks[index]));
-        }
+  private void planVisits(Encounter encounter, long rank) {
+    int arbiterDevice = encounter.findArbiterDevice();
+    EncounterTask task =
+        remote.isLocal(arbiterDevice) ? new EncounterTask(host, encounter, rank) : null;
+    for (Stay stay : encounter.stays()) {
+      if (task != null) {
+        admissions.put(stay, new Admission(task, new AtomicBoolean()));
+      }
+      if (remote.isLocal(stay.device())) {
+        getItinerary(stay.device()).addVisit(new Itinerary.Visit(stay, arbiterDevice, task, rank));
       }
     }
-    visits.sort(Comparator.comparingLong(visit -> visit.stay().startMicros()));
-    visits.forEach(visit -> getItinerary(visit.stay().device()).addVisit(visit));
   }
 
   private void continueDevice(DeviceState state) {

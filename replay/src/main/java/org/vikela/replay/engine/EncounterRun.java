@@ -3,12 +3,10 @@ package org.vikela.replay.engine;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import org.vikela.replay.handset.HandsetReply;
-import org.vikela.replay.handset.HandsetRequest;
+import org.jspecify.annotations.Nullable;
 import org.vikela.replay.plan.Encounter;
 import org.vikela.replay.plan.Stay;
 import org.vikela.replay.radio.Medium;
@@ -24,8 +22,6 @@ import org.vikela.scenario.Micros;
  */
 public final class EncounterRun {
   private static final long CHECKPOINT_INTERVAL_MICROS = Micros.PER_HOUR;
-  private static final int REQUEST_WORK_MICROS = 3;
-  private static final int REPLY_WORK_MICROS = 1;
 
   private final RunContext run;
   private final StayListener listener;
@@ -37,7 +33,7 @@ public final class EncounterRun {
   private final Map<Stay, Optional<Handover>> arrivals = new HashMap<>();
   private final Map<Stay, Participant> participants = new LinkedHashMap<>();
   private final Map<Stay, Long> earlyWakeMicros = new HashMap<>();
-  private List<StepQueue.Step> pendingSteps = List.of();
+  private @Nullable ParticipantBatch pendingBatch;
   private long nextCheckpointMicros;
 
   public EncounterRun(RunContext run, Encounter encounter, StayListener listener) {
@@ -67,23 +63,10 @@ public final class EncounterRun {
     }
   }
 
-  /** Answers the last {@link Demand.Steps}; no other method may be called before this. */
-  public void acceptReplies(List<HandsetReply> replies) {
-    List<StepQueue.Step> batch = pendingSteps;
-    boolean[] hasActions = new boolean[batch.size()];
-    run.loop()
-        .runIterations(
-            batch.size(),
-            batch.size() * REPLY_WORK_MICROS,
-            index -> {
-              StepQueue.Step step = batch.get(index);
-              hasActions[index] = step.participant().endStep(step.timeMicros(), replies.get(index));
-            });
-    for (int index = 0; index < batch.size(); index++) {
-      if (hasActions[index]) {
-        batch.get(index).participant().scheduleStepActions(batch.get(index).timeMicros());
-      }
-    }
+  /** Ends the last {@link Demand.Steps}, once it has run; no other method may be called before. */
+  public void finishBatch() {
+    Objects.requireNonNull(pendingBatch).finishSteps();
+    pendingBatch = null;
   }
 
   /**
@@ -129,15 +112,8 @@ public final class EncounterRun {
       participants.forEach(
           (stay, participant) -> listener.onCheckpoint(stay, participant.exportState()));
     }
-    pendingSteps = steps.takeBatch(nowMicros, horizonMicros);
-    pendingSteps.forEach(step -> step.participant().prepareBoot(step.timeMicros()));
-    List<HandsetRequest> requests =
-        run.loop()
-            .mapItems(
-                pendingSteps,
-                pendingSteps.size() * REQUEST_WORK_MICROS,
-                step -> step.participant().beginStep(step.timeMicros()));
-    return new Demand.Steps(requests);
+    pendingBatch = new ParticipantBatch(steps.takeBatch(nowMicros, horizonMicros), run.loop());
+    return new Demand.Steps(pendingBatch);
   }
 
   private void beginStay(Stay stay) {

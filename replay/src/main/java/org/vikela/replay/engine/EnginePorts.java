@@ -3,6 +3,7 @@ package org.vikela.replay.engine;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.vikela.history.HistoryRecord;
+import org.vikela.replay.handset.BatchRunner;
 import org.vikela.replay.handset.HandsetDriver;
 import org.vikela.replay.time.ParallelLoop;
 
@@ -13,7 +14,7 @@ import org.vikela.replay.time.ParallelLoop;
  * @param history receives the measurements of the radio model, on the executor's threads
  */
 public record EnginePorts(
-    HandsetDriver driver,
+    BatchRunner driver,
     Executor executor,
     Pacer pacer,
     Consumer<HistoryRecord> history,

@@ -145,6 +145,11 @@ final class Participant {
     return bootedChanged || !commands.isEmpty();
   }
 
+  /** Reads what the last step's commands will touch. Other participants may be in their steps. */
+  void prefetchCommands() {
+    medium.prefetchCommands(radio, commands);
+  }
+
   /** Adds the effects of the step at {@code timeMicros} on the radio to the event queue. */
   void scheduleStepActions(long timeMicros) {
     if (bootedChanged) {

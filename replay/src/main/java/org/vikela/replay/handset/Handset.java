@@ -46,6 +46,7 @@ public final class Handset {
     }
     timeMicros = request.timeMicros();
     reading = request.reading();
+    long stateBytes = storage.getStateBytes();
     store.beginRequest(request);
     if (request.reboot()) {
       device = null;
@@ -58,7 +59,7 @@ public final class Handset {
     }
     outsideCalls.run();
     DeviceOutput output = ensureBooted(request.reading()).step(request.reading(), request.events());
-    return new HandsetReply.Stepped(output, storage.getStateBytes());
+    return new HandsetReply.Stepped(output, stateBytes);
   }
 
   /** Returns whether a request has supplied the clocks that {@link #callDevice} needs. */

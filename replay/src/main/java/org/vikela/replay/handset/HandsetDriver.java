@@ -3,9 +3,9 @@ package org.vikela.replay.handset;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Steps handsets in this process or in others. Called from the scheduler's executor. */
+/** Steps handsets that exchange whole batches of requests and replies, as other processes do. */
 @FunctionalInterface
-public interface HandsetDriver {
+public interface HandsetDriver extends BatchRunner {
   /**
    * Starts {@code requests}, which are for distinct devices and may run in parallel, without
    * waiting for another thread or process. A failed future fails the run.
@@ -13,4 +13,9 @@ public interface HandsetDriver {
    * @return the replies in the order of {@code requests}
    */
   CompletableFuture<List<HandsetReply>> stepHandsets(List<HandsetRequest> requests);
+
+  @Override
+  default CompletableFuture<Void> runBatch(StepBatch batch) {
+    return stepHandsets(batch.takeRequests()).thenAccept(batch::setReplies);
+  }
 }

@@ -4,7 +4,7 @@ import org.vikela.core.platform.DeviceOutput;
 
 /** The answer to a {@link HandsetRequest}. */
 public sealed interface HandsetReply {
-  /** The step ran; {@code stateBytes} is {@link HandsetStorage#getStateBytes}. */
+  /** The step ran; {@code stateBytes} is {@link HandsetStorage#getStateBytes} before it. */
   record Stepped(DeviceOutput output, long stateBytes) implements HandsetReply {}
 
   /**

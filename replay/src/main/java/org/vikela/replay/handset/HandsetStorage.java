@@ -37,7 +37,7 @@ public interface HandsetStorage extends StoreReader {
 
   /**
    * Returns the size of the keys and values in the tables that {@link StateTables} selects. Called
-   * after each step.
+   * before each step.
    */
   long getStateBytes();
 

@@ -17,7 +17,10 @@ import org.vikela.core.platform.Table;
 import org.vikela.core.platform.WriteBatch;
 import org.vikela.history.HistoryRecord;
 
-/** A disk on the heap whose history goes straight to a sink. */
+/**
+ * A disk on the heap whose history goes straight to a sink. A commit only queues its writes; {@link
+ * #applyQueuedWrites} or the next read applies them.
+ */
 public final class MemoryStorage implements HandsetStorage {
   private static final long FREE_BYTES = 1L << 40;
 
@@ -30,6 +33,7 @@ public final class MemoryStorage implements HandsetStorage {
   private Int2ObjectMap<MemoryTable> tables = new Int2ObjectOpenHashMap<>();
   private Cursor cursor = Cursor.INITIAL;
   private long stateBytes;
+  private volatile List<WriteBatch.Write> queuedWrites = List.of();
 
   public MemoryStorage(Consumer<HistoryRecord> history, ValueInterner interner) {
     this.interner = interner;
@@ -38,16 +42,38 @@ public final class MemoryStorage implements HandsetStorage {
 
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
+    applyQueuedWrites();
     return getTable(table).getRow(key);
   }
 
   @Override
   public void scan(Table table, BiConsumer<byte[], byte[]> visitor) {
+    applyQueuedWrites();
     getTable(table).scanRows(visitor);
   }
 
   @Override
   public void commit(List<WriteBatch.Write> writes, List<HistoryRecord> records, Cursor next) {
+    applyQueuedWrites();
+    queuedWrites = writes;
+    records.forEach(history);
+    cursor = next;
+  }
+
+  /** May be called from any thread at any time, to take this work out of a device's step. */
+  public void applyQueuedWrites() {
+    if (!queuedWrites.isEmpty()) {
+      synchronized (this) {
+        List<WriteBatch.Write> writes = queuedWrites;
+        if (!writes.isEmpty()) {
+          applyWrites(writes);
+          queuedWrites = List.of();
+        }
+      }
+    }
+  }
+
+  private void applyWrites(List<WriteBatch.Write> writes) {
     Iterator<byte[]> sharedValues = internReplicatedValues(writes).iterator();
     for (WriteBatch.Write write : writes) {
       byte[] value = isReplicated(write) ? sharedValues.next() : write.value();
@@ -56,8 +82,6 @@ public final class MemoryStorage implements HandsetStorage {
         stateBytes += measureRow(write.key(), write.value()) - measureRow(write.key(), previous);
       }
     }
-    records.forEach(history);
-    cursor = next;
   }
 
   @Override
@@ -77,11 +101,13 @@ public final class MemoryStorage implements HandsetStorage {
 
   @Override
   public long getStateBytes() {
+    applyQueuedWrites();
     return stateBytes;
   }
 
   @Override
   public void takeSnapshot(int snapshotId) {
+    applyQueuedWrites();
     Int2ObjectMap<MemoryTable> copies = new Int2ObjectOpenHashMap<>();
     tables
         .int2ObjectEntrySet()
@@ -91,6 +117,7 @@ public final class MemoryStorage implements HandsetStorage {
 
   @Override
   public void restoreSnapshot(int snapshotId) {
+    applyQueuedWrites();
     Snapshot snapshot = Objects.requireNonNull(snapshots.remove(snapshotId), "unknown snapshotId");
     tables = snapshot.tables();
     stateBytes = snapshot.stateBytes();
@@ -98,6 +125,7 @@ public final class MemoryStorage implements HandsetStorage {
 
   @Override
   public void wipe() {
+    applyQueuedWrites();
     tables.clear();
     stateBytes = 0;
   }

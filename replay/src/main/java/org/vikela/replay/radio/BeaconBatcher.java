@@ -15,6 +15,7 @@ final class BeaconBatcher {
   private static final long PERIOD_PER_ATTENDEE_MICROS = 10_000;
   private static final long MIN_PERIOD_MICROS = 250_000;
   private static final long MAX_PERIOD_MICROS = 4_000_000;
+  private static final int SENDER_WORK_MICROS = 2;
   private static final int RECEIVER_WORK_MICROS = 5;
 
   private final RadioContext context;
@@ -60,9 +61,18 @@ final class BeaconBatcher {
   private void resolveBatch() {
     long nowMicros = context.getNowMicros();
     List<Beacon> beacons = new ArrayList<>();
+    List<Range.Presence> senders = new ArrayList<>();
+    for (Range.Presence presence : presences) {
+      if (presence
+          .radio()
+          .timeline
+          .mayHaveBeacons(getStartMicros(presence), nowMicros - beaconMicros)) {
+        senders.add(presence);
+      }
+    }
     context
         .loop()
-        .mapItems(presences, presences.size(), this::listSentBeacons)
+        .mapItems(senders, senders.size() * SENDER_WORK_MICROS, this::listSentBeacons)
         .forEach(beacons::addAll);
     if (!beacons.isEmpty()) {
       beacons.sort(Comparator.comparingLong(Beacon::timeMicros));
@@ -78,11 +88,14 @@ final class BeaconBatcher {
     scheduleBatch();
   }
 
+  private long getStartMicros(Range.Presence presence) {
+    return Math.max(presence.startMicros(), previousMicros - beaconMicros);
+  }
+
   private List<Beacon> listSentBeacons(Range.Presence presence) {
-    long startMicros = Math.max(presence.startMicros(), previousMicros - beaconMicros);
     Radio radio = presence.radio();
     return radio.timeline.listBeacons(
-        radio.address, startMicros, context.getNowMicros() - beaconMicros);
+        radio.address, getStartMicros(presence), context.getNowMicros() - beaconMicros);
   }
 
   private void receiveBeacons(Range.Presence presence, List<Beacon> beacons) {

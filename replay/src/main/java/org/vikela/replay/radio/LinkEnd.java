@@ -230,7 +230,7 @@ final class LinkEnd extends Flow {
     }
   }
 
-  private LinkEnd getPeer() {
+  LinkEnd getPeer() {
     return Objects.requireNonNull(peer);
   }
 }

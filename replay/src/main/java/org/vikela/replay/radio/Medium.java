@@ -26,6 +26,7 @@ public final class Medium {
   private final Int2ObjectMap<Radio> radios = new Int2ObjectOpenHashMap<>(2);
   private final Map<String, Venue> venuesByPlace = new HashMap<>();
   private final CommandInterpreter interpreter;
+  private final CommandPrefetcher prefetcher = new CommandPrefetcher();
 
   public Medium(RadioContext context) {
     this.context = context;
@@ -45,6 +46,11 @@ public final class Medium {
   public void detachRadio(Radio radio) {
     radio.detach();
     radios.remove(radio.address);
+  }
+
+  /** Changes nothing, but makes {@link #executeCommand} faster on the calling thread. */
+  public void prefetchCommands(Radio radio, List<RadioCommand> commands) {
+    prefetcher.prefetchCommands(radio, commands);
   }
 
   public void executeCommand(Radio radio, RadioCommand command) {

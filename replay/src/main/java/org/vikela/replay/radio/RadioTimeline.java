@@ -42,6 +42,11 @@ final class RadioTimeline {
   private final List<Segment> segments = new ArrayList<>();
   private Segment current;
 
+  /** The last {@link #listBeacons} found that no beacon starts between these two times. */
+  private long silentFromMicros;
+
+  private long silentUntilMicros = Long.MIN_VALUE;
+
   RadioTimeline(Segment first) {
     current = first;
     segments.add(first);
@@ -52,6 +57,9 @@ final class RadioTimeline {
   }
 
   void appendSegment(Segment next) {
+    if (!next.schedule().equals(current.schedule()) || current.mode() == RadioMode.OFF) {
+      silentUntilMicros = Math.min(silentUntilMicros, next.startMicros());
+    }
     if (next.startMicros() == current.startMicros()) {
       segments.remove(segments.size() - 1);
     }
@@ -81,16 +89,26 @@ final class RadioTimeline {
     return bounds;
   }
 
+  /** Returns false only if no beacon starts within the interval. Reads no other object. */
+  boolean mayHaveBeacons(long startMicros, long endMicros) {
+    return startMicros < silentFromMicros || endMicros > silentUntilMicros;
+  }
+
   /** Returns the beacons that start within the interval. */
   List<Beacon> listBeacons(int address, long startMicros, long endMicros) {
     List<Beacon> beacons = new ArrayList<>();
+    silentFromMicros = Math.max(startMicros, endMicros);
+    silentUntilMicros = EventQueue.NEVER;
     for (int index = findSegmentIndex(startMicros); index < segments.size(); index++) {
       Segment segment = segments.get(index);
       long limitMicros = Math.min(endMicros, getEndMicros(index));
-      for (long timeMicros = segment.findNextBeacon(Math.max(startMicros, segment.startMicros()));
-          timeMicros < limitMicros;
-          timeMicros = segment.findNextBeacon(timeMicros + 1)) {
+      long timeMicros = segment.findNextBeacon(Math.max(startMicros, segment.startMicros()));
+      while (timeMicros < limitMicros) {
         beacons.add(segment.createBeacon(address, timeMicros));
+        timeMicros = segment.findNextBeacon(timeMicros + 1);
+      }
+      if (timeMicros < getEndMicros(index)) {
+        silentUntilMicros = Math.min(silentUntilMicros, timeMicros);
       }
     }
     return beacons;

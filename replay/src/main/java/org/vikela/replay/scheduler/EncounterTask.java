@@ -1,6 +1,5 @@
 package org.vikela.replay.scheduler;
 
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -13,7 +12,6 @@ import org.vikela.replay.engine.EncounterRun;
 import org.vikela.replay.engine.EnginePorts;
 import org.vikela.replay.engine.RunContext;
 import org.vikela.replay.engine.StayListener;
-import org.vikela.replay.handset.HandsetReply;
 import org.vikela.replay.plan.Encounter;
 import org.vikela.replay.plan.Stay;
 
@@ -57,14 +55,15 @@ final class EncounterTask {
     }
   }
 
-  private void resumeRun(@Nullable CompletableFuture<List<HandsetReply>> replies) {
+  private void resumeRun(@Nullable CompletableFuture<Void> batchCompletion) {
     try {
       if (run == null) {
         run = new EncounterRun(host.run(), encounter, host.listener());
       }
       EncounterRun current = run;
-      if (replies != null) {
-        current.acceptReplies(replies.join());
+      if (batchCompletion != null) {
+        batchCompletion.join();
+        current.finishBatch();
       }
       boolean runnable = true;
       while (runnable && !host.completion().isCompletedExceptionally()) {
@@ -76,21 +75,20 @@ final class EncounterTask {
   }
 
   /** Returns whether the calling thread still owns the run and should continue. */
-  @SuppressWarnings(
-      "FutureReturnValueIgnored") // resumeRun joins the replies, and reports a failure.
+  @SuppressWarnings("FutureReturnValueIgnored") // resumeRun joins the batch, and reports a failure.
   private boolean advanceRun(EncounterRun current) {
     for (var message = mailbox.poll(); message != null; message = mailbox.poll()) {
       message.accept(current);
     }
     Demand demand = current.advanceUntil(host.ports().pacer().getLimitMicros());
     if (demand instanceof Demand.Steps steps) {
-      CompletableFuture<List<HandsetReply>> replies =
-          host.ports().driver().stepHandsets(steps.requests());
-      if (replies.isDone()) {
-        current.acceptReplies(replies.join());
+      CompletableFuture<Void> completion = host.ports().driver().runBatch(steps.batch());
+      if (completion.isDone()) {
+        completion.join();
+        current.finishBatch();
         return true;
       }
-      replies.whenCompleteAsync((result, failure) -> resumeRun(replies), executor);
+      completion.whenCompleteAsync((result, failure) -> resumeRun(completion), executor);
       return false;
     }
     if (demand instanceof Demand.Finished) {

@@ -2,31 +2,85 @@ package org.vikela.replay.simulation;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.vikela.core.platform.DeviceOutput;
+import org.vikela.core.platform.RadioCommand;
+import org.vikela.history.HistoryRecord;
+import org.vikela.replay.handset.BatchRunner;
 import org.vikela.replay.handset.Handset;
-import org.vikela.replay.handset.HandsetDriver;
+import org.vikela.replay.handset.HandsetFactory;
 import org.vikela.replay.handset.HandsetReply;
 import org.vikela.replay.handset.HandsetRequest;
+import org.vikela.replay.handset.MemoryStorage;
+import org.vikela.replay.handset.StepBatch;
+import org.vikela.replay.handset.ValueInterner;
 import org.vikela.scenario.Micros;
 
 /**
- * Steps handsets in this process: on the calling thread, helped by others when a batch is large.
+ * Steps handsets in this process, on in-memory disks: those of a gathering on the pool's reserved
+ * workers, and all others on the calling thread.
  */
-final class LocalDriver implements HandsetDriver {
+final class LocalDriver implements BatchRunner {
   private static final int STEP_WORK_MICROS = 100;
+  private static final CompletableFuture<Void> COMPLETED = CompletableFuture.completedFuture(null);
 
+  private final HandsetFactory factory;
+  private final List<MemoryStorage> storages;
   private final List<Handset> handsets;
   private final WorkerPool pool;
+  private final DeviceAffinity affinity;
 
-  LocalDriver(List<Handset> handsets, WorkerPool pool) {
-    this.handsets = handsets;
+  LocalDriver(
+      HandsetFactory factory, int deviceCount, Consumer<HistoryRecord> history, WorkerPool pool) {
+    this.factory = factory;
     this.pool = pool;
+    ValueInterner interner = new ValueInterner();
+    storages =
+        Stream.generate(() -> new MemoryStorage(history, interner)).limit(deviceCount).toList();
+    handsets =
+        IntStream.range(0, deviceCount)
+            .mapToObj(device -> factory.createHandset(device, storages.get(device)))
+            .toList();
+    affinity = new DeviceAffinity(deviceCount, pool.getPartCount());
   }
 
   @Override
-  public CompletableFuture<List<HandsetReply>> stepHandsets(List<HandsetRequest> requests) {
+  public CompletableFuture<Void> runBatch(StepBatch batch) {
     pool.helpLatestLoop();
-    return CompletableFuture.completedFuture(
-        pool.mapItems(requests, requests.size() * STEP_WORK_MICROS, this::runStep));
+    int stepCount = batch.getStepCount();
+    if (pool.shouldShare(stepCount, stepCount * STEP_WORK_MICROS)) {
+      pool.runSharedLoop(
+          new SharedLoop(
+              affinity.assignSteps(batch), index -> batch.runStep(index, this::runSharedStep)),
+          batch::prefetchCommands);
+    } else {
+      for (int index = 0; index < stepCount; index++) {
+        batch.runStep(index, this::runStep);
+        storages.get(batch.getDevice(index)).applyQueuedWrites();
+      }
+    }
+    return COMPLETED;
+  }
+
+  /** Leaves what the reply does not depend on to the time between two batches. */
+  private HandsetReply runSharedStep(HandsetRequest request) {
+    HandsetReply reply = runStep(request);
+    int device = request.device();
+    if (reply instanceof HandsetReply.Stepped stepped) {
+      DeviceOutput output = stepped.output();
+
+      if (output.commitCount() > 0) {
+        pool.deferAction(storages.get(device)::applyQueuedWrites);
+      }
+      for (RadioCommand command : output.commands()) {
+        if (command instanceof RadioCommand.Connect connect) {
+          pool.deferAction(() -> factory.precomputeAgreement(device, connect.address()));
+        }
+      }
+    }
+    return reply;
   }
 
   private HandsetReply runStep(HandsetRequest request) {

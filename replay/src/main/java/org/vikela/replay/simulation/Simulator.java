@@ -8,14 +8,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
-import java.util.stream.IntStream;
 import org.vikela.history.HistoryRecord;
 import org.vikela.replay.engine.EnginePorts;
 import org.vikela.replay.engine.Pacer;
-import org.vikela.replay.handset.Handset;
 import org.vikela.replay.handset.HandsetFactory;
-import org.vikela.replay.handset.MemoryStorage;
-import org.vikela.replay.handset.ValueInterner;
 import org.vikela.replay.scheduler.Scheduler;
 import org.vikela.replay.settings.RunSettings;
 import org.vikela.scenario.Scenario;
@@ -46,14 +42,14 @@ public final class Simulator {
   public void runScenario(Consumer<HistoryRecord> history, DoubleConsumer progress)
       throws InterruptedException, ExecutionException {
     HandsetFactory factory = new HandsetFactory(scenario.devices(), scenario.fileSizes(), settings);
-    ValueInterner interner = new ValueInterner();
-    List<Handset> handsets =
-        IntStream.range(0, scenario.devices().size())
-            .mapToObj(device -> factory.createHandset(device, new MemoryStorage(history, interner)))
-            .toList();
     try (WorkerPool pool = new WorkerPool(threadCount)) {
       EnginePorts ports =
-          new EnginePorts(new LocalDriver(handsets, pool), pool, Pacer.UNLIMITED, history, pool);
+          new EnginePorts(
+              new LocalDriver(factory, scenario.devices().size(), history, pool),
+              pool,
+              Pacer.UNLIMITED,
+              history,
+              pool);
       Scheduler scheduler = new Scheduler(scenario, settings, ports, new SingleReplayer());
       CompletableFuture<Void> completion = scheduler.start(List.of(), 0);
       while (!awaitCompletion(completion)) {

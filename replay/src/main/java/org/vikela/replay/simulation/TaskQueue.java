@@ -3,6 +3,7 @@ package org.vikela.replay.simulation;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.vikela.replay.scheduler.RankedTask;
 
@@ -11,10 +12,9 @@ final class TaskQueue {
   private final Queue<RankedTask> tasks =
       new PriorityQueue<>(Comparator.comparingLong(task -> -task.rank()));
 
-  /** These two mirror guarded state, so that a spinning thread need not take the lock. */
+  /** Mirrors guarded state, so that a spinning thread need not take the lock. */
   private volatile boolean empty = true;
 
-  private volatile boolean mayHaveWaiters;
   private volatile boolean closed;
 
   synchronized void addTask(RankedTask task) {
@@ -35,22 +35,16 @@ final class TaskQueue {
     }
   }
 
-  /** Blocks until there may be a task, or until {@link #wakeWaiters} or {@link #close}. */
+  /** Unless {@code hasOtherWork}, blocks until a task, {@link #wakeWaiters} or {@link #close}. */
   @SuppressWarnings("WaitNotInLoop") // The caller's loop also has other conditions to test.
-  synchronized void awaitTask() throws InterruptedException {
-    if (empty && !closed) {
-      mayHaveWaiters = true;
+  synchronized void awaitTask(BooleanSupplier hasOtherWork) throws InterruptedException {
+    if (empty && !closed && !hasOtherWork.getAsBoolean()) {
       wait();
     }
   }
 
-  void wakeWaiters() {
-    if (mayHaveWaiters) {
-      synchronized (this) {
-        mayHaveWaiters = false;
-        notifyAll();
-      }
-    }
+  synchronized void wakeWaiters() {
+    notifyAll();
   }
 
   boolean isClosed() {

@@ -1,15 +1,19 @@
 package org.vikela.replay.simulation;
 
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.replay.scheduler.RankedTask;
 import org.vikela.replay.time.ParallelLoop;
+import org.vikela.replay.time.SpinWait;
 
 /**
  * Threads that run tasks by rank, and parallel loops before any task. Large loops come from
- * gatherings, which are a run's critical path and issue one every few hundred microseconds. While
- * they do, some workers spin instead of sleeping, and take no task.
+ * gatherings, which are a run's critical path and publish one every few hundred microseconds. While
+ * they do, the first workers are reserved: they spin instead of sleeping, and take no task.
  */
 public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
   /** The least estimated work for which workers are woken. */
@@ -18,40 +22,38 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
   /** The least estimated work that is shared with workers that are already spinning. */
   private static final int MIN_SHARED_WORK_MICROS = 40;
 
-  /** The least estimated work for which the workers that do not spin are woken too. */
-  private static final int MIN_BROAD_WORK_MICROS = 4_000;
-
-  /** How long workers spin after a loop is published. */
+  /** How long workers spin after a loop of a thread outside the pool. */
   private static final long SPIN_NANOS = 10_000_000;
 
-  /** More spinning workers slow the busy ones; see journal/simulation-speed.md. */
-  private static final int MAX_SPINNING_COUNT = 16;
+  /** More spinning workers gain nothing; see journal/simulation-speed.md. */
+  private static final int MAX_SPINNING_COUNT = 20;
 
   /** Fewer workers nearly always have a task, which reserving some for loops would delay. */
   private static final int MIN_UNRESERVED_COUNT = 8;
 
-  private static final int PAUSES_PER_SPIN = 16;
+  /** With this many reserved workers, a publisher leaves all iterations to them. */
+  private static final int MIN_DELEGATING_COUNT = 8;
 
-  /** A spinning thread yields this rarely, in case the machine has other runnable threads. */
-  private static final int SPINS_PER_YIELD = 64;
-
-  private record Publication(SharedLoop loop, Thread publisher, long timeNanos) {
-    boolean isRecent() {
-      return System.nanoTime() - timeNanos < SPIN_NANOS;
+  /** {@code publisherIndex} is the thread count if the publisher is not a worker. */
+  private record Publication(
+      SharedLoop loop, Thread publisher, int publisherIndex, long timeNanos) {
+    /** Returns whether more loops are likely to follow. A collector pause must not end that. */
+    boolean isActive() {
+      return publisher instanceof Worker worker
+          ? worker.publishing
+          : System.nanoTime() - timeNanos < SPIN_NANOS;
     }
   }
 
   private final TaskQueue tasks = new TaskQueue();
   private final int threadCount;
-  private final int spinningCount;
   private final int reservedCount;
   private volatile @Nullable Publication latest;
 
   /** Starts {@code threadCount} daemon threads. */
   public WorkerPool(int threadCount) {
     this.threadCount = threadCount;
-    spinningCount = Math.min(threadCount, MAX_SPINNING_COUNT);
-    reservedCount = Math.min(spinningCount, threadCount - MIN_UNRESERVED_COUNT);
+    reservedCount = Math.min(MAX_SPINNING_COUNT, threadCount - MIN_UNRESERVED_COUNT);
     for (int index = 0; index < threadCount; index++) {
       new Worker(index).start();
     }
@@ -66,25 +68,54 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
   /** May be called from any thread; of concurrent loops, workers join the latest. */
   @Override
   public void runIterations(int count, int workMicros, IntConsumer body) {
-    Thread caller = Thread.currentThread();
-    Publication previous = latest;
-    boolean continuing =
-        previous != null && previous.publisher().equals(caller) && previous.isRecent();
-    if (threadCount == 1
-        || workMicros < (continuing ? MIN_SHARED_WORK_MICROS : MIN_WAKING_WORK_MICROS)) {
+    if (shouldShare(count, workMicros)) {
+      SharedLoop loop = new SharedLoop(Partition.createEven(count, getPartCount()), body);
+      runSharedLoop(loop, index -> {});
+    } else {
       SEQUENTIAL.runIterations(count, workMicros, body);
-      return;
     }
-    SharedLoop loop = new SharedLoop(count, body);
-    latest = new Publication(loop, caller, System.nanoTime());
-    if (!continuing || workMicros >= MIN_BROAD_WORK_MICROS) {
+  }
+
+  /** Returns the number of workers among which a shared loop is partitioned. */
+  int getPartCount() {
+    return Math.max(1, reservedCount);
+  }
+
+  /** Returns whether a loop of the calling thread would end sooner on other threads. */
+  boolean shouldShare(int count, int workMicros) {
+    return threadCount > 1
+        && (count > 1 || reservedCount >= MIN_DELEGATING_COUNT)
+        && (workMicros >= MIN_WAKING_WORK_MICROS
+            || (workMicros >= MIN_SHARED_WORK_MICROS && isLatestPublisher()));
+  }
+
+  /**
+   * Returns when {@code loop} has ended. Calls {@code onFinished} with each index, on this thread.
+   */
+  void runSharedLoop(SharedLoop loop, IntConsumer onFinished) {
+    boolean continuing = isLatestPublisher();
+    Thread publisher = Thread.currentThread();
+    int publisherIndex =
+        publisher instanceof Worker worker ? worker.beginPublishing() : threadCount;
+    latest = new Publication(loop, publisher, publisherIndex, System.nanoTime());
+    if (!continuing) {
       tasks.wakeWaiters();
     }
-    loop.runUnclaimedIterations();
-    for (int spinCount = 1; !loop.isFinished(); spinCount++) {
-      spinOnce(spinCount);
+    if (!continuing || reservedCount < MIN_DELEGATING_COUNT) {
+      loop.runUnclaimedIterations(0);
     }
-    loop.rethrowFailure();
+    loop.awaitIterations(onFinished);
+  }
+
+  /**
+   * Runs {@code action} on the calling thread: when it is next idle if it is reserved, else now.
+   */
+  void deferAction(Runnable action) {
+    if (Thread.currentThread() instanceof Worker worker && worker.reserved) {
+      worker.deferredActions.add(action);
+    } else {
+      action.run();
+    }
   }
 
   /** Lets a task that is between two units of its own work help with the latest loop. */
@@ -100,20 +131,21 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
     tasks.close();
   }
 
-  @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on the yield.
-  private static void spinOnce(int spinCount) {
-    for (int pause = 0; pause < PAUSES_PER_SPIN; pause++) {
-      Thread.onSpinWait();
-    }
-    if (spinCount % SPINS_PER_YIELD == 0) {
-      Thread.yield();
-    }
+  private boolean isLatestPublisher() {
+    Publication previous = latest;
+    return previous != null
+        && previous.publisher().equals(Thread.currentThread())
+        && previous.isActive();
   }
 
   private final class Worker extends Thread {
     private final int index;
+    private final Queue<Runnable> deferredActions = new ArrayDeque<>();
     private @Nullable Publication joined;
-    private int spinCount;
+    private boolean reserved;
+
+    /** Whether the current task has published a loop. */
+    private volatile boolean publishing;
 
     Worker(int index) {
       super("simulate-" + index);
@@ -124,33 +156,57 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
     @Override
     public void run() {
       try {
-        while (!tasks.isClosed()) {
+        for (int poll = 0; !tasks.isClosed(); poll++) {
           joinLatestLoop();
-          runTaskOrWait();
+          runActionOrWait(poll);
         }
       } catch (InterruptedException e) {
         interrupt();
       }
     }
 
+    /** Returns this worker's index. */
+    int beginPublishing() {
+      // Every spinning worker reads the flag, so an unconditional write would be a cache miss.
+      if (!publishing) {
+        publishing = true;
+      }
+      return index;
+    }
+
     void joinLatestLoop() {
-      Publication current = latest;
-      if (current != null && (joined == null || current.loop() != joined.loop())) {
+      if (hasUnjoinedLoop()) {
+        Publication current = Objects.requireNonNull(latest);
         joined = current;
-        current.loop().runUnclaimedIterations();
+        current.loop().joinLoop(getPart(current));
       }
     }
 
-    private void runTaskOrWait() throws InterruptedException {
-      boolean spinning = index < spinningCount && joined != null && joined.isRecent();
-      Runnable task = spinning && index < reservedCount ? null : tasks.pollTask();
-      if (task != null) {
-        task.run();
-      } else if (spinning) {
-        spinOnce(++spinCount);
-      } else {
-        tasks.awaitTask();
+    /** Returns this worker's position among all but the publisher. */
+    private int getPart(Publication publication) {
+      return index > publication.publisherIndex() ? index - 1 : index;
+    }
+
+    private void runActionOrWait(int poll) throws InterruptedException {
+      int part = joined != null && joined.isActive() ? getPart(joined) : Integer.MAX_VALUE;
+      if (reserved != (part < reservedCount)) {
+        reserved = !reserved;
       }
+      Runnable action =
+          reserved || !deferredActions.isEmpty() ? deferredActions.poll() : tasks.pollTask();
+      if (action != null) {
+        action.run();
+        publishing = false;
+      } else if (part < MAX_SPINNING_COUNT) {
+        SpinWait.pause(poll);
+      } else {
+        tasks.awaitTask(this::hasUnjoinedLoop);
+      }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Each publication is a new instance.
+    private boolean hasUnjoinedLoop() {
+      return latest != joined;
     }
   }
 }

@@ -1,0 +1,26 @@
+package org.vikela.replay.handset;
+
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Independent steps of distinct devices. A {@link BatchRunner} either calls {@link #runStep} once
+ * for each index, or exchanges all requests for all replies.
+ */
+public interface StepBatch {
+  int getStepCount();
+
+  int getDevice(int index);
+
+  /** Passes one request to {@code handset}, and applies its reply. Indexes may run in parallel. */
+  void runStep(int index, Function<HandsetRequest, HandsetReply> handset);
+
+  /** Reads what the commands of a finished step will need into the calling processor's cache. */
+  void prefetchCommands(int index);
+
+  /** Returns the requests. Call this once. */
+  List<HandsetRequest> takeRequests();
+
+  /** Stores the replies, in the order of the requests, from any thread. */
+  void setReplies(List<HandsetReply> replies);
+}

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.vikela.replay.cluster.config.ClusterConfig;
 import org.vikela.replay.cluster.config.Fingerprint;
@@ -88,13 +89,19 @@ public final class ReplayCommand implements Callable<Integer> {
         output.beginRun(options.getScenarioName(), slice.header(), settings, hosts);
       }
       directory.prepareRun(config);
+      Supplier<OracleTimes> oracleTimes = prepareOracle(source, slice, topology);
       runCluster(config, slice, resumedFileScale.isPresent());
       directory.endRun(topology);
-      return output.finishRun(
-          slice,
-          OracleTimes.computeTimes(Oracle.of(source), slice.notes()),
-          spec.commandLine().getOut());
+      return output.finishRun(slice, oracleTimes.get(), spec.commandLine().getOut());
     }
+  }
+
+  /** One machine of many may lack the memory for all contacts while its devices run. */
+  private static Supplier<OracleTimes> prepareOracle(
+      ScenarioSource source, Scenario slice, Topology topology) {
+    return topology.getMachineCount() == 1
+        ? OracleTimes.computeInBackground(() -> Oracle.of(slice), slice.notes())::join
+        : () -> OracleTimes.computeTimes(Oracle.of(source), slice.notes());
   }
 
   private void runCluster(ClusterConfig config, Scenario slice, boolean resumed)

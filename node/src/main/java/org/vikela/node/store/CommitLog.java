@@ -18,17 +18,19 @@ final class CommitLog implements Closeable {
   static final String FILE_NAME = "commit.log";
 
   /** A longer log keeps more short-lived rows out of the database, and needs a larger index. */
-  static final int TARGET_BYTES = 4 << 20;
+  static final int INITIAL_TARGET_BYTES = 4 << 20;
 
-  /** The limit for a host that checkpoints while the device is idle; one market fits within it. */
-  static final int MAX_BYTES = 3 * TARGET_BYTES;
+  /** How far the log may pass its target between a device's idle periods; one market fits. */
+  static final int MAX_OVERRUN_BYTES = 8 << 20;
 
+  private static final int MAX_TARGET_BYTES = 16 << 20;
+  private static final int GROWTH_BYTES = 512 << 10;
   private static final int PAGE_BYTES = 4096;
-  private static final int GROWTH_BYTES = 128 * PAGE_BYTES;
   private static final int HEADER_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
   private final RandomAccessFile file;
   private long allocatedBytes;
+  private int targetBytes = INITIAL_TARGET_BYTES;
   private long salt;
   private int endOffset;
   private int lastChecksum;
@@ -117,8 +119,14 @@ final class CommitLog implements Closeable {
   }
 
   /** An empty log has room for a record of any size. */
-  boolean hasRoom(int payloadBytes, int limitBytes) {
-    return endOffset == 0 || (long) endOffset + HEADER_BYTES + payloadBytes <= limitBytes;
+  boolean hasRoom(int payloadBytes, int overrunBytes) {
+    return endOffset == 0
+        || (long) endOffset + HEADER_BYTES + payloadBytes <= (long) targetBytes + overrunBytes;
+  }
+
+  /** Doubles the size at which the log is full, up to a limit and until it is closed. */
+  void raiseTarget() {
+    targetBytes = Math.min(MAX_TARGET_BYTES, 2 * targetBytes);
   }
 
   /** Empties the log. The caller has made {@code newSalt} durable, which ended the old records. */
@@ -126,8 +134,9 @@ final class CommitLog implements Closeable {
     salt = newSalt;
     endOffset = 0;
     lastChecksum = 0;
-    if (allocatedBytes > MAX_BYTES) {
-      allocatedBytes = MAX_BYTES;
+    long maxBytes = (long) targetBytes + MAX_OVERRUN_BYTES;
+    if (allocatedBytes > maxBytes) {
+      allocatedBytes = maxBytes;
       file.setLength(allocatedBytes);
     }
   }

@@ -20,18 +20,24 @@ final class Database implements AutoCloseable {
   /** Covers the schema, the commit log and the chunk files. */
   private static final int FORMAT_VERSION = 1;
 
+  private static final long UNKNOWN_BYTES = -1;
+
   /**
-   * Exclusive locking saves the lock calls of each query. A rollback journal writes new pages once,
-   * where SQLite's own log writes them twice. With no cache spill a transaction syncs its journal
-   * once, and the cache shrinks again afterwards.
+   * With large pages a checkpoint writes few, contiguous blocks; an existing database keeps its
+   * page size. Exclusive locking saves the lock calls of each query. A rollback journal writes new
+   * pages once, where SQLite's own log writes them twice, and a persistent one allocates no space.
+   * With no cache spill a transaction syncs its journal once, and the cache shrinks again
+   * afterwards. journal/storage.md has the measurements.
    */
   private static final String SETTINGS =
       """
+      PRAGMA page_size = 16384;
       PRAGMA locking_mode = EXCLUSIVE;
-      PRAGMA journal_mode = TRUNCATE;
+      PRAGMA journal_mode = PERSIST;
+      PRAGMA journal_size_limit = 2097152;
       PRAGMA synchronous = FULL;
       PRAGMA fullfsync = ON;
-      PRAGMA cache_size = 32;
+      PRAGMA cache_size = -192;
       PRAGMA cache_spill = OFF;
       """;
 
@@ -50,6 +56,7 @@ final class Database implements AutoCloseable {
 
   private final Connection connection;
   private final Map<String, PreparedStatement> statements = new HashMap<>();
+  private long reusableBytes = UNKNOWN_BYTES;
 
   Database(Path directory) throws SQLException, IOException {
     SQLiteConfig config = new SQLiteConfig();
@@ -90,8 +97,12 @@ final class Database implements AutoCloseable {
     executeScript("UPDATE commit_log SET salt = random()");
   }
 
+  /** Returns the size of the free pages, which is queried once after each transaction. */
   long measureReusableBytes() throws SQLException {
-    return queryLong("PRAGMA freelist_count") * queryLong("PRAGMA page_size");
+    if (reusableBytes == UNKNOWN_BYTES) {
+      reusableBytes = queryLong("PRAGMA freelist_count") * queryLong("PRAGMA page_size");
+    }
+    return reusableBytes;
   }
 
   private long queryLong(String sql) throws SQLException {
@@ -103,6 +114,7 @@ final class Database implements AutoCloseable {
 
   /** Commits {@code work} durably, or rolls it back and throws. */
   void runTransaction(Work work) throws SQLException, IOException {
+    reusableBytes = UNKNOWN_BYTES;
     try {
       prepareStatement("BEGIN").executeUpdate();
       work.run();

@@ -34,6 +34,9 @@ final class Entries implements StoreReader, AutoCloseable {
   /** Bounds the heap of the index to about 4 MB, however small the rows are. */
   private static final int MAX_LOGGED_KEY_COUNT = 32_768;
 
+  /** A checkpoint with more deletions shows that the log is too short for the rows' lifetime. */
+  static final int MAX_DELETION_COUNT = 600;
+
   private final Path directory;
   private final ChunkFiles chunkFiles;
   private final Database database;
@@ -121,10 +124,11 @@ final class Entries implements StoreReader, AutoCloseable {
   }
 
   /**
-   * Makes room for {@code payloadBytes} in a log of {@code limitBytes}. A failure changes no row.
+   * Makes room for {@code payloadBytes} in a log that may pass its target by {@code overrunBytes}.
+   * A failure changes no row.
    */
-  void prepareAppend(int payloadBytes, int limitBytes) throws SQLException, IOException {
-    if (!log.hasRoom(payloadBytes, limitBytes)
+  void prepareAppend(int payloadBytes, int overrunBytes) throws SQLException, IOException {
+    if (!log.hasRoom(payloadBytes, overrunBytes)
         || index.getLocations().size() >= MAX_LOGGED_KEY_COUNT) {
       checkpointLog();
     }
@@ -151,6 +155,10 @@ final class Entries implements StoreReader, AutoCloseable {
           }
           database.renewLogSalt();
         });
+    if (sorted.values().stream().filter(LogIndex.Location::isDeleted).count()
+        > MAX_DELETION_COUNT) {
+      log.raiseTarget();
+    }
     index.getLocations().clear();
     log.restartLog(database.readLogSalt());
     if (databaseKeys.isSaturated()) {

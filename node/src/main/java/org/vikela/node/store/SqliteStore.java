@@ -38,7 +38,7 @@ public final class SqliteStore implements Store, AutoCloseable {
   private final ChunkFiles chunkFiles;
   private final Entries entries;
   private final Map<StoreKey, Long> fileIds;
-  private int logLimitBytes = CommitLog.TARGET_BYTES;
+  private int logOverrunBytes;
   private long lastFileId;
   private long freeBytes;
   private long freeBytesExpiryNanos = System.nanoTime();
@@ -94,7 +94,7 @@ public final class SqliteStore implements Store, AutoCloseable {
     }
     try {
       byte[] payload = LogIndex.encodeRows(rows);
-      if (!tryPrepareCommit(payload.length, logLimitBytes, newFiles)) {
+      if (!tryPrepareCommit(payload.length, logOverrunBytes, newFiles)) {
         throw new StoreFullException("the device's storage is full; nothing was saved");
       }
       entries.appendRows(payload);
@@ -122,13 +122,13 @@ public final class SqliteStore implements Store, AutoCloseable {
    * Does the checkpoint and the allocation that the next {@code byteCount} bytes of commits would
    * need, so that those cost one sync each. A host calls this while the device is idle. It at most
    * doubles the space that the log uses. From the first call on, a commit leaves a checkpoint to
-   * the next call unless the log has three times its usual size.
+   * the next call unless the log is 8 MiB over its usual size.
    */
   public void reserveLogSpace(int byteCount) {
-    logLimitBytes = CommitLog.MAX_BYTES;
+    logOverrunBytes = CommitLog.MAX_OVERRUN_BYTES;
     try {
       int reservedBytes = Math.min(byteCount, entries.getLog().getUsedBytes());
-      if (tryPrepareCommit(reservedBytes, CommitLog.TARGET_BYTES, Map.of())) {
+      if (tryPrepareCommit(reservedBytes, 0, Map.of())) {
         entries.getLog().syncReservedSpace();
       }
     } catch (SQLException | IOException e) {
@@ -175,10 +175,10 @@ public final class SqliteStore implements Store, AutoCloseable {
   }
 
   /** Does all of a commit that needs new space, and changes no row. False on a full disk. */
-  private boolean tryPrepareCommit(int payloadBytes, int limitBytes, Map<Long, byte[]> newFiles)
+  private boolean tryPrepareCommit(int payloadBytes, int overrunBytes, Map<Long, byte[]> newFiles)
       throws SQLException, IOException {
     try {
-      entries.prepareAppend(payloadBytes, limitBytes);
+      entries.prepareAppend(payloadBytes, overrunBytes);
       chunkFiles.writeFiles(newFiles);
       return true;
     } catch (SQLException | IOException e) {

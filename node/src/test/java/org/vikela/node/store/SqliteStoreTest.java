@@ -76,7 +76,7 @@ class SqliteStoreTest {
     try (SqliteStore store = SqliteStore.open(directory)) {
       List<WriteBatch.Write> filling =
           new ArrayList<>(List.of(new WriteBatch.Write(TABLE, KEY, new byte[] {1})));
-      for (byte index = 0; index <= CommitLog.TARGET_BYTES / 100_000; index++) {
+      for (byte index = 0; index <= CommitLog.INITIAL_TARGET_BYTES / 100_000; index++) {
         filling.add(new WriteBatch.Write(TABLE, new byte[] {3, index}, new byte[100_000]));
       }
       store.commit(new WriteBatch(filling, List.of()));
@@ -95,7 +95,9 @@ class SqliteStoreTest {
       store.reserveLogSpace(1);
       assertThat(store.get(TABLE, KEY)).containsExactly(1);
 
-      store.getDatabase().executeScript("PRAGMA max_page_count = " + CommitLog.TARGET_BYTES / 2048);
+      store
+          .getDatabase()
+          .executeScript("PRAGMA max_page_count = " + CommitLog.INITIAL_TARGET_BYTES / 2048);
       store.commit(batch);
 
       assertThat(store.get(TABLE, KEY)).isEqualTo(LARGE_VALUE);
@@ -212,6 +214,24 @@ class SqliteStoreTest {
 
       store.reserveLogSpace(1);
       assertThat(Files.size(database)).isGreaterThan(60L * value.length);
+    }
+  }
+
+  @Test
+  void logGrowsWhenCheckpointedRowsAreSoonDeleted() throws IOException {
+    Path database = directory.resolve("store").resolve(Database.FILE_NAME);
+    try (SqliteStore store = new DataDirectory(directory).openStore()) {
+      putRange(store, 0, Entries.MAX_DELETION_COUNT + 1, KEY);
+      store.takeSnapshot(directory.resolve("first"));
+      putRange(store, 0, Entries.MAX_DELETION_COUNT + 1, null);
+      store.takeSnapshot(directory.resolve("second"));
+      long databaseBytes = Files.size(database);
+
+      IntStream.range(0, 7).forEach(round -> putRange(store, 0, 10, new byte[100_000]));
+      assertThat(database).hasSize(databaseBytes);
+
+      IntStream.range(0, 3).forEach(round -> putRange(store, 0, 10, new byte[100_000]));
+      assertThat(Files.size(database)).isGreaterThan(databaseBytes);
     }
   }
 

@@ -35,7 +35,7 @@ class StoreCrashTest {
               List.of()));
       System.out.write(0);
       if (number % RETAINED_COUNT == 0) {
-        store.reserveLogSpace(CommitLog.TARGET_BYTES / 2);
+        store.reserveLogSpace(CommitLog.INITIAL_TARGET_BYTES / 2);
       }
     }
   }

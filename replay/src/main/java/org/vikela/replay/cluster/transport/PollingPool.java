@@ -9,6 +9,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import org.vikela.node.host.DaemonThreads;
+import org.vikela.replay.time.SpinWait;
 
 /**
  * Runs the steps of each batch in parallel, and batches in order of arrival. It takes no lock,
@@ -97,7 +98,7 @@ public final class PollingPool implements Executor {
       for (int poll = 0;
           batchCount.get() <= 0 && System.nanoTime() - startNanos < spinNanos;
           poll++) {
-        Threads.pausePolling(poll);
+        SpinWait.pause(poll);
       }
     }
     pollingCount.decrementAndGet();

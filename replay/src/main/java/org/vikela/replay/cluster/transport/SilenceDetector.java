@@ -10,6 +10,7 @@ import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.vikela.replay.time.SpinWait;
 
 /**
  * A channel's input that fails after a period without bytes. The period is counted in read timeouts
@@ -58,7 +59,7 @@ final class SilenceDetector extends InputStream {
       if (count != 0) {
         return count;
       }
-      Threads.pausePolling(poll);
+      SpinWait.pause(poll);
     }
     for (int silentCount = 0; silentCount < INTERVAL_COUNT; ) {
       selector.select(key -> {}, intervalMillis);

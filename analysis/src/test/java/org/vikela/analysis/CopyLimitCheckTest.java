@@ -15,6 +15,7 @@ import org.vikela.analysis.finding.Rule;
 import org.vikela.history.CommitEvent.Fenced;
 import org.vikela.history.CommitEvent.TokenCause;
 import org.vikela.history.CommitEvent.TokensChanged;
+import org.vikela.history.RunManifest;
 import org.vikela.scenario.FaultKind;
 import org.vikela.scenario.Micros;
 
@@ -39,6 +40,14 @@ class CopyLimitCheckTest extends CheckFixture {
     history.addCommit(DESTINATION, 202, createTokenChange(1, 1, TokenCause.RECEIVED));
 
     assertViolation(Rule.COPIES, "none was reserved");
+  }
+
+  @Test
+  void detectsAReservedTokenAtACarrier() {
+    history.version = RunManifest.RESERVED_TOKEN_VERSION;
+    history.addCommit(CARRIER, 202, createTokenChange(1, 1, TokenCause.RECEIVED));
+
+    assertViolation(history.checkRun(directory), Rule.COPIES, "none was reserved for this device");
   }
 
   @Test

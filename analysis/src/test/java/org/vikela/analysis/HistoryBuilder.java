@@ -57,6 +57,7 @@ final class HistoryBuilder {
   static final long DURATION_MICROS = 10 * Micros.PER_DAY;
 
   final List<HistoryRecord> records = new ArrayList<>();
+  int version = RunManifest.CURRENT_VERSION;
   final Map<String, String> settings =
       new HashMap<>(
           Map.of(
@@ -135,7 +136,7 @@ final class HistoryBuilder {
    * Holds a note at its destination as release 0.1.0 did, and marks the run as one of that release.
    */
   void holdWithReservedToken(long messageId, double hours) {
-    settings.put("router.contact_rate_weight", "1.1");
+    version = RunManifest.RESERVED_TOKEN_VERSION;
     addCommit(DESTINATION, hours, createTokenChange(messageId, 1, TokenCause.RECEIVED));
   }
 
@@ -176,7 +177,8 @@ final class HistoryBuilder {
         .mapToObj(
             host -> {
               Path output = root.resolve("machine-" + host);
-              new RunManifest(run, host, devices).write(HistoryFormat.resolveDirectory(output));
+              new RunManifest(version, run, host, devices)
+                  .write(HistoryFormat.resolveDirectory(output));
               try (HistoryWriter writer =
                   HistoryWriter.open(HistoryFormat.resolveDirectory(output), "test")) {
                 records.stream()

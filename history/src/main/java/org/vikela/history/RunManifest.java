@@ -2,7 +2,9 @@ package org.vikela.history;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -17,10 +19,19 @@ import java.util.TreeMap;
 /**
  * The content of {@code history/run.json}. Each machine of a run writes one.
  *
+ * @param version identifies the rules that the devices of the run followed
  * @param hostIndex the machine that wrote this directory; 0 in a run on one machine
  * @param devices every device of the run, by index
  */
-public record RunManifest(RunInfo run, int hostIndex, List<DeviceInfo> devices) {
+public record RunManifest(int version, RunInfo run, int hostIndex, List<DeviceInfo> devices) {
+  /** Release 0.1.0, whose senders reserved one token of each note for its destination. */
+  public static final int RESERVED_TOKEN_VERSION = 1;
+
+  /** Increment when a history needs other checks than that of the previous release. */
+  public static final int CURRENT_VERSION = 2;
+
+  private static final int LAST_IMPLICIT_VERSION = 2;
+  private static final String VERSION_FIELD = "version";
   private static final String FILE_NAME = "run.json";
   private static final ObjectMapper MAPPER =
       new ObjectMapper().enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
@@ -68,12 +79,28 @@ public record RunManifest(RunInfo run, int hostIndex, List<DeviceInfo> devices) 
   public static RunManifest read(Path historyDirectory) {
     Path file = resolveFile(historyDirectory);
     try {
-      return MAPPER.readValue(Files.readAllBytes(file), RunManifest.class);
+      JsonNode content = MAPPER.readTree(Files.readAllBytes(file));
+      if (!(content instanceof ObjectNode fields)) {
+        throw new IllegalArgumentException(file + ": expected a JSON object");
+      }
+      int version =
+          fields.has(VERSION_FIELD) ? fields.get(VERSION_FIELD).asInt() : inferVersion(fields);
+      if (version != RESERVED_TOKEN_VERSION) {
+        HistoryFormat.checkVersion(file, version, CURRENT_VERSION);
+      }
+      return MAPPER.treeToValue(fields.put(VERSION_FIELD, version), RunManifest.class);
     } catch (JacksonException e) {
       throw new IllegalArgumentException(file + ": " + e.getOriginalMessage(), e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Releases 0.1.0 and 0.2.0 wrote no version, and only the first has this setting. */
+  private static int inferVersion(JsonNode fields) {
+    return fields.path("run").path("settings").has("router.contact_rate_weight")
+        ? RESERVED_TOKEN_VERSION
+        : LAST_IMPLICIT_VERSION;
   }
 
   /** Creates {@code historyDirectory} if necessary and replaces its manifest atomically. */

@@ -123,6 +123,7 @@ class HistoryFileTest {
   void readsTheManifestAndNamesAMalformedOne() throws IOException {
     RunManifest manifest =
         new RunManifest(
+            RunManifest.CURRENT_VERSION,
             new RunInfo("tiny", "replay", 1, 9, 2, 4, 3, Map.of("routing", "direct")),
             2,
             List.of(new DeviceInfo("a", "Nyéri", 2)));
@@ -133,6 +134,26 @@ class HistoryFileTest {
     assertThatThrownBy(() -> RunManifest.read(directory))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("run.json");
+  }
+
+  @Test
+  void infersAMissingManifestVersionAndRejectsALaterOne() throws IOException {
+    assertThat(readManifest("", "router.contact_rate_weight").version()).isEqualTo(1);
+    assertThat(readManifest("", "router.reserve_bonus").version()).isEqualTo(2);
+    assertThatThrownBy(() -> readManifest("\"version\": 99,", "routing"))
+        .hasMessageContaining("run.json: format version is 99");
+  }
+
+  private RunManifest readManifest(String versionField, String settingKey) throws IOException {
+    Files.writeString(
+        RunManifest.resolveFile(directory),
+        """
+        {%s "hostIndex": 0, "devices": [],
+         "run": {"scenarioName": "tiny", "mode": "simulate", "seed": 1, "durationMicros": 9,
+                 "warmupMicros": 0, "fileScale": 1, "hostCount": 1, "settings": {"%s": "1"}}}
+        """
+            .formatted(versionField, settingKey));
+    return RunManifest.read(directory);
   }
 
   private Path writeTwoBlocks() {

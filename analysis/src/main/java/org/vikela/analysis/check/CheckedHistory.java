@@ -108,7 +108,7 @@ public final class CheckedHistory {
   private void checkCopies() {
     CopyCheck check =
         new CopyCheck(
-            getRun(),
+            getHistory(),
             devices.values().stream().allMatch(device -> device.result().complete()),
             findings);
     traces.distributeChanges();

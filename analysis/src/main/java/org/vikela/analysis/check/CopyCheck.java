@@ -5,10 +5,12 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.analysis.finding.Findings;
 import org.vikela.analysis.finding.Rule;
 import org.vikela.analysis.finding.Violation;
+import org.vikela.analysis.load.RunHistory;
 import org.vikela.analysis.scan.Labels;
 import org.vikela.analysis.scan.NoteTrace;
 import org.vikela.analysis.scan.NoteTrace.Change;
 import org.vikela.analysis.scan.OutboxNote;
+import org.vikela.history.RunManifest;
 import org.vikela.history.RunManifest.RunInfo;
 
 /**
@@ -32,14 +34,14 @@ public final class CopyCheck {
    */
   public record CopyCounts(int peakCount, int totalCount, int finalCount) {}
 
-  CopyCheck(RunInfo run, boolean complete, Findings findings) {
+  CopyCheck(RunHistory history, boolean complete, Findings findings) {
+    RunInfo run = history.getRun();
     this.complete = complete;
     this.findings = findings;
     urgentLimit = (int) run.getNumber("copy_limit.urgent");
     routineLimit = (int) run.getNumber("copy_limit.routine");
     flooding = isFlooding(run);
-    // Only release 0.1.0 reserved a token for the destination, and only its runs list this setting.
-    tokenReserved = run.settings().containsKey("router.contact_rate_weight");
+    tokenReserved = history.getVersion() == RunManifest.RESERVED_TOKEN_VERSION;
   }
 
   /** Returns whether the run uses the flooding baseline, which has no copy limit. */
@@ -60,17 +62,13 @@ public final class CopyCheck {
       Change change = changes.get(index);
       ledger.applyChange(change);
       if (!flooding
-          && note != null
           && change.kind() == NoteTrace.Kind.RESERVED_TOKEN
-          && change.device() != note.getSaved().destination()) {
+          && !isTokenReservedFor(change.device(), note)) {
         findings.addViolation(
             createViolation(
-                messageId, change, "is held with the destination's token by another device"));
-      }
-      if (!flooding && change.kind() == NoteTrace.Kind.RESERVED_TOKEN && !tokenReserved) {
-        findings.addViolation(
-            createViolation(
-                messageId, change, "is held with a reserved token, but none was reserved"));
+                messageId,
+                change,
+                "is held with a reserved token, but none was reserved for this device"));
       }
       if (index + 1 == changes.size()
           || changes.get(index + 1).timeMicros() > change.timeMicros()) {
@@ -79,6 +77,10 @@ public final class CopyCheck {
       }
     }
     return new CopyCounts(peakCount, ledger.totalCount, ledger.holderCount);
+  }
+
+  private boolean isTokenReservedFor(int device, @Nullable OutboxNote note) {
+    return tokenReserved && (note == null || device == note.getSaved().destination());
   }
 
   private boolean checkInstant(long messageId, Change change, Ledger ledger, int limit) {

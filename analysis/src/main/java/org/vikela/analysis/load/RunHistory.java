@@ -76,6 +76,10 @@ public final class RunHistory {
     return manifest.run();
   }
 
+  public int getVersion() {
+    return manifest.version();
+  }
+
   public List<Integer> getHostIndexes() {
     return List.copyOf(hostIndexes);
   }

@@ -67,7 +67,8 @@ public final class RunOutput {
             settings.fileScale(),
             hosts.hostCount(),
             settings.values());
-    new RunManifest(run, hosts.hostIndex(), devices).write(historyDirectory);
+    new RunManifest(RunManifest.CURRENT_VERSION, run, hosts.hostIndex(), devices)
+        .write(historyDirectory);
     return historyDirectory;
   }
 

@@ -23,6 +23,7 @@ public final class Kernel {
   private final boolean fencedAtBoot;
   private List<RadioCommand> commands = new ArrayList<>();
   private long commitNumber;
+  private long committedAgeMicros;
   private int commitCount;
 
   /**
@@ -35,6 +36,7 @@ public final class Kernel {
     this.platform = platform;
     this.settings = settings;
     this.clock = clock;
+    committedAgeMicros = clock.getAgeMicros();
     timers = new Timers(clock);
     transaction = new Transaction(platform.store());
     random =
@@ -112,6 +114,11 @@ public final class Kernel {
     return commitNumber;
   }
 
+  /** Returns the age clock at the last commit or, before any, when the state was loaded. */
+  public long getCommittedAgeMicros() {
+    return committedAgeMicros;
+  }
+
   /** Queues {@code command}; it reaches the radio after the current step's commit. */
   public void submit(RadioCommand command) {
     commands.add(command);
@@ -128,6 +135,7 @@ public final class Kernel {
     platform.store().commit(transaction.drainBatch());
     commitNumber++;
     commitCount++;
+    committedAgeMicros = clock.getAgeMicros();
     platform.counter().write(commitNumber);
     return true;
   }

@@ -10,11 +10,14 @@ import org.vikela.core.message.note.NoteCipher;
 final class Sweeper {
   private static final long INTERVAL_MICROS = 4 * Micros.HOUR;
 
+  /** A device that commits nothing else saves its age clock after this time. */
+  private static final long MAX_UNSAVED_AGE_MICROS = 8 * Micros.HOUR;
+
   private final Kernel kernel;
   private final Relay relay;
   private final NoteCipher cipher;
   private final Timers.Timer timer;
-  private long previousCommitNumber = -1;
+  private boolean firstSweep = true;
 
   Sweeper(Kernel kernel, Relay relay, NoteCipher cipher) {
     this.cipher = cipher;
@@ -29,7 +32,8 @@ final class Sweeper {
   }
 
   private void sweep() {
-    if (previousCommitNumber < 0) {
+    if (firstSweep) {
+      firstSweep = false;
       relay.notices().purgeUndeliverable();
     }
     long nowMicros = kernel.getClock().getAgeMicros();
@@ -42,12 +46,11 @@ final class Sweeper {
     relay.notices().getLog().dropExpired();
     relay.cursorCache().dropExpired();
     cipher.dropExpiredContexts();
-    boolean idle = kernel.getCommitNumber() <= previousCommitNumber;
-    previousCommitNumber = kernel.getCommitNumber();
-    if (idle) {
+    long saveMicros = kernel.getCommittedAgeMicros() + MAX_UNSAVED_AGE_MICROS;
+    if (saveMicros <= nowMicros) {
       kernel.getTransaction().requireCommit();
-      previousCommitNumber++;
+      saveMicros = Long.MAX_VALUE;
     }
-    timer.scheduleAfter(INTERVAL_MICROS);
+    timer.scheduleAtAge(Math.min(saveMicros, nowMicros + INTERVAL_MICROS));
   }
 }

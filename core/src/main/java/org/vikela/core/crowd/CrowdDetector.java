@@ -10,7 +10,6 @@ import org.vikela.core.crowd.presence.RoundClock;
 import org.vikela.core.crowd.presence.WakePlan;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Timers;
-import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.WakeCycle;
 import org.vikela.core.session.RadioPlan;
 
@@ -57,7 +56,7 @@ final class CrowdDetector {
     RadioPlan radioPlan = context.sessions().getRadioPlan();
     List<WakeCycle> cycles = new ArrayList<>(radioPlan.getSchedule().cycles());
     cycles.add(WakePlan.createListening(nowMicros, endMicros));
-    radioPlan.setOverride(new RadioCommand.SetSchedule(cycles, WakePlan.REPEAT_FILTER_MICROS));
+    radioPlan.setOverride(WakePlan.createSchedule(cycles));
     scanTimer.scheduleAt(endMicros);
   }
 

@@ -12,6 +12,7 @@ import org.vikela.core.crowd.presence.CrowdContext;
 import org.vikela.core.crowd.presence.DialQueue;
 import org.vikela.core.crowd.presence.Directory;
 import org.vikela.core.crowd.presence.Election;
+import org.vikela.core.crowd.presence.OutsiderScan;
 import org.vikela.core.crowd.presence.RoundClock;
 import org.vikela.core.crowd.presence.WakePlan;
 import org.vikela.core.identity.Member;
@@ -45,11 +46,11 @@ final class Participation {
   private final Election election;
   private final BeaconInterval beaconInterval;
   private final DialQueue dialQueue;
+  private final OutsiderScan scan;
   private final Traffic traffic;
   private final Timers.Timer beaconTimer;
   private final Timers.Timer roundTimer;
   private @Nullable Schedule schedule;
-  private long scanEndMicros = Long.MIN_VALUE;
 
   /** Joins the crowd of {@code header}; {@code exitAction} runs when it has thinned. */
   Participation(
@@ -58,12 +59,18 @@ final class Participation {
     this.exitAction = exitAction;
     Kernel kernel = context.kernel();
     context.budget().resetOverdraft();
-    clock = new RoundClock(header.phaseMicros(), context.getNowMicros() + COMPOSE_LEAD_MICROS);
+    // A radio that has just reported this device as an outsider would filter out its first beacon.
+    long leadMicros =
+        header.term().coordinator() == context.getOwnIndex()
+            ? COMPOSE_LEAD_MICROS
+            : WakePlan.REPEAT_FILTER_MICROS;
+    clock = new RoundClock(header.phaseMicros(), context.getNowMicros() + leadMicros);
     wakePlan = new WakePlan(context, clock);
     directory = new Directory(header.crowdSize());
     election = new Election(context.getOwnIndex(), kernel.getRandom(), header.term());
     beaconInterval = new BeaconInterval(kernel.getRandom());
     dialQueue = new DialQueue(context);
+    scan = new OutsiderScan(context, clock, wakePlan, dialQueue);
     traffic = new Traffic(context, features, directory, wakePlan, dialQueue);
     beaconTimer = kernel.getTimers().createTimer(this::sendBeacon);
     roundTimer = kernel.getTimers().createTimer(this::runRound);
@@ -86,7 +93,8 @@ final class Participation {
    * Returns false if {@code attendee} is of a crowd with other windows that supersedes this one.
    */
   boolean onAttendeeHeard(Attendee attendee) {
-    Schedule heard = attendee.readSchedule();
+    boolean inWindow = RoundClock.isInWindow(attendee.getHeardMicros(), attendee.header());
+    Schedule heard = inWindow ? attendee.readSchedule() : null;
     Term term = attendee.header().term();
     boolean superseded = election.observeTerm(term);
     boolean fromCoordinator = heard != null && term.equals(election.getTerm());
@@ -95,19 +103,21 @@ final class Participation {
     }
     if (fromCoordinator && clock.isPending(attendee.getHeardMicros())) {
       schedule = heard;
-      roundTimer.scheduleAfter(0);
     }
-    directory.recordAttendee(attendee);
-    traffic.onAttendeeHeard(attendee);
+    // A beacon outside its sender's window is a scanner's repeat, or redirects another crowd.
+    if (inWindow) {
+      if (schedule != null) {
+        roundTimer.scheduleAfter(0);
+      }
+      directory.recordAttendee(attendee);
+      traffic.onAttendeeHeard(attendee);
+    }
     return true;
   }
 
-  /** The scanner dials a device outside the crowd; the session carries the invitation. */
   void onOutsiderHeard(Neighbor outsider) {
     directory.recordActivity();
-    if (outsider.beacon().receiverMicros() < scanEndMicros) {
-      dialQueue.addPeer(outsider, CrowdHeader.ROUND_MICROS / 2);
-    }
+    scan.onOutsiderHeard(outsider);
   }
 
   void onSessionCompleted(Member peer) {
@@ -134,7 +144,7 @@ final class Participation {
     context.sessions().getRadioPlan().setBeaconSection(BeaconSection.CROWD, new byte[0]);
   }
 
-  /** Runs when the coordinator's beacon arrives or, without one, when it can no longer arrive. */
+  /** Runs at the first beacon with which the schedule is known, or when none can arrive. */
   private void runRound() {
     Schedule current = schedule;
     schedule = null;
@@ -145,6 +155,7 @@ final class Participation {
       return;
     }
     election.endRound(current, directory.getCrowdSize());
+    scan.dialOutsiders(directory);
     if (current != null) {
       traffic.runRound(current, clock.getWindowMicros());
     }
@@ -164,11 +175,11 @@ final class Participation {
     wakePlan.applySchedule();
   }
 
+  /** A repeated beacon would make radios filter out a coordinator's next schedule. */
   private void startScan() {
-    if (!context.budget().isLow()) {
-      scanEndMicros = clock.getWindowMicros() + RoundClock.REPORT_DELAY_MICROS;
-      wakePlan.addWake(WakePlan.createListening(context.getNowMicros(), scanEndMicros));
-    }
+    scan.start(
+        clock.getWindowMicros() + RoundClock.REPORT_DELAY_MICROS,
+        directory.hasRecentArrival() && !election.isCoordinator());
   }
 
   private void sendBeacon() {

@@ -105,7 +105,7 @@ final class Traffic {
 
   void onCopyAvailable(Copy copy) {
     urgentDelivery.onCopyAvailable(copy);
-    partners.onCopyAvailable(copy);
+    partners.onCopyAvailable();
   }
 
   void onSessionCompleted(Member peer) {
@@ -125,8 +125,9 @@ final class Traffic {
         receiver.onAssignment(assignment, startMicros);
       }
     }
-    if (schedule.partnerRound() || partners.hasCatalogSource()) {
-      partners.dialPartner();
+    partners.dialCatalogSource();
+    if (schedule.partnerRound()) {
+      partners.dialPartners();
     }
   }
 

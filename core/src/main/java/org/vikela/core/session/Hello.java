@@ -17,7 +17,7 @@ import org.vikela.core.wire.MalformedDataException;
 record Hello(
     int index, int entryVersion, int rosterVersion, byte[] nonce, @Nullable RosterEntry entry) {
   static final int NONCE_BYTES = 12;
-  private static final int PROTOCOL_VERSION = 2;
+  private static final int PROTOCOL_VERSION = 3;
 
   static Hello decode(byte[] frame) {
     ByteReader reader = new ByteReader(frame);

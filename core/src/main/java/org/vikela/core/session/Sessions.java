@@ -30,6 +30,10 @@ public final class Sessions {
   private final Map<Channel, Protocol> protocols = new EnumMap<>(Channel.class);
   private final Map<Long, Connection> connections = new LinkedHashMap<>();
   private final Map<Integer, Session> sessionsByPeer = new LinkedHashMap<>();
+
+  /** Dialed at the end of the step, because a later beacon may reveal a crowd. */
+  private final List<Neighbor> dueNeighbors = new ArrayList<>();
+
   private PartnerPolicy partnerPolicy = (neighbor, reopening) -> true;
 
   public Sessions(Kernel kernel, Membership membership) {
@@ -126,6 +130,8 @@ public final class Sessions {
 
   /** Submits the frames, closes and schedule of this step. Only the device calls this. */
   public void flush() {
+    dueNeighbors.forEach(neighbor -> connectIfAllowed(neighbor, false));
+    dueNeighbors.clear();
     // Flushing or closing one session can give another something to send.
     boolean flushNeeded = !connections.isEmpty();
     while (flushNeeded) {
@@ -141,9 +147,13 @@ public final class Sessions {
 
   private void onBeacon(RadioEvent.BeaconHeard beacon) {
     Neighbor neighbor = neighborhood.recordBeacon(beacon);
+    // Whoever overrides the radio plan also chooses the partners.
+    if (neighbor == null || radioPlan.isOverridden()) {
+      return;
+    }
     int ownIndex = handshakeContext.membership().getSelf().index();
-    if (neighbor != null && dialer.recordBeacon(beacon.address(), neighbor.hasInvited(ownIndex))) {
-      connectIfAllowed(neighbor, false);
+    if (dialer.recordBeacon(beacon.address(), neighbor.hasInvited(ownIndex))) {
+      dueNeighbors.add(neighbor);
     }
   }
 

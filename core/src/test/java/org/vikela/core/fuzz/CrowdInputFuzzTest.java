@@ -102,8 +102,11 @@ class CrowdInputFuzzTest {
     FileState deliverAndVerify() {
       deliverBeacon(PUBLISHER, UnaryOperator.identity());
       network.runSessions(receiver, publisher);
+      network.runFor(CrowdHeader.ROUND_MICROS / 2);
       receiver.call(services -> services.files().requestFile(fileId, Micros.DAY));
       long messageId = TestApp.sendNote(receiver, publisher, "never delivered", Priority.URGENT);
+      network.runFor(
+          Math.floorMod(Micros.SECOND - network.getNowMicros(), CrowdHeader.ROUND_MICROS));
       List.of(PUBLISHER, RECEIPT_SENDER, COORDINATOR)
           .forEach(sender -> deliverBeacon(sender, editor));
       deliverBurst(publisher.read(services -> encodeSegment(services.files().getBlockExchange())));
@@ -113,7 +116,7 @@ class CrowdInputFuzzTest {
                   .write(new ByteWriter().writeByte(0))
                   .writeInt(IdIndex.getPrefix(messageId))
                   .writeLong(messageId)
-                  .writeLong(0)));
+                  .writeInt(0)));
       network.runFor(5 * Micros.MINUTE);
 
       assertThat(receiver.<Boolean>read(services -> services.crowd().findHeader() == null))

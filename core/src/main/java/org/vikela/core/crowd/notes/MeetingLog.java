@@ -4,27 +4,24 @@ import java.util.HashMap;
 import java.util.Map;
 import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.Micros;
-import org.vikela.core.message.buffer.Copy;
-import org.vikela.core.message.buffer.CopyBuffer;
+import org.vikela.core.message.buffer.OfferLog;
 
-/** When this device last met each peer and village in the crowd, and when its copies changed. */
+/** When this device last dialed or met each peer in the crowd, and what each has been offered. */
 final class MeetingLog {
-  /** The time of a copy that has not changed in the crowd; later than {@link #NEVER}. */
-  private static final long BEFORE_JOINING = Long.MIN_VALUE / 4;
-
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   /** A peer that was just met or dialed regains its full utility over this time. */
-  private static final double RECOVERY_MICROS = 10.0 * Micros.MINUTE;
+  private static final double RECOVERY_MICROS = 10 * Micros.MINUTE;
 
-  private final Map<Long, Long> changeMicrosByNote = new HashMap<>();
-  private final Map<Integer, Long> meetingMicrosByPeer = new HashMap<>();
-  private final Map<Integer, Long> meetingMicrosByVillage = new HashMap<>();
+  private final OfferLog offers;
+  private final Map<Integer, Integer> offeredSerialsByVillage = new HashMap<>();
   private final Map<Integer, Long> contactMicrosByPeer = new HashMap<>();
   private long lastContactMicros = NEVER;
 
-  void recordChange(Copy copy, long nowMicros) {
-    changeMicrosByNote.put(copy.getMessageId(), nowMicros);
+  /** Clears {@code offers}, whose entries are from an earlier crowd. */
+  MeetingLog(OfferLog offers) {
+    this.offers = offers;
+    offers.clear();
   }
 
   void recordDial(int peerIndex, long nowMicros) {
@@ -34,24 +31,15 @@ final class MeetingLog {
 
   void recordMeeting(Member peer, long nowMicros) {
     recordDial(peer.index(), nowMicros);
-    meetingMicrosByPeer.put(peer.index(), nowMicros);
-    meetingMicrosByVillage.put(peer.villageIndex(), nowMicros);
+    offeredSerialsByVillage.put(peer.villageIndex(), offers.getLastSerial());
   }
 
-  void dropDeletedCopies(CopyBuffer buffer) {
-    changeMicrosByNote.keySet().removeIf(messageId -> buffer.findCopy(messageId) == null);
+  int getOfferedSerial(int peerIndex) {
+    return offers.getOfferedSerial(peerIndex);
   }
 
-  long getChangeMicros(Copy copy) {
-    return changeMicrosByNote.getOrDefault(copy.getMessageId(), BEFORE_JOINING);
-  }
-
-  long getMeetingMicros(int peerIndex) {
-    return meetingMicrosByPeer.getOrDefault(peerIndex, NEVER);
-  }
-
-  long getVillageMeetingMicros(int village) {
-    return meetingMicrosByVillage.getOrDefault(village, NEVER);
+  int getVillageOfferedSerial(int village) {
+    return offeredSerialsByVillage.getOrDefault(village, OfferLog.NEVER_OFFERED);
   }
 
   long getLastContactMicros() {

@@ -1,9 +1,12 @@
 package org.vikela.core.crowd.notes;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.crowd.beacon.Attendee;
@@ -17,17 +20,21 @@ import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.routing.Routing;
 
 /**
- * Dials at most one attendee in a round: the one whose session is worth the most. The router, not
- * this class, decides which notes and tokens then move.
+ * Dials the few attendees whose sessions are worth the most. The router, not this class, decides
+ * which notes and tokens then move.
  */
 public final class PartnerSelector {
   public static final List<Parameter> PARAMETERS = PartnerUtilities.PARAMETERS;
 
-  /** Spreads the holders over rounds, because a carrier has few links. */
-  private static final double MAX_DIAL_PROBABILITY = 0.9;
+  private static final int MAX_PARTNERS_PER_ROUND = 3;
+
+  /** The first sessions move whole buffers, so one for each device fills the channel. */
+  private static final int ROUNDS_PER_ADDED_PARTNER = 3;
+
+  private static final int MAX_CATALOG_DIALS_PER_ROUND = 300;
 
   /** More simultaneous sessions than this lose most of the channel to contention. */
-  private static final double MAX_DIALS_PER_ROUND = 300;
+  private static final double MAX_DIALS_PER_ROUND = 1000;
 
   /** After this long without a session any partner will do, to spread rosters and clocks. */
   private static final long MAX_IDLE_MICROS = 20 * Micros.MINUTE;
@@ -40,10 +47,11 @@ public final class PartnerSelector {
   private final CopyBuffer buffer;
   private final Routing routing;
   private final SplittableRandom random;
-  private final MeetingLog meetings = new MeetingLog();
+  private final MeetingLog meetings;
   private @Nullable CarrierRanking ranking;
   private @Nullable Attendee catalogSource;
   private long rankingMicros;
+  private int partnerRoundCount;
   private boolean evaluationNeeded = true;
 
   public PartnerSelector(
@@ -53,10 +61,10 @@ public final class PartnerSelector {
     this.buffer = buffer;
     this.routing = routing;
     random = context.kernel().getRandom();
+    meetings = new MeetingLog(buffer.getOfferLog());
   }
 
-  public void onCopyAvailable(Copy copy) {
-    meetings.recordChange(copy, context.getNowMicros());
+  public void onCopyAvailable() {
     evaluationNeeded = true;
   }
 
@@ -71,51 +79,59 @@ public final class PartnerSelector {
       ranking = null;
     }
     evaluationNeeded = true;
-    meetings.dropDeletedCopies(buffer);
   }
 
-  public boolean hasCatalogSource() {
-    return catalogSource != null;
-  }
-
-  public void dialPartner() {
-    double probability =
-        Math.min(MAX_DIAL_PROBABILITY, MAX_DIALS_PER_ROUND / directory.getListedSize());
-    if (random.nextDouble() >= probability || context.budget().isLow()) {
+  public void dialPartners() {
+    int dialCount =
+        Math.min(
+            MAX_PARTNERS_PER_ROUND,
+            (int) (MAX_DIALS_PER_ROUND / directory.getListedSize() + random.nextDouble()));
+    dialCount = Math.min(dialCount, 1 + partnerRoundCount++ / ROUNDS_PER_ADDED_PARTNER);
+    if (dialCount == 0 || context.budget().isLow()) {
       return;
     }
-    Attendee partner =
-        catalogSource == null && evaluationNeeded ? selectBestPartner() : catalogSource;
-    catalogSource = null;
-    if (partner == null
+    List<Attendee> partners = evaluationNeeded ? rankPartners() : Collections.emptyList();
+    partners.stream().limit(dialCount).forEach(this::dialAttendee);
+    if (partners.isEmpty()
         && context.getNowMicros() - meetings.getLastContactMicros() > MAX_IDLE_MICROS) {
-      partner = selectRandomPartner();
+      dialAttendee(selectRandomPartner());
     }
+  }
+
+  /** Dials the attendee with a larger catalog, if any, in whatever round. */
+  public void dialCatalogSource() {
+    if (catalogSource != null
+        && !context.budget().isLow()
+        && random.nextDouble() * directory.getListedSize() < MAX_CATALOG_DIALS_PER_ROUND) {
+      dialAttendee(catalogSource);
+      catalogSource = null;
+    }
+  }
+
+  private void dialAttendee(@Nullable Attendee partner) {
     if (partner != null && context.sessions().connect(partner.neighbor().beacon().address())) {
+      buffer.getOfferLog().addPartner(partner.getIndex());
       meetings.recordDial(partner.getIndex(), context.getNowMicros());
     }
   }
 
-  private @Nullable Attendee selectBestPartner() {
-
-    Attendee best = null;
-    double bestScore = 0;
+  /** Lists the attendees worth a session. A random factor spreads the holders over the carriers. */
+  private List<Attendee> rankPartners() {
+    Map<Double, Attendee> partnersByScore = new TreeMap<>(Comparator.reverseOrder());
     evaluationNeeded = false;
     for (Map.Entry<Integer, Double> entry : computeUtilities().entrySet()) {
-      Attendee candidate = directory.findAttendee(entry.getKey());
-      if (entry.getValue() <= 1 || candidate == null || candidate.status().lowEnergy()) {
+      Attendee candidate = entry.getValue() > 1 ? directory.findAttendee(entry.getKey()) : null;
+      if (candidate == null || candidate.status().lowEnergy()) {
         continue;
       }
       evaluationNeeded = true;
       double utility =
           entry.getValue() * meetings.computeRecovery(entry.getKey(), context.getNowMicros());
-      double score = utility * random.nextDouble();
-      if (utility > 1 && score >= bestScore) {
-        best = candidate;
-        bestScore = score;
+      if (utility > 1) {
+        partnersByScore.put(utility * random.nextDouble(), candidate);
       }
     }
-    return best;
+    return new ArrayList<>(partnersByScore.values());
   }
 
   private @Nullable Attendee selectRandomPartner() {

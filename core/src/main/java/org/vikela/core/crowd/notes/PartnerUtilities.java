@@ -56,12 +56,12 @@ final class PartnerUtilities {
 
   /** A note that {@code destination} lists as received is worth a session to its sender only. */
   void addDestination(Attendee destination, List<Copy> copies) {
-    long meetingMicros = meetings.getMeetingMicros(destination.getIndex());
+    int offeredSerial = meetings.getOfferedSerial(destination.getIndex());
     for (Copy copy : copies) {
       boolean useful =
           destination.hasEntry(Field.RECEIVED, copy.getMessageId())
               ? copy.getSender() == ownIndex
-              : meetings.getChangeMicros(copy) > meetingMicros;
+              : copy.isNewTo(destination.getIndex(), offeredSerial);
       if (useful) {
         utilities.merge(destination.getIndex(), policies.getValue(DELIVERY), Double::sum);
       }
@@ -72,9 +72,9 @@ final class PartnerUtilities {
    * Values {@code resident} for {@code copies} that no resident of its village has been offered.
    */
   void addResident(int resident, int village, List<Copy> copies) {
-    long meetingMicros = meetings.getVillageMeetingMicros(village);
+    int offeredSerial = meetings.getVillageOfferedSerial(village);
     for (Copy copy : copies) {
-      if (canMove(copy) && meetings.getChangeMicros(copy) > meetingMicros) {
+      if (canMove(copy) && copy.isNewTo(resident, offeredSerial)) {
         utilities.merge(
             resident, policies.getValue(RESIDENT) * computeFreshness(copy), Double::sum);
       }
@@ -88,24 +88,26 @@ final class PartnerUtilities {
   void addCarriers(List<CarrierRanking.Carrier> carriers, int ownCost, List<Copy> copies) {
     int bestCost = Math.min(ownCost, carriers.get(0).cost());
     double ownReach = NoteAdvertiser.toReach(ownCost - bestCost);
-    long[] meetingMicros = new long[carriers.size()];
+    int[] indexes = new int[carriers.size()];
+    int[] offeredSerials = new int[carriers.size()];
     double[] reaches = new double[carriers.size()];
     double[] sums = new double[carriers.size()];
-    Arrays.setAll(meetingMicros, rank -> meetings.getMeetingMicros(carriers.get(rank).index()));
+    Arrays.setAll(indexes, rank -> carriers.get(rank).index());
+    Arrays.setAll(offeredSerials, rank -> meetings.getOfferedSerial(indexes[rank]));
     Arrays.setAll(reaches, rank -> NoteAdvertiser.toReach(carriers.get(rank).cost() - bestCost));
     for (Copy copy : copies) {
       if (!canMove(copy)) {
         continue;
       }
-      long changeMicros = meetings.getChangeMicros(copy);
+
       double weight = (copy.isUrgent() ? 1 : ROUTINE_WEIGHT) * computeFreshness(copy);
-      for (long micros : meetingMicros) {
-        weight *= micros >= changeMicros ? REPEAT_FACTOR : 1;
+      for (int rank = 0; rank < sums.length; rank++) {
+        weight *= copy.isNewTo(indexes[rank], offeredSerials[rank]) ? 1 : REPEAT_FACTOR;
       }
       double lostReach = copy.getTokenCount() > 1 ? 0 : ownReach;
       for (int rank = 0; rank < sums.length; rank++) {
         sums[rank] +=
-            meetingMicros[rank] < changeMicros
+            copy.isNewTo(indexes[rank], offeredSerials[rank])
                 ? weight * Math.max(0, reaches[rank] - lostReach)
                 : 0;
       }

@@ -19,7 +19,7 @@ import org.vikela.core.message.buffer.Copy;
  * first beacon: holders then dial it, and the destinations that it pages in that beacon do too.
  */
 public final class UrgentDelivery {
-  private static final long DIAL_TIMEOUT_MICROS = Micros.MINUTE;
+  private static final long DIAL_TIMEOUT_MICROS = 2 * Micros.MINUTE;
   private static final int MAX_PAGES = 32;
 
   private final CrowdContext context;

@@ -34,10 +34,10 @@ public final class RoundPlanner {
 
   /** Partners are dialed in one of this many rounds, so that a session carries more changes. */
   private static final Parameter PARTNER_INTERVAL =
-      new Parameter("crowd.partner_interval_rounds", 4, 1, 16);
+      new Parameter("crowd.partner_interval_rounds", 8, 1, 16);
 
-  /** While a crowd grows, its best carriers and its receipts are still to come. */
-  private static final int GROWING_PARTNER_INTERVAL = 8;
+  /** A smaller crowd has spare airtime and changes sooner, so its partner rounds are closer. */
+  private static final int ATTENDEES_PER_INTERVAL_ROUND = 16;
 
   public static final List<Parameter> PARAMETERS =
       List.of(PARTNER_INTERVAL, MIN_BROADCAST_RECEIVERS, RECEIPTS);
@@ -113,9 +113,9 @@ public final class RoundPlanner {
       round.assignedDevices().add(deputy);
     }
     int partnerInterval =
-        round.growing()
-            ? GROWING_PARTNER_INTERVAL
-            : (int) context.kernel().getPolicies().getValue(PARTNER_INTERVAL);
+        Math.min(
+            (int) context.kernel().getPolicies().getValue(PARTNER_INTERVAL),
+            Integer.highestOneBit(1 + directory.getListedSize() / ATTENDEES_PER_INTERVAL_ROUND));
     return new Schedule(
         deputy,
         election.isHandoverDue(),
@@ -176,7 +176,6 @@ public final class RoundPlanner {
             .max(Comparator.comparingInt(attendee -> attendee.status().receiptCount()))
             .orElse(null);
     if (sender == null
-        || round.growing()
         || context.getRadio().channel().broadcastNeedsLink()
         || !context.kernel().getPolicies().isEnabled(RECEIPTS)) {
       return null;

@@ -23,17 +23,22 @@ public final class Directory {
   private static final int RETENTION_INTERVALS = 3;
 
   private static final int RETENTION_ROUNDS = 20;
+  private static final int RECENT_ARRIVAL_ROUNDS = 8;
 
   private final SightingTable<Attendee> attendees = new SightingTable<>();
   private double crowdSize;
   private int roundCount = 1;
   private int silentRoundCount;
+  private int roundsSinceArrival;
 
   public Directory(int initialSize) {
     crowdSize = initialSize;
   }
 
   public void recordAttendee(Attendee attendee) {
+    if (attendee.status().newcomer()) {
+      roundsSinceArrival = 0;
+    }
     Attendee previous = attendees.findValue(attendee.getIndex());
     roundCount +=
         previous == null
@@ -60,6 +65,7 @@ public final class Directory {
     crowdSize += ROUND_WEIGHT * (roundCount - crowdSize);
     roundCount = 1;
     silentRoundCount++;
+    roundsSinceArrival++;
   }
 
   public void dropExpired(long nowMicros) {
@@ -78,6 +84,10 @@ public final class Directory {
   public int getListedSize() {
     return Math.max(
         getCrowdSize(), Math.min(attendees.size(), MAX_SIZE_ERROR_FACTOR * getCrowdSize()));
+  }
+
+  public boolean hasRecentArrival() {
+    return roundsSinceArrival < RECENT_ARRIVAL_ROUNDS;
   }
 
   public int getSilentRoundCount() {

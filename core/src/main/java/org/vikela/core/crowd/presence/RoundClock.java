@@ -34,6 +34,12 @@ public final class RoundClock {
     return REPORT_DELAY_MICROS + radio.link().setupMicros();
   }
 
+  /** Returns whether {@code timeMicros} is in a window of {@code header}, give or take drift. */
+  public static boolean isInWindow(long timeMicros, CrowdHeader header) {
+    return Math.floorMod(timeMicros - header.phaseMicros() + WINDOW_MICROS / 2, ROUND_MICROS)
+        < 2 * WINDOW_MICROS;
+  }
+
   /** Returns the opening of the first window whose round has not been handled. */
   public long getWindowMicros() {
     return windowMicros;

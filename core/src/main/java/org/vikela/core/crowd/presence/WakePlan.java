@@ -33,6 +33,11 @@ public final class WakePlan {
         startMicros, endMicros, 2.0 * durationMicros, durationMicros, WakeCycle.BeaconTrain.NONE);
   }
 
+  /** Returns the schedule that runs {@code cycles} among many neighbors. */
+  public static RadioCommand.SetSchedule createSchedule(List<WakeCycle> cycles) {
+    return new RadioCommand.SetSchedule(cycles, REPEAT_FILTER_MICROS, COALESCING_MICROS);
+  }
+
   public void addWake(WakeCycle wake) {
     singleWakes.add(wake);
     applySchedule();
@@ -63,9 +68,6 @@ public final class WakePlan {
     singleWakes.removeIf(wake -> wake.endMicros() <= context.getNowMicros());
     List<WakeCycle> cycles = new ArrayList<>(singleWakes);
     cycles.add(clock.createListeningCycle());
-    context
-        .sessions()
-        .getRadioPlan()
-        .setOverride(new RadioCommand.SetSchedule(cycles, REPEAT_FILTER_MICROS, COALESCING_MICROS));
+    context.sessions().getRadioPlan().setOverride(createSchedule(cycles));
   }
 }

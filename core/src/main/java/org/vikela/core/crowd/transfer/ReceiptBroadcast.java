@@ -2,9 +2,7 @@ package org.vikela.core.crowd.transfer;
 
 import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.vikela.core.crowd.beacon.Assignment;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.gossip.Rumor;
@@ -21,57 +19,68 @@ import org.vikela.core.wire.ByteWriter;
  * receiver keeps a receipt only if its hash matches a copy that it holds.
  */
 public final class ReceiptBroadcast {
-  /** The id prefix saves receivers a hash for each receipt that does not concern them. */
-  private static final int ENTRY_BYTES = Integer.BYTES + ReceiptHash.RECEIPT_BYTES;
 
   private static final int MAX_RECEIPTS = 4_096;
   private static final int RECEIPTS_PER_FRAME = 256;
 
   private final Relay relay;
-  private final Map<Integer, Rumor> unheardByPrefix = new LinkedHashMap<>();
+  private final List<Rumor> recentReceipts;
+  private final IdIndex<Rumor> unheard = new IdIndex<>(Rumor::getId);
 
   public ReceiptBroadcast(Relay relay) {
     this.relay = relay;
-    List<Rumor> receipts = relay.receipts().getLog().getRumors();
-    for (Rumor receipt :
-        receipts.subList(Math.max(0, receipts.size() - MAX_RECEIPTS), receipts.size())) {
-      unheardByPrefix.put(IdIndex.getPrefix(receipt.getId()), receipt);
-    }
+    recentReceipts = relay.receipts().getLog().listRecent(MAX_RECEIPTS);
+    recentReceipts.forEach(unheard::add);
   }
 
   /** Returns the airtime of the longest burst. */
   public static double getMaxSeconds(RadioProfile radio) {
-    return (double) MAX_RECEIPTS * ENTRY_BYTES / radio.channel().broadcastBytesPerSecond();
+    return (double) MAX_RECEIPTS
+        * ReceiptHash.RECEIPT_BYTES
+        / radio.channel().broadcastBytesPerSecond();
   }
 
   public int getUnheardCount() {
-    return unheardByPrefix.size();
+    return unheard.size();
   }
 
   List<Frame> drainReceipts(Assignment assignment) {
     List<Frame> frames = new ArrayList<>();
-    Iterator<Rumor> receipts = unheardByPrefix.values().iterator();
+    recentReceipts.removeIf(receipt -> unheard.find(receipt.getId()) == null);
+    Iterator<Rumor> receipts = recentReceipts.iterator();
     while (receipts.hasNext()) {
       ByteWriter frame = FrameType.RECEIPTS.createFrame(assignment);
       for (int count = 0; count < RECEIPTS_PER_FRAME && receipts.hasNext(); count++) {
         Rumor receipt = receipts.next();
-        frame.writeInt(IdIndex.getPrefix(receipt.getId())).writeRaw(receipt.getContent());
+        unheard.remove(receipt.getId());
+        frame.writeRaw(receipt.getContent());
       }
       frames.add(new Frame(frame.toByteArray(), 0, 0));
     }
-    unheardByPrefix.clear();
+
     return frames;
   }
 
   void acceptReceipts(ByteReader body) {
     for (int count = 0; count < RECEIPTS_PER_FRAME && body.hasRemaining(); count++) {
       int prefix = body.readInt();
-      byte[] content = body.readRaw(ReceiptHash.RECEIPT_BYTES);
-      unheardByPrefix.remove(prefix);
-      Copy copy = relay.buffer().findCopyByPrefix(prefix);
-      if (copy != null && ReceiptHash.compute(content).equals(copy.getHash())) {
-        relay.receipts().accept(new Rumor(content, copy.getSender(), copy.isUrgent()));
+      ByteReader secret = body.readSlice(ReceiptHash.SECRET_BYTES);
+      Rumor known = unheard.findByPrefix(prefix);
+      if (known != null) {
+        unheard.remove(known.getId());
       }
+      Copy copy = relay.buffer().findCopyByPrefix(prefix);
+      if (copy != null) {
+        acceptReceipt(
+            copy, ReceiptHash.createReceipt(prefix, secret.readRaw(ReceiptHash.SECRET_BYTES)));
+      }
+    }
+  }
+
+  private void acceptReceipt(Copy copy, byte[] content) {
+    Rumor receipt = new Rumor(content, copy.getSender(), copy.isUrgent());
+    if (receipt.getHash().equals(copy.getHash())) {
+      relay.receipts().accept(receipt);
     }
   }
 }

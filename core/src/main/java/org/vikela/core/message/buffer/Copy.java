@@ -10,7 +10,7 @@ import org.vikela.core.routing.RoutedNote;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
-/** What a device keeps on the heap about one copy: 88 bytes. Times are on its age clock. */
+/** What a device keeps on the heap about one copy: 96 bytes. Times are on its age clock. */
 public final class Copy implements RoutedNote {
   private final long messageId;
   private final long hashSuffix;
@@ -26,6 +26,11 @@ public final class Copy implements RoutedNote {
   private long priorityStartMicros;
   private boolean urgent;
   private int tokenCount;
+
+  /** The latest change in the {@link OfferLog}, and the peer that caused it. */
+  private int changeSerial;
+
+  private int sourceIndex;
 
   /** Describes {@code note}, with no token until a {@link CopyBuffer} adds it. */
   public Copy(SealedNote note, long createdMicros) {
@@ -133,6 +138,20 @@ public final class Copy implements RoutedNote {
   @Override
   public int getTokenCount() {
     return tokenCount;
+  }
+
+  /**
+   * Returns whether {@code peerIndex}, offered the changes up to {@code offeredSerial}, has missed
+   * one.
+   */
+  public boolean isNewTo(int peerIndex, int offeredSerial) {
+    return offeredSerial == OfferLog.NEVER_OFFERED
+        || (changeSerial > offeredSerial && sourceIndex != peerIndex);
+  }
+
+  void markChanged(int serial, int peerIndex) {
+    changeSerial = serial;
+    sourceIndex = peerIndex;
   }
 
   void setTokenCount(int tokenCount) {

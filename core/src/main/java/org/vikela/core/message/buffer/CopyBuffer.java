@@ -29,6 +29,7 @@ public final class CopyBuffer {
   private final int selfIndex;
   private final IdIndex<Copy> copiesById = new IdIndex<>(Copy::getMessageId);
   private final SortedCopies sorted = new SortedCopies();
+  private final OfferLog offerLog = new OfferLog();
   private final Consumer<Boolean> urgencyListener;
   private int ownCount;
   private int urgentCount;
@@ -169,6 +170,10 @@ public final class CopyBuffer {
     updateUrgentCount(copy.isUrgent() ? 0 : 1);
     copy.markUrgent(startMicros);
     transaction.writeDeferred(MessageTables.COPY, encodeKey(copy), copy.encodeRow());
+  }
+
+  public OfferLog getOfferLog() {
+    return offerLog;
   }
 
   public int getOwnCount() {

@@ -4,10 +4,12 @@ import org.vikela.core.discovery.Discovery;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.relay.NoteIntake;
 import org.vikela.core.message.relay.Relay;
 import org.vikela.core.routing.Routing;
 import org.vikela.core.session.RadioPlan;
+import org.vikela.core.session.Session;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
@@ -28,9 +30,12 @@ record ExchangeContext(
   /** Up to this many copies, an id prefix rarely matches the wrong one. */
   private static final int MAX_SMALL_BUFFER_COPIES = 4_096;
 
-  boolean isBufferLarge() {
-    return relay.buffer().getOwnCount() + relay.buffer().getRelayedCount()
-        > MAX_SMALL_BUFFER_COPIES;
+  Start createStart(Session session) {
+    CopyBuffer buffer = relay.buffer();
+    return new Start(
+        relay.incarnations().getIncarnation(session.getPeer()),
+        buffer.getOwnCount() + buffer.getRelayedCount() > MAX_SMALL_BUFFER_COPIES,
+        isInCrowd() && !buffer.getOfferLog().isPartner(session.getPeer().index()));
   }
 
   boolean isInCrowd() {

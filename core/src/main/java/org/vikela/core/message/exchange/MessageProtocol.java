@@ -61,19 +61,20 @@ public final class MessageProtocol implements Protocol, RelayListener {
 
   @Override
   public Conversation open(Session session) {
-    long knownIncarnation = context.relay().incarnations().getIncarnation(session.getPeer());
-    session.send(Channel.MESSAGE, new Start(knownIncarnation, context.isBufferLarge()).encode());
+    session.send(Channel.MESSAGE, context.createStart(session).encode());
     return new MessageConversation(session);
   }
 
   @Override
   public void onCopyAvailable(Copy copy, int sourceIndex) {
+    context.relay().buffer().getOfferLog().recordChange(copy, sourceIndex);
     // In a crowd, overlapping sessions that relayed to each other would keep each other open.
     boolean forAnyPeer = !context.isInCrowd() || sourceIndex == Rumor.NO_PEER;
     exchanges.forEach(
         (session, exchange) -> {
           int peerIndex = session.getPeer().index();
-          if (peerIndex != sourceIndex && (forAnyPeer || peerIndex == copy.getDestination())) {
+          if (peerIndex != sourceIndex
+              && (forAnyPeer || (peerIndex == copy.getDestination() && copy.isUrgent()))) {
             exchange.onCopyAvailable(copy);
           }
         });
@@ -93,6 +94,14 @@ public final class MessageProtocol implements Protocol, RelayListener {
     }
   }
 
+  private void reportExchangeDuration() {
+    long longestMicros = 0;
+    for (PeerExchange exchange : exchanges.values()) {
+      longestMicros = Math.max(longestMicros, exchange.getDurationMicros());
+    }
+    context.radioPlan().setExchangeDuration(longestMicros);
+  }
+
   /** Waits for the peer's {@code START}, which follows its routing messages. */
   private final class MessageConversation implements Conversation {
     private final Session session;
@@ -107,6 +116,7 @@ public final class MessageProtocol implements Protocol, RelayListener {
       MessageType type = MessageType.read(message);
       if (exchange != null) {
         exchange.onMessage(type, message);
+        reportExchangeDuration();
       } else if (type == MessageType.START) {
         exchange = new PeerExchange(context, session, Start.read(message));
         exchanges.put(session, exchange);
@@ -128,6 +138,7 @@ public final class MessageProtocol implements Protocol, RelayListener {
     @Override
     public void onClosed(boolean acknowledged) {
       exchanges.remove(session);
+      reportExchangeDuration();
       if (exchange != null) {
         exchange.onClosed(acknowledged);
       }

@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.vikela.core.message.buffer.Copy;
+import org.vikela.core.message.buffer.CopyBuffer;
+import org.vikela.core.message.buffer.OfferLog;
 import org.vikela.core.message.note.IdIndex;
 import org.vikela.core.message.note.IdPrefix;
 import org.vikela.core.message.relay.Reply;
@@ -41,15 +43,23 @@ final class OfferSender {
       Session session,
       PeerRoute route,
       TransferSender transfers,
-      boolean peerBufferLarge) {
-    wholeIds = peerBufferLarge || context.isBufferLarge();
+      Start mode) {
+    wholeIds = mode.largeBuffer();
     this.context = context;
     this.session = session;
     this.route = route;
     peerIndex = session.getPeer().index();
     this.transfers = transfers;
-    for (Copy copy : context.relay().buffer().listUnexpiredCopies(context.getNowMicros())) {
-      if (shouldOffer(copy)) {
+    CopyBuffer buffer = context.relay().buffer();
+    int offeredSerial =
+        context.isInCrowd()
+            ? buffer.getOfferLog().getOfferedSerial(peerIndex)
+            : OfferLog.NEVER_OFFERED;
+    long nowMicros = context.getNowMicros();
+    for (Copy copy :
+        mode.directOnly() ? buffer.getCopies(peerIndex) : buffer.listUnexpiredCopies(nowMicros)) {
+      boolean due = copy.getDestination() == peerIndex || copy.isNewTo(peerIndex, offeredSerial);
+      if (due && copy.getExpiryMicros() > nowMicros && shouldOffer(copy)) {
         enqueue(copy);
       }
     }

@@ -20,18 +20,26 @@ final class PeerExchange {
   private final OfferSender offers;
   private final TransferReceiver receiver;
   private final List<RumorExchange> topics = new ArrayList<>();
+  private final long startMicros;
+  private final int startSerial;
+  private final boolean directOnly;
+  private long durationMicros;
   private boolean batchSentInStep;
 
   PeerExchange(ExchangeContext context, Session session, Start peerStart) {
     this.context = context;
     this.session = session;
+    startMicros = context.getNowMicros();
+    startSerial = context.relay().buffer().getOfferLog().getLastSerial();
     PeerRoute route = context.routing().getRoute(session);
     batchTimer = new BatchTimer(context, session);
     transfers = new TransferSender(context, session, route, batchTimer);
-    offers = new OfferSender(context, session, route, transfers, peerStart.largeBuffer());
+    Start mode = context.createStart(session).mergeFlags(peerStart);
+    directOnly = mode.directOnly();
+    offers = new OfferSender(context, session, route, transfers, mode);
     receiver = new TransferReceiver(context, session);
     for (Topic topic : List.of(context.relay().receipts(), context.relay().notices())) {
-      topics.add(new RumorExchange(session, route, context.membership(), topic, topics.size()));
+      topics.add(new RumorExchange(context, session, route, topic, topics.size()));
     }
     long knownIncarnation = peerStart.knownIncarnation();
     if (knownIncarnation < context.kernel().getIncarnation()) {
@@ -40,7 +48,13 @@ final class PeerExchange {
     sendOffers();
   }
 
+  /** Returns the time from the start to the latest message. */
+  long getDurationMicros() {
+    return durationMicros;
+  }
+
   void onMessage(MessageType type, ByteReader message) {
+    durationMicros = context.getNowMicros() - startMicros;
     switch (type) {
       case START -> throw new MalformedDataException("the message channel was started twice");
       case OFFER -> receiver.onOffer(message);
@@ -72,14 +86,17 @@ final class PeerExchange {
   }
 
   boolean isBusy() {
-    return transfers.isResendPending();
+    return transfers.getRetry().isPending();
   }
 
   void onClosed(boolean acknowledged) {
-    transfers.cancelResend();
+    transfers.getRetry().cancel();
     batchTimer.reportIfEnded(true);
     if (acknowledged) {
       topics.forEach(RumorExchange::onCompleted);
+    }
+    if (acknowledged && !directOnly && context.isInCrowd()) {
+      context.relay().buffer().getOfferLog().recordOffer(session.getPeer().index(), startSerial);
     }
   }
 

@@ -3,7 +3,6 @@ package org.vikela.core.message.exchange;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.vikela.core.identity.Membership;
 import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.gossip.RumorLog;
 import org.vikela.core.message.gossip.Topic;
@@ -19,7 +18,7 @@ import org.vikela.core.wire.MalformedDataException;
 final class RumorExchange {
   private final Session session;
   private final PeerRoute route;
-  private final Membership membership;
+  private final ExchangeContext context;
   private final Topic topic;
   private final int topicCode;
   private final RumorLog log;
@@ -27,20 +26,25 @@ final class RumorExchange {
   private final List<Rumor> unansweredPage = new ArrayList<>();
   private final List<Rumor> answered = new ArrayList<>();
   private long nextSerial;
+  private boolean logOffered;
 
   RumorExchange(
-      Session session, PeerRoute route, Membership membership, Topic topic, int topicCode) {
+      ExchangeContext context, Session session, PeerRoute route, Topic topic, int topicCode) {
     this.session = session;
     this.route = route;
-    this.membership = membership;
+    this.context = context;
     this.topic = topic;
     this.topicCode = topicCode;
     log = topic.getLog();
     peerIndex = session.getPeer().index();
   }
 
+  /** In a crowd, later rumors wait, or overlapping sessions would keep each other open. */
   void sendPage() {
-    if (!unansweredPage.isEmpty() || nextSerial == log.getEndSerial()) {
+    logOffered |= nextSerial == log.getEndSerial();
+    if (!unansweredPage.isEmpty()
+        || nextSerial == log.getEndSerial()
+        || (logOffered && context.isInCrowd())) {
       return;
     }
     nextSerial =
@@ -51,6 +55,7 @@ final class RumorExchange {
             peerIndex,
             topic::isSpreading,
             rumor -> topic.shouldForward(rumor, session.getPeer(), route));
+    logOffered |= nextSerial == log.getEndSerial();
     if (!unansweredPage.isEmpty()) {
       ByteWriter offer = createMessage(MessageType.RUMOR_OFFER);
       unansweredPage.forEach(
@@ -102,7 +107,7 @@ final class RumorExchange {
     for (int count = 0; count < OfferSender.MAX_PAGE_SIZE && message.hasRemaining(); count++) {
       Rumor rumor = Rumor.read(message);
       rumor.markKnownBy(peerIndex);
-      if (membership.findMember(rumor.getTarget()) != null) {
+      if (context.membership().findMember(rumor.getTarget()) != null) {
         topic.accept(rumor);
       }
     }

@@ -3,17 +3,12 @@ package org.vikela.core.message.exchange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.kernel.Micros;
-import org.vikela.core.kernel.Timers;
 import org.vikela.core.message.api.NoteEvent.CopyHeld.Cause;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.note.SealedNote;
-import org.vikela.core.message.note.StreamId;
 import org.vikela.core.message.relay.Reply;
 import org.vikela.core.routing.PeerRoute;
 import org.vikela.core.session.Channel;
@@ -33,9 +28,6 @@ final class TransferSender {
 
   /** Bounds the notes in doubt at a cut, and the heap that is kept for refunds. */
   private static final int WINDOW_BYTES = 3 * BatchSizer.MAX_BYTES;
-
-  /** Rounding lets the destination see an expiry up to three seconds after the sender does. */
-  private static final long RESEND_DELAY_MICROS = 4 * Micros.SECOND;
 
   /** A note that the peer accepted; {@code blocked} if its destination needs a token to hold it. */
   private record Candidate(Copy copy, int peerTokenCount, boolean peerHasKey, boolean blocked) {}
@@ -58,9 +50,7 @@ final class TransferSender {
   private final BatchTimer batchTimer;
   private final ClassQueues<Candidate> candidates = new ClassQueues<>();
   private final Deque<SentMessage> unconfirmed = new ArrayDeque<>();
-  private final Set<StreamId> resentStreams = new HashSet<>();
-  private final List<StreamId> stalledStreams = new ArrayList<>();
-  private final Timers.Timer resendTimer;
+  private final BlockedNoteRetry retry;
   private int unconfirmedBytes;
   private long sentCount;
 
@@ -71,15 +61,11 @@ final class TransferSender {
     this.route = route;
     buffer = context.relay().buffer();
     codec = new NoteDeltaCodec(context.keys());
-    resendTimer = context.kernel().getTimers().createTimer(this::resendStalledStreams);
+    retry = new BlockedNoteRetry(context, this::enqueueRepeat);
   }
 
-  boolean isResendPending() {
-    return resendTimer.isScheduled();
-  }
-
-  void cancelResend() {
-    resendTimer.cancel();
+  BlockedNoteRetry getRetry() {
+    return retry;
   }
 
   int getQueueSize() {
@@ -159,31 +145,15 @@ final class TransferSender {
     }
   }
 
-  /** Sends the note once more, after its predecessors, and with a token if one is spare. */
   private void onTokenNeeded(Handover handover) {
-    Copy copy = handover.getCopy();
-    if (!TrafficClass.of(copy, session).isDirect()) {
-      return;
-    }
-    Deque<Candidate> queue = candidates.getQueue(TrafficClass.DIRECT_ROUTINE);
-    if (!handover.candidate().blocked()) {
-      queue.add(new Candidate(copy, 0, false, true));
-    } else if (buffer.isOwn(copy) && resentStreams.add(copy.getStream())) {
-      stalledStreams.add(copy.getStream());
-      resendTimer.scheduleAfter(RESEND_DELAY_MICROS);
+    if (TrafficClass.of(handover.getCopy(), session).isDirect()) {
+      retry.onTokenNeeded(handover.getCopy());
     }
   }
 
-  /**
-   * Sends whole streams in order, for a sender with no token to give. That also renews the age of
-   * the notes that the destination holds back, so it can release the gaps before them.
-   */
-  private void resendStalledStreams() {
-    Deque<Candidate> queue = candidates.getQueue(TrafficClass.DIRECT_ROUTINE);
-    for (StreamId stream : stalledStreams) {
-      buffer.getCopies(stream).forEach(copy -> queue.add(new Candidate(copy, 0, false, true)));
-    }
-    stalledStreams.clear();
+  /** Repeats share one queue whatever their priority, so that they stay in order. */
+  private void enqueueRepeat(Copy copy) {
+    candidates.getQueue(TrafficClass.DIRECT_ROUTINE).add(new Candidate(copy, 0, false, true));
     session.requestPoll();
   }
 

@@ -2,7 +2,6 @@ package org.vikela.core.message.gossip;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -48,9 +47,18 @@ public final class RumorLog {
     rumors.forEach(rumor -> rumor.serial += (int) firstSerial);
   }
 
-  /** Returns a view of the rumors, oldest first. */
-  public List<Rumor> getRumors() {
-    return Collections.unmodifiableList(rumors);
+  /** Lists up to {@code limit} distinct rumors that are still forwarded, the newest first. */
+  public List<Rumor> listRecent(int limit) {
+    List<Rumor> recent = new ArrayList<>();
+    for (int index = rumors.size() - 1;
+        index >= 0 && recent.size() < limit && !isOlderThan(rumors.get(index), FORWARDING_MINUTES);
+        index--) {
+      Rumor rumor = rumors.get(index);
+      if (rumor.equals(find(rumor.getId()))) {
+        recent.add(rumor);
+      }
+    }
+    return recent;
   }
 
   public int size() {

@@ -1,5 +1,6 @@
 package org.vikela.core.file.content;
 
+import java.security.DigestException;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import org.vikela.core.identity.Hashes;
@@ -18,6 +19,9 @@ public final class BlockTree {
 
   static final int PROOF_BYTES = Integer.numberOfTrailingZeros(LEAF_COUNT) * HASH_BYTES;
 
+  private static final ThreadLocal<MessageDigest> DIGEST =
+      ThreadLocal.withInitial(Hashes::createSha256);
+
   private final FileLayout layout;
   private final int firstBlock;
   private final byte[] chunk;
@@ -30,24 +34,25 @@ public final class BlockTree {
     this.layout = layout;
     this.chunk = chunk;
     firstBlock = FileLayout.getFirstBlock(chunkIndex);
-    MessageDigest digest = Hashes.createSha256();
+    MessageDigest digest = DIGEST.get();
+    byte[] hash = new byte[Hashes.SHA256_BYTES];
     int endBlock = layout.getEndBlock(chunkIndex);
     int offset = 0;
     for (int blockIndex = firstBlock; blockIndex < endBlock; blockIndex++) {
       int length = layout.getStoredBytes(blockIndex, blockIndex + 1);
       digest.update(chunk, offset, length);
-      setNode(getLeaf(blockIndex), digest.digest());
+      setNode(getLeaf(blockIndex), digest, hash);
       offset += length;
     }
     for (int node = LEAF_COUNT - 1; node >= ROOT; node--) {
       digest.update(nodes, 2 * node * HASH_BYTES, 2 * HASH_BYTES);
-      setNode(node, digest.digest());
+      setNode(node, digest, hash);
     }
   }
 
   /** Returns the root that the data and proof of {@code block} lead to. */
   public static byte[] computeRoot(Block block) {
-    MessageDigest digest = Hashes.createSha256();
+    MessageDigest digest = DIGEST.get();
     byte[] hash = digest.digest(block.data());
     byte[] children = new byte[2 * HASH_BYTES];
     int proofOffset = 0;
@@ -84,7 +89,13 @@ public final class BlockTree {
     return LEAF_COUNT + blockIndex % LEAF_COUNT;
   }
 
-  private void setNode(int node, byte[] hash) {
+  /** Finishes {@code digest} into the scratch array {@code hash}, and stores its prefix. */
+  private void setNode(int node, MessageDigest digest, byte[] hash) {
+    try {
+      digest.digest(hash, 0, hash.length);
+    } catch (DigestException e) {
+      throw new IllegalStateException("SHA-256 does not fit " + hash.length + " bytes", e);
+    }
     System.arraycopy(hash, 0, nodes, node * HASH_BYTES, HASH_BYTES);
   }
 }

@@ -51,7 +51,8 @@ final class ParticipantBatch implements StepBatch {
 
   @Override
   public List<HandsetRequest> takeRequests() {
-    return loop.mapItems(steps, steps.size() * REQUEST_WORK_MICROS, ParticipantBatch::beginStep);
+    return loop.mapItems(
+        steps, this::getDevice, steps.size() * REQUEST_WORK_MICROS, ParticipantBatch::beginStep);
   }
 
   @Override
@@ -65,6 +66,7 @@ final class ParticipantBatch implements StepBatch {
     if (replies != null) {
       loop.runIterations(
           steps.size(),
+          this::getDevice,
           steps.size() * REPLY_WORK_MICROS,
           index -> endStep(index, replies.get(index)));
     }

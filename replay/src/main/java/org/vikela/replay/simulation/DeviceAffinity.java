@@ -1,40 +1,42 @@
 package org.vikela.replay.simulation;
 
-import org.vikela.replay.handset.StepBatch;
+import java.util.function.IntUnaryOperator;
 
 /**
- * Gives each step to the worker that ran the device's last one, whose cache may still hold its
- * state, unless that worker has its share of the batch. Batches of distinct devices may be assigned
- * in parallel.
+ * Gives each iteration to the worker that last ran its device, whose cache may still hold that
+ * device's state, unless that worker has its share of the loop. Thread-safe: a race changes only
+ * the choice of a worker.
  */
 final class DeviceAffinity {
   private static final int UNASSIGNED = -1;
 
-  private final int[] lastWorkerByDevice;
+  /** Devices whose indexes differ by a multiple of this share an entry. */
+  private static final int TABLE_SIZE = 1 << 15;
+
+  private final byte[] lastWorkerByDevice = new byte[TABLE_SIZE];
   private final int workerCount;
 
-  DeviceAffinity(int deviceCount, int workerCount) {
+  DeviceAffinity(int workerCount) {
     this.workerCount = workerCount;
-    lastWorkerByDevice = new int[deviceCount];
   }
 
-  /** Takes time linear in the steps and workers. */
-  Partition assignSteps(StepBatch batch) {
-    int[] workers = new int[batch.getStepCount()];
+  /** Takes time linear in {@code count} and the number of workers. */
+  Partition assignIterations(int count, IntUnaryOperator deviceByIndex) {
+    int[] workers = new int[count];
     int[] stepCounts = new int[workerCount];
     int maxStepCount = (workers.length + workerCount - 1) / workerCount;
     for (int index = 0; index < workers.length; index++) {
-      int worker = lastWorkerByDevice[batch.getDevice(index)];
+      int worker = lastWorkerByDevice[deviceByIndex.applyAsInt(index) % TABLE_SIZE];
       workers[index] = stepCounts[worker]++ < maxStepCount ? worker : UNASSIGNED;
     }
-    int spareWorker = batch.getDevice(0) % workerCount;
+    int spareWorker = deviceByIndex.applyAsInt(0) % workerCount;
     for (int index = 0; index < workers.length; index++) {
       if (workers[index] == UNASSIGNED) {
         while (stepCounts[spareWorker]++ >= maxStepCount) {
           spareWorker = (spareWorker + 1) % workerCount;
         }
         workers[index] = spareWorker;
-        lastWorkerByDevice[batch.getDevice(index)] = spareWorker;
+        lastWorkerByDevice[deviceByIndex.applyAsInt(index) % TABLE_SIZE] = (byte) spareWorker;
       }
     }
     return Partition.groupByWorker(workers, workerCount);

@@ -16,7 +16,9 @@ import org.vikela.replay.handset.HandsetRequest;
 import org.vikela.replay.handset.MemoryStorage;
 import org.vikela.replay.handset.StepBatch;
 import org.vikela.replay.handset.ValueInterner;
+import org.vikela.replay.settings.RunSettings;
 import org.vikela.scenario.Micros;
+import org.vikela.scenario.Scenario;
 
 /**
  * Steps handsets in this process, on in-memory disks: those of a gathering on the pool's reserved
@@ -30,12 +32,12 @@ final class LocalDriver implements BatchRunner {
   private final List<MemoryStorage> storages;
   private final List<Handset> handsets;
   private final WorkerPool pool;
-  private final DeviceAffinity affinity;
 
   LocalDriver(
-      HandsetFactory factory, int deviceCount, Consumer<HistoryRecord> history, WorkerPool pool) {
-    this.factory = factory;
+      Scenario scenario, RunSettings settings, Consumer<HistoryRecord> history, WorkerPool pool) {
     this.pool = pool;
+    factory = new HandsetFactory(scenario.devices(), scenario.fileSizes(), settings);
+    int deviceCount = scenario.devices().size();
     ValueInterner interner = new ValueInterner();
     storages =
         Stream.generate(() -> new MemoryStorage(history, interner)).limit(deviceCount).toList();
@@ -43,7 +45,6 @@ final class LocalDriver implements BatchRunner {
         IntStream.range(0, deviceCount)
             .mapToObj(device -> factory.createHandset(device, storages.get(device)))
             .toList();
-    affinity = new DeviceAffinity(deviceCount, pool.getPartCount());
   }
 
   @Override
@@ -52,8 +53,9 @@ final class LocalDriver implements BatchRunner {
     int stepCount = batch.getStepCount();
     if (pool.shouldShare(stepCount, stepCount * STEP_WORK_MICROS)) {
       pool.runSharedLoop(
-          new SharedLoop(
-              affinity.assignSteps(batch), index -> batch.runStep(index, this::runSharedStep)),
+          stepCount,
+          batch::getDevice,
+          index -> batch.runStep(index, this::runSharedStep),
           batch::prefetchCommands);
     } else {
       for (int index = 0; index < stepCount; index++) {

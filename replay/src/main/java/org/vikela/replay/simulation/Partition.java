@@ -1,20 +1,10 @@
 package org.vikela.replay.simulation;
 
-import java.util.Arrays;
-
 /**
  * The iterations of a loop, divided among workers. Worker {@code w} has the elements of {@code
  * indexes} from {@code bounds[w]} to before {@code bounds[w + 1]}.
  */
 record Partition(int[] indexes, int[] bounds) {
-  /** Divides the indexes below {@code count} into consecutive ranges. */
-  static Partition createEven(int count, int workerCount) {
-    int[] indexes = new int[count];
-    Arrays.setAll(indexes, index -> index);
-    int[] bounds = new int[workerCount + 1];
-    Arrays.setAll(bounds, worker -> (int) ((long) worker * count / workerCount));
-    return new Partition(indexes, bounds);
-  }
 
   static Partition groupByWorker(int[] workerByIndex, int workerCount) {
     int[] bounds = new int[workerCount + 1];

@@ -18,6 +18,9 @@ final class SharedLoop {
   /** A worker that has not begun its part after about 20 microseconds is busy or not running. */
   private static final int POLLS_BEFORE_STEALING = 128;
 
+  /** Longer than most steps. On a busy machine, a yield costs the publisher a whole time slice. */
+  private static final int POLLS_BEFORE_YIELDING = 8_192;
+
   private final int[] indexes;
   private final int[] bounds;
   private final IntConsumer body;
@@ -69,7 +72,7 @@ final class SharedLoop {
         runUnstartedParts();
       }
       pendingCount = removeFinished(pendingPositions, pendingCount, onFinished);
-      SpinWait.pause(poll);
+      SpinWait.pause(Math.max(0, poll - POLLS_BEFORE_YIELDING));
     }
     Throwable thrown = failure;
     if (thrown instanceof Error error) {

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -11,7 +12,6 @@ import java.util.function.DoubleConsumer;
 import org.vikela.history.HistoryRecord;
 import org.vikela.replay.engine.EnginePorts;
 import org.vikela.replay.engine.Pacer;
-import org.vikela.replay.handset.HandsetFactory;
 import org.vikela.replay.scheduler.Scheduler;
 import org.vikela.replay.settings.RunSettings;
 import org.vikela.scenario.Scenario;
@@ -41,15 +41,14 @@ public final class Simulator {
   /** Passes each record to {@code history}, on any thread. */
   public void runScenario(Consumer<HistoryRecord> history, DoubleConsumer progress)
       throws InterruptedException, ExecutionException {
-    HandsetFactory factory = new HandsetFactory(scenario.devices(), scenario.fileSizes(), settings);
+
     try (WorkerPool pool = new WorkerPool(threadCount)) {
+      // Loading the cryptography takes about as long as planning the run.
+      ForkJoinTask<LocalDriver> driver =
+          ForkJoinTask.adapt(() -> new LocalDriver(scenario, settings, history, pool)).fork();
       EnginePorts ports =
           new EnginePorts(
-              new LocalDriver(factory, scenario.devices().size(), history, pool),
-              pool,
-              Pacer.UNLIMITED,
-              history,
-              pool);
+              batch -> driver.join().runBatch(batch), pool, Pacer.UNLIMITED, history, pool);
       Scheduler scheduler = new Scheduler(scenario, settings, ports, new SingleReplayer());
       CompletableFuture<Void> completion = scheduler.start(List.of(), 0);
       while (!awaitCompletion(completion)) {

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.vikela.replay.scheduler.RankedTask;
 import org.vikela.replay.time.ParallelLoop;
@@ -48,12 +49,14 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
   private final TaskQueue tasks = new TaskQueue();
   private final int threadCount;
   private final int reservedCount;
+  private final DeviceAffinity affinity;
   private volatile @Nullable Publication latest;
 
   /** Starts {@code threadCount} daemon threads. */
   public WorkerPool(int threadCount) {
     this.threadCount = threadCount;
     reservedCount = Math.min(MAX_SPINNING_COUNT, threadCount - MIN_UNRESERVED_COUNT);
+    affinity = new DeviceAffinity(Math.max(1, reservedCount));
     for (int index = 0; index < threadCount; index++) {
       new Worker(index).start();
     }
@@ -67,18 +70,13 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
 
   /** May be called from any thread; of concurrent loops, workers join the latest. */
   @Override
-  public void runIterations(int count, int workMicros, IntConsumer body) {
+  public void runIterations(
+      int count, IntUnaryOperator deviceByIndex, int workMicros, IntConsumer body) {
     if (shouldShare(count, workMicros)) {
-      SharedLoop loop = new SharedLoop(Partition.createEven(count, getPartCount()), body);
-      runSharedLoop(loop, index -> {});
+      runSharedLoop(count, deviceByIndex, body, index -> {});
     } else {
-      SEQUENTIAL.runIterations(count, workMicros, body);
+      SEQUENTIAL.runIterations(count, deviceByIndex, workMicros, body);
     }
-  }
-
-  /** Returns the number of workers among which a shared loop is partitioned. */
-  int getPartCount() {
-    return Math.max(1, reservedCount);
   }
 
   /** Returns whether a loop of the calling thread would end sooner on other threads. */
@@ -90,9 +88,12 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
   }
 
   /**
-   * Returns when {@code loop} has ended. Calls {@code onFinished} with each index, on this thread.
+   * Runs a loop that {@link #shouldShare}, and passes each finished index to {@code onFinished} on
+   * this thread.
    */
-  void runSharedLoop(SharedLoop loop, IntConsumer onFinished) {
+  void runSharedLoop(
+      int count, IntUnaryOperator deviceByIndex, IntConsumer body, IntConsumer onFinished) {
+    SharedLoop loop = new SharedLoop(affinity.assignIterations(count, deviceByIndex), body);
     boolean continuing = isLatestPublisher();
     Thread publisher = Thread.currentThread();
     int publisherIndex =

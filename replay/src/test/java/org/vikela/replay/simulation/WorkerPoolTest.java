@@ -45,7 +45,7 @@ class WorkerPoolTest {
         .forEach(
             count -> {
               int[] callCounts = new int[count];
-              pool.runIterations(count, 20 * count, index -> callCounts[index]++);
+              pool.runIterations(count, index -> index, 20 * count, index -> callCounts[index]++);
               assertThat(callCounts).containsOnly(1);
             });
   }
@@ -53,7 +53,9 @@ class WorkerPoolTest {
   @Test
   void failureOfAnyIterationReachesTheCaller() {
     assertThatThrownBy(
-            () -> pool.runIterations(100, 10_000, index -> Objects.checkIndex(index, 99)))
+            () ->
+                pool.runIterations(
+                    100, index -> index, 10_000, index -> Objects.checkIndex(index, 99)))
         .isInstanceOf(IndexOutOfBoundsException.class);
   }
 }

@@ -66,6 +66,11 @@ public final class Kernel {
     return new DeviceClock(reading, CommitHeader.load(store).clocks());
   }
 
+  /** Returns the number of the last commit in {@code store}, or 0 if it is empty. */
+  public static long readCommitNumber(StoreReader store) {
+    return CommitHeader.load(store).commitNumber();
+  }
+
   public DeviceSettings getSettings() {
     return settings;
   }

@@ -10,9 +10,9 @@ import java.util.zip.CRC32C;
 
 /**
  * A reusable file of records: a salt, a length, a checksum and the payload. Records overwrite space
- * that is already allocated, so an append costs one write and one fdatasync and changes no file
- * system metadata. The log ends at the first record with another salt or a wrong checksum. Each
- * checksum covers the previous one, so no record after a damaged one can become valid again.
+ * that is already allocated, so an append costs one write, and its fdatasync allocates nothing. The
+ * log ends at the first record with another salt or a wrong checksum. Each checksum covers the
+ * previous one, so no record after a damaged one can become valid again.
  */
 final class CommitLog implements Closeable {
   static final String FILE_NAME = "commit.log";
@@ -35,6 +35,7 @@ final class CommitLog implements Closeable {
   private int endOffset;
   private int lastChecksum;
   private boolean hasUnsyncedSpace;
+  private boolean hasUnsyncedRecords;
 
   CommitLog(Path directory) throws IOException {
     file = new RandomAccessFile(directory.resolve(FILE_NAME).toFile(), "rw");
@@ -90,7 +91,14 @@ final class CommitLog implements Closeable {
     }
   }
 
-  /** Appends a record durably into reserved space, and returns the payload's offset. */
+  /** Makes the appended records durable. */
+  void syncRecords() throws IOException {
+    if (hasUnsyncedRecords) {
+      syncFile();
+    }
+  }
+
+  /** Appends a record into reserved space, and returns the payload's offset. */
   int appendRecord(byte[] payload) throws IOException {
     int checksum = computeChecksum(payload);
     file.seek(endOffset);
@@ -101,7 +109,7 @@ final class CommitLog implements Closeable {
             .putInt(checksum)
             .put(payload)
             .array());
-    syncFile();
+    hasUnsyncedRecords = true;
     lastChecksum = checksum;
     endOffset += HEADER_BYTES + payload.length;
     return endOffset - payload.length;
@@ -149,6 +157,7 @@ final class CommitLog implements Closeable {
   private void syncFile() throws IOException {
     file.getChannel().force(false);
     hasUnsyncedSpace = false;
+    hasUnsyncedRecords = false;
   }
 
   private int computeChecksum(byte[] payload) {

@@ -135,7 +135,7 @@ final class Entries implements StoreReader, AutoCloseable {
     log.reserveSpace(payloadBytes);
   }
 
-  /** Commits a prepared result of {@link LogIndex#encodeRows}. */
+  /** Applies a prepared result of {@link LogIndex#encodeRows}, without a sync. */
   void appendRows(byte[] payload) throws IOException {
     index.addRecord(payload, log.appendRecord(payload), databaseKeys);
   }

@@ -41,7 +41,8 @@ public final class FileCommitCounter implements CommitCounter, Closeable {
    * Opens or creates a counter that syncs only the writes that choose an incarnation. That saves
    * one of the two syncs of a commit. It is not the default, because the counter lags after a power
    * loss until the device boots, and a recent snapshot restored in that interval is not detected.
-   * Use it in a host that restores snapshots only after a boot. See journal/storage.md.
+   * Use it in a host that restores snapshots only after it has raised the counter to the store's
+   * commit number. See journal/storage.md.
    */
   public static FileCommitCounter openWriteBack(Path file) throws IOException {
     return new FileCommitCounter(file, false);

@@ -79,6 +79,17 @@ public final class SqliteStore implements Store, AutoCloseable {
 
   @Override
   public void commit(WriteBatch batch) {
+    applyBatch(batch);
+    syncBatches();
+  }
+
+  /**
+   * Applies {@code batch} atomically. Until {@link #syncBatches}, a power loss may undo it,
+   * together with all later batches, so the caller must not release anything that depends on it.
+   *
+   * @throws StoreFullException if nothing was applied because there is no space
+   */
+  public void applyBatch(WriteBatch batch) {
     List<Row> rows = new ArrayList<>(batch.writes().size());
     Map<Long, byte[]> newFiles = new HashMap<>();
     for (WriteBatch.Write write : batch.writes()) {
@@ -100,6 +111,15 @@ public final class SqliteStore implements Store, AutoCloseable {
       entries.appendRows(payload);
       deleteReplacedFiles(rows);
     } catch (SQLException | IOException e) {
+      throw Entries.wrapFailure(directory, e);
+    }
+  }
+
+  /** Makes every applied batch durable, with at most one fdatasync. */
+  public void syncBatches() {
+    try {
+      entries.getLog().syncRecords();
+    } catch (IOException e) {
       throw Entries.wrapFailure(directory, e);
     }
   }
@@ -203,6 +223,8 @@ public final class SqliteStore implements Store, AutoCloseable {
               ? fileIds.remove(row.key())
               : fileIds.put(row.key(), row.fileId());
       if (replaced != null) {
+        // A power loss must not restore a row whose file is gone.
+        entries.getLog().syncRecords();
         chunkFiles.deleteFiles(List.of(replaced));
         freeBytesExpiryNanos = System.nanoTime();
       }

@@ -125,7 +125,9 @@ public final class DeviceHost {
       CallQueue calls =
           new CallQueue(
               index, client::sendMessage, assignment.config().timing().failureTimeoutMillis());
-      HostedDevice device = new HostedDevice(factory.createHandset(index, storage), storage, calls);
+      HostedDevice device =
+          new HostedDevice(
+              factory.createHandset(index, storage), storage, calls, assignment.syncPolicy());
       DataDirectory directory = new DataDirectory(layout.getDataDirectory(index));
       String token = directory.getOrCreateToken();
       DeviceEndpoint endpoint =

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.kernel.Kernel;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.StoreFullException;
 import org.vikela.core.platform.Table;
@@ -29,6 +30,9 @@ import org.vikela.replay.handset.HandsetStorage;
  * A device's SQLite store. A commit's history is in the same transaction, in the {@link RunRow},
  * and stays there until the process's history part is synced. Opening the store writes those
  * records to the part again, so no kill or power loss separates a commit from its history.
+ *
+ * <p>Commits are durable after {@link #syncCommits}. Until then their history and commit numbers
+ * are held back, and the caller must release nothing that depends on them.
  */
 final class DiskStorage implements HandsetStorage, AutoCloseable {
   /** Each commit rewrites the row; beyond this size, syncing the history is cheaper. */
@@ -37,6 +41,9 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
   /** About what a device commits in a market, where hundreds of others would wait for it. */
   private static final int RESERVED_LOG_BYTES = 1 << 20;
 
+  /** The history position of records that wait for a sync of the store; it is never synced. */
+  private static final long HELD_BACK_POSITION = Long.MAX_VALUE;
+
   private final int device;
   private final RunLayout layout;
   private final DataDirectory directory;
@@ -44,7 +51,13 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
   private final FileCommitCounter counter;
   private final SharedHistory history;
   private final Executor blockingExecutor;
+  private final CommitCounter orderedCounter = new OrderedCounter();
+
+  /** The effects of the commits since the last sync, in order. */
+  private final List<Runnable> effectsAfterSync = new ArrayList<>();
+
   private SqliteStore store;
+  private boolean hasUnsyncedCommits;
   private RunRow row;
   private long historyPosition;
   private long timeMicros;
@@ -61,6 +74,8 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
     lock = directory.acquireLock();
     counter = FileCommitCounter.openWriteBack(layout.getPlatformFile(device, "counter"));
     store = directory.openStore();
+    // The counter lags after a kill or power loss, and a rollback may come before the next boot.
+    counter.write(Kernel.readCommitNumber(store));
     stateMeter = new StateMeter(store);
     RunRow stored = RunRow.decode(store.get(RunRow.TABLE, RunRow.KEY));
     Path cursorFile = layout.getPlatformFile(device, "cursor");
@@ -86,24 +101,36 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
     blockingExecutor.execute(() -> store.reserveLogSpace(RESERVED_LOG_BYTES));
   }
 
+  void syncCommits() {
+    if (hasUnsyncedCommits) {
+      blockingExecutor.execute(store::syncBatches);
+      hasUnsyncedCommits = false;
+      effectsAfterSync.forEach(Runnable::run);
+      effectsAfterSync.clear();
+    }
+  }
+
   @Override
   public void commit(List<WriteBatch.Write> writes, List<HistoryRecord> records, Cursor cursor) {
+    if (row.unsyncedRecords().length > MAX_UNSYNCED_BYTES && !history.isSynced(historyPosition)) {
+      syncCommits();
+      history.syncRecords();
+    }
     ByteWriter unsynced = new ByteWriter();
-    boolean synced =
-        history.isSynced(historyPosition)
-            || (row.unsyncedRecords().length > MAX_UNSYNCED_BYTES && history.syncRecords());
-    if (!synced) {
+    if (!history.isSynced(historyPosition)) {
       unsynced.writeRaw(row.unsyncedRecords());
     }
     unsynced.writeRaw(HistoryFormat.RECORDS.encodeAll(records));
     RunRow next = new RunRow(cursor, timeMicros, unsynced.toByteArray());
     List<WriteBatch.Write> allWrites = new ArrayList<>(writes);
     allWrites.add(new WriteBatch.Write(RunRow.TABLE, RunRow.KEY, next.encode()));
-    blockingExecutor.execute(() -> store.commit(new WriteBatch(allWrites, List.of())));
+    blockingExecutor.execute(() -> store.applyBatch(new WriteBatch(allWrites, List.of())));
+    hasUnsyncedCommits = true;
     row = next;
     writes.forEach(stateMeter::recordWrite);
     if (!records.isEmpty()) {
-      historyPosition = history.appendRecords(records);
+      historyPosition = HELD_BACK_POSITION;
+      effectsAfterSync.add(() -> historyPosition = history.appendRecords(records));
     }
   }
 
@@ -124,7 +151,7 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
 
   @Override
   public CommitCounter getCounter() {
-    return counter;
+    return orderedCounter;
   }
 
   @Override
@@ -139,6 +166,7 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
 
   @Override
   public void takeSnapshot(int snapshotId) {
+    syncCommits();
     // A snapshot appears atomically, and exists only if this operation is being repeated.
     if (!Files.exists(getSnapshotDirectory(snapshotId))) {
       store.takeSnapshot(getSnapshotDirectory(snapshotId));
@@ -162,6 +190,7 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
   public void close() throws IOException {
     try (lock;
         counter) {
+      syncCommits();
       store.close();
     }
   }
@@ -171,6 +200,7 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
   }
 
   private void replaceStore(@Nullable Path snapshot) {
+    syncCommits();
     if (!history.syncRecords()) {
       throw new StoreFullException("the history cannot be written");
     }
@@ -186,6 +216,27 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
       stateMeter = new StateMeter(store);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Keeps the counter from passing the durable store, which would fence the device after a power
+   * loss.
+   */
+  private final class OrderedCounter implements CommitCounter {
+    @Override
+    public long read() {
+      syncCommits();
+      return counter.read();
+    }
+
+    @Override
+    public void write(long commitNumber) {
+      if (hasUnsyncedCommits) {
+        effectsAfterSync.add(() -> counter.write(commitNumber));
+      } else {
+        counter.write(commitNumber);
+      }
     }
   }
 }

@@ -8,6 +8,7 @@ import org.vikela.core.Services;
 import org.vikela.core.platform.StoreFullException;
 import org.vikela.node.host.DeviceAccess;
 import org.vikela.node.host.DeviceUnavailableException;
+import org.vikela.replay.cluster.config.SyncPolicy;
 import org.vikela.replay.cluster.protocol.LauncherChannel;
 import org.vikela.replay.handset.Handset;
 import org.vikela.replay.handset.HandsetReply;
@@ -24,12 +25,14 @@ final class HostedDevice implements DeviceAccess {
   private final Handset handset;
   private final DiskStorage storage;
   private final CallQueue calls;
+  private final SyncPolicy syncPolicy;
   private boolean closed;
 
-  HostedDevice(Handset handset, DiskStorage storage, CallQueue calls) {
+  HostedDevice(Handset handset, DiskStorage storage, CallQueue calls, SyncPolicy syncPolicy) {
     this.handset = handset;
     this.storage = storage;
     this.calls = calls;
+    this.syncPolicy = syncPolicy;
   }
 
   CallQueue getCalls() {
@@ -99,10 +102,14 @@ final class HostedDevice implements DeviceAccess {
     HandsetReply reply =
         handset.handleRequest(
             request, () -> calls.takeDueCalls(request.timeMicros()).forEach(Runnable::run));
-    if (reply instanceof HandsetReply.Stepped stepped
-        && stepped.output().nextTimerMicros()
-            > request.reading().monotonicMicros() + IDLE_TIMER_MICROS) {
-      storage.reserveLogSpace();
+    if (reply instanceof HandsetReply.Stepped stepped) {
+      if (stepped.output().nextTimerMicros()
+          > request.reading().monotonicMicros() + IDLE_TIMER_MICROS) {
+        storage.reserveLogSpace();
+      }
+      if (syncPolicy.requiresSync(request, stepped.output())) {
+        storage.syncCommits();
+      }
     }
     return reply;
   }
@@ -110,7 +117,12 @@ final class HostedDevice implements DeviceAccess {
   /** After an I/O failure the outcome of a commit is unknown, and only a restart finds it out. */
   private <T> T callDevice(Function<Services, T> action) {
     try {
-      return handset.callDevice(action);
+      try {
+        return handset.callDevice(action);
+      } finally {
+        // A query or a refusal may also depend on an earlier step.
+        storage.syncCommits();
+      }
     } catch (UncheckedIOException e) {
       LauncherChannel.haltProcess(e);
       throw e;

@@ -14,6 +14,7 @@ import org.vikela.replay.cluster.config.ClusterConfig;
 import org.vikela.replay.cluster.config.PacedTime;
 import org.vikela.replay.cluster.config.Placement;
 import org.vikela.replay.cluster.config.RunLayout;
+import org.vikela.replay.cluster.config.SyncPolicy;
 import org.vikela.replay.cluster.config.ThreadPlan;
 import org.vikela.replay.cluster.config.Topology;
 import org.vikela.replay.cluster.protocol.Control;
@@ -121,9 +122,11 @@ public final class Cluster implements AutoCloseable {
             () ->
                 new Control.RunReplayer(
                     config, threads, replayer, getPresentMicros(), System.currentTimeMillis())));
+    SyncPolicy syncPolicy = SyncPolicy.create(config.timing(), scenario.durationMicros());
     for (List<Integer> devices : devicesByHost) {
       Control assignment =
-          new Control.RunHost(config, threads, replayer, devices, roster, scenario.fileSizes());
+          new Control.RunHost(
+              config, threads, syncPolicy, replayer, devices, roster, scenario.fileSizes());
       children.add(
           new ChildProcess(
               "the process of device " + roster.get(devices.get(0)).id(),

@@ -3,6 +3,7 @@ package org.vikela.replay.cluster.protocol;
 import java.util.List;
 import java.util.Map;
 import org.vikela.replay.cluster.config.ClusterConfig;
+import org.vikela.replay.cluster.config.SyncPolicy;
 import org.vikela.replay.cluster.config.ThreadPlan;
 import org.vikela.scenario.DeviceSpec;
 
@@ -27,6 +28,7 @@ public sealed interface Control {
   record RunHost(
       ClusterConfig config,
       ThreadPlan threads,
+      SyncPolicy syncPolicy,
       int replayer,
       List<Integer> devices,
       List<DeviceSpec> roster,

@@ -8,6 +8,7 @@ import org.vikela.history.HistoryRecord;
 import org.vikela.history.HistoryWriter;
 import org.vikela.replay.cluster.config.ClusterConfig;
 import org.vikela.replay.cluster.config.Placement;
+import org.vikela.replay.cluster.config.SyncPolicy;
 import org.vikela.replay.cluster.config.ThreadPlan;
 import org.vikela.replay.cluster.protocol.Control;
 import org.vikela.replay.cluster.protocol.LauncherChannel;
@@ -56,9 +57,11 @@ record Components(
     ParallelLoop loop = new WorkerPool(threads.loopThreadCount());
     LocalDevices devices =
         new LocalDevices(config.settings(), clock.getJumps(), loop, threads, recorder);
+    SyncPolicy syncPolicy = SyncPolicy.create(config.timing(), slice.durationMicros());
     for (List<Integer> hostDevices : placement.packDevices(replayer, config.devicesPerProcess())) {
       Placement.divideIntoShards(hostDevices)
-          .forEach(shard -> devices.addShard(new LocalDevices.Shard(links.get(), shard)));
+          .forEach(
+              shard -> devices.addShard(new LocalDevices.Shard(links.get(), shard), syncPolicy));
     }
     Peers peers = new Peers(replayer, placement, devices);
 

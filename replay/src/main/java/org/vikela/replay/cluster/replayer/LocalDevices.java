@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.vikela.history.HistoryRecord;
+import org.vikela.replay.cluster.config.SyncPolicy;
 import org.vikela.replay.cluster.config.ThreadPlan;
 import org.vikela.replay.handset.HandsetDriver;
 import org.vikela.replay.handset.HandsetReply;
@@ -49,10 +50,10 @@ final class LocalDevices implements HandsetDriver {
   }
 
   /** Called before any other thread uses this object. */
-  void addShard(Shard shard) {
+  void addShard(Shard shard, SyncPolicy syncPolicy) {
     shards.add(shard);
     for (int device : shard.devices()) {
-      logsByDevice.put(device, new StepLog());
+      logsByDevice.put(device, new StepLog(syncPolicy));
       shardsByDevice.put(device, shard);
     }
   }

@@ -1,22 +1,38 @@
 package org.vikela.replay.cluster.replayer;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.vikela.history.HistoryRecord;
+import org.vikela.replay.cluster.config.SyncPolicy;
 import org.vikela.replay.energy.ChargePeriod;
 import org.vikela.replay.handset.HandsetReply;
 import org.vikela.replay.handset.HandsetRequest;
+import org.vikela.replay.handset.NumberedOperation;
 import org.vikela.replay.settings.RunSettings;
 import org.vikela.replay.state.DeviceState;
 import org.vikela.replay.state.LedgerState;
+import org.vikela.replay.state.ProcessState;
 import org.vikela.scenario.FaultKind;
 
-/** The latest request to one local device, and the outage that it is in, if any. Thread-safe. */
+/** The latest requests to one local device, and the outage that it is in, if any. Thread-safe. */
 final class StepLog {
   private static final long NO_OUTAGE = Long.MAX_VALUE;
+
+  private final SyncPolicy syncPolicy;
+
+  /** The operations whose commits a power loss could undo; see {@link SyncPolicy}. */
+  private final List<NumberedOperation> unsyncedOperations = new ArrayList<>();
 
   private long timeMicros = -1;
   private double remainingJoules;
   private long outageStartMicros = NO_OUTAGE;
+
+  StepLog(SyncPolicy syncPolicy) {
+    this.syncPolicy = syncPolicy;
+  }
 
   /** Returns the time of the previous request. */
   synchronized long recordRequest(HandsetRequest request) {
@@ -33,9 +49,16 @@ final class StepLog {
   /** An outage ends with a reboot, so {@code history} gets it as a crash. */
   synchronized void recordReply(
       HandsetRequest request, HandsetReply reply, Consumer<HistoryRecord> history) {
-    if (reply instanceof HandsetReply.Unavailable) {
+    if (!(reply instanceof HandsetReply.Stepped stepped)) {
       beginOutage(request.timeMicros());
-    } else if (outageStartMicros <= request.timeMicros()) {
+      return;
+    }
+    if (syncPolicy.requiresSync(request, stepped.output())) {
+      unsyncedOperations.clear();
+    } else {
+      unsyncedOperations.addAll(request.operations());
+    }
+    if (outageStartMicros <= request.timeMicros()) {
       long durationMicros = request.timeMicros() - outageStartMicros;
       history.accept(
           new HistoryRecord.FaultInjected(
@@ -46,7 +69,8 @@ final class StepLog {
 
   /**
    * Returns {@code state} for a device that may have run beyond it: suspended until after the
-   * latest request, with the energy that its battery gauge then showed.
+   * latest request, with the energy that its battery gauge then showed, and with the operations
+   * that may have to run again.
    */
   synchronized DeviceState recoverState(DeviceState state, RunSettings settings) {
     ChargePeriod period = ChargePeriod.findPeriod(settings, state.device(), state.timeMicros());
@@ -65,7 +89,27 @@ final class StepLog {
             ledger.awake(),
             ledger.controlBytes());
     return new DeviceState(
-            state.device(), state.timeMicros(), state.process(), state.radio(), recovered)
+            state.device(),
+            state.timeMicros(),
+            addUnsyncedOperations(state.process()),
+            state.radio(),
+            recovered)
         .suspendUntil(Math.max(timeMicros + 1, state.process().busyUntilMicros()));
+  }
+
+  private ProcessState addUnsyncedOperations(ProcessState process) {
+    List<NumberedOperation> operations =
+        Stream.concat(unsyncedOperations.stream(), process.backlog().operations().stream())
+            .distinct()
+            .sorted(Comparator.comparingInt(NumberedOperation::sequence))
+            .toList();
+    return new ProcessState(
+        process.condition(),
+        process.booted(),
+        process.clockOriginMicros(),
+        process.nextTimerMicros(),
+        process.busyUntilMicros(),
+        process.peakStateBytes(),
+        new ProcessState.Backlog(operations, List.of(), List.of()));
   }
 }

@@ -3,6 +3,7 @@ package org.vikela.replay.cluster.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -55,6 +56,31 @@ class DiskStorageTest {
       assertThat(storage.getTimeMicros()).isEqualTo(2);
       assertThat(readHistory()).contains(createRecord(2));
     }
+  }
+
+  @Test
+  void historyAndCounterWaitForTheSyncOfTheirCommits() throws IOException {
+    SharedHistory history = openHistory();
+    try (DiskStorage storage = openStorage(history)) {
+      for (int number = 1; number <= 2; number++) {
+        commitValue(storage, number);
+        storage.getCounter().write(number);
+        history.syncRecords();
+      }
+      assertThat(readHistory()).isEmpty();
+      assertThat(readCounterFile()).isZero();
+
+      storage.syncCommits();
+      history.syncRecords();
+      assertThat(readHistory()).containsExactly(createRecord(1), createRecord(2));
+      assertThat(readCounterFile()).isEqualTo(2);
+    }
+  }
+
+  private long readCounterFile() throws IOException {
+    return ByteBuffer.wrap(
+            Files.readAllBytes(new RunLayout(directory).getPlatformFile(0, "counter")))
+        .getLong();
   }
 
   private static void commitValue(DiskStorage storage, int value) {

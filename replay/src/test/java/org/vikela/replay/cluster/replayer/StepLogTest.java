@@ -8,11 +8,15 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.platform.DeviceOutput;
+import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.Reading;
 import org.vikela.history.HistoryRecord;
+import org.vikela.replay.cluster.config.SyncPolicy;
 import org.vikela.replay.energy.ChargePeriod;
 import org.vikela.replay.handset.HandsetReply;
 import org.vikela.replay.handset.HandsetRequest;
+import org.vikela.replay.handset.NumberedOperation;
+import org.vikela.replay.handset.Operation;
 import org.vikela.replay.settings.RunSettings;
 import org.vikela.replay.state.DeviceState;
 import org.vikela.scenario.Micros;
@@ -22,7 +26,7 @@ class StepLogTest {
   private static final RunSettings SETTINGS =
       RunSettings.resolve(new ScenarioHeader(Micros.PER_DAY, 0, List.of()), Map.of(), 1);
 
-  private final StepLog log = new StepLog();
+  private final StepLog log = new StepLog(new SyncPolicy(Micros.PER_DAY));
 
   @Test
   void recoveredStateKeepsTheEnergyAndTimeOfTheLatestStep() {
@@ -39,13 +43,43 @@ class StepLogTest {
   @Test
   void consecutiveFailedStepsAreOneCrashInTheHistory() {
     List<HistoryRecord> history = new ArrayList<>();
-    HandsetReply stepped = new HandsetReply.Stepped(new DeviceOutput(List.of(), 0, 0), 0);
+    HandsetReply stepped = createReply();
     log.recordReply(createRequest(10, 0), new HandsetReply.Unavailable(20), history::add);
     log.recordReply(createRequest(20, 0), new HandsetReply.Unavailable(35), history::add);
     log.recordReply(createRequest(35, 0), stepped, history::add);
     log.recordReply(createRequest(40, 0), stepped, history::add);
 
     assertThat(history).containsExactly(new HistoryRecord.FaultInjected(0, 10, "crash", 25, 0));
+  }
+
+  @Test
+  void recoveredStateRepeatsOperationsUntilAStepHasSyncedThem() {
+    NumberedOperation operation = new NumberedOperation(4, new Operation.TakeSnapshot(1));
+    log.recordReply(
+        new HandsetRequest(
+            0, 10, new Reading(0, 0, 0, 1), false, false, List.of(operation), List.of()),
+        createReply(),
+        record -> {});
+    log.recordReply(
+        createRequest(20, 0),
+        createReply(new RadioCommand.SetSchedule(List.of(), 0)),
+        record -> {});
+    assertThat(listRecoveredOperations()).containsExactly(operation);
+
+    log.recordReply(
+        createRequest(30, 0), createReply(new RadioCommand.SetBeacon(new byte[1])), record -> {});
+    assertThat(listRecoveredOperations()).isEmpty();
+  }
+
+  private List<NumberedOperation> listRecoveredOperations() {
+    return log.recoverState(DeviceState.createInitial(0), SETTINGS)
+        .process()
+        .backlog()
+        .operations();
+  }
+
+  private static HandsetReply createReply(RadioCommand... commands) {
+    return new HandsetReply.Stepped(new DeviceOutput(List.of(commands), 0, 0), 0);
   }
 
   private static HandsetRequest createRequest(long timeMicros, double remainingJoules) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import org.vikela.scenario.Micros;
 /** A paced cluster, seen through its HTTP API, while its processes and disks fail. */
 class ReplayFaultIT {
   private static final int LONG_DURATION_SECONDS = 100_000;
+  private static final Duration PAUSE_BEYOND_TIMEOUT = Duration.ofSeconds(4);
 
   @TempDir Path directory;
   private final List<String> sentIds = new ArrayList<>();
@@ -58,6 +60,35 @@ class ReplayFaultIT {
       sendNote(run, "sender");
       awaitInbox(run);
       awaitOutboxState(run, "delivered");
+      run.stopLauncher("TERM");
+    }
+    ClusterProcess.runCommand(directory, "check run --allow-incomplete");
+  }
+
+  @Test
+  void devicesRejoinAGatheringAfterEitherReplayerIsKilledOrPaused() throws Exception {
+    Path scenario = directory.resolve("square");
+    ClusterProcess.writeCarrierScenario(scenario, LONG_DURATION_SECONDS);
+    Files.writeString(scenario.resolve("contacts.csv"), "start_s,end_s,device_a,device_b\n");
+    Files.writeString(
+        scenario.resolve("gatherings.csv"),
+        "start_s,end_s,device_id,place\n0,%d,sender,square\n0,%<d,clinic,square\n"
+            .formatted(LONG_DURATION_SECONDS));
+    try (ClusterProcess run =
+        new ClusterProcess(directory, "replay square --output run --speed 200 --replayers 2")) {
+      for (int replayer = 0; replayer < 2; replayer++) {
+        sendNote(run, "sender");
+        awaitInbox(run);
+        long pid = run.awaitClusterFile().replayers().get(replayer).pid();
+        ClusterProcess.sendSignal("STOP", pid);
+        Thread.sleep(PAUSE_BEYOND_TIMEOUT.toMillis());
+        ClusterProcess.sendSignal("CONT", pid);
+        sendNote(run, "sender");
+        awaitInbox(run);
+        ClusterProcess.sendSignal("KILL", pid);
+      }
+      sendNote(run, "sender");
+      awaitInbox(run);
       run.stopLauncher("TERM");
     }
     ClusterProcess.runCommand(directory, "check run --allow-incomplete");

@@ -73,12 +73,15 @@ final class Participant {
     radio = medium.attachRadio(handover.state(), sensors.getClock(), this::addEvents);
   }
 
-  /** Starts the stay. The totals are also recorded at {@code warmupMicros}, if it is within. */
+  /**
+   * Starts the stay. The totals are also recorded at {@code warmupMicros}, unless that is 0 or
+   * after the stay.
+   */
   void beginStay(long warmupMicros) {
     updatePower();
     scheduleWorkloadItem();
-    if (warmupMicros > 0 && warmupMicros >= stay.startMicros()) {
-      scheduleWithinStay(warmupMicros, this::recordTotals);
+    if (warmupMicros > 0) {
+      scheduleWithinStay(warmupMicros, this::recordWarmupTotals);
     }
     scheduleCommands();
     updateDueTime();
@@ -158,6 +161,14 @@ final class Participant {
     scheduleCommands();
   }
 
+  /** Switches the radio off and removes it from every contact, for an early {@link #endStay}. */
+  void leaveRange() {
+    booted = false;
+    commands = List.of();
+    updatePower();
+    medium.leaveRange(radio);
+  }
+
   void endStay() {
     medium.detachRadio(radio);
     slot.release();
@@ -228,7 +239,16 @@ final class Participant {
     }
   }
 
+  private void recordWarmupTotals() {
+    if (!ended) {
+      recordTotals();
+    }
+  }
+
   private void applyWorkloadItem() {
+    if (ended) {
+      return;
+    }
     WorkloadItem item = workload.remove();
     if (item instanceof WorkloadItem.ChangeCondition change) {
       if (change.condition().crashCount() != condition.crashCount()) {

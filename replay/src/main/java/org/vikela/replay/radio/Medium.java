@@ -102,6 +102,41 @@ public final class Medium {
                 heardMicros));
   }
 
+  /**
+   * Begins those of {@code contacts} and {@code gatherings} that {@code device} is in the middle
+   * of.
+   */
+  public void enterRange(int device, List<Contact> contacts, List<Gathering> gatherings) {
+    long nowMicros = context.getNowMicros();
+    for (Contact row : contacts) {
+      if ((row.deviceA() == device || row.deviceB() == device)
+          && row.startMicros() <= nowMicros
+          && nowMicros < row.endMicros()) {
+        beginContact(
+            new Contact(
+                nowMicros, row.endMicros(), row.deviceA(), row.deviceB(), row.bytesPerSecond()));
+      }
+    }
+    gatherings.stream()
+        .flatMap(gathering -> gathering.attendances().stream())
+        .filter(row -> row.device() == device)
+        .filter(row -> row.startMicros() <= nowMicros && nowMicros < row.endMicros())
+        .forEach(
+            row ->
+                beginAttendance(new Attendance(nowMicros, row.endMicros(), device, row.place())));
+  }
+
+  /** Ends every contact and attendance of {@code radio}, which is off, before its time. */
+  public void leaveRange(Radio radio) {
+    for (Radio peer : radio.range.contacts.keySet()) {
+      peer.range.contacts.remove(radio);
+      airtime.handleRangeChange(peer);
+    }
+    radio.range.contacts.clear();
+    List.copyOf(radio.range.presences).forEach(presence -> presence.venue().removeAttendee(radio));
+    airtime.handleRangeChange(radio);
+  }
+
   public void beginGathering(Gathering gathering) {
     venuesByPlace.put(gathering.place(), new Venue(context, airtime, gathering));
   }

@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.replay.engine.Demand;
 import org.vikela.replay.engine.EncounterRun;
 import org.vikela.replay.engine.EnginePorts;
+import org.vikela.replay.engine.ParticipantTable;
 import org.vikela.replay.engine.RunContext;
 import org.vikela.replay.engine.StayListener;
 import org.vikela.replay.plan.Encounter;
 import org.vikela.replay.plan.Stay;
+import org.vikela.replay.state.Handover;
 
 /**
  * Drives one {@link EncounterRun} on the executor. Any thread may post to it; it occupies a thread
@@ -32,11 +34,15 @@ final class EncounterTask {
       Consumer<Stay> onBlocked,
       CompletableFuture<Void> completion) {}
 
+  /** An action on the participants, and what replaces it once the encounter has ended. */
+  private record Message(Consumer<ParticipantTable> action, Runnable fallback) {}
+
   private final Host host;
   private final Encounter encounter;
   private final Executor executor;
-  private final Queue<Consumer<EncounterRun>> mailbox = new ConcurrentLinkedQueue<>();
+  private final Queue<Message> mailbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean active = new AtomicBoolean();
+  private volatile boolean ended;
   private @Nullable EncounterRun run;
   private @Nullable Demand lastDemand;
 
@@ -47,11 +53,31 @@ final class EncounterTask {
     executor = action -> host.ports().executor().execute(new RankedTask(rank, action));
   }
 
-  /** Applies {@code message} to the run between two batches of steps, unless the run has ended. */
-  void postMessage(Consumer<EncounterRun> message) {
+  /** Applies {@code action} between two batches of steps, unless the run has ended. */
+  void postMessage(Consumer<ParticipantTable> action) {
+    enqueueMessage(new Message(action, () -> {}));
+  }
+
+  /** See {@link ParticipantTable#admitDevice}. */
+  void admitDevice(Stay stay, Handover handover) {
+    enqueueMessage(
+        new Message(
+            participants -> participants.admitDevice(stay, handover),
+            () -> host.listener().onReleased(stay, handover.state())));
+  }
+
+  private void enqueueMessage(Message message) {
     mailbox.add(message);
-    if (active.compareAndSet(false, true)) {
+    if (ended) {
+      runFallbacks();
+    } else if (active.compareAndSet(false, true)) {
       executor.execute(() -> resumeRun(null));
+    }
+  }
+
+  private void runFallbacks() {
+    for (Message message = mailbox.poll(); message != null; message = mailbox.poll()) {
+      message.fallback().run();
     }
   }
 
@@ -78,7 +104,7 @@ final class EncounterTask {
   @SuppressWarnings("FutureReturnValueIgnored") // resumeRun joins the batch, and reports a failure.
   private boolean advanceRun(EncounterRun current) {
     for (var message = mailbox.poll(); message != null; message = mailbox.poll()) {
-      message.accept(current);
+      message.action().accept(current.getParticipants());
     }
     Demand demand = current.advanceUntil(host.ports().pacer().getLimitMicros());
     if (demand instanceof Demand.Steps steps) {
@@ -93,6 +119,8 @@ final class EncounterTask {
     }
     if (demand instanceof Demand.Finished) {
       run = null;
+      ended = true;
+      runFallbacks();
       return false;
     }
     if (!demand.equals(lastDemand)) {

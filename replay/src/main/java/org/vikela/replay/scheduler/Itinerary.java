@@ -12,6 +12,7 @@ import org.vikela.replay.state.DeviceState;
 import org.vikela.replay.state.Handover;
 import org.vikela.replay.state.WorkloadItem;
 import org.vikela.replay.time.EventQueue;
+import org.vikela.scenario.Micros;
 
 /**
  * A local device's position in its sequence of encounters and the intervals between. Thread-safe.
@@ -28,11 +29,19 @@ final class Itinerary {
   /** A visit that begins, with a wake that may have been lost at the end of the previous one. */
   record Departure(Visit visit, Handover handover, long wakeMicros) {}
 
+  /** How long a device runs alone between its attempts to rejoin a stay. */
+  private static final long REJOIN_INTERVAL_MICROS = 60 * Micros.PER_SECOND;
+
   private final EncounterTask.Host host;
   private final Deque<Visit> visits = new ArrayDeque<>();
   private final List<WorkloadItem> workload;
   private int workloadIndex;
   private @Nullable Visit current;
+
+  /** The latest stay in an encounter; if it is not over, a failure has interrupted it. */
+  private @Nullable Visit latestEncounter;
+
+  private boolean rejoinDue;
   private long wakeMicros = EventQueue.NEVER;
   private volatile DeviceState checkpoint;
 
@@ -59,7 +68,7 @@ final class Itinerary {
   }
 
   synchronized void skipVisitsBefore(long timeMicros) {
-    while (!visits.isEmpty() && visits.element().stay().startMicros() < timeMicros) {
+    while (!visits.isEmpty() && visits.element().stay().endMicros() <= timeMicros) {
       visits.remove();
     }
   }
@@ -92,17 +101,12 @@ final class Itinerary {
     if (state.timeMicros() >= durationMicros) {
       return null;
     }
-    long nextMicros = visits.isEmpty() ? durationMicros : visits.element().stay().startMicros();
-    if (nextMicros > state.timeMicros()) {
-      Stay stay = new Stay(state.device(), state.timeMicros(), nextMicros);
-      long rank = visits.isEmpty() ? 0 : visits.element().rank();
-      EncounterTask task = new EncounterTask(host, Encounter.createSolitary(stay), rank);
-      current = new Visit(stay, stay.device(), task, rank);
-    } else {
-      current = visits.remove();
-    }
+    current = selectVisit(state, durationMicros);
     Departure departure =
-        new Departure(current, new Handover(state, selectWorkload(current.stay())), wakeMicros);
+        new Departure(
+            current,
+            new Handover(state, selectWorkload(state.timeMicros(), current.stay().endMicros())),
+            wakeMicros);
     if (wakeMicros < current.stay().endMicros()) {
       wakeMicros = EventQueue.NEVER;
     }
@@ -115,13 +119,42 @@ final class Itinerary {
     return current;
   }
 
+  private Visit selectVisit(DeviceState state, long durationMicros) {
+    Visit latest = latestEncounter;
+    if (latest != null && rejoinDue) {
+      rejoinDue = false;
+      return latest;
+    }
+    if (latest != null
+        && state.getResumeMicros() < latest.stay().endMicros() - REJOIN_INTERVAL_MICROS) {
+      rejoinDue = true;
+      return createSolitaryVisit(
+          state, state.getResumeMicros() + REJOIN_INTERVAL_MICROS, latest.rank());
+    }
+    Visit next = visits.peek();
+    if (next == null) {
+      return createSolitaryVisit(state, durationMicros, 0);
+    }
+    if (next.stay().startMicros() > state.timeMicros()) {
+      return createSolitaryVisit(state, next.stay().startMicros(), next.rank());
+    }
+    latestEncounter = visits.remove();
+    return next;
+  }
+
+  private Visit createSolitaryVisit(DeviceState state, long endMicros, long rank) {
+    Stay stay = new Stay(state.device(), state.timeMicros(), endMicros);
+    return new Visit(
+        stay, stay.device(), new EncounterTask(host, Encounter.createSolitary(stay), rank), rank);
+  }
+
   private boolean isCurrent(Stay stay) {
     return current != null && current.stay().equals(stay);
   }
 
-  private List<WorkloadItem> selectWorkload(Stay stay) {
-    workloadIndex = findItemIndex(stay.startMicros());
-    return List.copyOf(workload.subList(workloadIndex, findItemIndex(stay.endMicros())));
+  private List<WorkloadItem> selectWorkload(long startMicros, long endMicros) {
+    workloadIndex = findItemIndex(startMicros);
+    return List.copyOf(workload.subList(workloadIndex, findItemIndex(endMicros)));
   }
 
   private int findItemIndex(long timeMicros) {

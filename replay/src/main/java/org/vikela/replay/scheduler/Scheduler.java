@@ -4,12 +4,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinTask;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.vikela.history.HistoryRecord;
@@ -39,19 +37,16 @@ public final class Scheduler {
   private final Map<Integer, Itinerary> itineraries = new HashMap<>();
 
   /** The stays of the encounters that this replayer arbitrates. */
-  private final Map<Stay, Admission> admissions;
+  private final Map<Stay, EncounterTask> tasksByStay;
 
   private final AtomicInteger finishedCount = new AtomicInteger();
   private volatile long resumeMicros;
-
-  /** {@code resolved} is set by whichever comes first: the device, or the decision to skip it. */
-  private record Admission(EncounterTask task, AtomicBoolean resolved) {}
 
   /** Plans the run. {@code scenario} holds at least the slice of the local devices. */
   public Scheduler(Scenario scenario, RunSettings settings, EnginePorts ports, RemotePort remote) {
     this.scenario = scenario;
     this.remote = remote;
-    admissions = new ConcurrentHashMap<>(2 * scenario.contacts().size());
+    tasksByStay = new ConcurrentHashMap<>(2 * scenario.contacts().size());
     RunContext run = new RunContext(scenario.header(), settings, ports.history(), ports.loop());
     host =
         new EncounterTask.Host(
@@ -71,7 +66,7 @@ public final class Scheduler {
    *
    * @param savedStates checkpoints from before a restart; a device with none starts a new ledger
    * @param startMicros 0, or the present after a restart: devices are out of range until then, and
-   *     miss the stays that began earlier
+   *     then join the stays that are in progress
    * @return completes when every local device has reached the end; encounters that other replayers'
    *     devices are in may still be running
    */
@@ -92,14 +87,17 @@ public final class Scheduler {
 
   /** Adds a device to the encounter of {@code stay}, or returns it unchanged if it is too late. */
   public void admitDevice(Stay stay, Handover handover) {
-    if (stay.startMicros() < resumeMicros || !resolveAdmission(stay, Optional.of(handover))) {
-      host.listener().onReleased(stay, handover.state());
-    }
+    getTask(stay).admitDevice(stay, handover);
   }
 
-  /** Lets an encounter run without the device of {@code stay}, unless that has been admitted. */
+  /** Lets an encounter run without the device of {@code stay}, until that is admitted. */
   public void skipStay(Stay stay) {
-    resolveAdmission(stay, Optional.empty());
+    getTask(stay).postMessage(participants -> participants.skipStay(stay));
+  }
+
+  /** Releases the device of {@code stay} early; its home may lend it again. */
+  public void evictDevice(Stay stay) {
+    getTask(stay).postMessage(participants -> participants.evictDevice(stay));
   }
 
   /** Continues a local device after {@code stay}; ignored if the device was reclaimed. */
@@ -119,7 +117,7 @@ public final class Scheduler {
 
   /** Handles a wake that the device's home replayer forwarded. */
   public void wakeParticipant(Stay stay, long timeMicros) {
-    getAdmission(stay).task().postMessage(run -> run.wakeParticipant(stay, timeMicros));
+    getTask(stay).postMessage(participants -> participants.wakeParticipant(stay, timeMicros));
   }
 
   /** Returns whether a local device has left or skipped {@code stay}, and so will not be sent. */
@@ -149,7 +147,7 @@ public final class Scheduler {
 
   /** Devices are not in step, so one that was ahead at the checkpoint does not hold the others. */
   private long findResumeMicros(DeviceState state) {
-    return Math.max(resumeMicros, Math.max(state.timeMicros(), state.process().busyUntilMicros()));
+    return Math.max(resumeMicros, state.getResumeMicros());
   }
 
   private void createItineraries() {
@@ -167,7 +165,7 @@ public final class Scheduler {
         remote.isLocal(arbiterDevice) ? new EncounterTask(host, encounter, rank) : null;
     for (Stay stay : encounter.stays()) {
       if (task != null) {
-        admissions.put(stay, new Admission(task, new AtomicBoolean()));
+        tasksByStay.put(stay, task);
       }
       if (remote.isLocal(stay.device())) {
         getItinerary(stay.device()).addVisit(new Itinerary.Visit(stay, arbiterDevice, task, rank));
@@ -188,7 +186,7 @@ public final class Scheduler {
     if (task == null) {
       remote.lendDevice(visit.arbiterDevice(), visit.stay(), departure.handover());
     } else {
-      task.postMessage(run -> run.resolveArrival(visit.stay(), Optional.of(departure.handover())));
+      task.admitDevice(visit.stay(), departure.handover());
     }
     if (departure.wakeMicros() != EventQueue.NEVER) {
       wakeVisit(visit, departure.wakeMicros());
@@ -200,21 +198,12 @@ public final class Scheduler {
     if (task == null) {
       remote.forwardWake(visit.arbiterDevice(), visit.stay(), timeMicros);
     } else {
-      task.postMessage(run -> run.wakeParticipant(visit.stay(), timeMicros));
+      task.postMessage(participants -> participants.wakeParticipant(visit.stay(), timeMicros));
     }
-  }
-
-  private boolean resolveAdmission(Stay stay, Optional<Handover> handover) {
-    Admission admission = getAdmission(stay);
-    boolean first = admission.resolved().compareAndSet(false, true);
-    if (first) {
-      admission.task().postMessage(run -> run.resolveArrival(stay, handover));
-    }
-    return first;
   }
 
   private void handleBlocked(Stay stay) {
-    if (stay.startMicros() < resumeMicros || (remote.isLocal(stay.device()) && hasPassed(stay))) {
+    if (remote.isLocal(stay.device()) ? hasPassed(stay) : stay.startMicros() < resumeMicros) {
       skipStay(stay);
     } else if (!remote.isLocal(stay.device())) {
       remote.reportBlocked(stay);
@@ -239,8 +228,8 @@ public final class Scheduler {
     return Objects.requireNonNull(itineraries.get(device), "the device is not local");
   }
 
-  private Admission getAdmission(Stay stay) {
-    return Objects.requireNonNull(admissions.get(stay), "the stay is not arbitrated here");
+  private EncounterTask getTask(Stay stay) {
+    return Objects.requireNonNull(tasksByStay.get(stay), "the stay is not arbitrated here");
   }
 
   private final class Listener implements StayListener {

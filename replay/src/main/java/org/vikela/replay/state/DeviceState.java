@@ -14,6 +14,11 @@ public record DeviceState(
         device, 0, ProcessState.INITIAL, RadioState.INITIAL, LedgerState.INITIAL);
   }
 
+  /** Returns the earliest time of the device's next step. */
+  public long getResumeMicros() {
+    return Math.max(timeMicros, process.busyUntilMicros());
+  }
+
   /**
    * Returns this state for a device that may have run beyond it, as after the loss of a replayer.
    * The device is out of range until {@code resumeMicros}, and is then rebooted. Operations that it

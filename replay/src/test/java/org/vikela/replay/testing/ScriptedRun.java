@@ -28,6 +28,7 @@ import org.vikela.replay.handset.HandsetRequest;
 import org.vikela.replay.scheduler.Scheduler;
 import org.vikela.replay.settings.RunSettings;
 import org.vikela.replay.simulation.SingleReplayer;
+import org.vikela.replay.state.DeviceState;
 import org.vikela.scenario.Attendance;
 import org.vikela.scenario.Contact;
 import org.vikela.scenario.DeviceSpec;
@@ -161,6 +162,11 @@ public final class ScriptedRun {
   }
 
   public void runScenario() {
+    resumeScenario(List.of(), 0);
+  }
+
+  /** Runs from {@code startSeconds}, as after a restart with the checkpoint {@code states}. */
+  public void resumeScenario(List<DeviceState> states, double startSeconds) {
     ScenarioHeader header = new ScenarioHeader(durationMicros, 0, createDevices(DEVICE_COUNT));
     Contact.sortAndMerge(contacts);
     Scenario scenario =
@@ -172,7 +178,7 @@ public final class ScriptedRun {
     CompletableFuture<Void> completion =
         new Scheduler(
                 scenario, RunSettings.resolve(header, settings, 1), ports, new SingleReplayer())
-            .start(List.of(), 0);
+            .start(states, Micros.fromSeconds(startSeconds));
     while (!tasks.isEmpty()) {
       tasks.remove().run();
     }

@@ -79,10 +79,14 @@ final class Borrowings {
     List.copyOf(awaitedStays).forEach(this::awaitStay);
   }
 
-  /** Puts every borrowed device out of range for the rest of its stay. */
+  /**
+   * Evicts every borrowed device. A new loan of one is refused until its encounter has released it.
+   */
   void revokeLoans() {
-    revokedStays.addAll(staysByDevice.values());
+    List<Stay> stays = List.copyOf(staysByDevice.values());
+    revokedStays.addAll(stays);
     staysByDevice.clear();
+    stays.forEach(scheduler::evictDevice);
   }
 
   CompletableFuture<List<HandsetReply>> stepHandsets(List<HandsetRequest> requests) {

@@ -77,8 +77,7 @@ final class LocalDevices implements HandsetDriver {
 
   /** Notes that the device continues from {@code recovered}, with a reboot. */
   void beginOutage(DeviceState recovered) {
-    getLog(recovered.device())
-        .beginOutage(Math.max(recovered.timeMicros(), recovered.process().busyUntilMicros()));
+    getLog(recovered.device()).beginOutage(recovered.getResumeMicros());
   }
 
   @Override

@@ -130,7 +130,7 @@ public final class RunOutput {
           .ifPresent(
               checked -> {
                 CsvFiles csvFiles = new CsvFiles(mergedDirectory);
-                csvFiles.writeNotes(NoteResult.collectResults(checked, List.of()).values());
+                csvFiles.writeNotes(NoteResult.collectResults(checked, List.of()));
                 csvFiles.writeRequests(RequestResult.collectResults(checked, List.of()).values());
                 csvFiles.writeErasedNotes(checked);
               });

@@ -2,10 +2,8 @@ package org.vikela.analysis.figure;
 
 import static org.vikela.history.HistoryRecord.NEVER;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.concurrent.ForkJoinTask;
 import java.util.function.Consumer;
@@ -23,7 +21,7 @@ import org.vikela.scenario.oracle.OracleTimes;
 public final class Measurement {
   private final CheckedHistory checked;
   private final Scenario scenario;
-  private final Int2ObjectMap<NoteResult> notes;
+  private final List<NoteResult> notes;
   private final SortedMap<Integer, RequestResult> requests;
   private final long[] oracleArrivals;
   private final long[] oracleReceipts;
@@ -53,7 +51,7 @@ public final class Measurement {
   }
 
   public Collection<NoteResult> getNotes() {
-    return notes.values();
+    return notes;
   }
 
   public Collection<RequestResult> getRequests() {
@@ -149,7 +147,10 @@ public final class Measurement {
             index -> {
               Note note = scenario.notes().get(index);
               return diagnosis.diagnoseNote(
-                  note, getResult(note), oracleArrivals[index], oracle.findPath(note));
+                  note,
+                  getResult(note),
+                  oracleArrivals[index],
+                  oracle.findPath(note, oracleArrivals[index]));
             })
         .toList();
   }
@@ -164,7 +165,7 @@ public final class Measurement {
   }
 
   private NoteResult getResult(Note note) {
-    return Objects.requireNonNull(notes.get(note.rowIndex()));
+    return NoteResult.findResult(notes, note);
   }
 
   private String getVillage(int device) {

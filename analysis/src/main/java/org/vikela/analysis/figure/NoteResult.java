@@ -2,9 +2,10 @@ package org.vikela.analysis.figure;
 
 import static org.vikela.history.HistoryRecord.NEVER;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -26,28 +27,39 @@ public record NoteResult(
     long reportedMicros,
     int peakCopies) {
   /** Returns a result for each submitted row and each of {@code rows}, in row order. */
-  public static Int2ObjectMap<NoteResult> collectResults(CheckedHistory checked, List<Note> rows) {
+  public static List<NoteResult> collectResults(CheckedHistory checked, List<Note> rows) {
     List<NoteResult> submitted =
         checked.getHistory().getDevices().parallelStream()
             .flatMap(device -> device.streamRecords(NoteSubmitted.class))
             .map(row -> createResult(checked, row))
             .toList();
     NoteResult[] candidates =
-        Stream.concat(rows.stream().map(row -> createRefused(row.rowIndex())), submitted.stream())
+        Stream.concat(
+                rows.parallelStream().map(row -> createRefused(row.rowIndex())), submitted.stream())
             .toArray(NoteResult[]::new);
     // Sorting primitives avoids a cache miss for each comparison.
     long[] order = new long[candidates.length];
-    Arrays.setAll(order, index -> ((long) candidates[index].rowIndex << Integer.SIZE) | index);
-    Arrays.sort(order);
-    Int2ObjectMap<NoteResult> results = new Int2ObjectLinkedOpenHashMap<>(submitted.size());
+    Arrays.parallelSetAll(
+        order, index -> ((long) candidates[index].rowIndex << Integer.SIZE) | index);
+    Arrays.parallelSort(order);
+    List<NoteResult> results = new ArrayList<>(submitted.size());
     for (long key : order) {
       NoteResult result = candidates[(int) key];
-      results.merge(
-          result.rowIndex,
-          result,
-          (first, second) -> first.savedMicros <= second.savedMicros ? first : second);
+      int lastIndex = results.size() - 1;
+      if (lastIndex < 0 || results.get(lastIndex).rowIndex != result.rowIndex) {
+        results.add(result);
+      } else if (result.savedMicros < results.get(lastIndex).savedMicros) {
+        results.set(lastIndex, result);
+      }
     }
     return results;
+  }
+
+  /** Returns the element for {@code row} of what {@link #collectResults} returned. O(log n). */
+  static NoteResult findResult(List<NoteResult> results, Note row) {
+    return results.get(
+        Collections.binarySearch(
+            results, createRefused(row.rowIndex()), Comparator.comparingInt(NoteResult::rowIndex)));
   }
 
   private static NoteResult createResult(CheckedHistory checked, NoteSubmitted row) {

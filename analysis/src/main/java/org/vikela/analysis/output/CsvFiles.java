@@ -180,7 +180,7 @@ public final class CsvFiles {
     try (CsvWriter csv =
         CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(directory.resolve(fileName))) {
       csv.writeRecord(header.split(",", -1));
-      rows.forEach(row -> csv.writeRecord(formatter.apply(row)));
+      rows.parallelStream().map(formatter).forEachOrdered(csv::writeRecord);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -67,10 +67,18 @@ public final class Oracle {
 
   /** Returns an earliest path of {@code note}, or an empty list if it never arrives. */
   public List<Hop> findPath(Note note) {
+    return findPath(note, Query.fromNote(note).deadlineMicros());
+  }
+
+  /** As above, but ignores contacts after {@code deadlineMicros}, which is faster. */
+  public List<Hop> findPath(Note note, long deadlineMicros) {
     if (note.timeMicros() > durationMicros) {
       return List.of();
     }
-    return new PathSearch(edgeIndex, Query.fromNote(note)).findPath();
+    return new PathSearch(
+            edgeIndex,
+            new Query(note.sender(), note.destination(), note.timeMicros(), deadlineMicros))
+        .findPath();
   }
 
   private long[] answerQueries(int queryCount, IntFunction<Query> queries) {

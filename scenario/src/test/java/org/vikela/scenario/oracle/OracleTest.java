@@ -74,6 +74,10 @@ class OracleTest {
           .isEqualTo(
               floodStepwise(neighbors, note.destination(), note.sender(), expected, DURATION));
       assertThat(followPath(neighbors, note, oracle.findPath(note))).isEqualTo(expected);
+      if (expected != Oracle.NEVER) {
+        assertThat(followPath(neighbors, note, oracle.findPath(note, expected)))
+            .isEqualTo(expected);
+      }
     }
   }
 

@@ -27,7 +27,7 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
   private static final long SPIN_NANOS = 10_000_000;
 
   /** More spinning workers gain nothing; see journal/simulation-speed.md. */
-  private static final int MAX_SPINNING_COUNT = 20;
+  private static final int MAX_SPINNING_COUNT = 16;
 
   /** Fewer workers nearly always have a task, which reserving some for loops would delay. */
   private static final int MIN_UNRESERVED_COUNT = 8;

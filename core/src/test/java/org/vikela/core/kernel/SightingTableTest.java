@@ -18,6 +18,19 @@ class SightingTableTest {
   }
 
   @Test
+  void entriesAreFoundAfterGrowthAndRemoval() {
+    for (int count = 0; count < 1_000; count++) {
+      table.putEntry(256 * count, count % 2, "value " + count);
+    }
+
+    table.removeEntriesBefore(1, value -> true);
+
+    for (int count = 0; count < 1_000; count++) {
+      assertThat(table.findValue(256 * count)).isEqualTo(count % 2 == 0 ? null : "value " + count);
+    }
+  }
+
+  @Test
   void removalNeedsBothAnEarlierTimeAndTheFilter() {
     for (int index = 0; index < 5; index++) {
       table.putEntry(index, 10L * index, "value " + index);

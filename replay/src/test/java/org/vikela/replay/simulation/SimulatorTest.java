@@ -41,6 +41,7 @@ class SimulatorTest {
         .hasAtLeastOneElementOfType(CommitEvent.NoteShown.class)
         .hasAtLeastOneElementOfType(CommitEvent.Fenced.class);
     assertThat(computeDigest(runScenario(1, 5))).isEqualTo(computeDigest(history));
+    assertThat(computeDigest(runScenario(1, 16))).isEqualTo(computeDigest(history));
     assertThat(computeDigest(runScenario(2, 5))).isNotEqualTo(computeDigest(history));
   }
 

@@ -6,11 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.replay.scheduler.RankedTask;
 
 class WorkerPoolTest {
@@ -50,6 +55,27 @@ class WorkerPoolTest {
             });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 10, 16})
+  void loopsOfConcurrentTasksRunEveryIterationAndDeferredAction(int threadCount)
+      throws InterruptedException {
+    int taskCount = 3;
+    int maxCount = 40;
+    CountDownLatch deferredActions = new CountDownLatch(taskCount * maxCount * (maxCount + 1) / 2);
+    try (WorkerPool sizedPool = new WorkerPool(threadCount)) {
+      IntStream.range(0, taskCount)
+          .mapToObj(
+              task ->
+                  CompletableFuture.runAsync(
+                      () -> runShrinkingLoops(sizedPool, maxCount, deferredActions::countDown),
+                      sizedPool))
+          .toList()
+          .forEach(CompletableFuture::join);
+
+      assertThat(deferredActions.await(1, TimeUnit.MINUTES)).isTrue();
+    }
+  }
+
   @Test
   void failureOfAnyIterationReachesTheCaller() {
     assertThatThrownBy(
@@ -57,5 +83,20 @@ class WorkerPoolTest {
                 pool.runIterations(
                     100, index -> index, 10_000, index -> Objects.checkIndex(index, 99)))
         .isInstanceOf(IndexOutOfBoundsException.class);
+  }
+
+  private static void runShrinkingLoops(WorkerPool pool, int maxCount, Runnable deferredAction) {
+    for (int count = maxCount; count > 0; count--) {
+      int[] callCounts = new int[count];
+      pool.runIterations(
+          count,
+          index -> index,
+          100 * count,
+          index -> {
+            callCounts[index]++;
+            pool.deferAction(deferredAction);
+          });
+      assertThat(callCounts).containsOnly(1);
+    }
   }
 }

@@ -47,7 +47,7 @@ three `--seed` values:
 
 **The median session grows as total control traffic falls,** because the sessions that disappear are the
 small ones. The default is 4 and 20. An interval of 6 is as good for devices, and was passed over only
-because of the 4 KB limit on that median.
+because of the 4 KB limit on that median. [Later](market-exchange.md) it became 8, with three dials a round.
 
 ## Receipts
 

@@ -38,6 +38,10 @@ progress check: a live note met its destination and still expired. There were th
 | The age of a held-back note had stood still for hours during reboots, so the gap before it stayed | A repeated note renews that age, and then proves the gaps before earlier held notes too |
 | Rounding makes the destination see an expiry up to 3 s after the sender (seeds 2644 and 10255) | That last attempt waits 4 s |
 
+Those fixes left two retries: the note, then its stream. They are now one, of the stream in order
+(`BlockedNoteRetry`). It is limited to once for each copy, not for each stream, so that a note that arrives
+later in the session still gets a token.
+
 ## Result
 
 The mean peak of copies on `ward` (seed 1) rose from 13.7 to 14.0, although [cursor reports](stale-copies.md)

@@ -47,6 +47,8 @@ bytes. The default became 4, with more dials in a round and a higher carrier uti
 up the gain: seed 2 takes 85 s. An interval of 6 and longer coalescing were **rejected**, because a
 handset's defaults serve its user, not the simulator.
 
+[The note exchange in a market](market-exchange.md) later got both without those costs.
+
 ## Option 3: cheaper steps
 
 **Chosen.** An ordinary profile misleads here, because 400 cheap steps in one batch weigh more than

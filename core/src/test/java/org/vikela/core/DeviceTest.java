@@ -15,6 +15,8 @@ import org.vikela.core.kernel.Policies;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.platform.StoreFullException;
 import org.vikela.core.platform.Table;
+import org.vikela.core.platform.WriteBatch;
+import org.vikela.core.testing.NetworkObserver;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
@@ -25,6 +27,28 @@ class DeviceTest {
 
   private final TestNetwork network = new TestNetwork(2);
   private final TestDevice device = network.getDevice(0);
+
+  @Test
+  void idleDeviceSavesItsAgeClockEveryEightHours() {
+    List<Long> commitMicros = new ArrayList<>();
+    network.addObserver(
+        new NetworkObserver() {
+          @Override
+          public void onCommit(TestDevice committer, WriteBatch batch) {
+            if (committer.equals(device)) {
+              commitMicros.add(network.getNowMicros());
+            }
+          }
+        });
+    network.runFor(Micros.HOUR);
+    commit();
+
+    network.runFor(20 * Micros.HOUR);
+
+    assertThat(commitMicros)
+        .map(micros -> Math.round((double) micros / Micros.HOUR))
+        .containsExactly(1L, 9L, 17L);
+  }
 
   @Test
   void failedActionCommitsNothingEvenWithLaterCommits() {

@@ -56,7 +56,7 @@ final class CrowdDetector {
     RadioPlan radioPlan = context.sessions().getRadioPlan();
     List<WakeCycle> cycles = new ArrayList<>(radioPlan.getSchedule().cycles());
     cycles.add(WakePlan.createListening(nowMicros, endMicros));
-    radioPlan.setOverride(WakePlan.createSchedule(cycles));
+    radioPlan.setOverride(WakePlan.createSchedule(cycles, true));
     scanTimer.scheduleAt(endMicros);
   }
 

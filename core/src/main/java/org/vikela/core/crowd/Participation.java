@@ -30,6 +30,9 @@ final class Participation {
   private static final int MIN_CROWD_SIZE = 6;
   private static final int MAX_SILENT_ROUNDS = 3;
 
+  /** From this size on, the frames of a partner round wait for airtime in any case. */
+  private static final int MIN_CONGESTED_SIZE = 64;
+
   /** A beacon is composed this long before its window, which leaves time for a commit. */
   private static final long COMPOSE_LEAD_MICROS = 200 * Micros.MILLISECOND;
 
@@ -172,6 +175,9 @@ final class Participation {
       beaconTimer.scheduleAt(clock.getWindowMicros() - COMPOSE_LEAD_MICROS);
     }
     roundTimer.scheduleAt(clock.getWindowMicros() + RoundClock.REPORT_DELAY_MICROS);
+    // The channel is idle while a scheduled unicast opens.
+    wakePlan.setLowLatency(
+        traffic.getRunner().isBusy() || directory.getListedSize() < MIN_CONGESTED_SIZE);
     wakePlan.applySchedule();
   }
 

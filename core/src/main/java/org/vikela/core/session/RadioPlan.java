@@ -12,11 +12,6 @@ import org.vikela.core.platform.RadioCommand;
 
 /** The wake cycles and beacon that features have set. Changes reach the radio once a step. */
 public final class RadioPlan {
-  /** The coalescing interval is kept below this fraction of the duration of an exchange. */
-  private static final int INTERVALS_PER_EXCHANGE = 2;
-
-  private static final int MAX_COALESCING_FACTOR = 8;
-
   private final Kernel kernel;
   private final Membership membership;
   private final Map<BeaconSection, byte[]> sections = new EnumMap<>(BeaconSection.class);
@@ -25,7 +20,6 @@ public final class RadioPlan {
   private RadioCommand.@Nullable SetSchedule override;
   private RadioCommand.@Nullable SetSchedule submitted;
   private boolean beaconChanged = true;
-  private long exchangeMicros;
 
   RadioPlan(Kernel kernel, Membership membership) {
     this.kernel = kernel;
@@ -46,14 +40,6 @@ public final class RadioPlan {
     override = next;
   }
 
-  /**
-   * Reports how long the slowest open exchange has taken. On a congested channel frames wait for
-   * airtime in any case, so an override's coalescing interval grows with {@code durationMicros}.
-   */
-  public void setExchangeDuration(long durationMicros) {
-    exchangeMicros = durationMicros;
-  }
-
   public boolean isOverridden() {
     return override != null;
   }
@@ -68,23 +54,10 @@ public final class RadioPlan {
       beaconChanged = false;
       kernel.submit(new RadioCommand.SetBeacon(BeaconCodec.encode(membership, sections)));
     }
-    RadioCommand.SetSchedule effective = override != null ? scaleCoalescing(override) : schedule;
+    RadioCommand.SetSchedule effective = override != null ? override : schedule;
     if (!Objects.equals(effective, submitted)) {
       kernel.submit(effective);
     }
     submitted = effective;
-  }
-
-  /** The factor is a power of two, so that the intervals of all devices end together. */
-  private RadioCommand.SetSchedule scaleCoalescing(RadioCommand.SetSchedule base) {
-    long factor =
-        Long.highestOneBit(
-            exchangeMicros / Math.max(1, INTERVALS_PER_EXCHANGE * base.coalescingMicros()));
-    return factor <= 1
-        ? base
-        : new RadioCommand.SetSchedule(
-            base.cycles(),
-            base.repeatFilterMicros(),
-            Math.min(MAX_COALESCING_FACTOR, factor) * base.coalescingMicros());
   }
 }

@@ -36,6 +36,17 @@ class CrowdPresenceTest {
   }
 
   @Test
+  void devicesThatArriveTogetherLateDeliverToEachOtherWithinTwoMinutes() {
+    CrowdScenario scenario = new CrowdScenario(100, 1_200);
+    IntStream.range(80, 100).forEach(device -> scenario.setAttendance(device, 400, 1_200));
+    IntStream.range(80, 90).forEach(device -> scenario.addNote(50, device, device + 10, true));
+
+    CrowdRun run = runScenario(scenario);
+
+    IntStream.range(90, 100).forEach(device -> assertShownBetween(run, device, 400, 520));
+  }
+
+  @Test
   void fewDevicesFormNoCrowd() {
     assertThat(listCoordinators(runScenario(new CrowdScenario(8, 900)), 0, 8, 800))
         .containsExactly(CrowdRun.OUTSIDE);

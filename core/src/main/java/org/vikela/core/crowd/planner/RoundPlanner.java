@@ -170,9 +170,11 @@ public final class RoundPlanner {
   }
 
   private @Nullable Proposal proposeReceipts(RoundState round, List<Attendee> present) {
+    // Every member wakes for the burst, so a larger crowd needs more news to be worth one.
+    int minCount = Math.max(MIN_RECEIPT_COUNT, directory.getListedSize());
     Attendee sender =
         present.stream()
-            .filter(attendee -> attendee.status().receiptCount() >= MIN_RECEIPT_COUNT)
+            .filter(attendee -> attendee.status().receiptCount() >= minCount)
             .max(Comparator.comparingInt(attendee -> attendee.status().receiptCount()))
             .orElse(null);
     if (sender == null

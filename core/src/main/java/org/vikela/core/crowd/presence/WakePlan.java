@@ -14,12 +14,15 @@ public final class WakePlan {
 
   public static final long REPEAT_FILTER_MICROS = CrowdHeader.ROUND_MICROS / 2;
 
-  /** Lets link events share a step and a commit; see journal/simulation-speed.md. */
-  private static final long COALESCING_MICROS = 250_000;
+  /** Lets link events share a step and a commit; see journal/market-exchange.md. */
+  private static final long COALESCING_MICROS = Micros.SECOND;
+
+  private static final long SHORT_COALESCING_MICROS = 250 * Micros.MILLISECOND;
 
   private final CrowdContext context;
   private final RoundClock clock;
   private final List<WakeCycle> singleWakes = new ArrayList<>();
+  private boolean lowLatency = true;
 
   public WakePlan(CrowdContext context, RoundClock clock) {
     this.context = context;
@@ -34,8 +37,15 @@ public final class WakePlan {
   }
 
   /** Returns the schedule that runs {@code cycles} among many neighbors. */
-  public static RadioCommand.SetSchedule createSchedule(List<WakeCycle> cycles) {
-    return new RadioCommand.SetSchedule(cycles, REPEAT_FILTER_MICROS, COALESCING_MICROS);
+  public static RadioCommand.SetSchedule createSchedule(
+      List<WakeCycle> cycles, boolean lowLatency) {
+    return new RadioCommand.SetSchedule(
+        cycles, REPEAT_FILTER_MICROS, lowLatency ? SHORT_COALESCING_MICROS : COALESCING_MICROS);
+  }
+
+  /** Selects the short coalescing interval, from the next schedule on. */
+  public void setLowLatency(boolean enabled) {
+    lowLatency = enabled;
   }
 
   public void addWake(WakeCycle wake) {
@@ -68,6 +78,6 @@ public final class WakePlan {
     singleWakes.removeIf(wake -> wake.endMicros() <= context.getNowMicros());
     List<WakeCycle> cycles = new ArrayList<>(singleWakes);
     cycles.add(clock.createListeningCycle());
-    context.sessions().getRadioPlan().setOverride(createSchedule(cycles));
+    context.sessions().getRadioPlan().setOverride(createSchedule(cycles, lowLatency));
   }
 }

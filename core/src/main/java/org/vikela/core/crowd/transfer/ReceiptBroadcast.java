@@ -15,8 +15,8 @@ import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
 /**
- * Broadcasts each receipt about once in a crowd: a device sends only those that it has not heard. A
- * receiver keeps a receipt only if its hash matches a copy that it holds.
+ * Broadcasts each recent receipt about once in a crowd: a device sends only those that it has not
+ * heard. A receiver keeps a receipt only if its hash matches a copy that it holds.
  */
 public final class ReceiptBroadcast {
 

@@ -94,14 +94,6 @@ public final class MessageProtocol implements Protocol, RelayListener {
     }
   }
 
-  private void reportExchangeDuration() {
-    long longestMicros = 0;
-    for (PeerExchange exchange : exchanges.values()) {
-      longestMicros = Math.max(longestMicros, exchange.getDurationMicros());
-    }
-    context.radioPlan().setExchangeDuration(longestMicros);
-  }
-
   /** Waits for the peer's {@code START}, which follows its routing messages. */
   private final class MessageConversation implements Conversation {
     private final Session session;
@@ -116,7 +108,6 @@ public final class MessageProtocol implements Protocol, RelayListener {
       MessageType type = MessageType.read(message);
       if (exchange != null) {
         exchange.onMessage(type, message);
-        reportExchangeDuration();
       } else if (type == MessageType.START) {
         exchange = new PeerExchange(context, session, Start.read(message));
         exchanges.put(session, exchange);
@@ -138,7 +129,6 @@ public final class MessageProtocol implements Protocol, RelayListener {
     @Override
     public void onClosed(boolean acknowledged) {
       exchanges.remove(session);
-      reportExchangeDuration();
       if (exchange != null) {
         exchange.onClosed(acknowledged);
       }

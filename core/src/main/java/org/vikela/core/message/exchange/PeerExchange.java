@@ -20,16 +20,13 @@ final class PeerExchange {
   private final OfferSender offers;
   private final TransferReceiver receiver;
   private final List<RumorExchange> topics = new ArrayList<>();
-  private final long startMicros;
   private final int startSerial;
   private final boolean directOnly;
-  private long durationMicros;
   private boolean batchSentInStep;
 
   PeerExchange(ExchangeContext context, Session session, Start peerStart) {
     this.context = context;
     this.session = session;
-    startMicros = context.getNowMicros();
     startSerial = context.relay().buffer().getOfferLog().getLastSerial();
     PeerRoute route = context.routing().getRoute(session);
     batchTimer = new BatchTimer(context, session);
@@ -48,13 +45,7 @@ final class PeerExchange {
     sendOffers();
   }
 
-  /** Returns the time from the start to the latest message. */
-  long getDurationMicros() {
-    return durationMicros;
-  }
-
   void onMessage(MessageType type, ByteReader message) {
-    durationMicros = context.getNowMicros() - startMicros;
     switch (type) {
       case START -> throw new MalformedDataException("the message channel was started twice");
       case OFFER -> receiver.onOffer(message);

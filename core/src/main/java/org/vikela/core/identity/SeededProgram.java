@@ -15,14 +15,12 @@ public final class SeededProgram {
 
   private final AgreementCache agreements = new AgreementCache(AGREEMENT_SLOT_COUNT);
   private final long seed;
-  private final AtomicReferenceArray<@Nullable PrivateKeys> deviceKeys;
   private final PrivateKeys programKeys;
   private final Roster roster;
 
   /** Enrols {@code enrolments} with their list positions as indexes. */
   public SeededProgram(long seed, List<Enrolment> enrolments) {
     this.seed = seed;
-    deviceKeys = new AtomicReferenceArray<>(enrolments.size());
     programKeys = deriveKeys(PROGRAM_INDEX);
     MemberLog log = new MemberLog();
     enrolments.forEach(log::enroll);
@@ -38,26 +36,12 @@ public final class SeededProgram {
   }
 
   public Identity getIdentity(int index) {
-    return new Identity(roster, index, getDeviceKeys(index));
-  }
-
-  /** Computes and caches the key agreement that a handshake of two devices is about to need. */
-  public void precomputeAgreement(int firstIndex, int secondIndex) {
-    getDeviceKeys(firstIndex).getSharedSecret(getDeviceKeys(secondIndex).getPublicKeys());
+    return new Identity(roster, index, deriveKeys(index));
   }
 
   /** Returns an authority that continues the roster; derives and signs every entry. */
   public ProgramAuthority createAuthority() {
     return new ProgramAuthority(programKeys, roster);
-  }
-
-  private PrivateKeys getDeviceKeys(int index) {
-    PrivateKeys keys = deviceKeys.get(index);
-    if (keys == null) {
-      keys = deriveKeys(index);
-      deviceKeys.set(index, keys);
-    }
-    return keys;
   }
 
   private PrivateKeys deriveKeys(int index) {
@@ -68,14 +52,21 @@ public final class SeededProgram {
 
   private final class DerivedCredentials implements Roster.Credentials {
     private final List<Member> members;
+    private final AtomicReferenceArray<@Nullable PublicKeys> cache;
 
     DerivedCredentials(List<Member> members) {
       this.members = members;
+      cache = new AtomicReferenceArray<>(members.size());
     }
 
     @Override
     public PublicKeys getKeys(int version) {
-      return getDeviceKeys(version - 1).getPublicKeys();
+      PublicKeys keys = cache.get(version - 1);
+      if (keys == null) {
+        keys = deriveKeys(version - 1).getPublicKeys();
+        cache.set(version - 1, keys);
+      }
+      return keys;
     }
 
     @Override

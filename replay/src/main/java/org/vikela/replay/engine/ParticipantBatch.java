@@ -33,11 +33,6 @@ final class ParticipantBatch implements StepBatch {
   }
 
   @Override
-  public int getDevice(int index) {
-    return steps.get(index).device();
-  }
-
-  @Override
   public void runStep(int index, Function<HandsetRequest, HandsetReply> handset) {
     endStep(index, handset.apply(beginStep(steps.get(index))));
   }
@@ -51,8 +46,7 @@ final class ParticipantBatch implements StepBatch {
 
   @Override
   public List<HandsetRequest> takeRequests() {
-    return loop.mapItems(
-        steps, this::getDevice, steps.size() * REQUEST_WORK_MICROS, ParticipantBatch::beginStep);
+    return loop.mapItems(steps, steps.size() * REQUEST_WORK_MICROS, ParticipantBatch::beginStep);
   }
 
   @Override
@@ -66,7 +60,6 @@ final class ParticipantBatch implements StepBatch {
     if (replies != null) {
       loop.runIterations(
           steps.size(),
-          this::getDevice,
           steps.size() * REPLY_WORK_MICROS,
           index -> endStep(index, replies.get(index)));
     }

@@ -43,11 +43,6 @@ public final class HandsetFactory {
     return new Handset(this, device, storage);
   }
 
-  /** Computes the key agreement of two devices that are about to open a session. */
-  public void precomputeAgreement(int device, int peer) {
-    program.precomputeAgreement(device, peer);
-  }
-
   WorkloadContent getContent() {
     return content;
   }

@@ -10,8 +10,6 @@ import java.util.function.Function;
 public interface StepBatch {
   int getStepCount();
 
-  int getDevice(int index);
-
   /** Passes one request to {@code handset}, and applies its reply. Indexes may run in parallel. */
   void runStep(int index, Function<HandsetRequest, HandsetReply> handset);
 

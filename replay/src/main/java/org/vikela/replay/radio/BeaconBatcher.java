@@ -72,11 +72,7 @@ final class BeaconBatcher {
     }
     context
         .loop()
-        .mapItems(
-            senders,
-            index -> senders.get(index).radio().address,
-            senders.size() * SENDER_WORK_MICROS,
-            this::listSentBeacons)
+        .mapItems(senders, senders.size() * SENDER_WORK_MICROS, this::listSentBeacons)
         .forEach(beacons::addAll);
     if (!beacons.isEmpty()) {
       beacons.sort(Comparator.comparingLong(Beacon::timeMicros));
@@ -84,7 +80,6 @@ final class BeaconBatcher {
           .loop()
           .runIterations(
               presences.size(),
-              index -> presences.get(index).radio().address,
               presences.size() * RECEIVER_WORK_MICROS,
               index -> receiveBeacons(presences.get(index), beacons));
     }

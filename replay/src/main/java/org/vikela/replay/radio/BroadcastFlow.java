@@ -104,7 +104,6 @@ final class BroadcastFlow extends Flow {
             .loop()
             .mapItems(
                 receivers,
-                index -> receivers.get(index).address,
                 receivers.size() * RECEIVER_WORK_MICROS,
                 receiver -> {
                   receiveBurst(receiver, sender.range.findRangeStart(receiver));

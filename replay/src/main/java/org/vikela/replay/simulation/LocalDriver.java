@@ -5,8 +5,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.vikela.core.platform.DeviceOutput;
-import org.vikela.core.platform.RadioCommand;
 import org.vikela.history.HistoryRecord;
 import org.vikela.replay.handset.BatchRunner;
 import org.vikela.replay.handset.Handset;
@@ -28,7 +26,6 @@ final class LocalDriver implements BatchRunner {
   private static final int STEP_WORK_MICROS = 100;
   private static final CompletableFuture<Void> COMPLETED = CompletableFuture.completedFuture(null);
 
-  private final HandsetFactory factory;
   private final List<MemoryStorage> storages;
   private final List<Handset> handsets;
   private final WorkerPool pool;
@@ -36,7 +33,7 @@ final class LocalDriver implements BatchRunner {
   LocalDriver(
       Scenario scenario, RunSettings settings, Consumer<HistoryRecord> history, WorkerPool pool) {
     this.pool = pool;
-    factory = new HandsetFactory(scenario.devices(), scenario.fileSizes(), settings);
+    HandsetFactory factory = new HandsetFactory(scenario.devices(), scenario.fileSizes(), settings);
     int deviceCount = scenario.devices().size();
     ValueInterner interner = new ValueInterner();
     storages =
@@ -53,39 +50,25 @@ final class LocalDriver implements BatchRunner {
     int stepCount = batch.getStepCount();
     if (pool.shouldShare(stepCount, stepCount * STEP_WORK_MICROS)) {
       pool.runSharedLoop(
-          stepCount,
-          batch::getDevice,
-          index -> batch.runStep(index, this::runSharedStep),
-          batch::prefetchCommands);
+          stepCount, index -> batch.runStep(index, this::runStep), batch::prefetchCommands);
     } else {
       for (int index = 0; index < stepCount; index++) {
         batch.runStep(index, this::runStep);
-        storages.get(batch.getDevice(index)).applyQueuedWrites();
       }
     }
     return COMPLETED;
   }
 
-  /** Leaves what the reply does not depend on to the time between two batches. */
-  private HandsetReply runSharedStep(HandsetRequest request) {
-    HandsetReply reply = runStep(request);
-    int device = request.device();
-    if (reply instanceof HandsetReply.Stepped stepped) {
-      DeviceOutput output = stepped.output();
-
-      if (output.commitCount() > 0) {
-        pool.deferAction(storages.get(device)::applyQueuedWrites);
-      }
-      for (RadioCommand command : output.commands()) {
-        if (command instanceof RadioCommand.Connect connect) {
-          pool.deferAction(() -> factory.precomputeAgreement(device, connect.address()));
-        }
-      }
+  /** A reserved worker leaves the update of the disk's rows to the time between two batches. */
+  private HandsetReply runStep(HandsetRequest request) {
+    HandsetReply reply = handleRequest(request);
+    if (reply instanceof HandsetReply.Stepped stepped && stepped.output().commitCount() > 0) {
+      pool.deferAction(storages.get(request.device())::applyQueuedWrites);
     }
     return reply;
   }
 
-  private HandsetReply runStep(HandsetRequest request) {
+  private HandsetReply handleRequest(HandsetRequest request) {
     try {
       return handsets.get(request.device()).handleRequest(request);
     } catch (RuntimeException e) {

@@ -7,9 +7,9 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.replay.time.SpinWait;
 
 /**
- * The iterations of one parallel loop. Each worker claims those of its part, and then steals from
- * the other parts. A cache line takes 0.2 microseconds to reach another core, so no counter is
- * common to all workers.
+ * The iterations of one parallel loop, in consecutive parts. Each worker claims those of its part,
+ * and then steals from the others. A cache line takes 0.2 microseconds to reach another core, so no
+ * counter is common to all workers.
  */
 final class SharedLoop {
   /** Keeps the counters of two parts in different cache lines. */
@@ -21,37 +21,36 @@ final class SharedLoop {
   /** Longer than most steps. On a busy machine, a yield costs the publisher a whole time slice. */
   private static final int POLLS_BEFORE_YIELDING = 8_192;
 
-  private final int[] indexes;
-  private final int[] bounds;
+  private final int count;
+  private final int partCount;
+  private final int partSize;
   private final IntConsumer body;
   private final AtomicIntegerArray claimedCounts;
 
-  /** Is 1 at each position of {@link #indexes} whose iteration has returned. */
+  /** Is 1 at each index whose iteration has returned. */
   private final AtomicIntegerArray finishedFlags;
 
   private volatile @Nullable Throwable failure;
 
-  SharedLoop(Partition partition, IntConsumer body) {
+  SharedLoop(int count, int partCount, IntConsumer body) {
+    this.count = count;
+    this.partCount = partCount;
     this.body = body;
-    indexes = partition.indexes();
-    bounds = partition.bounds();
-    claimedCounts = new AtomicIntegerArray((bounds.length + 1) * COUNTER_STRIDE);
-    finishedFlags = new AtomicIntegerArray(indexes.length);
+    partSize = (count + partCount - 1) / partCount;
+    claimedCounts = new AtomicIntegerArray(getCounterIndex(partCount));
+    finishedFlags = new AtomicIntegerArray(count);
   }
 
-  /**
-   * Runs the part of {@code worker}, if it has one, and steals if any part has several iterations.
-   */
-  void joinLoop(int worker) {
-    if (indexes.length >= bounds.length) {
-      runUnclaimedIterations(worker);
-    } else if (worker < bounds.length - 1) {
-      runPart(worker);
+  /** Runs {@code part}, if it exists, and steals if parts have several iterations. */
+  void joinLoop(int part) {
+    if (partSize > 1) {
+      runUnclaimedIterations(part);
+    } else if (part < count) {
+      runPart(part);
     }
   }
 
   void runUnclaimedIterations(int firstPart) {
-    int partCount = bounds.length - 1;
     for (int offset = 0; offset < partCount; offset++) {
       runPart((firstPart + offset) % partCount);
     }
@@ -64,15 +63,15 @@ final class SharedLoop {
    * @param onFinished is called with each index after its iteration
    */
   void awaitIterations(IntConsumer onFinished) {
-    int[] pendingPositions = new int[indexes.length];
-    Arrays.setAll(pendingPositions, position -> position);
-    int pendingCount = indexes.length;
+    int[] pendingIndexes = new int[count];
+    Arrays.setAll(pendingIndexes, index -> index);
+    int pendingCount = count;
     for (int poll = 0; pendingCount > 0; poll++) {
       if (poll == POLLS_BEFORE_STEALING) {
         runUnstartedParts();
       }
-      pendingCount = removeFinished(pendingPositions, pendingCount, onFinished);
       SpinWait.pause(Math.max(0, poll - POLLS_BEFORE_YIELDING));
+      pendingCount = removeFinished(pendingIndexes, pendingCount, onFinished);
     }
     Throwable thrown = failure;
     if (thrown instanceof Error error) {
@@ -82,47 +81,48 @@ final class SharedLoop {
     }
   }
 
-  /** Compacts the first {@code count} of {@code positions}, and returns how many remain. */
-  private int removeFinished(int[] positions, int count, IntConsumer onFinished) {
+  /** Compacts the first {@code length} of {@code indexes}, and returns how many remain. */
+  private int removeFinished(int[] indexes, int length, IntConsumer onFinished) {
     int remainingCount = 0;
-    for (int offset = 0; offset < count; offset++) {
-      if (finishedFlags.get(positions[offset]) == 0) {
-        positions[remainingCount++] = positions[offset];
+    for (int offset = 0; offset < length; offset++) {
+      if (finishedFlags.get(indexes[offset]) == 0) {
+        indexes[remainingCount++] = indexes[offset];
       } else {
-        onFinished.accept(indexes[positions[offset]]);
+        onFinished.accept(indexes[offset]);
       }
     }
     return remainingCount;
   }
 
   private void runUnstartedParts() {
-    for (int part = 0; part < bounds.length - 1; part++) {
+    for (int part = 0; part < Math.min(count, partCount); part++) {
       if (claimedCounts.get(getCounterIndex(part)) == 0) {
         runPart(part);
       }
     }
   }
 
-  private static int getCounterIndex(int part) {
-    return (part + 1) * COUNTER_STRIDE;
-  }
-
   private void runPart(int part) {
-    int counter = getCounterIndex(part);
-    while (bounds[part] + claimedCounts.get(counter) < bounds[part + 1]) {
-      int position = bounds[part] + claimedCounts.getAndIncrement(counter);
-      if (position < bounds[part + 1]) {
-        runIteration(position);
+    int startIndex = part * partSize;
+    int endIndex = Math.min(count, startIndex + partSize);
+    while (startIndex + claimedCounts.get(getCounterIndex(part)) < endIndex) {
+      int index = startIndex + claimedCounts.getAndIncrement(getCounterIndex(part));
+      if (index < endIndex) {
+        runIteration(index);
       }
     }
   }
 
-  private void runIteration(int position) {
+  private void runIteration(int index) {
     try {
-      body.accept(indexes[position]);
+      body.accept(index);
     } catch (RuntimeException | Error e) {
       failure = e;
     }
-    finishedFlags.setRelease(position, 1);
+    finishedFlags.setRelease(index, 1);
+  }
+
+  private static int getCounterIndex(int part) {
+    return (part + 1) * COUNTER_STRIDE;
   }
 }

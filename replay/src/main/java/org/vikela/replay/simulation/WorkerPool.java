@@ -5,7 +5,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.vikela.replay.scheduler.RankedTask;
 import org.vikela.replay.time.ParallelLoop;
@@ -49,14 +48,14 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
   private final TaskQueue tasks = new TaskQueue();
   private final int threadCount;
   private final int reservedCount;
-  private final DeviceAffinity affinity;
+
   private volatile @Nullable Publication latest;
 
   /** Starts {@code threadCount} daemon threads. */
   public WorkerPool(int threadCount) {
     this.threadCount = threadCount;
     reservedCount = Math.min(MAX_SPINNING_COUNT, threadCount - MIN_UNRESERVED_COUNT);
-    affinity = new DeviceAffinity(Math.max(1, reservedCount));
+
     for (int index = 0; index < threadCount; index++) {
       new Worker(index).start();
     }
@@ -70,19 +69,18 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
 
   /** May be called from any thread; of concurrent loops, workers join the latest. */
   @Override
-  public void runIterations(
-      int count, IntUnaryOperator deviceByIndex, int workMicros, IntConsumer body) {
+  public void runIterations(int count, int workMicros, IntConsumer body) {
     if (shouldShare(count, workMicros)) {
-      runSharedLoop(count, deviceByIndex, body, index -> {});
+      runSharedLoop(count, body, index -> {});
     } else {
-      SEQUENTIAL.runIterations(count, deviceByIndex, workMicros, body);
+      SEQUENTIAL.runIterations(count, workMicros, body);
     }
   }
 
   /** Returns whether a loop of the calling thread would end sooner on other threads. */
   boolean shouldShare(int count, int workMicros) {
     return threadCount > 1
-        && (count > 1 || reservedCount >= MIN_DELEGATING_COUNT)
+        && count > 1
         && (workMicros >= MIN_WAKING_WORK_MICROS
             || (workMicros >= MIN_SHARED_WORK_MICROS && isLatestPublisher()));
   }
@@ -91,9 +89,8 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
    * Runs a loop that {@link #shouldShare}, and passes each finished index to {@code onFinished} on
    * this thread.
    */
-  void runSharedLoop(
-      int count, IntUnaryOperator deviceByIndex, IntConsumer body, IntConsumer onFinished) {
-    SharedLoop loop = new SharedLoop(affinity.assignIterations(count, deviceByIndex), body);
+  void runSharedLoop(int count, IntConsumer body, IntConsumer onFinished) {
+    SharedLoop loop = new SharedLoop(count, Math.max(1, reservedCount), body);
     boolean continuing = isLatestPublisher();
     Thread publisher = Thread.currentThread();
     int publisherIndex =

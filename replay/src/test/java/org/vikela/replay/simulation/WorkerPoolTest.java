@@ -50,7 +50,7 @@ class WorkerPoolTest {
         .forEach(
             count -> {
               int[] callCounts = new int[count];
-              pool.runIterations(count, index -> index, 20 * count, index -> callCounts[index]++);
+              pool.runIterations(count, 20 * count, index -> callCounts[index]++);
               assertThat(callCounts).containsOnly(1);
             });
   }
@@ -79,9 +79,7 @@ class WorkerPoolTest {
   @Test
   void failureOfAnyIterationReachesTheCaller() {
     assertThatThrownBy(
-            () ->
-                pool.runIterations(
-                    100, index -> index, 10_000, index -> Objects.checkIndex(index, 99)))
+            () -> pool.runIterations(100, 10_000, index -> Objects.checkIndex(index, 99)))
         .isInstanceOf(IndexOutOfBoundsException.class);
   }
 
@@ -90,7 +88,6 @@ class WorkerPoolTest {
       int[] callCounts = new int[count];
       pool.runIterations(
           count,
-          index -> index,
           100 * count,
           index -> {
             callCounts[index]++;

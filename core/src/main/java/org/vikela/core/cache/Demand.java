@@ -1,23 +1,48 @@
 package org.vikela.core.cache;
 
+import org.vikela.core.kernel.Micros;
+
 /**
  * News of an open request. It does not name the requester.
  *
  * @param requesterTag a 6-bit hash of the requester and the title, for counting distinct requesters
- * @param urgency from 0 to {@link #MAX_URGENCY}; grows as the request's lifetime is used up
- * @param ageHours time since the requester stated it; 0 if the sender is the requester
+ * @param deadlineDays whole days from the requester's statement to its deadline, rounded down
+ * @param ageHours time since that statement; 0 if the sender is the requester
  */
-public record Demand(int slot, int requesterTag, int urgency, int ageHours) {
-  public static final int MAX_URGENCY = 3;
-  public static final int TAG_COUNT = Long.SIZE;
+public record Demand(int slot, int requesterTag, int deadlineDays, int ageHours) {
+  /** Older news is not relayed. */
+  static final int MAX_AGE_HOURS = 127;
 
-  /** Urgency is highest once this share of the request's lifetime has passed. */
-  private static final double FULL_URGENCY_SHARE = 0.6;
+  private static final int TAG_COUNT = Long.SIZE;
+  private static final int DEADLINE_COUNT = 8;
 
-  /** Returns the news of a request of which {@code elapsedShare} of the lifetime has passed. */
-  public static Demand createOwn(int slot, long titleKey, int memberIndex, double elapsedShare) {
-    int urgency = (int) Math.min(MAX_URGENCY, MAX_URGENCY * elapsedShare / FULL_URGENCY_SHARE);
-    return new Demand(slot, computeTag(titleKey, memberIndex), urgency, 0);
+  /** A request with a longer lifetime becomes urgent as early as one with this lifetime. */
+  private static final long MAX_WAIT_MICROS = 7 * Micros.DAY;
+
+  /** The deadline of a request that has waited that long stays this far ahead. */
+  private static final long OVERDUE_MICROS = 2 * Micros.DAY;
+
+  /** Returns the news of a request of the device with {@code memberIndex}. */
+  public static Demand createOwn(
+      int slot, long titleKey, int memberIndex, long elapsedMicros, long remainingMicros) {
+    long deadlineMicros =
+        Math.min(remainingMicros, Math.max(OVERDUE_MICROS, MAX_WAIT_MICROS - elapsedMicros));
+    int deadlineDays = (int) Math.max(0, Math.min(DEADLINE_COUNT - 1, deadlineMicros / Micros.DAY));
+    return new Demand(slot, computeTag(titleKey, memberIndex), deadlineDays, 0);
+  }
+
+  /** Reverses {@link #packFields}; any 16 bits are valid. */
+  public static Demand unpackFields(int slot, int bits) {
+    return new Demand(
+        slot,
+        bits % TAG_COUNT,
+        bits / TAG_COUNT % DEADLINE_COUNT,
+        bits / TAG_COUNT / DEADLINE_COUNT);
+  }
+
+  /** Returns all but the slot, in 16 bits. */
+  public int packFields() {
+    return (ageHours * DEADLINE_COUNT + deadlineDays) * TAG_COUNT + requesterTag;
   }
 
   static int computeTag(long titleKey, int memberIndex) {

@@ -20,27 +20,13 @@ public final class DemandTable {
   private static final Parameter RELAY_COUNT = new Parameter("caching.relayed_demands", 18, 0, 64);
   static final List<Parameter> PARAMETERS = List.of(LIFETIME_HOURS, RELAY_COUNT);
 
-  /** In the choice of what to relay, one level of urgency outweighs this much age. */
-  private static final int HOURS_PER_URGENCY = 8;
+  /** In the choice of what to relay, full urgency outweighs this much age. */
+  private static final double HOURS_PER_URGENCY = 24;
 
   /** A title that every recent peer holds needs no relaying; this is its penalty in that choice. */
-  private static final int HOURS_PER_HOLDER_SHARE = 700;
-
-  /** News of a request near its expiry lasts long enough to cross a chain of daily contacts. */
-  private static final int URGENT_LIFETIME_MINUTES = 2 * MinuteClock.DAY;
-
-  private static final double DELIVERY_PROBABILITY = 0.8;
-  private static final double LATE_DELIVERY_PROBABILITY = 0.5;
+  private static final double HOURS_PER_HOLDER_SHARE = 1700;
 
   private static final int TAGS_FORGOTTEN_DAILY = 2;
-
-  /**
-   * The latest news of a request for one title.
-   *
-   * @param local whether it came from this device's village; only such news is relayed
-   * @param firstHand whether this device met the requester
-   */
-  record OpenDemand(int requesterTag, int urgency, int minute, boolean local, boolean firstHand) {}
 
   private final MinuteClock clock;
   private final int lifetimeMinutes;
@@ -70,7 +56,7 @@ public final class DemandTable {
                   && known.firstHand()
                   && known.requesterTag() == demand.requesterTag());
       openDemands[demand.slot()] =
-          new OpenDemand(demand.requesterTag(), demand.urgency(), minute, local, firstHand);
+          new OpenDemand(demand.requesterTag(), demand.deadlineDays(), minute, local, firstHand);
     }
   }
 
@@ -92,22 +78,27 @@ public final class DemandTable {
     }
   }
 
-  /** Returns requests of other members of the village: the freshest, most urgent and rarest. */
-  public List<Demand> listRelayed() {
+  /**
+   * Returns requests of other members of the village, for titles not in {@code excludedSlots}: the
+   * freshest, most urgent and rarest.
+   */
+  public List<Demand> listRelayed(BitSet excludedSlots) {
+    int nowMinute = clock.getMinute();
     List<Demand> demands = new ArrayList<>();
+    double[] penalties = new double[openDemands.length];
     for (int slot = 0; slot < openDemands.length; slot++) {
       OpenDemand open = findOpenDemand(slot);
-      if (open != null && open.local()) {
-        demands.add(
-            new Demand(slot, open.requesterTag(), open.urgency(), clock.toAgeHours(open.minute())));
+      if (open != null && open.local() && !excludedSlots.get(slot)) {
+        int ageHours = clock.toAgeHours(open.minute());
+        demands.add(new Demand(slot, open.requesterTag(), open.deadlineDays(), ageHours));
+        penalties[slot] =
+            ageHours
+                - HOURS_PER_URGENCY * open.computeUrgency(nowMinute)
+                + HOURS_PER_HOLDER_SHARE * replicas.getHolderShare(slot);
       }
     }
-    demands.sort(
-        Comparator.comparingDouble(
-            demand ->
-                demand.ageHours()
-                    - HOURS_PER_URGENCY * demand.urgency()
-                    + HOURS_PER_HOLDER_SHARE * replicas.getHolderShare(demand.slot())));
+    demands.removeIf(demand -> demand.ageHours() > Demand.MAX_AGE_HOURS);
+    demands.sort(Comparator.comparingDouble(demand -> penalties[demand.slot()]));
     return demands.subList(0, Math.min(relayCount, demands.size()));
   }
 
@@ -139,15 +130,6 @@ public final class DemandTable {
   /** Returns whether another device is believed to be waiting for the title. */
   public boolean hasOpenDemand(int slot) {
     return findOpenDemand(slot) != null;
-  }
-
-  /** Returns the probability that a copy that arrives now meets an open request of this village. */
-  public double estimateVillageDelivery(int slot) {
-    OpenDemand open = findOpenDemand(slot);
-    if (open == null || !open.local()) {
-      return 0;
-    }
-    return open.urgency() < Demand.MAX_URGENCY ? DELIVERY_PROBABILITY : LATE_DELIVERY_PROBABILITY;
   }
 
   @Nullable OpenDemand findOpenDemand(int slot) {
@@ -186,7 +168,7 @@ public final class DemandTable {
   }
 
   private boolean isExpired(OpenDemand demand) {
-    return clock.getMinute() - demand.minute()
-        > (demand.urgency() == Demand.MAX_URGENCY ? URGENT_LIFETIME_MINUTES : lifetimeMinutes);
+    int nowMinute = clock.getMinute();
+    return nowMinute - demand.minute() > lifetimeMinutes || demand.isPastDeadline(nowMinute);
   }
 }

@@ -10,6 +10,7 @@ import java.util.BitSet;
 public final class ReplicaTable {
   private static final float SESSION_WEIGHT = 0.05f;
 
+  private final BitSet localSlots = new BitSet();
   private final BitSet confinedSlots = new BitSet();
   private final BitSet foreignConfinedSlots = new BitSet();
   private float[] holderShares = new float[0];
@@ -32,15 +33,27 @@ public final class ReplicaTable {
     if (!inCrowd) {
       recordPeer(heldSlots);
       foreignShare += SESSION_WEIGHT;
-      villageSlots.stream().forEach(slot -> foreignSupplyShares[slot] += SESSION_WEIGHT);
+      BitSet suppliedSlots = (BitSet) villageSlots.clone();
+      suppliedSlots.or(heldSlots);
+      suppliedSlots.stream().forEach(slot -> foreignSupplyShares[slot] += SESSION_WEIGHT);
     }
     confinedSlots.andNot(villageSlots);
     foreignConfinedSlots.andNot(villageSlots);
     foreignConfinedSlots.or(peerConfinedSlots);
   }
 
+  /** Marks a title whose publisher is of this village. It starts out confined to the village. */
+  public void markPublishedInVillage(int slot) {
+    localSlots.set(slot);
+    confinedSlots.set(slot);
+  }
+
+  boolean isPublishedInVillage(int slot) {
+    return localSlots.get(slot);
+  }
+
   /** Marks a title that was published in this village and has no known custodian outside it. */
-  public void setConfined(int slot, boolean confined) {
+  void setConfined(int slot, boolean confined) {
     confinedSlots.set(slot, confined);
   }
 

@@ -12,15 +12,18 @@ final class UtilityPolicy implements CachePolicy {
   private static final double MEGABYTE = 1e6;
 
   /** The requesters assumed for a title before any has been heard of. */
-  private static final double PRIOR_REQUESTERS = 0.5;
+  private static final double PRIOR_REQUESTERS = 1;
 
-  private static final double HOLDER_SHARE_DECAY = 20;
+  /** The same on a device that is alone in its village, and relays between many others. */
+  private static final double RELAY_PRIOR_REQUESTERS = 6;
+
+  private static final double HOLDER_SHARE_DECAY = 14;
 
   /** In a smaller village a rank stands for fewer devices, so it counts for less. */
   private static final double FULL_VILLAGE_SIZE = 60;
 
   /** A download must be worth this many times the copy that it evicts, which prevents churn. */
-  private static final double EVICTION_MARGIN = 2.5;
+  private static final double EVICTION_MARGIN = 1.5;
 
   /** Only a request or a publish evicts a file that the app used this recently. */
   private static final int APP_RETENTION_MINUTES = 7 * MinuteClock.DAY;
@@ -28,28 +31,45 @@ final class UtilityPolicy implements CachePolicy {
   private static final double APP_RETENTION_VALUE = 1e9;
 
   /** A device counts as a carrier for the share of its peers above this that lack a title. */
-  private static final double CARRIER_SHARE = 0.08;
+  private static final double CARRIER_SHARE = 0.07;
 
   /** The gain of the first cached copy, over the expected requesters. */
   private static final double PLACEMENT_GAIN = 2;
 
   /** This share of the cache fills without a minimum gain, so that visitors carry rare titles. */
-  private static final double UNCONDITIONAL_SHARE = 0.4;
+  private static final double UNCONDITIONAL_SHARE = 0.2;
 
   /** Multiplies an open request on a device that is sure to meet the requester. */
-  private static final double MEETING_GAIN = 2;
+  private static final double MEETING_GAIN = 6;
+
+  /** Other regions get a title only from the few travellers of its publisher's village. */
+  private static final double ORIGIN_GAIN = 45;
+
+  /** Raises an open request for a rare title, which no cache holds for its popularity. */
+  private static final double RARITY_GAIN = 200;
+
+  /** Once its village has the title, a request that was heard of is met in about this time. */
+  private static final double DELIVERY_HOURS = 18;
+
+  /** The share of the copies ahead that a request of full urgency disregards. */
+  private static final double URGENCY_DISCOUNT = 0.77;
+
+  /** The size of a title for which the weights count at face value. */
+  private static final double REFERENCE_BYTES = 40e6;
 
   private final UtilityWeights weights;
   private final CacheKnowledge knowledge;
   private final DemandTable demand;
   private final ReplicaTable replicas;
   private final double rankScale;
+  private final double priorRequesters;
 
   UtilityPolicy(UtilityWeights weights, CacheKnowledge knowledge) {
     this.weights = weights;
     this.knowledge = knowledge;
     demand = knowledge.getDemand();
     replicas = knowledge.getReplicas();
+    priorRequesters = knowledge.isAloneInVillage() ? RELAY_PRIOR_REQUESTERS : PRIOR_REQUESTERS;
     rankScale = Math.min(1, knowledge.getVillageSize() / FULL_VILLAGE_SIZE);
   }
 
@@ -58,12 +78,13 @@ final class UtilityPolicy implements CachePolicy {
     int slot = item.slot();
     double gain = computeGain(item, confinedAtPeer);
     double priority = divideBySize(gain, item.missingBytes());
-    DemandTable.OpenDemand open = demand.findOpenDemand(slot);
+    OpenDemand open = demand.findOpenDemand(slot);
     boolean needed =
         confinedAtPeer
             || (weights.importFactor() > 0 && !knowledge.getEvidence().isKnownInVillage(slot))
             || (open != null
-                && ((open.firstHand() && !open.local()) || open.urgency() == Demand.MAX_URGENCY));
+                && ((open.firstHand() && !open.local())
+                    || open.computeUrgency(knowledge.getMinute()) == 1));
     if (!needed
         && priority < weights.minimumGainPerMegabyte()
         && item.filledShare() > UNCONDITIONAL_SHARE
@@ -99,35 +120,62 @@ final class UtilityPolicy implements CachePolicy {
     double rank =
         knowledge.getOwnRank(item.key()) * rankScale / knowledge.getHistory().getRelativeRate();
     double seenCopies = HOLDER_SHARE_DECAY * replicas.getHolderShare(slot);
-    double firstCopyFactor =
-        (knowledge.getEvidence().isKnownInVillage(slot) || knowledge.isAloneInVillage()
-                ? 0
-                : weights.importFactor())
-            + weights.exportFactor()
-                * Math.max(0, replicas.getForeignLackShare(slot) - CARRIER_SHARE);
-    double expectedGain =
-        PRIOR_REQUESTERS
-            + demand.getRequesterCount(slot)
-            + (confinedAtPeer || replicas.isConfined(slot) ? weights.spreadGain() : 0);
-    double gain =
-        expectedGain
-            * (firstCopyFactor
-                + PLACEMENT_GAIN * StrictMath.exp(-weights.placementDecay() * rank - seenCopies));
-    DemandTable.OpenDemand open = demand.findOpenDemand(slot);
+    double requesters = priorRequesters + demand.getRequesterCount(slot);
+    double villageFactor = computeVillageFactor(slot, seenCopies);
+    // Links between villages are short, and a large title that is cut off is often never completed.
+    double firstCopyFactor = villageFactor / Math.sqrt(computeRelativeSize(item));
+    double placementFactor =
+        PLACEMENT_GAIN * StrictMath.exp(-weights.placementDecay() * rank - seenCopies);
+    double gain = requesters * (firstCopyFactor + placementFactor);
+    if (confinedAtPeer || replicas.isConfined(slot)) {
+      gain += weights.spreadGain() * (villageFactor + placementFactor);
+    }
+    if (replicas.isPublishedInVillage(slot)) {
+      gain += ORIGIN_GAIN * StrictMath.exp(-seenCopies / 2);
+    }
+
+    OpenDemand open = demand.findOpenDemand(slot);
     if (open == null) {
       return gain;
     }
-    // The longer a request waits, the more devices help, so it cannot stall behind a high rank.
-    double copiesAhead =
-        seenCopies + (open.firstHand() && !open.local() ? 0 : weights.demandDecay() * rank);
-    double remainingShare = 1 - open.urgency() / (double) Demand.MAX_URGENCY;
-    double meetingFactor =
-        MEETING_GAIN
-            * knowledge.getHistory().estimateMeeting(item.key(), open.requesterTag())
-            * StrictMath.exp(-seenCopies);
     return gain
         + weights.demandGain()
-            * (firstCopyFactor + meetingFactor + StrictMath.exp(-copiesAhead * remainingShare));
+            * (1 + RARITY_GAIN / (requesters * requesters))
+            * ((knowledge.isAloneInVillage() ? 0 : firstCopyFactor)
+                + computeRelayFactor(item, open, rank, seenCopies));
+  }
+
+  /** Returns the weight of this device as a relay towards the requester of {@code open}. */
+  private double computeRelayFactor(
+      CacheItem item, OpenDemand open, double rank, double seenCopies) {
+    int nowMinute = knowledge.getMinute();
+    // The nearer the deadline, the more devices help, so a request cannot stall behind a high rank.
+    double copiesAhead =
+        (seenCopies + (open.firstHand() && !open.local() ? 0 : weights.demandDecay() * rank))
+            * (1 - URGENCY_DISCOUNT * open.computeUrgency(nowMinute));
+    double staleness =
+        open.local() && knowledge.getEvidence().isKnownInVillage(item.slot())
+            ? open.getAgeHours(nowMinute) / DELIVERY_HOURS
+            : 0;
+    double meeting = knowledge.getHistory().estimateMeeting(item.key(), open.requesterTag());
+    // A small title reaches its requester in any contact, so the gain of a relay grows with size.
+    return computeRelativeSize(item)
+        * (StrictMath.exp(-copiesAhead - staleness)
+            + MEETING_GAIN * meeting * StrictMath.exp(-seenCopies - staleness));
+  }
+
+  /** Returns the weight of the villages, this one or its peers', that lack the title. */
+  private double computeVillageFactor(int slot, double seenCopies) {
+    double importFactor =
+        knowledge.getEvidence().isKnownInVillage(slot) || knowledge.isAloneInVillage()
+            ? 0
+            : weights.importFactor() * StrictMath.exp(-seenCopies);
+    return importFactor
+        + weights.exportFactor() * Math.max(0, replicas.getForeignLackShare(slot) - CARRIER_SHARE);
+  }
+
+  private static double computeRelativeSize(CacheItem item) {
+    return (MEGABYTE + item.sizeBytes()) / REFERENCE_BYTES;
   }
 
   /** Adds a megabyte for the fixed cost of a transfer, which also bounds the result. */

@@ -24,14 +24,15 @@ record UtilityWeights(
     double importFactor,
     double exportFactor,
     double spreadGain) {
-  private static final Parameter MINIMUM_GAIN = new Parameter("caching.minimum_gain", 0.08, 0, 100);
+  private static final Parameter MINIMUM_GAIN = new Parameter("caching.minimum_gain", 0.25, 0, 100);
   private static final Parameter PLACEMENT_DECAY =
-      new Parameter("caching.placement_decay", 10, 0, 100);
-  private static final Parameter DEMAND_GAIN = new Parameter("caching.demand_gain", 30, 0, 100);
-  private static final Parameter DEMAND_DECAY = new Parameter("caching.demand_decay", 9, 0, 100);
-  private static final Parameter IMPORT_FACTOR = new Parameter("caching.import_factor", 8, 0, 100);
+      new Parameter("caching.placement_decay", 22, 0, 100);
+  private static final Parameter DEMAND_GAIN = new Parameter("caching.demand_gain", 6, 0, 1000);
+  private static final Parameter DEMAND_DECAY = new Parameter("caching.demand_decay", 13, 0, 100);
+  private static final Parameter IMPORT_FACTOR =
+      new Parameter("caching.import_factor", 2.3, 0, 100);
   private static final Parameter EXPORT_FACTOR =
-      new Parameter("caching.export_factor", 100, 0, 1000);
+      new Parameter("caching.export_factor", 150, 0, 1000);
   private static final Parameter SPREAD_GAIN = new Parameter("caching.spread_gain", 50, 0, 1000);
 
   static final List<Parameter> PARAMETERS =

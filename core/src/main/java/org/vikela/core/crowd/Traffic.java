@@ -1,5 +1,6 @@
 package org.vikela.core.crowd;
 
+import org.vikela.core.cache.HomeRegion;
 import org.vikela.core.crowd.beacon.Assignment;
 import org.vikela.core.crowd.beacon.Attendee;
 import org.vikela.core.crowd.beacon.CrowdHeader;
@@ -12,6 +13,7 @@ import org.vikela.core.crowd.notes.PartnerSelector;
 import org.vikela.core.crowd.notes.UrgentDelivery;
 import org.vikela.core.crowd.planner.AssignmentLog;
 import org.vikela.core.crowd.planner.InventoryLog;
+import org.vikela.core.crowd.planner.RegionLearner;
 import org.vikela.core.crowd.planner.RoundPlanner;
 import org.vikela.core.crowd.presence.CrowdContext;
 import org.vikela.core.crowd.presence.DialQueue;
@@ -46,6 +48,8 @@ final class Traffic {
   private final FileAdvertiser advertiser;
   private final TitleCatalog catalog;
   private final RoundPlanner planner;
+  private final HomeRegion homeRegion;
+  private final RegionLearner regionLearner;
   private boolean lowEnergyReported;
 
   Traffic(
@@ -66,6 +70,8 @@ final class Traffic {
     advertiser = new FileAdvertiser(downloads, context.kernel().getRandom());
     receiver = new BroadcastReceiver(context, wakePlan, downloads, advertiser, receipts);
     runner = new AssignmentRunner(context, directory, downloads, receipts);
+    homeRegion = features.files().getBlockExchange().getHomeRegion();
+    regionLearner = new RegionLearner(context.membership(), directory, homeRegion);
     planner = new RoundPlanner(context, directory, catalog, log, inventories);
 
     buffer.listCopies(Copy::isUrgent).forEach(urgentDelivery::onCopyAvailable);
@@ -115,6 +121,7 @@ final class Traffic {
 
   /** Starts the round whose window opened at {@code windowMicros}. */
   void runRound(Schedule schedule, long windowMicros) {
+    regionLearner.updateRegion();
     long baseMicros = windowMicros + RoundClock.getTransferDelayMicros(context.getRadio());
     for (Assignment assignment : schedule.assignments()) {
       log.recordAssignment(assignment, windowMicros);
@@ -165,6 +172,7 @@ final class Traffic {
             backlogSeconds,
             receipts.getUnheardCount(),
             catalog.getTitleCount(),
+            homeRegion.getNews().label(),
             spareJoules));
     return section;
   }

@@ -22,7 +22,7 @@ public final class Roster {
   private final List<Member> members = new ArrayList<>();
   private final Map<String, Member> membersByDeviceId = new HashMap<>();
   private final int[] villagePositions;
-  private final int villageCount;
+  private final Map<Integer, Integer> villageSizes = new HashMap<>();
 
   Roster(PublicKeys programKeys, List<Member> log, Credentials credentials) {
     this.programKeys = programKeys;
@@ -38,12 +38,10 @@ public final class Roster {
       membersByDeviceId.put(member.enrolment().deviceId(), member);
     }
     villagePositions = new int[members.size()];
-    Map<Integer, Integer> villageSizes = new HashMap<>();
     for (Member member : members) {
       villagePositions[member.index()] =
           villageSizes.merge(member.villageIndex(), 1, Integer::sum) - 1;
     }
-    villageCount = villageSizes.size();
   }
 
   static Roster fromEntries(PublicKeys programKeys, List<RosterEntry> entries) {
@@ -88,7 +86,11 @@ public final class Roster {
   }
 
   public int getVillageCount() {
-    return villageCount;
+    return villageSizes.size();
+  }
+
+  public int getVillageSize(int villageIndex) {
+    return villageSizes.getOrDefault(villageIndex, 0);
   }
 
   /** Returns the rank of {@code member} by index in its village, or -1 if it joined it later. */

@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.vikela.core.cache.HomeRegion;
+import org.vikela.core.cache.ImportValue;
 import org.vikela.core.file.FileFixture.TestFile;
 import org.vikela.core.file.model.FileState;
 import org.vikela.core.kernel.Micros;
@@ -94,16 +96,56 @@ class CachingTest {
     fixture.network.runFor(Micros.HOUR);
     fixture.network.runSessions(fixture.getDevice(1), carrier);
 
-    assertThat(getExpectedRequests(carrier, local)).isGreaterThan(0.5);
-    assertThat(getExpectedRequests(carrier, foreign)).isStrictlyBetween(0.0, 0.1);
+    assertThat(getImportValue(carrier, local).openRequests()).isGreaterThan(0.5);
+    assertThat(getImportValue(carrier, foreign).openRequests()).isZero();
+    assertThat(getImportValue(carrier, foreign).forecastRequests()).isStrictlyBetween(0.0, 0.1);
   }
 
-  private static double getExpectedRequests(TestDevice device, TestFile file) {
-    return device.read(
+  @Test
+  void newsOfARequestLosesItsValueAtTheDeadline() {
+    FileFixture fixture = new FileFixture(6);
+    TestDevice carrier = fixture.getDevice(3);
+    TestDevice requester = fixture.getDevice(4);
+    TestFile expiring = fixture.publishFile(fixture.getDevice(0), 8 * CHUNK_BYTES);
+    TestFile lasting = fixture.publishFile(fixture.getDevice(0), 9 * CHUNK_BYTES);
+    fixture.runContact(fixture.getDevice(0), carrier, 500 * Micros.MILLISECOND);
+    requester.call(services -> services.files().requestFile(expiring.id(), 20 * Micros.HOUR));
+    requestFile(requester, lasting);
+    fixture.network.runSessions(requester, carrier);
+    assertThat(getImportValue(carrier, expiring).openRequests()).isStrictlyBetween(0.0, 0.3);
+
+    fixture.network.runFor(Micros.DAY);
+
+    assertThat(getImportValue(carrier, expiring).openRequests()).isZero();
+    assertThat(getImportValue(carrier, lasting).openRequests()).isGreaterThan(0.5);
+  }
+
+  @Test
+  void theNewestRegionLabelSpreadsWithinItsVillageOnly() {
+    FileFixture fixture = new FileFixture(6);
+    fixture.publishFile(fixture.getDevice(0), 1_000);
+    getHomeRegion(fixture.getDevice(1)).recordNews(new HomeRegion.News(9, 100));
+    getHomeRegion(fixture.getDevice(0)).recordNews(new HomeRegion.News(7, 0));
+
+    fixture.network.runSessions(
+        fixture.getDevice(1), fixture.getDevice(0), fixture.getDevice(2), fixture.getDevice(3));
+
+    assertThat(
+            IntStream.range(0, 4)
+                .map(index -> getHomeRegion(fixture.getDevice(index)).getNews().label()))
+        .containsExactly(7, 7, 7, HomeRegion.UNKNOWN_LABEL);
+  }
+
+  private static HomeRegion getHomeRegion(TestDevice device) {
+    return device.call(services -> services.files().getBlockExchange().getHomeRegion());
+  }
+
+  private static ImportValue getImportValue(TestDevice device, TestFile file) {
+    return device.call(
         services ->
             Objects.requireNonNull(
                     services.files().getBlockExchange().findInterest(file.id().word0()))
-                .expectedRequests());
+                .value());
   }
 
   @Test

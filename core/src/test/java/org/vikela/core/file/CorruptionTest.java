@@ -140,7 +140,8 @@ class CorruptionTest {
   private void serveOneCorruptChunk(Session session, ByteReader message) {
     int type = message.readByte();
     if (type == DIGEST) {
-      session.send(Channel.FILE, new ByteWriter().writeRaw(new byte[] {SUMMARY, 8, 1, 0, 0, 0}));
+      session.send(
+          Channel.FILE, new ByteWriter().writeRaw(new byte[] {SUMMARY, 8, 1, 0, 0, 0, 0, 0, 0}));
     } else if (type == FETCH) {
       message.readRaw(2);
       BitSet blocks = BitSets.readRuns(message, 4 * FileLayout.BLOCKS_PER_CHUNK);

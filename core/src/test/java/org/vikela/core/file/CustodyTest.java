@@ -175,6 +175,43 @@ class CustodyTest {
   }
 
   @Test
+  void onlyCopyBesideThePublishersIsKeptOnceThePublisherIsSilentForADay() {
+    TestFile large = fixture.publishFile(publisher, CACHE_BYTES);
+    network.runSessions(publisher, neighbor);
+    assertThat(getInfo(neighbor, large).custody()).isFalse();
+    network.runFor(Micros.DAY);
+
+    requestFullSizeVideo();
+
+    assertContent(neighbor, large);
+  }
+
+  @Test
+  void requestEvictsACopyThatThePublisherHeldHoursAgo() {
+    fixture.publishFile(publisher, CACHE_BYTES);
+    network.runSessions(publisher, neighbor);
+    network.runFor(6 * Micros.HOUR);
+
+    assertContent(neighbor, requestFullSizeVideo());
+  }
+
+  @Test
+  void copyWithACustodianIsEvictedBeforeOneThatOnlyThePublisherKeeps() {
+    TestFile form = cacheOnNeighbor();
+    requestFile(neighbor, form);
+    network.runFor(2 * Micros.DAY);
+    TestFile large = fixture.publishFile(publisher, 9 * CHUNK_BYTES);
+    network.runSessions(publisher, neighbor);
+    TestFile video = fixture.publishFile(videoPublisher, CHUNK_BYTES);
+
+    requestFile(neighbor, video);
+    network.runSessions(neighbor, videoPublisher);
+
+    assertContent(neighbor, video);
+    assertContent(neighbor, large);
+  }
+
+  @Test
   void evidenceFromBeforeARestartPermitsNoEviction() {
     network.runFor(2 * Micros.DAY);
     TestFile form = cacheOnNeighbor();

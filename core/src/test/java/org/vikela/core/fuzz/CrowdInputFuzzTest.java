@@ -144,7 +144,7 @@ class CrowdInputFuzzTest {
       section.setControl(
           new CrowdHeader(
               new Term(1, COORDINATOR), nowMicros - network.getNowMicros() + Micros.SECOND, 50),
-          new Status(4, false, false, false, 0, 500, 1, new int[] {900, 900, 900}));
+          new Status(4, false, false, false, 0, 500, 1, 0, new int[] {900, 900, 900}));
       section.setSchedule(
           new Schedule(
               0,

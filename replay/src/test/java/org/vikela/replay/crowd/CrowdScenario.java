@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.vikela.scenario.Attendance;
@@ -38,11 +39,15 @@ final class CrowdScenario {
   private final List<FileRequest> requests = new ArrayList<>();
 
   CrowdScenario(int deviceCount, double endSeconds) {
+    this(deviceCount, endSeconds, device -> device % VILLAGE_COUNT);
+  }
+
+  CrowdScenario(int deviceCount, double endSeconds, IntUnaryOperator villageByDevice) {
     for (int device = 0; device < deviceCount; device++) {
       devices.add(
           new DeviceSpec(
               "device-" + device,
-              "village-" + device % VILLAGE_COUNT,
+              "village-" + villageByDevice.applyAsInt(device),
               "worker",
               device % 21 * 5 - 50,
               Micros.fromSeconds(device * 7.3),

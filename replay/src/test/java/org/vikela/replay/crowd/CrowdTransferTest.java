@@ -123,6 +123,46 @@ class CrowdTransferTest {
         .hasSize(26);
   }
 
+  @Test
+  void popularVideoIsSentAheadOfFormsThatWouldFillTheChannel() {
+    for (int title = 0; title < 150; title++) {
+      scenario.addTitle(
+          title % 14, 5_000_000 + title, IntStream.range(0, 5).map(offset -> 16 + offset));
+    }
+
+    CrowdRun run = runRelease(Map.of());
+
+    assertThat(IntStream.range(21, DEVICE_COUNT))
+        .as("devices whose only request was opened and then completed")
+        .allMatch(
+            device -> run.listEventSeconds(device, CommitEvent.RequestChanged.class).size() == 2);
+  }
+
+  @Test
+  void scarceAirtimeBringsEveryTitleToTheHostsRegionBeforeAnyToAllItsVillages() {
+    int visitorCount = 4;
+    int titleCount = 40;
+    CrowdScenario market =
+        new CrowdScenario(
+            DEVICE_COUNT,
+            1_700,
+            device -> device < visitorCount ? device : visitorCount + device % 4);
+    for (int title = 0; title < titleCount; title++) {
+      market.addTitle(title % visitorCount, 30_000_000 + title, IntStream.empty());
+    }
+
+    CrowdRun run = new CrowdRun(market.buildScenario(), Map.of());
+
+    assertThat(
+            run.streamRecords(HistoryRecord.Commit.class)
+                .filter(commit -> commit.device() >= visitorCount)
+                .flatMap(commit -> commit.decodeEvents().stream())
+                .filter(CommitEvent.FileCompleted.class::isInstance)
+                .map(event -> ((CommitEvent.FileCompleted) event).title())
+                .distinct())
+        .hasSize(titleCount);
+  }
+
   private CrowdRun runRelease(Map<String, String> settings) {
     scenario.addTitle(
         15, VIDEO_BYTES, IntStream.range(0, DEVICE_COUNT).filter(device -> device != 15));

@@ -1,6 +1,7 @@
 package org.vikela.core.crowd.beacon;
 
 import java.util.List;
+import org.vikela.core.cache.ImportValue;
 import org.vikela.core.discovery.EnergyUse;
 
 /**
@@ -23,6 +24,10 @@ public record Interest(
       List.of(EnergyUse.REQUESTED_FILES, EnergyUse.CUSTODY, EnergyUse.PREFETCH);
 
   public static final int MAX_WEIGHT = 31;
+
+  /** The share of a village's forecast requests that a copy elsewhere in its region fails. */
+  public static final double VILLAGE_FORECAST_SHARE = 0.08;
+
   static final int BYTES = TitleTags.BYTES + Integer.BYTES;
   private static final int MAX_SEGMENT = 4_095;
   private static final int MAX_RUN_LENGTH = 31;
@@ -33,9 +38,10 @@ public record Interest(
   private static final int UNICAST_ONLY_FLAG = 1 << 29;
   private static final int USE_SHIFT = 30;
 
-  /** Returns the weight, at least 1, of a copy that meets {@code expectedRequests}. */
-  public static int toWeight(double expectedRequests) {
-    return (int) Math.max(1, Math.round(Math.min(1, expectedRequests) * MAX_WEIGHT));
+  /** Returns the weight, at least 1, of a copy to the village that receives it. */
+  public static int toWeight(ImportValue value) {
+    double requests = value.openRequests() + VILLAGE_FORECAST_SHARE * value.forecastRequests();
+    return (int) Math.max(1, Math.round(Math.min(1, requests) * MAX_WEIGHT));
   }
 
   public static Interest unpack(long entry) {

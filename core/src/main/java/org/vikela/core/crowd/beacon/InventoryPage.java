@@ -1,7 +1,7 @@
 package org.vikela.core.crowd.beacon;
 
-import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
+import org.vikela.core.cache.ImportValue;
 import org.vikela.core.file.model.Availability;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -18,10 +18,21 @@ public record InventoryPage(int index, int digest, byte[] codes) {
   public static final int NO_INTEREST = 0;
   public static final int MAX_PAGE_COUNT = 1 << 10;
 
-  private static final int[] WEIGHTS = {0, 1, 2, 3, 4, 6, 8, 11, 15, 20, 25, Interest.MAX_WEIGHT};
+  /** The weight of each claim code: first those of forecast requests, then those of open ones. */
+  private static final double[] WEIGHTS = {0, 1, 1.7, 2.6, 4.2, 7, 13, 1, 8, 15, 22, 25, 28};
+
+  private static final int FIRST_OPEN_CODE = 7;
+
+  /** A request that is less likely than this to be met does not replace the forecast. */
+  private static final double MIN_OPEN_REQUESTS = 0.15;
+
+  private static final int FORECAST_CODES = (1 << FIRST_OPEN_CODE) - 2;
 
   /** The codes that are weights, as a set with one bit for each code. */
   public static final int CLAIM_CODES = (1 << WEIGHTS.length) - 2;
+
+  /** The codes of every {@link Availability}, likewise. */
+  public static final int AVAILABILITY_CODES = -1 << WEIGHTS.length;
 
   /** The codes of a device with a whole copy, likewise. */
   public static final int HOLDER_CODES = -1 << encodeAvailability(Availability.HELD);
@@ -50,15 +61,30 @@ public record InventoryPage(int index, int digest, byte[] codes) {
     return WEIGHTS.length + availability.ordinal();
   }
 
-  /** Returns the code of the greatest weight that is at most {@code weight}. */
-  public static int encodeWeight(int weight) {
-    int result = Arrays.binarySearch(WEIGHTS, weight);
-    return result >= 0 ? result : -result - 2;
+  /** Returns the claim code nearest to the open requests of {@code value}, or else its forecast. */
+  public static int encodeValue(ImportValue value) {
+    boolean open = value.forecastRequests() == 0 || value.openRequests() > MIN_OPEN_REQUESTS;
+    double weight = Interest.MAX_WEIGHT * (open ? value.openRequests() : value.forecastRequests());
+    int code = open ? FIRST_OPEN_CODE : 1;
+    int lastCode = (open ? WEIGHTS.length : FIRST_OPEN_CODE) - 1;
+    while (code < lastCode && 2 * weight > WEIGHTS[code] + WEIGHTS[code + 1]) {
+      code++;
+    }
+    return code;
   }
 
-  /** Returns the greatest weight in {@code codeSet}, which has one bit for each code, or else 0. */
-  public static int decodeMaxWeight(int codeSet) {
-    return WEIGHTS[Integer.SIZE - 1 - Integer.numberOfLeadingZeros((codeSet & CLAIM_CODES) | 1)];
+  /** Returns the greatest forecast in {@code codeSet}, which has one bit for each code, or 0. */
+  public static double decodeForecastWeight(int codeSet) {
+    return decodeMaxWeight(codeSet & FORECAST_CODES);
+  }
+
+  /** Returns the greatest weight of open requests in {@code codeSet}, or 0. */
+  public static double decodeOpenWeight(int codeSet) {
+    return decodeMaxWeight(codeSet & CLAIM_CODES & ~FORECAST_CODES);
+  }
+
+  private static double decodeMaxWeight(int claimCodeSet) {
+    return WEIGHTS[Integer.SIZE - 1 - Integer.numberOfLeadingZeros(claimCodeSet | 1)];
   }
 
   /** Returns {@link #NO_INTEREST} for an {@code offset} past the end. */

@@ -14,6 +14,7 @@ import org.vikela.core.wire.ByteWriter;
  * @param backlogSeconds the airtime that its assignment still needs, stated by one of its ends
  * @param receiptCount how many of its receipts it has not heard anyone broadcast
  * @param titleCount the size of its catalog
+ * @param regionLabel the label of its {@link org.vikela.core.cache.HomeRegion}
  * @param spareJoules what it may spend on each of {@link Interest#USES}
  */
 public record Status(
@@ -24,12 +25,13 @@ public record Status(
     int backlogSeconds,
     int receiptCount,
     int titleCount,
+    int regionLabel,
     int[] spareJoules) {
   public static final int MAX_INTERVAL_ROUNDS = 48;
 
   /** The status of a device that offers nothing. */
   public static final Status MINIMAL =
-      new Status(1, false, false, false, 0, 0, 0, new int[Interest.USES.size()]);
+      new Status(1, false, false, false, 0, 0, 0, 0, new int[Interest.USES.size()]);
 
   private static final int MAX_BYTE = 255;
   private static final int JOULES_PER_UNIT = 8;
@@ -48,6 +50,7 @@ public record Status(
         reader.readByte(),
         reader.readByte() * RECEIPTS_PER_UNIT,
         reader.readBounded(Integer.MAX_VALUE),
+        reader.readBounded(Integer.MAX_VALUE),
         readJoules(reader));
   }
 
@@ -62,7 +65,7 @@ public record Status(
             | (busy ? BUSY_FLAG : 0));
     writer.writeVarint(intervalRounds).writeByte(Math.min(MAX_BYTE, backlogSeconds));
     writer.writeByte(Math.min(MAX_BYTE, receiptCount / RECEIPTS_PER_UNIT));
-    writer.writeVarint(titleCount);
+    writer.writeVarint(titleCount).writeVarint(regionLabel);
     for (int joules : spareJoules) {
       writer.writeByte(Math.min(MAX_BYTE, joules / JOULES_PER_UNIT));
     }

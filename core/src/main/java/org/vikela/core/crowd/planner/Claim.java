@@ -11,7 +11,7 @@ import org.vikela.core.discovery.EnergyUse;
 /** The interest of an attendee or a village in a title, less the segments scheduled since. */
 final class Claim {
   /** The most that a request weighs if its village gets the title anyway. */
-  private static final int SERVED_REQUEST_WEIGHT = 5;
+  private static final double SERVED_REQUEST_WEIGHT = 10;
 
   private static final double REQUESTED_SEGMENT_VALUE = Interest.MAX_WEIGHT;
 
@@ -20,7 +20,7 @@ final class Claim {
   private final long statedMicros;
   private final Supplier<List<Attendee>> receivers;
   private final BitSet segments = new BitSet();
-  private int weight;
+  private double weight;
 
   /**
    * Creates a claim that reflects the broadcasts before {@code statedMicros}, and that a unicast to
@@ -39,6 +39,20 @@ final class Claim {
     int endSegment = Math.min(segmentCount, interest.firstSegment() + interest.runLength());
     segments.set(Math.min(interest.firstSegment(), endSegment), endSegment);
     weight = interest.weight();
+  }
+
+  /** Creates the claim of {@code village} on the whole title at {@code position}. */
+  static Claim createForVillage(
+      Village village, int position, int segmentCount, boolean unicastOnly) {
+    Claim claim =
+        new Claim(
+            village.getIndex(),
+            new Interest(0, EnergyUse.CUSTODY, 0, unicastOnly, 0, segmentCount, segmentCount),
+            segmentCount,
+            village.getStatedMicros(),
+            () -> village.listClaimants(position));
+    claim.weight = village.getClaimWeight(position);
+    return claim;
   }
 
   int getVillage() {
@@ -75,7 +89,7 @@ final class Claim {
    * Returns the value of one of the remaining segments, which rises as the copy nears completion.
    */
   double getSegmentValue() {
-    return segments.isEmpty() ? 0 : (double) weight / countMissingSegments();
+    return segments.isEmpty() ? 0 : weight / countMissingSegments();
   }
 
   /**

@@ -12,6 +12,7 @@ import org.vikela.core.crowd.beacon.InventoryPage;
 import org.vikela.core.crowd.presence.Directory;
 import org.vikela.core.crowd.transfer.CatalogPages;
 import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.MalformedDataException;
 
 /**
@@ -19,7 +20,11 @@ import org.vikela.core.wire.MalformedDataException;
  * coordinate; only a coordinator decodes them.
  */
 public final class InventoryLog {
-  private static final int MAX_QUEUED_BEACONS = 4_096;
+  private static final int BATCH_BYTES = 32 * 1024;
+  private static final int MAX_REPORT_BYTES = 256;
+
+  /** Holds about 4,000 beacons. */
+  private static final int MAX_BATCH_COUNT = 16;
 
   /** The latest version of each page of one attendee. */
   static final class Inventory {
@@ -28,7 +33,7 @@ public final class InventoryLog {
 
     private char[] codeBits = {};
 
-    /** What {@link #codeBits} was computed for, or null if a page has changed since. */
+    /** What {@link #codeBits} was computed for. */
     private @Nullable CatalogPages decodedPages;
 
     private Inventory(long arrivalMicros) {
@@ -48,19 +53,24 @@ public final class InventoryLog {
       if (!catalogPages.equals(decodedPages)) {
         decodedPages = catalogPages;
         codeBits = new char[catalogPages.getCatalogSize()];
-        for (int index = 0; index < Math.min(pages.length, catalogPages.getPageCount()); index++) {
-          InventoryPage page = pages[index];
-          if (page != null && page.digest() == catalogPages.getDigest(index)) {
-            decodePage(page, catalogPages.getFirstPosition(index), catalogPages.countTitles(index));
+        for (InventoryPage page : pages) {
+          if (page != null) {
+            decodePage(page, catalogPages);
           }
         }
       }
       return codeBits;
     }
 
-    private void decodePage(InventoryPage page, int firstPosition, int titleCount) {
-      for (int offset = 0; offset < titleCount; offset++) {
-        codeBits[firstPosition + offset] = (char) (1 << page.getCode(offset));
+    private void decodePage(InventoryPage page, CatalogPages catalogPages) {
+      int index = page.index();
+      if (index >= catalogPages.getPageCount()) {
+        return;
+      }
+      int validBit = page.digest() == catalogPages.getDigest(index) ? 1 : 0;
+      int firstPosition = catalogPages.getFirstPosition(index);
+      for (int offset = catalogPages.countTitles(index) - 1; offset >= 0; offset--) {
+        codeBits[firstPosition + offset] = (char) (validBit << page.getCode(offset));
       }
     }
 
@@ -69,35 +79,46 @@ public final class InventoryLog {
         pages = Arrays.copyOf(pages, page.index() + 1);
       }
       pages[page.index()] = page;
-      decodedPages = null;
+      if (decodedPages != null) {
+        decodePage(page, decodedPages);
+      }
     }
   }
 
-  private record Report(int sender, long arrivalMicros, ByteReader field) {}
-
-  private final Deque<Report> reports = new ArrayDeque<>();
   private final Map<Integer, Inventory> inventories = new HashMap<>();
+
+  /** The queued reports, serialized so that a large crowd does not burden the garbage collector. */
+  private final Deque<ByteWriter> batches = new ArrayDeque<>();
 
   /** Takes constant time. */
   public void recordBeacon(Attendee attendee) {
     ByteReader field = attendee.readField(Field.INVENTORY);
-    if (field.hasRemaining()) {
-      if (reports.size() == MAX_QUEUED_BEACONS) {
-        reports.remove();
-      }
-      // A device that was not heard to arrive is taken to have been present all along.
-      reports.add(
-          new Report(
-              attendee.getIndex(),
-              attendee.status().newcomer() ? attendee.getHeardMicros() : Long.MIN_VALUE,
-              field));
+    if (!field.hasRemaining()) {
+      return;
     }
+    if (batches.isEmpty() || batches.getLast().size() + MAX_REPORT_BYTES > BATCH_BYTES) {
+      if (batches.size() == MAX_BATCH_COUNT) {
+        batches.remove();
+      }
+      batches.add(new ByteWriter(BATCH_BYTES));
+    }
+    // A device that was not heard to arrive is taken to have been present all along.
+    batches
+        .getLast()
+        .writeVarint(attendee.getIndex())
+        .writeLong(attendee.status().newcomer() ? attendee.getHeardMicros() : Long.MIN_VALUE)
+        .writeBytes(field.readRaw(field.getRemainingBytes()));
   }
 
   /** Decodes the queued beacons, and drops the inventories of devices that have left. */
   void decodeReports(Directory directory) {
-    reports.forEach(this::decodeReport);
-    reports.clear();
+    for (ByteWriter batch : batches) {
+      ByteReader reports = new ByteReader(batch.toByteArray());
+      while (reports.hasRemaining()) {
+        decodeReport((int) reports.readVarint(), reports.readLong(), reports.readSection());
+      }
+    }
+    batches.clear();
     inventories.keySet().removeIf(index -> directory.findAttendee(index) == null);
   }
 
@@ -105,16 +126,15 @@ public final class InventoryLog {
     return inventories.get(memberIndex);
   }
 
-  private void decodeReport(Report report) {
+  private void decodeReport(int sender, long arrivalMicros, ByteReader field) {
     Inventory inventory =
-        inventories.computeIfAbsent(
-            report.sender(), sender -> new Inventory(report.arrivalMicros()));
+        inventories.computeIfAbsent(sender, index -> new Inventory(arrivalMicros));
     try {
-      while (report.field().hasRemaining()) {
-        inventory.putPage(InventoryPage.read(report.field()));
+      while (field.hasRemaining()) {
+        inventory.putPage(InventoryPage.read(field));
       }
     } catch (MalformedDataException e) {
-      inventories.remove(report.sender());
+      inventories.remove(sender);
     }
   }
 }

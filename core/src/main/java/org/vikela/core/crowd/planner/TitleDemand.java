@@ -3,23 +3,22 @@ package org.vikela.core.crowd.planner;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.crowd.beacon.Attendee;
 import org.vikela.core.crowd.beacon.CrowdHeader;
 import org.vikela.core.crowd.beacon.Interest;
-import org.vikela.core.crowd.beacon.InventoryPage;
 import org.vikela.core.crowd.transfer.Segments;
-import org.vikela.core.discovery.EnergyUse;
-import org.vikela.core.file.model.Availability;
 import org.vikela.core.kernel.Micros;
 
 /** The claims on one title, and what a broadcast or a unicast of it is worth. */
 final class TitleDemand {
-  /** Multiplies the value of a title that only one village is known to have. */
-  private static final double CONFINED_FACTOR = 2.2;
-
   /** Defers a broadcast while the crowd grows, since late arrivals would need it again. */
   private static final double GROWING_FACTOR = 0.25;
 
@@ -34,13 +33,13 @@ final class TitleDemand {
   /**
    * A broadcast must be worth this many times its best claim, or unicast serves that claim first.
    */
-  private static final double MIN_BROADCAST_VALUE_RATIO = 4.3;
+  private static final double MIN_BROADCAST_VALUE_RATIO = 2.5;
 
   /**
    * About the least value for each second that a full crowd serves. Unicast would serve every
    * better claim in turn, so each counts the same in the choice of a broadcast.
    */
-  private static final double MARGINAL_VALUE_PER_SECOND = 0.8;
+  private static final double MARGINAL_VALUE_PER_SECOND = 1.1;
 
   /** The most valuable segment to broadcast, among {@code segmentCount} that are worth it. */
   record BroadcastChoice(int segment, int segmentCount, double valuePerSecond) {}
@@ -48,56 +47,38 @@ final class TitleDemand {
   private final Segments segments;
   private final List<Claim> claims = new ArrayList<>();
   private final BitSet servedVillages = new BitSet();
-  private boolean confined = true;
+  private final Census census;
+
+  /** What the first copy is worth in each region that lacks the title. */
+  private final Map<Region, Double> firstCopyWeights = new HashMap<>();
+
   private boolean broadcast;
   private boolean popular;
 
-  /** Gives each of {@code villages} that lacks the title at {@code position} one claim. */
-  TitleDemand(Segments segments, int position, List<Village> villages) {
+  /** Gives each village of {@code census} that lacks the title at {@code position} one claim. */
+  TitleDemand(Segments segments, int position, Census census) {
     this.segments = segments;
+    this.census = census;
     int count = segments.getCount();
     double broadcastJoules =
         count * segments.getBroadcastSeconds() * segments.radio().power().receiveWatts();
-    for (Village village : villages) {
-      int codeSet = village.getCodeSet(position);
-      int weight = village.getClaimWeight(position);
-      confined &= (codeSet & (1 << InventoryPage.encodeAvailability(Availability.HELD))) == 0;
-      if (village.hasTitle(position)) {
-        markVillageServed(village.getIndex());
-      } else if (weight > 0) {
-        claims.add(
-            new Claim(
-                village.getIndex(),
-                new Interest(
-                    0,
-                    EnergyUse.CUSTODY,
-                    weight,
-                    village.getSpareJoules() < broadcastJoules,
-                    0,
-                    count,
-                    count),
-                count,
-                village.getStatedMicros(),
-                () ->
-                    village.listResidents(
-                        position, Integer.highestOneBit(codeSet & InventoryPage.CLAIM_CODES))));
+    for (Region region : census.getRegions()) {
+      double firstCopyWeight = region.computeFirstCopyWeight(position);
+      if (firstCopyWeight > 0) {
+        firstCopyWeights.put(region, firstCopyWeight);
+      }
+      for (Village village : region.getVillages()) {
+        if (village.hasTitle(position)) {
+          servedVillages.set(village.getIndex());
+        } else if (village.getClaimWeight(position) > 0) {
+          claims.add(
+              Claim.createForVillage(
+                  village, position, count, village.getSpareJoules() < broadcastJoules));
+        }
       }
     }
-  }
-
-  /** Bounds {@link #estimateValuePerSecond} of a new instance from above, without creating it. */
-  static double computeValueBound(Segments segments, int position, List<Village> villages) {
-    int maxWeight = 0;
-    int totalWeight = 0;
-    for (Village village : villages) {
-      int weight = village.getClaimWeight(position);
-      maxWeight = Math.max(maxWeight, weight);
-      totalWeight += weight;
-    }
-    return CONFINED_FACTOR
-        * Math.max(
-            maxWeight / segments.getUnicastSeconds(), totalWeight / segments.getBroadcastSeconds())
-        / segments.getCount();
+    // Equal claims take turns, which spreads a region's first copies over its villages.
+    Collections.rotate(claims, position);
   }
 
   void addInterest(Attendee attendee, Interest interest) {
@@ -110,10 +91,15 @@ final class TitleDemand {
             () -> List.of(attendee)));
   }
 
-  void updatePopularity(int attendeeCount) {
-    double minCount = Math.min(POPULAR_REQUEST_COUNT, POPULAR_REQUEST_SHARE * attendeeCount);
+  static boolean isPopularCount(long requestCount, Census census) {
+    return requestCount
+        >= Math.min(POPULAR_REQUEST_COUNT, POPULAR_REQUEST_SHARE * census.getAttendeeCount());
+  }
+
+  void updatePopularity() {
     popular =
-        claims.size() >= minCount && claims.stream().filter(Claim::isRequest).count() >= minCount;
+        isPopularCount(claims.size(), census)
+            && isPopularCount(claims.stream().filter(Claim::isRequest).count(), census);
   }
 
   boolean isPopular() {
@@ -122,7 +108,7 @@ final class TitleDemand {
 
   void markVillageServed(int village) {
     servedVillages.set(village);
-    confined &= servedVillages.cardinality() == 1;
+    firstCopyWeights.remove(census.findRegion(village));
   }
 
   /** Removes {@code segment} from the claims that do not yet reflect its broadcast. */
@@ -189,21 +175,24 @@ final class TitleDemand {
         : new BroadcastChoice(
             bestSegment,
             segmentCount,
-            getScarcityFactor()
-                * (round.growing() && !popular && !broadcast ? GROWING_FACTOR : 1)
+            (round.growing() && !popular && !broadcast ? GROWING_FACTOR : 1)
                 * values[bestSegment]
                 / segments.getBroadcastSeconds());
   }
 
   /** The requesters that a broadcast missed keep its priority. */
   double getUnicastValuePerSecond(Claim claim) {
-    return getScarcityFactor()
-        * (broadcast ? claim.getPopularSegmentValue() : claim.getSegmentValue())
+    return ((broadcast ? claim.getPopularSegmentValue() : claim.getSegmentValue())
+            + getFirstCopyValue(claim))
         / segments.getUnicastSeconds();
   }
 
-  private double getScarcityFactor() {
-    return confined ? CONFINED_FACTOR : 1;
+  /** Returns what a segment of {@code claim} gains in value if its region lacks the title. */
+  private double getFirstCopyValue(Claim claim) {
+    return firstCopyWeights.isEmpty()
+        ? 0
+        : firstCopyWeights.getOrDefault(census.findRegion(claim.getVillage()), 0.0)
+            / claim.countMissingSegments();
   }
 
   /** Returns the value of broadcasting each segment, or 0 if it has too few receivers. */
@@ -213,9 +202,14 @@ final class TitleDemand {
     double[] savings = new double[values.length];
     double savingLimit = MARGINAL_VALUE_PER_SECOND * segments.getUnicastSeconds();
     double maxSaving = 0;
+    Set<@Nullable Region> countedRegions = new HashSet<>();
     for (Claim claim : claims) {
       if (claim.canReceiveBroadcast()) {
         double value = popular ? claim.getPopularSegmentValue() : claim.getSegmentValue();
+        double firstCopyValue = getFirstCopyValue(claim);
+        if (firstCopyValue > 0 && countedRegions.add(census.findRegion(claim.getVillage()))) {
+          value += firstCopyValue;
+        }
         double saving = Math.min(savingLimit, value);
         maxSaving = Math.max(maxSaving, saving);
         BitSet needed = claim.getSegments();

@@ -1,6 +1,5 @@
 package org.vikela.core.crowd.planner;
 
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -11,9 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.crowd.beacon.Attendee;
 import org.vikela.core.crowd.beacon.Field;
 import org.vikela.core.crowd.beacon.Interest;
-import org.vikela.core.crowd.beacon.InventoryPage;
 import org.vikela.core.crowd.beacon.TitleTags;
-import org.vikela.core.crowd.transfer.CatalogPages;
 import org.vikela.core.crowd.transfer.TitleCatalog;
 import org.vikela.core.identity.Membership;
 
@@ -26,7 +23,6 @@ final class TransferQueue {
   private record Candidate(
       TitlePlanner title, double valuePerSecond, @Nullable Proposal proposal) {}
 
-  private final Membership membership;
   private final RoundState round;
   private final Map<Integer, TitlePlanner> titlesByTag = new LinkedHashMap<>();
   private final PriorityQueue<Candidate> candidates =
@@ -40,35 +36,24 @@ final class TransferQueue {
       List<Attendee> attendees,
       AssignmentLog log,
       InventoryLog inventories) {
-    this.membership = membership;
     this.round = round;
-    List<Village> villages = groupByVillage(attendees, inventories, catalog.getPages());
+    Hosts hosts = new Hosts(attendees, membership.getBaseRoster());
+    Census census = new Census(attendees, hosts, inventories, catalog.getPages());
     for (int position = 0; position < catalog.getTitleCount(); position++) {
-      if (hasHolder(villages, position)) {
+      if (census.hasHolder(position)) {
         TitleCatalog.Entry title = catalog.getTitle(position);
         titlesByTag.putIfAbsent(
-            TitleTags.toTag(title.key()), new TitlePlanner(title, position, villages));
+            TitleTags.toTag(title.key()), new TitlePlanner(title, position, census, membership));
       }
     }
     attendees.forEach(this::addInterests);
-    for (TitlePlanner title : titlesByTag.values()) {
-      if (title.hasDemand()) {
-        title.getDemand().updatePopularity(attendees.size());
-      }
-    }
     for (AssignmentLog.Entry entry : log.getEntries()) {
       TitlePlanner title = titlesByTag.get(entry.assignment().titleTag());
       if (title != null) {
-        title.applyAssignment(entry, membership);
+        title.addAssignment(entry);
       }
     }
-    for (TitlePlanner title : titlesByTag.values()) {
-      if (title.hasDemand()) {
-        enqueueEstimate(title);
-      } else {
-        enqueueTitle(title, title.computeValueBound());
-      }
-    }
+    titlesByTag.values().forEach(title -> enqueueTitle(title, title.computeValueBound()));
   }
 
   /** Returns the best transfer whose participants are available, and marks them as assigned. */
@@ -85,8 +70,7 @@ final class TransferQueue {
           && Collections.disjoint(
               round.assignedDevices(), proposal.assignment().listParticipants())) {
         round.assignedDevices().addAll(proposal.assignment().listParticipants());
-        title.applyAssignment(
-            new AssignmentLog.Entry(proposal.assignment(), windowMicros), membership);
+        title.addAssignment(new AssignmentLog.Entry(proposal.assignment(), windowMicros));
         enqueueEstimate(title);
         return proposal;
       }
@@ -98,40 +82,17 @@ final class TransferQueue {
     return null;
   }
 
-  private static List<Village> groupByVillage(
-      List<Attendee> attendees, InventoryLog inventories, CatalogPages pages) {
-    Map<Integer, Village> villages = new LinkedHashMap<>();
-    for (Attendee attendee : attendees) {
-      InventoryLog.Inventory inventory = inventories.findInventory(attendee.getIndex());
-      if (inventory != null) {
-        villages
-            .computeIfAbsent(attendee.getVillage(), index -> new Village(index, pages))
-            .addResident(attendee, inventory);
-      }
-    }
-    return new ArrayList<>(villages.values());
-  }
-
-  private static boolean hasHolder(List<Village> villages, int position) {
-    int codeSet = 0;
-    for (Village village : villages) {
-      codeSet |= village.getCodeSet(position);
-    }
-    return (codeSet & InventoryPage.HOLDER_CODES) != 0;
-  }
-
   private void addInterests(Attendee attendee) {
     for (long entry : attendee.listEntries(Field.INTERESTS)) {
       Interest interest = Interest.unpack(entry);
       TitlePlanner title = titlesByTag.get(interest.titleTag());
       if (title != null) {
-        title.getDemand().addInterest(attendee, interest);
+        title.addInterest(attendee, interest);
       }
     }
   }
 
   private void enqueueEstimate(TitlePlanner title) {
-    title.getDemand().dropDuplicateClaims();
     enqueueTitle(title, title.getDemand().estimateValuePerSecond(round));
   }
 

@@ -2,7 +2,9 @@ package org.vikela.core.crowd.planner;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.vikela.core.cache.HomeRegion;
 import org.vikela.core.crowd.beacon.Attendee;
+import org.vikela.core.crowd.beacon.Interest;
 import org.vikela.core.crowd.beacon.InventoryPage;
 import org.vikela.core.crowd.transfer.CatalogPages;
 import org.vikela.core.crowd.transfer.DownloadPolicy;
@@ -14,8 +16,7 @@ import org.vikela.core.kernel.Micros;
 final class Village {
   private static final int SERVED_CODES =
       (1 << InventoryPage.encodeAvailability(Availability.IN_VILLAGE))
-          | (1 << InventoryPage.encodeAvailability(Availability.HELD))
-          | (1 << InventoryPage.encodeAvailability(Availability.CONFINED));
+          | (1 << InventoryPage.encodeAvailability(Availability.HELD));
 
   /** An inventory may still claim a title this long after a segment of it was received. */
   private static final long INVENTORY_DELAY_MICROS = 10 * Micros.MINUTE;
@@ -30,6 +31,7 @@ final class Village {
   private final char[] codeSets;
 
   private double spareJoules;
+  private int regionLabel = HomeRegion.UNKNOWN_LABEL;
   private long oldestBeaconMicros = Long.MAX_VALUE;
   private long arrivalMicros = Long.MAX_VALUE;
 
@@ -45,6 +47,7 @@ final class Village {
     residents.add(new Resident(attendee, codeBits));
     arrivalMicros = Math.min(arrivalMicros, inventory.getArrivalMicros());
     oldestBeaconMicros = Math.min(oldestBeaconMicros, attendee.getHeardMicros());
+    regionLabel = Math.max(regionLabel, attendee.status().regionLabel());
     double joules = attendee.status().getSpareJoules(EnergyUse.CUSTODY);
     spareJoules = Math.max(spareJoules, joules - DownloadPolicy.SENDING_RESERVE_JOULES);
     char countedCodes = (char) (joules > 0 ? -1 : ~InventoryPage.CLAIM_CODES);
@@ -55,6 +58,10 @@ final class Village {
 
   int getIndex() {
     return index;
+  }
+
+  int getRegionLabel() {
+    return regionLabel;
   }
 
   /** Returns a time before which the village's claims reflect every broadcast. */
@@ -76,8 +83,20 @@ final class Village {
   }
 
   /** Returns the weight of the village's claim on the title at {@code position}, or 0. */
-  int getClaimWeight(int position) {
-    return hasTitle(position) ? 0 : InventoryPage.decodeMaxWeight(codeSets[position]);
+  double getClaimWeight(int position) {
+    return hasTitle(position)
+        ? 0
+        : InventoryPage.decodeOpenWeight(codeSets[position])
+            + Interest.VILLAGE_FORECAST_SHARE
+                * InventoryPage.decodeForecastWeight(codeSets[position]);
+  }
+
+  /** Returns the residents that are the best receivers of the title at {@code position}. */
+  List<Attendee> listClaimants(int position) {
+    int codeSet = codeSets[position] & InventoryPage.CLAIM_CODES;
+    return listResidents(
+        position,
+        InventoryPage.decodeOpenWeight(codeSet) > 0 ? Integer.highestOneBit(codeSet) : codeSet);
   }
 
   /** Returns the residents whose code for the title at {@code position} is in {@code codeSet}. */

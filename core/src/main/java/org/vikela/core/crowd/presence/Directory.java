@@ -90,6 +90,10 @@ public final class Directory {
     return roundsSinceArrival < RECENT_ARRIVAL_ROUNDS;
   }
 
+  public int getAttendeeCount() {
+    return attendees.size();
+  }
+
   public int getSilentRoundCount() {
     return silentRoundCount;
   }

@@ -26,7 +26,7 @@ import org.vikela.core.kernel.Parameter;
 public final class DownloadPolicy {
   /** How many attendees of a village receive a title that none of them requested. */
   public static final Parameter COPIES_PER_VILLAGE =
-      new Parameter("crowd.copies_per_village", 3, 0, 1_000);
+      new Parameter("crowd.copies_per_village", 4, 0, 1_000);
 
   private static final int MARGIN_SEGMENTS = 3;
 
@@ -178,7 +178,7 @@ public final class DownloadPolicy {
     return new Interest(
         TitleTags.toTag(title.key()),
         use,
-        Interest.toWeight(candidate.expectedRequests()),
+        Interest.toWeight(candidate.value()),
         !segments.isBroadcastPossible() || spareJoules < requiredJoules,
         firstSegment,
         missing.nextClearBit(firstSegment) - firstSegment,

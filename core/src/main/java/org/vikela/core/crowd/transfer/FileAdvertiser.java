@@ -5,7 +5,6 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.crowd.beacon.Attendee;
 import org.vikela.core.crowd.beacon.Field;
-import org.vikela.core.crowd.beacon.Interest;
 import org.vikela.core.crowd.beacon.InventoryPage;
 import org.vikela.core.crowd.beacon.SectionBuilder;
 import org.vikela.core.crowd.beacon.TitleTags;
@@ -145,6 +144,6 @@ public final class FileAdvertiser {
     FileInterest interest = blocks.findInterest(key);
     return interest == null
         ? InventoryPage.NO_INTEREST
-        : InventoryPage.encodeWeight(Interest.toWeight(interest.expectedRequests()));
+        : InventoryPage.encodeValue(interest.value());
   }
 }

@@ -64,6 +64,22 @@ public final class TitleIndex {
     return translateSet(BitSets.readSet(reader, slotsByPosition.length), slotsByPosition);
   }
 
+  /** Writes as {@link #writeSlots} does, and returns the written slots in the shared order. */
+  public int[] writeOrderedSlots(ByteWriter writer, BitSet slots) {
+    BitSet positions = translateSet(slots, positionsBySlot);
+    BitSets.writeSet(writer, positions);
+    return toOrderedSlots(positions);
+  }
+
+  /** Returns a slot or {@link #ABSENT} for each title of a set, in the shared order. */
+  public int[] readOrderedSlots(ByteReader reader) {
+    return toOrderedSlots(BitSets.readSet(reader, slotsByPosition.length));
+  }
+
+  private int[] toOrderedSlots(BitSet positions) {
+    return positions.stream().map(position -> slotsByPosition[position]).toArray();
+  }
+
   private static BitSet translateSet(BitSet source, int[] mapping) {
     BitSet target = new BitSet(mapping.length);
     for (int member = source.nextSetBit(0);

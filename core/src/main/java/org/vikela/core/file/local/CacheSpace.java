@@ -15,7 +15,7 @@ public final class CacheSpace {
   /** The eviction limit of a request or a repair, which may evict any unprotected copy. */
   static final double EVICT_ANY = Double.POSITIVE_INFINITY;
 
-  private record Victim(Copy copy, double retentionValue) {}
+  private record Victim(Copy copy, boolean atRisk, double retentionValue) {}
 
   private final FileStore store;
   private final Copies copies;
@@ -43,7 +43,7 @@ public final class CacheSpace {
       return true;
     }
     for (Victim victim : getRecentRanking()) {
-      if (shortfallBytes <= 0 || victim.retentionValue() >= download.valuation().evictionLimit()) {
+      if (shortfallBytes <= 0) {
         break;
       }
       shortfallBytes -= canEvict(download, victim) ? victim.copy().getHeldBytes() : 0;
@@ -89,17 +89,20 @@ public final class CacheSpace {
         settings.cacheBytes() - copies.getUsedBytes(), (long) (flashBytes * settings.fileScale()));
   }
 
-  /** Returns the copies that may be evicted, the least valuable first. */
+  /** Returns the copies that may be evicted, the least valuable first and those at risk last. */
   private List<Victim> rankVictims() {
     List<Victim> victims = new ArrayList<>();
     for (Copy copy : copies.getAll()) {
       Title title = copy.getTitle();
       if (!custody.isProtected(copy) && !requests.isHeldForApp(title.getId())) {
         victims.add(
-            new Victim(copy, store.policy().getRetentionValue(store.createCacheItem(title))));
+            new Victim(
+                copy,
+                custody.isAtRisk(copy),
+                store.policy().getRetentionValue(store.createCacheItem(title))));
       }
     }
-    victims.sort(Comparator.comparingDouble(Victim::retentionValue));
+    victims.sort(Comparator.comparing(Victim::atRisk).thenComparingDouble(Victim::retentionValue));
     return victims;
   }
 

@@ -89,7 +89,14 @@ public final class Custody {
     return copy.isPinned()
         || (store.policy().usesCustody()
             && copy.isWhole()
-            && !evidence.isKnownAnywhere(copy.getTitle().getSlot()));
+            && !store.knowledge().permitsEviction(copy.getTitle().getSlot()));
+  }
+
+  /** Returns whether the loss of the publisher's disk could make {@code copy} the last one. */
+  boolean isAtRisk(Copy copy) {
+    return store.policy().usesCustody()
+        && copy.isWhole()
+        && evidence.isAtRisk(copy.getTitle().getSlot());
   }
 
   void reviewCopy(Copy copy) {
@@ -99,7 +106,7 @@ public final class Custody {
     int slot = copy.getTitle().getSlot();
     if (copy.isPublished()) {
       // A publisher does not count as its village's custodian, so a second device becomes one.
-      evidence.recordAnywhere(slot, 0);
+      evidence.recordOwnPublication(slot);
     } else if (copy.isPinned() || (!evidence.isKnownInVillage(slot) && fitsQuota(copy))) {
       copies.setPinned(copy, true);
       evidence.recordInVillage(slot, 0);

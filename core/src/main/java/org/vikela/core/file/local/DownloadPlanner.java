@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.cache.CacheItem;
-import org.vikela.core.cache.DemandTable;
+import org.vikela.core.cache.ImportValue;
 import org.vikela.core.cache.Valuation;
 import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.file.catalog.Title;
@@ -19,14 +19,6 @@ import org.vikela.core.file.storage.Copy;
 public final class DownloadPlanner {
   private static final double REQUEST_PRIORITY = 2e15;
   private static final double REPAIR_PRIORITY = 1e15;
-
-  /** The future requests of a village for any title, and for each past requester of it. */
-  private static final double PRIOR_REQUESTS = 0.032;
-
-  private static final double REQUESTS_PER_REQUESTER = 0.015;
-
-  /** The probability that a request near its expiry is not met by its village's copy. */
-  private static final double VILLAGE_MISS_PROBABILITY = 0.15;
 
   private final FileStore store;
   private final Requests requests;
@@ -87,7 +79,7 @@ public final class DownloadPlanner {
         title.getKey(),
         store.copies().getMissingBytes(title),
         download.valuation().use(),
-        estimateRequests(title));
+        estimateValue(title));
   }
 
   boolean isObtainable(Title title) {
@@ -102,21 +94,13 @@ public final class DownloadPlanner {
   }
 
   /** The first copy in a village also serves the village's other and future requests. */
-  private double estimateRequests(Title title) {
-    int slot = title.getSlot();
-    boolean inVillage = store.knowledge().getEvidence().isKnownInVillage(slot);
+  public ImportValue estimateValue(Title title) {
     if (requests.isOpen(title.getId())) {
-      double elapsedShare = requests.getElapsedShare(title.getId());
-      return inVillage
-          ? PRIOR_REQUESTS + VILLAGE_MISS_PROBABILITY * elapsedShare * elapsedShare
-          : 1;
+      return ImportValue.estimateForRequest(
+          store.knowledge(), title.getSlot(), requests.getElapsedShare(title.getId()));
     }
-    if (inVillage || !store.policy().importsForVillage()) {
-      return 0;
-    }
-    DemandTable demand = store.knowledge().getDemand();
-    return PRIOR_REQUESTS
-        + REQUESTS_PER_REQUESTER * demand.getRequesterCount(slot)
-        + demand.estimateVillageDelivery(slot);
+    return store.policy().importsForVillage()
+        ? ImportValue.estimateForVillage(store.knowledge(), title.getSlot(), title.getKey())
+        : new ImportValue(0, 0);
   }
 }

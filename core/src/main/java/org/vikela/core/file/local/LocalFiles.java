@@ -90,7 +90,7 @@ public final class LocalFiles implements ContentWriter.Listener {
     }
     DemandTable demand = store.knowledge().getDemand();
     demand.countRequester(
-        Demand.createOwn(title.getSlot(), title.getKey(), store.getOwnIndex(), 0));
+        Demand.createOwn(title.getSlot(), title.getKey(), store.getOwnIndex(), 0, 0));
     if (store.copies().isWhole(title)) {
       requests.endRequest(id, RequestState.COMPLETE);
       demand.recordAppUse(title.getSlot());
@@ -143,10 +143,9 @@ public final class LocalFiles implements ContentWriter.Listener {
     Member origin = store.membership().findMember(title.getMainListing().log().publisherIndex());
     boolean local =
         origin != null && origin.villageIndex() == store.membership().getSelf().villageIndex();
-    store
-        .knowledge()
-        .getReplicas()
-        .setConfined(title.getSlot(), local && store.policy().usesCustody());
+    if (local && store.policy().usesCustody()) {
+      store.knowledge().getReplicas().markPublishedInVillage(title.getSlot());
+    }
   }
 
   private void deleteCopy(Copy copy, FileEvent.LossReason reason) {

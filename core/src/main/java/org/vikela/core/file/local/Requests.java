@@ -76,7 +76,11 @@ public final class Requests {
           if (title != null && demands.size() < MAX_ANNOUNCED_COUNT) {
             demands.add(
                 Demand.createOwn(
-                    title.getSlot(), title.getKey(), store.getOwnIndex(), getElapsedShare(id)));
+                    title.getSlot(),
+                    title.getKey(),
+                    store.getOwnIndex(),
+                    clock.getAgeMicros() - request.openedMicros(),
+                    request.expiryMicros() - clock.getAgeMicros()));
           }
         });
     return demands;

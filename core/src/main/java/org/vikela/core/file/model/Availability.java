@@ -6,8 +6,6 @@ public enum Availability {
   IN_VILLAGE,
   /** The device holds it. */
   HELD,
-  /** The device holds it, and knows of no custodian outside its village. */
-  CONFINED,
   /** The device published it, and knows of no custodian in its village. */
   UNREPLICATED
 }

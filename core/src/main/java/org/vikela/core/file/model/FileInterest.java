@@ -1,5 +1,6 @@
 package org.vikela.core.file.model;
 
+import org.vikela.core.cache.ImportValue;
 import org.vikela.core.discovery.EnergyUse;
 
 /**
@@ -8,6 +9,5 @@ import org.vikela.core.discovery.EnergyUse;
  * @param key the first 64 bits of the title's id
  * @param missingBytes the nominal size of the blocks that the device lacks
  * @param use {@code REQUESTED_FILES} if the device's own app is waiting for it
- * @param expectedRequests the requests that would go unmet without this copy
  */
-public record FileInterest(long key, long missingBytes, EnergyUse use, double expectedRequests) {}
+public record FileInterest(long key, long missingBytes, EnergyUse use, ImportValue value) {}

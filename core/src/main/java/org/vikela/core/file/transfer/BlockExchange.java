@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.cache.HomeRegion;
 import org.vikela.core.file.catalog.Catalog;
 import org.vikela.core.file.catalog.KeyOrder;
 import org.vikela.core.file.catalog.Title;
@@ -75,12 +76,17 @@ public final class BlockExchange {
         : null;
   }
 
-  /** Returns whether the app is waiting for the title, or some of its content is stored. */
+  /** Returns whether the app or a frequent peer waits for the title, or some of it is stored. */
   public boolean isRequestedOrPartial(long key) {
     Title title = catalog.findTitle(key);
     return title != null
         && (files.getRequests().isOpen(title.getId())
-            || store.copies().getMissingBytes(title) < title.getSizeBytes());
+            || store.copies().getMissingBytes(title) < title.getSizeBytes()
+            || files.getPlanner().estimateValue(title).isDirectDelivery());
+  }
+
+  public HomeRegion getHomeRegion() {
+    return store.knowledge().getRegion();
   }
 
   public KeyOrder getKeyOrder() {
@@ -99,11 +105,8 @@ public final class BlockExchange {
     if (copy == null || !copy.isWhole()) {
       return inVillage ? Availability.IN_VILLAGE : null;
     }
-    if (copy.isPublished() && !inVillage && store.policy().usesCustody()) {
-      return Availability.UNREPLICATED;
-    }
-    return store.knowledge().getReplicas().isConfined(title.getSlot())
-        ? Availability.CONFINED
+    return copy.isPublished() && !inVillage && store.policy().usesCustody()
+        ? Availability.UNREPLICATED
         : Availability.HELD;
   }
 

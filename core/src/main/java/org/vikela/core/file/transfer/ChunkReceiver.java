@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import org.vikela.core.cache.CustodyEvidence;
 import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.catalog.TitleIndex;
@@ -119,7 +120,7 @@ final class ChunkReceiver {
         .getStore()
         .knowledge()
         .getEvidence()
-        .recordAnywhere(fetch.title().getSlot(), message.readByte());
+        .recordAnywhere(fetch.title().getSlot(), message.readBounded(CustodyEvidence.MAX_CODE));
     outstanding.remove();
     measureLink();
     fillPipeline();

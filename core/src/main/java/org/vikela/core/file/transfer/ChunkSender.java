@@ -110,9 +110,9 @@ final class ChunkSender {
       }
     }
     if (refused || fetch.blocks().isEmpty()) {
-      int ageHours = store.knowledge().getEvidence().getAnywhereAgeHours(fetch.title().getSlot());
+      int evidenceCode = store.knowledge().getEvidence().encodeAnywhere(fetch.title().getSlot(), 1);
       channel.sendControl(
-          MessageType.DONE.createMessage().writeBoolean(refused).writeByte(ageHours));
+          MessageType.DONE.createMessage().writeBoolean(refused).writeVarint(evidenceCode));
       fetches.remove();
       headStarted = false;
     }

@@ -58,13 +58,17 @@ final class SummaryExchange {
   private FileSummary createSummary() {
     files.getCustody().reviewCopies();
     List<Demand> demands = files.getRequests().listDemands();
-    demands.addAll(store.knowledge().getDemand().listRelayed());
+    BitSet inVillage = sameVillage ? evidence.listFreshInVillage() : evidence.listKnownInVillage();
+    // Another village can help only with the titles that this one lacks.
+    demands.addAll(
+        store.knowledge().getDemand().listRelayed(sameVillage ? new BitSet() : inVillage));
     return new FileSummary(
         // Two damaged copies can repair each other.
         store.copies().listSlots(copy -> copy.isWhole() || (copy.isPinned() && copy.hasManifest())),
-        sameVillage ? evidence.listFreshInVillage() : evidence.listKnownInVillage(),
+        inVillage,
         sameVillage ? files.getCustody().listTransferable() : new BitSet(),
         store.knowledge().getReplicas().listConfined(),
+        store.knowledge().getRegion().getNews(),
         demands);
   }
 
@@ -94,12 +98,12 @@ final class SummaryExchange {
   void onEvidence(ByteReader message) {
     boolean inVillage = message.readBoolean() && sameVillage;
     while (message.hasRemaining()) {
-      int ageHours = message.readByte();
+      int code = message.readBounded(CustodyEvidence.MAX_CODE);
       for (int slot : index.readSlots(message).stream().toArray()) {
         if (inVillage) {
-          evidence.recordInVillage(slot, ageHours);
+          evidence.recordInVillage(slot, code);
         } else {
-          evidence.recordAnywhere(slot, ageHours);
+          evidence.recordAnywhere(slot, code);
         }
       }
     }
@@ -118,6 +122,7 @@ final class SummaryExchange {
     BitSet unprotectedAtPeer = listUnprotectedAtPeer(summary);
     unprotectedAtPeer.andNot(evidence.listKnownInVillage());
     sendEvidence(unprotectedAtPeer, false);
+    store.knowledge().getRegion().recordNews(summary.region());
     evidence.recordFreshInVillage(summary.inVillage());
     files.getCustody().releaseToPeer(peerIndex, summary.custody());
     BitSet takenSlots = files.getCustody().takeFromPeer(peerIndex, summary.custody());
@@ -155,15 +160,15 @@ final class SummaryExchange {
   private void sendEvidence(BitSet slots, boolean inVillage) {
     Map<Integer, BitSet> slotsByAge = new TreeMap<>();
     for (int slot : slots.stream().toArray()) {
-      int ageHours =
-          inVillage ? evidence.getVillageAgeHours(slot) : evidence.getAnywhereAgeHours(slot);
-      int roundedHours =
-          ageHours + Math.floorMod(-ageHours, inVillage ? VILLAGE_STEP_HOURS : ANYWHERE_STEP_HOURS);
-      slotsByAge.computeIfAbsent(roundedHours, hours -> new BitSet()).set(slot);
+      int code =
+          inVillage
+              ? evidence.getVillageAgeHours(slot, VILLAGE_STEP_HOURS)
+              : evidence.encodeAnywhere(slot, ANYWHERE_STEP_HOURS);
+      slotsByAge.computeIfAbsent(code, key -> new BitSet()).set(slot);
     }
     if (!slotsByAge.isEmpty()) {
       ByteWriter message = MessageType.EVIDENCE.createMessage().writeBoolean(inVillage);
-      slotsByAge.forEach((ageHours, group) -> index.writeSlots(message.writeByte(ageHours), group));
+      slotsByAge.forEach((code, group) -> index.writeSlots(message.writeVarint(code), group));
       channel.sendControl(message);
     }
   }

@@ -1,10 +1,12 @@
 package org.vikela.core.crowd.beacon;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.vikela.core.cache.ImportValue;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
@@ -24,13 +26,26 @@ class InventoryPageTest {
   }
 
   @Test
-  void weightsLoseUnderAQuarterAndAreNotConfusedWithHolders() {
-    for (int weight = 1; weight <= Interest.MAX_WEIGHT; weight++) {
-      int codeSet = (1 << InventoryPage.encodeWeight(weight)) | InventoryPage.HOLDER_CODES;
+  void openAndForecastWeightsOfOneVillageAreDecodedApart() {
+    int codeSet =
+        (1 << InventoryPage.encodeValue(new ImportValue(0.8, 0.3)))
+            | (1 << InventoryPage.encodeValue(new ImportValue(0, 0.03)))
+            | (1 << InventoryPage.encodeValue(new ImportValue(0, 0.22)))
+            | InventoryPage.AVAILABILITY_CODES;
 
-      assertThat(InventoryPage.decodeMaxWeight(codeSet)).isBetween(weight * 3 / 4 + 1, weight);
-    }
-    assertThat(InventoryPage.decodeMaxWeight(InventoryPage.HOLDER_CODES)).isZero();
+    assertThat(InventoryPage.decodeOpenWeight(codeSet))
+        .isCloseTo(0.8 * Interest.MAX_WEIGHT, withinPercentage(10));
+    assertThat(InventoryPage.decodeForecastWeight(codeSet))
+        .isCloseTo(0.22 * Interest.MAX_WEIGHT, withinPercentage(10));
+    assertThat(InventoryPage.decodeOpenWeight(InventoryPage.AVAILABILITY_CODES)).isZero();
+  }
+
+  @Test
+  void claimWithoutAValueHasTheLeastWeightAndNoForecast() {
+    int codeSet = 1 << InventoryPage.encodeValue(new ImportValue(0, 0));
+
+    assertThat(InventoryPage.decodeOpenWeight(codeSet)).isOne();
+    assertThat(InventoryPage.decodeForecastWeight(codeSet)).isZero();
   }
 
   @Test

@@ -25,7 +25,12 @@ final class CommitLog implements Closeable {
 
   private static final int MAX_TARGET_BYTES = 16 << 20;
   private static final int GROWTH_BYTES = 512 << 10;
-  private static final int PAGE_BYTES = 4096;
+
+  /**
+   * The size of a write becomes that of a page-cache folio, which some file systems write whole.
+   */
+  private static final byte[] ZERO_BLOCK = new byte[32 << 10];
+
   private static final int HEADER_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
   private final RandomAccessFile file;
@@ -75,9 +80,8 @@ final class CommitLog implements Closeable {
     long requiredBytes = (long) endOffset + HEADER_BYTES + payloadBytes;
     while (allocatedBytes < requiredBytes) {
       file.seek(allocatedBytes);
-      // One large write would make one large page-cache folio, which each record then dirties.
-      for (int offset = 0; offset < GROWTH_BYTES; offset += PAGE_BYTES) {
-        file.write(new byte[PAGE_BYTES]);
+      for (int offset = 0; offset < GROWTH_BYTES; offset += ZERO_BLOCK.length) {
+        file.write(ZERO_BLOCK);
       }
       allocatedBytes += GROWTH_BYTES;
       hasUnsyncedSpace = true;
@@ -103,12 +107,12 @@ final class CommitLog implements Closeable {
     int checksum = computeChecksum(payload);
     file.seek(endOffset);
     file.write(
-        ByteBuffer.allocate(HEADER_BYTES + payload.length)
+        ByteBuffer.allocate(HEADER_BYTES)
             .putLong(salt)
             .putInt(payload.length)
             .putInt(checksum)
-            .put(payload)
             .array());
+    file.write(payload);
     hasUnsyncedRecords = true;
     lastChecksum = checksum;
     endOffset += HEADER_BYTES + payload.length;

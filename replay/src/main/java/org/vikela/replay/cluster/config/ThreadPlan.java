@@ -22,7 +22,7 @@ public record ThreadPlan(
   private static final int MIN_POLLING_DEVICE_COUNT = 200;
   private static final long SPIN_NANOS = 3_000_000;
   private static final double STEP_THREADS_PER_CORE = 0.6;
-  private static final int WORKERS_PER_CORE = 2;
+  private static final int WORKERS_PER_CORE = 4;
   private static final int CORES_PER_LOOP_THREAD = 8;
 
   /** Without polling, workers mostly wait for fsync, so their number does not follow the cores. */

@@ -82,7 +82,10 @@ final class JvmCommand {
         options,
         "-XX:Tier4InvocationThreshold=1000",
         "-XX:Tier4MinInvocationThreshold=200",
-        "-XX:Tier4CompileThreshold=3000");
+        "-XX:Tier4CompileThreshold=3000",
+        "-XX:Tier4BackEdgeThreshold=8000");
+    // Unconditional marks make the threads contend for the card table.
+    options.add("-XX:+UseCondCardMark");
     if (Files.exists(HUGE_PAGE_SETTING)) {
       options.add("-XX:+UseTransparentHugePages");
     }

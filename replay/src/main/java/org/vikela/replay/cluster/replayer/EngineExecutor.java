@@ -21,7 +21,7 @@ import org.vikela.replay.scheduler.RankedTask;
  * Thread-safe.
  */
 final class EngineExecutor implements Executor {
-  static final int MAX_BATCHES_IN_FLIGHT = 128;
+  static final int MAX_BATCHES_IN_FLIGHT = 256;
   static final int MAX_BATCHES_BESIDE_GATHERING = 6;
   static final int MIN_GATHERING_BATCH_SIZE = 32;
 

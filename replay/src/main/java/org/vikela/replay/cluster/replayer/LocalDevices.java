@@ -1,10 +1,10 @@
 package org.vikela.replay.cluster.replayer;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -32,8 +32,8 @@ final class LocalDevices implements HandsetDriver {
   private final ClockJumps jumps;
   private final Consumer<HistoryRecord> history;
   private final List<Shard> shards = new ArrayList<>();
-  private final Map<Integer, StepLog> logsByDevice = new HashMap<>();
-  private final Map<Integer, Shard> shardsByDevice = new HashMap<>();
+  private final Int2ObjectMap<StepLog> logsByDevice = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Shard> shardsByDevice = new Int2ObjectOpenHashMap<>();
   private final HandsetDriver driver;
 
   LocalDevices(

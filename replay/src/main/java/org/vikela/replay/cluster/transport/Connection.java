@@ -14,7 +14,7 @@ import org.vikela.node.host.DaemonThreads;
  */
 public final class Connection<M> {
   private static final int MAX_MESSAGE_BYTES = 1 << 30;
-  private static final int BUFFER_BYTES = 32 << 10;
+  private static final int BUFFER_BYTES = 64 << 10;
 
   /** Receives the events of one connection in order, on its reader thread. */
   public interface Listener<M> {
@@ -42,7 +42,7 @@ public final class Connection<M> {
 
   /** Encodes {@code message} and sends or queues it. Thread-safe; does nothing once closed. */
   public void send(M message) {
-    writer.writeFrame(codec.encode(message));
+    WriteCoalescer.getForCurrentThread().writeFrame(writer, codec.encode(message));
   }
 
   /** Counts CPU time of the local process {@code pid} as a heartbeat. */
@@ -64,21 +64,39 @@ public final class Connection<M> {
   void readMessages(Listener<M> listener) {
     DaemonThreads.startThread("heartbeat", () -> writer.sendHeartbeats(heartbeatMillis));
     listener.onOpened(this);
+    WriteCoalescer coalescer = WriteCoalescer.getForCurrentThread();
     try (DataInputStream input =
         new DataInputStream(new BufferedInputStream(detector, BUFFER_BYTES))) {
       while (true) {
-        int length = input.readInt();
-        if (length < 0 || length > MAX_MESSAGE_BYTES) {
-          throw new ProtocolException("message length " + length + " is out of range");
-        }
-        if (length > 0) {
-          byte[] frame = new byte[length];
-          input.readFully(frame);
+        byte[] frame = readFrame(input, coalescer);
+        if (frame.length > 0) {
+          if (input.available() > 0) {
+            coalescer.holdFrames();
+          }
           listener.onMessage(this, codec.decode(frame));
         }
       }
     } catch (IOException e) {
+      coalescer.releaseFrames();
       listener.onClosed(this, e);
     }
+  }
+
+  /** Releases the frames that {@code coalescer} holds before any read that could block. */
+  private static byte[] readFrame(DataInputStream input, WriteCoalescer coalescer)
+      throws IOException {
+    if (input.available() < Integer.BYTES) {
+      coalescer.releaseFrames();
+    }
+    int length = input.readInt();
+    if (length < 0 || length > MAX_MESSAGE_BYTES) {
+      throw new ProtocolException("message length " + length + " is out of range");
+    }
+    if (input.available() < length) {
+      coalescer.releaseFrames();
+    }
+    byte[] frame = new byte[length];
+    input.readFully(frame);
+    return frame;
   }
 }

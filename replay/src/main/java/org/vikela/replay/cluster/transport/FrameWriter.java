@@ -22,7 +22,7 @@ final class FrameWriter {
   /** The JDK copies all of a heap buffer for each write, however little the socket accepts. */
   private static final int MAX_SLICE_BYTES = 64 << 10;
 
-  private static final int MAX_SLICES_PER_WRITE = 16;
+  private static final int MAX_SLICES_PER_WRITE = 32;
 
   private final SocketChannel channel;
   private final Deque<ByteBuffer> backlog = new ArrayDeque<>();
@@ -34,8 +34,12 @@ final class FrameWriter {
     this.channel = channel;
   }
 
-  void writeFrame(byte[] payload) {
+  /** Adds a frame to the next {@link #flushFrames} of any thread. */
+  void queueFrame(byte[] payload) {
     submitted.add(payload);
+  }
+
+  void flushFrames() {
     while (!submitted.isEmpty() && writing.compareAndSet(false, true)) {
       writeSubmittedFrames();
       writing.set(false);
@@ -48,7 +52,8 @@ final class FrameWriter {
       while (!failed) {
         wait(flushBacklog() ? intervalMillis : RETRY_MILLIS);
         if (backlog.isEmpty()) {
-          writeFrame(new byte[0]);
+          queueFrame(new byte[0]);
+          flushFrames();
         }
       }
     } catch (InterruptedException e) {

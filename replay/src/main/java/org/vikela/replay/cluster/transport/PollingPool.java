@@ -92,17 +92,21 @@ public final class PollingPool implements Executor {
     }
   }
 
+  /** Returns whether a batch appeared, even if another worker has taken it: more will follow. */
   private boolean pollForBatch() {
-    if (pollingCount.incrementAndGet() <= coreWorkerCount) {
-      long startNanos = System.nanoTime();
-      for (int poll = 0;
-          batchCount.get() <= 0 && System.nanoTime() - startNanos < spinNanos;
-          poll++) {
-        SpinWait.pause(poll);
-      }
+    // A worker that waits for the disk keeps its core, so that it resumes at once.
+    if (workerCount - sleepingCount.get() > coreWorkerCount) {
+      return false;
+    }
+    pollingCount.incrementAndGet();
+    long startNanos = System.nanoTime();
+    boolean appeared = false;
+    for (int poll = 0; !appeared && System.nanoTime() - startNanos < spinNanos; poll++) {
+      SpinWait.pause(poll);
+      appeared = batchCount.get() > 0;
     }
     pollingCount.decrementAndGet();
-    return batchCount.get() > 0;
+    return appeared;
   }
 
   private void sleepUntilWoken(Semaphore wakeSignal) {

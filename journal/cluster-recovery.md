@@ -33,6 +33,25 @@ The energy of a device that is lent out is not in its home's state for up to two
 the battery reading in each step that it forwards, and corrects the ledger from that. Energy spent
 after a charge that falls inside the lost interval is not recovered.
 
+## Rejoining an encounter
+
+A stay could be entered only at its start. A restart two minutes into a market therefore cost the
+replayer's devices the whole market, and if it was the arbiter, everybody else too.
+
+| option | verdict |
+| --- | --- |
+| Divide the stays at the time of the restart | The other replayers would no longer derive the same encounters. |
+| Run the encounter again from its start, with the radios off until the present | Helps only the arbiter's own devices, and a checkpoint within the stay is ahead of it. |
+| Let a device enter and leave in the middle of its stay, and have its home retry | Chosen. One mechanism covers restarts, pauses, partitions and empty disks, with no new message. |
+
+A revoked device used to stay in its encounter as a radio that never answers. It is now evicted, and a new loan
+is refused until that has happened, so two copies of its state never drive one device. A device that is
+behind skips to the arbiter's time as if paused. That is limited to 10 minutes, well within the hour that
+the checker allows a report.
+
+Three unpaced runs with markets and 3 replayers had 13 kills and 6 pauses of a replayer and 6 kills of a
+host. Each ended with no violation and one result for each gathering.
+
 ## Dead or slow
 
 - A timeout on a clock blames the peer for our own pause: after `SIGCONT` every deadline has passed.

@@ -2,22 +2,28 @@ package org.vikela.training;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.routing.split.ScoreNetwork;
-import org.vikela.scenario.generate.Preset;
-import org.vikela.scenario.generate.Recipe;
+import org.vikela.training.fit.NetworkFitter;
+import org.vikela.training.rollout.ExampleCollector;
 
 class RouterTrainerTest {
   @Test
   void trainingBeatsItsStartingPolicyAndWritesReadableWeights() {
-    RouterTrainer trainer = new RouterTrainer(List.of(Recipe.of(Preset.CLINIC, 1)));
+    List<String> lines =
+        new RouterTrainer().trainWeights(Collections.nCopies(16, ScenarioKind.HAMLET), line -> {});
 
-    double sprayAndWaitShare = trainer.runIteration(10);
-    trainer.runIteration(15);
-    double trainedShare = trainer.runIteration(15);
+    ScoreNetwork sprayAndWait = new NetworkFitter(new SplittableRandom(1)).copyNetwork();
+    assertThat(countOnTime(ScoreNetwork.parseLines(lines.iterator())))
+        .isGreaterThan(2 * countOnTime(sprayAndWait));
+  }
 
-    assertThat(trainedShare).isGreaterThan(sprayAndWaitShare + 0.05);
-    assertThat(ScoreNetwork.parseLines(trainer.formatWeights().iterator()).layers()).hasSize(3);
+  private static long countOnTime(ScoreNetwork network) {
+    return ScenarioKind.HAMLET.routeScenario(network, new SplittableRandom(5)).outcomes().stream()
+        .filter(ExampleCollector.Outcome::onTime)
+        .count();
   }
 }

@@ -5,10 +5,13 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.routing.reach.CarrierProfile;
 import org.vikela.core.routing.reach.ReachEstimator;
+import org.vikela.core.routing.split.AgePolicy;
 import org.vikela.core.routing.split.Candidate;
 import org.vikela.core.routing.split.MeetingScorer;
+import org.vikela.core.routing.split.NoteAge;
 import org.vikela.core.routing.split.Origin;
 import org.vikela.core.routing.split.ScoreNetwork;
 import org.vikela.core.routing.split.TokenSplit;
@@ -22,11 +25,17 @@ final class ReachRoute implements PeerRoute {
 
   /** What the routes of one device share. */
   record Context(
-      Membership membership, ReachEstimator estimator, AgePolicy agePolicy, boolean rebalance) {}
+      Membership membership,
+      ReachEstimator estimator,
+      DeviceClock clock,
+      AgePolicy agePolicy,
+      boolean rebalance) {}
 
   /** Both ends for one destination, and their split for each pair of origins once it is needed. */
   private record Comparison(
-      int destination, Candidate own, Candidate peer, @Nullable TokenSplit[] splits) {}
+      int destination, Candidate own, Candidate peer, @Nullable Judgement[] judgements) {}
+
+  private record Judgement(Candidate own, TokenSplit split) {}
 
   private final Context context;
   private final CarrierProfile own;
@@ -57,27 +66,17 @@ final class ReachRoute implements PeerRoute {
     if (peerTokenCount > 0 && !context.rebalance()) {
       return 0;
     }
-    TokenSplit split = getSplit(note);
-    boolean ownNote = note.getSender() == own.member().index();
-    int keptCount = ownNote ? 1 : 0;
-    float cost =
-        context
-            .agePolicy()
-            .computeTransferCost(note, getComparison(note.getDestination()).own().route());
-    int count = split.countTokensToGive(note.getTokenCount(), peerTokenCount, keptCount, cost);
-    if (!ownNote && note.getSender() != peer.member().index()) {
-      return count;
-    }
-    float bonus = context.agePolicy().computeReserveBonus(note);
-    TokenSplit reserving =
-        new TokenSplit(
-            split.giver().addToSpare(ownNote ? bonus : 0),
-            split.taker().addToSpare(ownNote ? 0 : bonus));
-    // A reserve never denies a note its first carrier.
-    int minCount = context.agePolicy().hasAllRoutineTokens(note) ? Math.min(1, count) : 0;
-    return Math.max(
-        minCount,
-        reserving.countTokensToGive(note.getTokenCount(), peerTokenCount, keptCount, cost));
+    long startMicros = note.getPriorityStartMicros();
+    NoteAge age =
+        new NoteAge(
+            context.clock().getAgeMicros() - startMicros,
+            note.getExpiryMicros() - startMicros,
+            note.isUrgent());
+    Judgement judgement = getJudgement(note);
+    return context
+        .agePolicy()
+        .countTokensToGive(
+            judgement.split(), judgement.own(), age, note.getTokenCount(), peerTokenCount);
   }
 
   @Override
@@ -86,20 +85,20 @@ final class ReachRoute implements PeerRoute {
     return comparison.peer().route().cost() < comparison.own().route().cost();
   }
 
-  private TokenSplit getSplit(RoutedNote note) {
+  private Judgement getJudgement(RoutedNote note) {
     Comparison comparison = getComparison(note.getDestination());
     Member sender = context.membership().findMember(note.getSender());
     Origin ownOrigin = Origin.of(own.member(), sender);
     Origin peerOrigin = Origin.of(peer.member(), sender);
     int index = ownOrigin.ordinal() * ORIGIN_COUNT + peerOrigin.ordinal();
-    TokenSplit split = comparison.splits()[index];
-    if (split == null) {
-      split =
-          scorer.createSplit(
-              comparison.own().withOrigin(ownOrigin), comparison.peer().withOrigin(peerOrigin));
-      comparison.splits()[index] = split;
+    Judgement judgement = comparison.judgements()[index];
+    if (judgement == null) {
+      Candidate giver = comparison.own().withOrigin(ownOrigin);
+      judgement =
+          new Judgement(giver, scorer.createSplit(giver, comparison.peer().withOrigin(peerOrigin)));
+      comparison.judgements()[index] = judgement;
     }
-    return split;
+    return judgement;
   }
 
   private Comparison getComparison(int destination) {
@@ -115,6 +114,6 @@ final class ReachRoute implements PeerRoute {
         index,
         Candidate.of(own, destination, Origin.OTHER_VILLAGE),
         Candidate.of(peer, destination, Origin.OTHER_VILLAGE),
-        new TokenSplit[ORIGIN_COUNT * ORIGIN_COUNT]);
+        new Judgement[ORIGIN_COUNT * ORIGIN_COUNT]);
   }
 }

@@ -12,6 +12,7 @@ import org.vikela.core.routing.reach.CarrierProfile;
 import org.vikela.core.routing.reach.LocalDevice;
 import org.vikela.core.routing.reach.MeetingHistory;
 import org.vikela.core.routing.reach.ReachEstimator;
+import org.vikela.core.routing.split.AgePolicy;
 import org.vikela.core.session.RadioPlan;
 import org.vikela.core.session.Sessions;
 import org.vikela.core.wire.ByteWriter;
@@ -43,7 +44,12 @@ final class ReachRouter implements Router {
         new ReachRoute.Context(
             membership,
             estimator,
-            new AgePolicy(kernel),
+            clock,
+            new AgePolicy(
+                (float) policies.getValue(RoutingParameters.RESERVE_BONUS),
+                (float) policies.getValue(RoutingParameters.DAILY_TRANSFER_COST),
+                (float) policies.getValue(RoutingParameters.MAX_TRANSFER_COST),
+                kernel.getSettings().routineCopyLimit()),
             policies.isEnabled(RoutingParameters.REBALANCE));
   }
 

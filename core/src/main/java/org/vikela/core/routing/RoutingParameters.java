@@ -3,6 +3,7 @@ package org.vikela.core.routing;
 import java.util.List;
 import org.vikela.core.kernel.Parameter;
 import org.vikela.core.routing.reach.ReachEstimator;
+import org.vikela.core.routing.split.AgePolicy;
 
 /** The routers' settings. {@code journal/forwarding.md} gives what each one gains. */
 final class RoutingParameters {
@@ -19,14 +20,19 @@ final class RoutingParameters {
   static final Parameter DISCOUNT_HOURS =
       new Parameter("router.discount_h", ReachEstimator.Settings.DEFAULT.discountHours(), 2, 200);
 
-  /** How strongly a sender holds back the tokens of a routine note for an urgent successor. */
-  static final Parameter RESERVE_BONUS = new Parameter("router.reserve_bonus", 1.8, 0, 10);
+  /**
+   * The limit on how strongly a sender holds back the tokens of a routine note for an urgent
+   * successor.
+   */
+  static final Parameter RESERVE_BONUS =
+      new Parameter("router.reserve_bonus", AgePolicy.DEFAULT.maxReserveBonus(), 0, 10);
 
   /** What each day of a note's age after the first adds to the gain that a new copy must bring. */
   static final Parameter DAILY_TRANSFER_COST =
-      new Parameter("router.daily_transfer_cost", 1, 0, 10);
+      new Parameter("router.daily_transfer_cost", AgePolicy.DEFAULT.dailyTransferCost(), 0, 10);
 
-  static final Parameter MAX_TRANSFER_COST = new Parameter("router.max_transfer_cost", 1.3, 0, 10);
+  static final Parameter MAX_TRANSFER_COST =
+      new Parameter("router.max_transfer_cost", AgePolicy.DEFAULT.maxTransferCost(), 0, 10);
 
   static final Parameter PROPHET_ENCOUNTER = new Parameter("prophet.encounter", 0.1, 0, 1);
   static final Parameter PROPHET_BETA = new Parameter("prophet.beta", 0.9, 0, 1);

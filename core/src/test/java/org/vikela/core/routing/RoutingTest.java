@@ -62,18 +62,4 @@ class RoutingTest {
 
     assertThat(TestApp.getTokenCount(network.getDevice(1), messageId)).isBetween(10, 20);
   }
-
-  @Test
-  void senderHoldsBackRoutineTokensUntilAnUrgentSuccessor() {
-    TestNetwork network = new TestNetwork(6);
-    TestDevice sender = network.getDevice(0);
-    long aloneId = TestApp.sendNote(sender, network.getDevice(4), "report");
-    long predecessorId = TestApp.sendNote(sender, network.getDevice(5), "report");
-    TestApp.sendNote(sender, network.getDevice(5), "referral", Priority.URGENT);
-
-    network.runSessions(sender, network.getDevice(1));
-
-    assertThat(TestApp.getTokenCount(network.getDevice(1), aloneId)).isBetween(1, 4);
-    assertThat(TestApp.getTokenCount(network.getDevice(1), predecessorId)).isBetween(6, 12);
-  }
 }

@@ -1,7 +1,5 @@
 package org.vikela.training.fit;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.vikela.core.routing.split.DenseLayer;
 import org.vikela.core.routing.split.ScoreNetwork;
 import org.vikela.core.routing.split.TokenScores;
@@ -9,7 +7,8 @@ import org.vikela.core.routing.split.TokenScores;
 /** The network's values for one side of an example, kept for backpropagation. */
 final class ForwardPass {
   private final ScoreNetwork network;
-  private final List<float[]> layerInputs = new ArrayList<>();
+  private final float[] inputs;
+  private final float[][] layerOutputs;
 
   /** The derivative of {@link #worth} by each output. */
   private final float[] outputSlopes;
@@ -19,14 +18,14 @@ final class ForwardPass {
 
   ForwardPass(ScoreNetwork network, Example.Holder holder, int tokenCount) {
     this.network = network;
-    float[] values = holder.inputs();
-    for (DenseLayer layer : network.layers()) {
-      layerInputs.add(layerInputs.isEmpty() ? values : DenseLayer.rectifyValues(values));
-      values = layer.addInputs(layer.copyBiases(), 0, values);
-    }
-    TokenScores scores = new TokenScores(values[0], values[1], values[2]);
-    TokenScores decaySlopes = new TokenScores(0, 0, 1);
-    outputSlopes = new float[values.length];
+    inputs = holder.inputs();
+    DenseLayer first = network.layers().get(0);
+    layerOutputs = network.computeLayers(first.addInputs(first.copyBiases(), 0, inputs));
+    float[] outputs = layerOutputs[layerOutputs.length - 1];
+    TokenScores scores =
+        TokenScores.fromOutputs(outputs, holder.reserving()).applyReserve(Float.MAX_VALUE);
+    TokenScores decaySlopes = new TokenScores(0, 0, 1, 0);
+    outputSlopes = new float[outputs.length];
     for (int index = 0; index < tokenCount; index++) {
       int heldCount = holder.otherTokenCount() + index;
       float tokenWorth = (float) StrictMath.exp(scores.scoreNextToken(heldCount));
@@ -34,6 +33,7 @@ final class ForwardPass {
       outputSlopes[heldCount == 0 ? 0 : 1] += tokenWorth;
       outputSlopes[2] += tokenWorth * decaySlopes.scoreNextToken(heldCount);
     }
+    outputSlopes[3] = holder.reserving() ? outputSlopes[1] : 0;
   }
 
   double getWorth() {
@@ -44,21 +44,27 @@ final class ForwardPass {
   void addGradient(ScoreNetwork gradient, double factor) {
     float[] slopes = new float[outputSlopes.length];
     DenseLayer.addScaled(slopes, (float) (factor / worth), outputSlopes);
-    for (int layer = layerInputs.size() - 1; layer >= 0; layer--) {
-      float[] inputs = layerInputs.get(layer);
+    for (int layer = layerOutputs.length - 1; layer >= 0; layer--) {
+      float[] values = layer == 0 ? inputs : layerOutputs[layer - 1];
       float[][] weights = network.layers().get(layer).rows();
       float[][] sums = gradient.layers().get(layer).rows();
-      float[] inputSlopes = new float[inputs.length];
-      DenseLayer.addScaled(sums[inputs.length], 1, slopes);
-      for (int row = 0; row < inputs.length; row++) {
-        if (inputs[row] != 0) {
-          DenseLayer.addScaled(sums[row], inputs[row], slopes);
-          for (int column = 0; layer > 0 && column < slopes.length; column++) {
-            inputSlopes[row] += weights[row][column] * slopes[column];
-          }
+      float[] inputSlopes = new float[values.length];
+      DenseLayer.addScaled(sums[values.length], 1, slopes);
+      for (int row = 0; row < values.length; row++) {
+        if (values[row] != 0) {
+          DenseLayer.addScaled(sums[row], values[row], slopes);
+          inputSlopes[row] = layer == 0 ? 0 : computeDotProduct(weights[row], slopes);
         }
       }
       slopes = inputSlopes;
     }
+  }
+
+  private static float computeDotProduct(float[] first, float[] second) {
+    float sum = 0;
+    for (int index = 0; index < first.length; index++) {
+      sum += first[index] * second[index];
+    }
+    return sum;
   }
 }

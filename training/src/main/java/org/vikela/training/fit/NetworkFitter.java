@@ -17,15 +17,15 @@ import org.vikela.core.routing.split.ScoreNetwork;
  */
 public final class NetworkFitter {
   private static final int BATCH_SIZE = 256;
-  private static final int MIN_STEP_COUNT = 1_500;
-  private static final double LEARNING_RATE = 0.002;
-  private static final double WEIGHT_DECAY = 0.08;
+
+  private static final double LEARNING_RATE = 0.0012;
+  private static final double WEIGHT_DECAY = 0.02;
   private static final float MEAN_RETENTION = 0.9f;
   private static final float SQUARE_RETENTION = 0.99f;
   private static final double MIN_SCALE = 1e-3;
 
   /** These outputs give half of the tokens to any peer, as Spray and Wait does. */
-  private static final float[] INITIAL_OUTPUTS = {1, 0, 1};
+  private static final float[] INITIAL_OUTPUTS = {1, 0, 1, 0};
 
   private final SplittableRandom random;
   private final ScoreNetwork network;
@@ -46,19 +46,27 @@ public final class NetworkFitter {
     DenseLayer.addScaled(rows.get(rows.size() - 1), 1, INITIAL_OUTPUTS);
   }
 
-  /** Returns the network, which each fit changes in place. */
-  public ScoreNetwork getNetwork() {
-    return network;
+  public ScoreNetwork copyNetwork() {
+    return new ScoreNetwork(
+        network.layers().stream()
+            .map(
+                layer ->
+                    new DenseLayer(
+                        Arrays.stream(layer.rows()).map(float[]::clone).toArray(float[][]::new)))
+            .toList());
   }
 
-  /** Continues from the present weights, with a learning rate that falls to zero. */
-  public void fitExamples(List<Example> examples, int epochCount) {
-    int stepCount = Math.max(MIN_STEP_COUNT, epochCount * examples.size() / BATCH_SIZE);
-    for (int step = 0; step < stepCount; step++) {
+  /**
+   * Continues from the present weights, with {@code drawCount} random {@code examples}.
+   *
+   * @param rateFactor scales the learning rate; it should fall from 1 to 0 over the training
+   */
+  public void fitExamples(List<Example> examples, int drawCount, double rateFactor) {
+    for (int step = 0; step < drawCount / BATCH_SIZE; step++) {
       for (int index = 0; index < BATCH_SIZE; index++) {
         addGradient(examples.get(random.nextInt(examples.size())));
       }
-      applyGradient(LEARNING_RATE * (stepCount - step) / stepCount);
+      applyGradient(LEARNING_RATE * rateFactor);
     }
   }
 

@@ -15,6 +15,7 @@ public final class MeetingGraph {
   public static final int NO_SLOT = Integer.MAX_VALUE;
 
   private final List<Meeting> meetings;
+  private final long[] timesMicros;
   private final int[] devices;
   private final int[] nextSlots;
   private final int[] firstSlots;
@@ -23,6 +24,7 @@ public final class MeetingGraph {
   public MeetingGraph(List<Meeting> meetings, int deviceCount) {
     this.meetings = meetings;
     crowds = meetings.stream().map(Meeting::crowd).toArray(BitSet[]::new);
+    timesMicros = meetings.stream().mapToLong(Meeting::timeMicros).toArray();
     devices = new int[2 * meetings.size()];
     nextSlots = new int[devices.length];
     firstSlots = new int[deviceCount];
@@ -32,6 +34,18 @@ public final class MeetingGraph {
       nextSlots[slot] = firstSlots[devices[slot]];
       firstSlots[devices[slot]] = slot;
     }
+  }
+
+  public int getMeetingCount() {
+    return timesMicros.length;
+  }
+
+  public long getTimeMicros(int meeting) {
+    return timesMicros[meeting];
+  }
+
+  public int getDevice(int slot) {
+    return devices[slot];
   }
 
   public Meeting getMeeting(int index) {
@@ -60,7 +74,7 @@ public final class MeetingGraph {
   }
 
   /** Returns whether a copy on either side of {@code meeting} reaches {@code destination} there. */
-  public boolean isDelivery(int meeting, int destination) {
+  private boolean isDelivery(int meeting, int destination) {
     BitSet crowd = crowds[meeting];
     return devices[2 * meeting] == destination
         || devices[2 * meeting + 1] == destination
@@ -68,21 +82,21 @@ public final class MeetingGraph {
   }
 
   /**
-   * Returns the meetings from {@code start} on from which flooding delivers before meeting {@code
-   * end}.
+   * Returns, for each meeting, the first one at which flooding from it reaches {@code destination},
+   * or the meeting count if none does.
    */
-  public BitSet findUsefulMeetings(int destination, int start, int end) {
-    BitSet useful = new BitSet(end);
-    boolean[] delivers = new boolean[firstSlots.length];
-    for (int meeting = end - 1; meeting >= start; meeting--) {
+  public int[] findDeliveryMeetings(int destination) {
+    int[] byMeeting = new int[getMeetingCount()];
+    int[] byDevice = new int[firstSlots.length];
+    Arrays.fill(byDevice, byMeeting.length);
+    for (int meeting = byMeeting.length - 1; meeting >= 0; meeting--) {
       int first = devices[2 * meeting];
       int second = devices[2 * meeting + 1];
-      if (delivers[first] || delivers[second] || isDelivery(meeting, destination)) {
-        delivers[first] = true;
-        delivers[second] = true;
-        useful.set(meeting);
-      }
+      byMeeting[meeting] =
+          isDelivery(meeting, destination) ? meeting : Math.min(byDevice[first], byDevice[second]);
+      byDevice[first] = byMeeting[meeting];
+      byDevice[second] = byMeeting[meeting];
     }
-    return useful;
+    return byMeeting;
   }
 }

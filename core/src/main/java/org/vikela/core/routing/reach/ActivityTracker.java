@@ -10,15 +10,20 @@ final class ActivityTracker {
 
   private static final long NEVER = -30 * Micros.DAY;
   private static final double RECENT_HOURS = 3;
-  private static final int BUSY_SIGNAL = Activity.SIGNAL_COUNT - 1;
+  private static final int BUSY_SIGNAL = 0;
+  private static final int RATE_SIGNAL = 1;
+  private static final int TRIP_SIGNAL = 2;
+  private static final double TRIP_SCALE = 30;
 
-  /**
-   * The times of the last meeting with anyone, with another village and with a busy destination.
-   */
+  /** The rate signal of a hub, at about 14 contacts a day. */
+  private static final float MIN_HUB_SIGNAL = 1.5f;
+
+  /** The times of the last meeting with anyone, another village, a busy destination and a hub. */
   private record Recency(
       long anyMicros,
       long foreignMicros,
       long busyMicros,
+      long hubMicros,
       double recentCount,
       @Nullable Member peer) {
     double countRecent(long nowMicros) {
@@ -26,8 +31,12 @@ final class ActivityTracker {
     }
   }
 
-  private Recency latest = new Recency(NEVER, NEVER, NEVER, 0, null);
+  private Recency latest = new Recency(NEVER, NEVER, NEVER, NEVER, 0, null);
   private Recency previous = latest;
+
+  static float getTripsPerDay(Activity activity) {
+    return (float) (StrictMath.expm1(Math.max(0, activity.getSignal(TRIP_SIGNAL))) / TRIP_SCALE);
+  }
 
   void recordMeeting(Member self, CarrierProfile peer, long nowMicros) {
     previous = getRecencyBefore(peer.member(), nowMicros);
@@ -38,6 +47,9 @@ final class ActivityTracker {
                 ? previous.foreignMicros()
                 : nowMicros,
             peer.activity().getSignal(BUSY_SIGNAL) > 0 ? nowMicros : previous.busyMicros(),
+            peer.activity().getSignal(RATE_SIGNAL) > MIN_HUB_SIGNAL
+                ? nowMicros
+                : previous.hubMicros(),
             previous.countRecent(nowMicros) + 1,
             peer.member());
   }
@@ -45,15 +57,25 @@ final class ActivityTracker {
   /**
    * Describes the time before the present meeting with {@code peer}. A change needs new weights.
    */
-  Activity describeActivity(LocalDevice device, @Nullable Member peer, ContactRate rate) {
+  Activity describeActivity(
+      LocalDevice device, @Nullable Member peer, ContactRate rate, MeetingHistory history) {
     long nowMicros = device.nowMicros();
     float hour = PeerHabit.toHourOfDay(nowMicros);
     Recency recency = getRecencyBefore(peer, nowMicros);
     double idleHours = Math.min(48, (double) (nowMicros - recency.anyMicros()) / Micros.HOUR);
+    double tie = peer == null ? 0 : history.getMeetingsPerDay(peer.index(), nowMicros);
     double[] signals = {
+      device.busyDestination() ? 1 : 0,
       1.5 * StrictMath.log(rate.perDay() / 5),
-      2 * StrictMath.log(0.3 + 4 * rate.countUpcoming(hour) / rate.perDay()),
-      1 + StrictMath.log(0.1 + rate.countInNextHour(hour)),
+      StrictMath.log1p(TRIP_SCALE * rate.peers().tripsPerDay()),
+      StrictMath.log((1 + history.getHabits().size()) / 25.0),
+      0.7 * StrictMath.log1p(30 * rate.peers().busyPerDay()),
+      0.7 * StrictMath.log1p(10 * tie),
+      StrictMath.log1p(8 * rate.habitual().countUpcoming(hour)),
+      0.7 * StrictMath.log1p(rate.onward().countUpcoming(hour)),
+      StrictMath.log1p(150 * rate.withTravellers().countUpcoming(hour)),
+      2 * StrictMath.log(0.3 + 4 * rate.all().countUpcoming(hour) / rate.perDay()),
+      1 + StrictMath.log(0.1 + rate.all().countInNextHour(hour)),
       0.7 * StrictMath.log(10 * rate.foreignPerDay()),
       0.7 * StrictMath.log(0.5 + idleHours),
       StrictMath.log(1 + recency.countRecent(nowMicros)),
@@ -61,11 +83,11 @@ final class ActivityTracker {
       2 * computeDecay(nowMicros - recency.foreignMicros(), 1),
       2 * computeDecay(nowMicros - recency.busyMicros(), 4),
       2 * computeDecay(nowMicros, 72),
-      device.busyDestination() ? 1 : 0
+      2 * computeDecay(nowMicros - recency.hubMicros(), 2)
     };
     Member lastPeer = recency.peer();
     return Activity.fromSignals(
-        signals, (lastPeer == null ? device.self() : lastPeer).villageIndex());
+        signals, (lastPeer == null ? device.self() : lastPeer).villageIndex(), rate.isMixing());
   }
 
   private Recency getRecencyBefore(@Nullable Member peer, long nowMicros) {

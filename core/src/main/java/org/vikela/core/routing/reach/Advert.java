@@ -78,6 +78,16 @@ public record Advert(float contactsPerDay, int[] keys, byte[] costs, List<Foreca
     return index < 0 ? Reach.MAX_COST : costs[index] & 0xff;
   }
 
+  /** Returns whether the advertiser is known outside its village by a key of its own. */
+  boolean hasOwnTarget() {
+    for (int index = keys.length - 1; index >= 0 && Targets.isDeviceKey(keys[index]); index--) {
+      if (costs[index] == 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   @Nullable Forecast findForecast(int key) {
     for (Forecast forecast : forecasts) {
       if (forecast.key() == key) {

@@ -18,6 +18,9 @@ final class AdvertBuilder {
   /** Targets outside the village fill the advert up to this size. */
   private static final int TARGET_KEY_COUNT = 144;
 
+  /** Among strangers, the rarely met ones are those for which a route matters. */
+  private static final int MIXING_KEY_COUNT = 512;
+
   private static final int MIN_FOREIGN_KEY_COUNT = 56;
 
   /** Knowing routes to half as many villages adds this much cost to the default route. */
@@ -47,7 +50,8 @@ final class AdvertBuilder {
     costs.merge(Targets.BACKBONE_KEY, computeBackboneCost(costs.keySet()), Math::min);
     NavigableMap<Integer, Integer> foreign = costs.tailMap(Targets.BACKBONE_KEY, false);
     int foreignCount = foreign.size();
-    int limit = Math.max(MIN_FOREIGN_KEY_COUNT, TARGET_KEY_COUNT - (costs.size() - foreignCount));
+    int keyCount = rate.isMixing() ? MIXING_KEY_COUNT : TARGET_KEY_COUNT;
+    int limit = Math.max(MIN_FOREIGN_KEY_COUNT, keyCount - (costs.size() - foreignCount));
     if (foreignCount > limit) {
       List<Integer> nearestFirst = new ArrayList<>(foreign.keySet());
       nearestFirst.sort(Comparator.comparingInt(key -> costs.getOrDefault(key, 0)));

@@ -11,8 +11,6 @@ public record CarrierProfile(Member member, Roster roster, Advert advert, Activi
   /** The cost from any member of a village to a given one, where nothing better is known. */
   private static final int WITHIN_VILLAGE_COST = 96;
 
-  private static final int LATER_HOURS = 3;
-
   public static CarrierProfile read(Member member, Roster roster, ByteReader reader) {
     return new CarrierProfile(member, roster, Advert.read(reader), Activity.read(reader));
   }
@@ -28,15 +26,15 @@ public record CarrierProfile(Member member, Roster roster, Advert advert, Activi
     int key = chooseKey(destination, resident);
     int meanCost = addLastLeg(key, advert.getMeanCost(key));
     Advert.Forecast forecast = advert.findForecast(key);
-    return forecast == null
-        ? new Route(key, resident, false, meanCost, meanCost, meanCost)
-        : new Route(
-            key,
-            resident,
-            true,
-            addLastLeg(key, forecast.getCost(0)),
-            addLastLeg(key, forecast.getCost(LATER_HOURS)),
-            meanCost);
+    int[] laterCosts = new int[Route.LATER_HOURS.size()];
+    for (int index = 0; index < laterCosts.length; index++) {
+      laterCosts[index] =
+          forecast == null
+              ? meanCost
+              : addLastLeg(key, forecast.getCost(Route.LATER_HOURS.get(index)));
+    }
+    int cost = forecast == null ? meanCost : addLastLeg(key, forecast.getCost(0));
+    return new Route(key, resident, forecast != null, cost, laterCosts, meanCost);
   }
 
   private int chooseKey(@Nullable Member destination, boolean resident) {

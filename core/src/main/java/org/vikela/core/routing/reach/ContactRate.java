@@ -1,25 +1,39 @@
 package org.vikela.core.routing.reach;
 
-/** How many peers a device meets outside crowds: in a day, of other villages, and in each hour. */
-record ContactRate(float perDay, float foreignPerDay, boolean mostlyForeign, float[] byHour) {
-  /** Each further hour counts this much of the one before, so about four hours matter. */
-  private static final float HOURLY_DISCOUNT = 0.8f;
+/**
+ * How often a device meets peers outside crowds.
+ *
+ * @param habitual the meetings that are habits
+ * @param onward those habits, each weighted by the peer's contacts a day
+ * @param withTravellers those habits, each weighted by the peer's occasional trips a day
+ */
+record ContactRate(
+    float perDay,
+    float foreignPerDay,
+    boolean mostlyForeign,
+    PeerStatistics peers,
+    HourlyRate all,
+    HourlyRate habitual,
+    HourlyRate onward,
+    HourlyRate withTravellers) {
+  /** A peer that travels more often does so by routine, which its reach already shows. */
+  private static final float MAX_OCCASIONAL_TRIPS_PER_DAY = 0.22f;
 
-  /** Returns the discounted number of meetings after {@code hourOfDay}. */
-  float countUpcoming(float hourOfDay) {
-    int hour = (int) hourOfDay;
-    float upcoming = 0;
-    for (int offset = Reach.HOURS_PER_DAY - 1; offset >= 0; offset--) {
-      float remainingShare = offset == 0 ? 1 - (hourOfDay - hour) : 1;
-      upcoming += remainingShare * byHour[(hour + offset) % Reach.HOURS_PER_DAY];
-      upcoming *= HOURLY_DISCOUNT;
-    }
-    return upcoming;
+  /** Couriers stay below this rate of strangers. */
+  private static final float MIXING_STRANGERS_PER_DAY = 14;
+
+  /** Returns whether the device mixes with so many strangers that villages say nothing. */
+  boolean isMixing() {
+    return mostlyForeign && peers.strangersPerDay() >= MIXING_STRANGERS_PER_DAY;
   }
 
-  float countInNextHour(float hourOfDay) {
-    int hour = (int) hourOfDay;
-    float present = byHour[hour % Reach.HOURS_PER_DAY];
-    return present + (hourOfDay - hour) * (byHour[(hour + 1) % Reach.HOURS_PER_DAY] - present);
+  /** Adds one peer's expected {@code meetings} in each hour. */
+  void addPeer(PeerHabit habit, float[] meetings, float habitShare) {
+    all.addMeetings(meetings, 1);
+    habitual.addMeetings(meetings, habitShare);
+    onward.addMeetings(meetings, habitShare * habit.getAdvert().contactsPerDay());
+    if (habit.getPeerTripsPerDay() < MAX_OCCASIONAL_TRIPS_PER_DAY) {
+      withTravellers.addMeetings(meetings, habitShare * habit.getPeerTripsPerDay());
+    }
   }
 }

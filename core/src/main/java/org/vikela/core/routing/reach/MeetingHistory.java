@@ -35,7 +35,13 @@ public final class MeetingHistory {
     return habits.values();
   }
 
-  void recordMeeting(int peerIndex, Advert advert, long nowMicros) {
+  /** Returns how often a day the peer is met. */
+  float getMeetingsPerDay(int peerIndex, long nowMicros) {
+    PeerHabit habit = habits.get(peerIndex);
+    return habit == null ? 0 : habit.getWeight(nowMicros) / (computeObservedDays(nowMicros) + 1);
+  }
+
+  void recordMeeting(int peerIndex, Advert advert, float tripsPerDay, long nowMicros) {
     if (habits.size() >= MAX_PEERS && !habits.containsKey(peerIndex)) {
       int rarest =
           Collections.min(
@@ -47,6 +53,7 @@ public final class MeetingHistory {
     PeerHabit habit =
         habits.computeIfAbsent(peerIndex, index -> new PeerHabit(index, advert, nowMicros));
     habit.recordMeeting(advert, nowMicros);
+    habit.setPeerTripsPerDay(tripsPerDay);
     writer.writeRow(peerIndex, habit.encode());
   }
 

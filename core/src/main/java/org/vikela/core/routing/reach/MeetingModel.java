@@ -10,15 +10,15 @@ final class MeetingModel {
   /** A habit's rate is drawn towards this one, as if it had been seen for {@link #PRIOR_DAYS}. */
   private static final float PRIOR_MEETINGS_PER_DAY = 0.25f;
 
-  private static final float PRIOR_DAYS = 10;
+  private static final float PRIOR_DAYS = 15;
+
+  /** That prior leaves at least this share of the observed rate, so more meetings predict more. */
+  private static final float MIN_OBSERVED_SHARE = 0.7f;
 
   /** A first meeting counts as a habit as the ratio of the two contact rates passes this range. */
   private static final float MIN_HUB_RATIO = 1.5f;
 
   private static final float FULL_HUB_RATIO = 2.5f;
-
-  /** The share of chance meetings with other villages that predicts another. */
-  private static final float FOREIGN_REPEAT_SHARE = 0.6f;
 
   private static final float PRIOR_CONTACTS_PER_DAY = 3;
   private static final float PRIOR_FOREIGN_CONTACTS = 0.5f;
@@ -79,12 +79,11 @@ final class MeetingModel {
     float weight = habit.getWeight(nowMicros);
     float habitShare = estimateHabitShare(habit, weight);
     float recentShare = PeerHabit.computeRetention(habit.getOverdueMicros(nowMicros));
-    float habitRate =
-        habitShare
-            * (weight + recentShare * PRIOR_DAYS * PRIOR_MEETINGS_PER_DAY)
-            / (observedDays + PRIOR_DAYS);
-    float chanceRate =
-        (1 - habitShare) * weight * (habit.isForeign() ? FOREIGN_REPEAT_SHARE : 1) / observedDays;
+    float observedRate = weight / observedDays;
+    float priorRate =
+        (weight + recentShare * PRIOR_DAYS * PRIOR_MEETINGS_PER_DAY) / (observedDays + PRIOR_DAYS);
+    float habitRate = habitShare * Math.max(priorRate, MIN_OBSERVED_SHARE * observedRate);
+    float chanceRate = (1 - habitShare) * observedRate;
     float[] meetings = new float[Reach.HOURS_PER_DAY];
     for (int hour = 0; hour < meetings.length; hour++) {
       meetings[hour] = habitRate * habit.getHourShare(hour) + chanceRate * chanceShares[hour];
@@ -92,7 +91,8 @@ final class MeetingModel {
     return meetings;
   }
 
-  private float estimateHabitShare(PeerHabit habit, float weight) {
+  /** Returns from 0 to 1 how surely {@code habit}, with {@code weight}, repeats at its hour. */
+  float estimateHabitShare(PeerHabit habit, float weight) {
     if (weight * habit.getPeakShare() >= HABIT_WEIGHT) {
       return 1;
     }

@@ -11,7 +11,7 @@ final class PeerHabit {
   static final double MEMORY_DAYS = 21;
 
   /** A meeting is spread over the neighboring hours with a Gaussian of this width. */
-  private static final double KERNEL_HOURS = 0.6;
+  private static final double KERNEL_HOURS = 0.7;
 
   /** A session with the same peer within this time belongs to the same meeting. */
   static final long SAME_MEETING_MICROS = 6 * Micros.MINUTE;
@@ -24,6 +24,9 @@ final class PeerHabit {
   private long countedMicros;
   private long advertMicros;
   private Advert advert;
+
+  /** Soft state, which the next meeting restores. */
+  private float peerTripsPerDay;
 
   PeerHabit(int peerIndex, Advert advert, long nowMicros) {
     this.peerIndex = peerIndex;
@@ -72,6 +75,18 @@ final class PeerHabit {
 
   int getPeerIndex() {
     return peerIndex;
+  }
+
+  long getLastMeetingMicros() {
+    return countedMicros;
+  }
+
+  float getPeerTripsPerDay() {
+    return peerTripsPerDay;
+  }
+
+  void setPeerTripsPerDay(float tripsPerDay) {
+    peerTripsPerDay = tripsPerDay;
   }
 
   Advert getAdvert() {

@@ -12,7 +12,7 @@ public final class ReachEstimator {
    * The table is solved again after an hour for each day of the device's life, and at least this
    * often.
    */
-  private static final long MAX_TABLE_AGE_MICROS = 8 * Micros.HOUR;
+  private static final long MAX_TABLE_AGE_MICROS = Micros.DAY;
 
   private static final int TABLE_AGE_DIVISOR = 24;
 
@@ -51,14 +51,18 @@ public final class ReachEstimator {
             current.table(),
             demandedKeys,
             PeerHabit.toHourOfDay(device.nowMicros())),
-        activity.describeActivity(device, peer, current.table().getContactRate()));
+        activity.describeActivity(device, peer, current.table().getContactRate(), history));
   }
 
   /** Learns from a meeting outside a crowd. */
   public void recordMeeting(LocalDevice device, CarrierProfile peer) {
     boolean foreign = peer.member().villageIndex() != device.self().villageIndex();
     Advert advert = foreign ? AdvertBuilder.removeLocalKeys(peer.advert()) : peer.advert();
-    history.recordMeeting(peer.member().index(), advert, device.nowMicros());
+    history.recordMeeting(
+        peer.member().index(),
+        advert,
+        ActivityTracker.getTripsPerDay(peer.activity()),
+        device.nowMicros());
     activity.recordMeeting(device.self(), peer, device.nowMicros());
   }
 

@@ -29,23 +29,25 @@ final class ReachSolver {
     }
     keys = union;
     MeetingModel model = new MeetingModel(habits, nowMicros);
-    float[] contactsByHour = new float[Reach.HOURS_PER_DAY];
-    for (PeerHabit habit : habits) {
-      float[] meetings = model.predictMeetings(habit, nowMicros);
-      if (!timeOfDay) {
-        flattenHours(meetings);
-      }
-      for (int hour = 0; hour < meetings.length; hour++) {
-        contactsByHour[hour] += meetings[hour];
-      }
-      carriers.add(new Carrier(habit, meetings, keys));
-    }
     contactRate =
         new ContactRate(
             model.getContactsPerDay(),
             model.getForeignContactsPerDay(),
             model.isMostlyForeign(),
-            contactsByHour);
+            PeerStatistics.computeStatistics(habits, nowMicros),
+            new HourlyRate(),
+            new HourlyRate(),
+            new HourlyRate(),
+            new HourlyRate());
+    for (PeerHabit habit : habits) {
+      float[] meetings = model.predictMeetings(habit, nowMicros);
+      if (!timeOfDay) {
+        flattenHours(meetings);
+      }
+      contactRate.addPeer(
+          habit, meetings, model.estimateHabitShare(habit, habit.getWeight(nowMicros)));
+      carriers.add(new Carrier(habit, meetings, keys));
+    }
   }
 
   ReachTable solve(double discountHours) {

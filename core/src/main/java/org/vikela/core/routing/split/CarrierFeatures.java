@@ -13,8 +13,8 @@ import org.vikela.core.routing.reach.Route;
  */
 public final class CarrierFeatures {
   public static final int MEETING_COUNT = 2 * Activity.SIGNAL_COUNT + 2;
-  private static final int CANDIDATE_COUNT = 10;
-  public static final int NOTE_COUNT = 2 * CANDIDATE_COUNT + 1;
+  private static final int CANDIDATE_COUNT = 10 + Route.LATER_HOURS.size();
+  public static final int NOTE_COUNT = 2 * CANDIDATE_COUNT + 3;
 
   /** Both ends' costs are lowered together until the lesser is at most this. */
   private static final int MAX_LEAST_COST = 160;
@@ -47,7 +47,11 @@ public final class CarrierFeatures {
     int leastCost = Math.min(scored.route().cost(), other.route().cost());
     writeCandidate(features, 0, scored, leastCost);
     writeCandidate(features, CANDIDATE_COUNT, other, leastCost);
-    features[NOTE_COUNT - 1] = scaleDifference(other.route().cost() - scored.route().cost());
+    int advantage = other.route().cost() - scored.route().cost();
+    features[NOTE_COUNT - 3] = scaleDifference(advantage);
+    features[NOTE_COUNT - 2] = 4f * advantage / (4 + other.route().cost() + scored.route().cost());
+    features[NOTE_COUNT - 1] =
+        scaleDifference(4 * (other.route().meanCost() - scored.route().meanCost()));
     return features;
   }
 
@@ -60,7 +64,10 @@ public final class CarrierFeatures {
     int index = start;
     features[index++] = (TYPICAL_COST - cost) / Reach.COST_PER_LOG_UNIT;
     features[index++] = scaleDifference(route.meanCost() - route.cost());
-    features[index++] = scaleDifference(route.cost() - route.laterCost());
+    features[index++] = 16f / (8 + route.cost());
+    for (int laterCost : route.laterCosts()) {
+      features[index++] = scaleDifference(route.cost() - laterCost);
+    }
     features[index++] = toFeature(route.forecast());
     features[index++] = toFeature(route.resident());
     features[index++] = toFeature(route.isToBusyDestination());

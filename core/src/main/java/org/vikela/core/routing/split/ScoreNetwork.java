@@ -18,7 +18,7 @@ import java.util.Objects;
 public record ScoreNetwork(List<DenseLayer> layers) {
   /** The number of inputs, then the size of each layer. */
   public static final List<Integer> SIZES =
-      List.of(CarrierFeatures.MEETING_COUNT + CarrierFeatures.NOTE_COUNT, 32, 16, 3);
+      List.of(CarrierFeatures.MEETING_COUNT + CarrierFeatures.NOTE_COUNT, 64, 32, 4);
 
   private static final String WEIGHTS_RESOURCE = "score-network.txt";
 
@@ -53,15 +53,23 @@ public record ScoreNetwork(List<DenseLayer> layers) {
     return first.addInputs(first.copyBiases(), 0, meetingFeatures);
   }
 
-  /** Takes about 600 multiplications. */
-  TokenScores computeScores(float[] meetingSums, float[] noteFeatures) {
-    float[] values =
+  /** Takes about 3,000 multiplications. */
+  float[] computeOutputs(float[] meetingSums, float[] noteFeatures) {
+    float[] sums =
         layers.get(0).addInputs(meetingSums.clone(), CarrierFeatures.MEETING_COUNT, noteFeatures);
-    for (int index = 1; index < layers.size(); index++) {
+    return computeLayers(sums)[layers.size() - 1];
+  }
+
+  /** Returns the outputs of each layer, given the first layer's {@code sums}, which it changes. */
+  public float[][] computeLayers(float[] sums) {
+    float[][] outputs = new float[layers.size()][];
+    outputs[0] = sums;
+    for (int index = 1; index < outputs.length; index++) {
       DenseLayer layer = layers.get(index);
-      values = layer.addInputs(layer.copyBiases(), 0, DenseLayer.rectifyValues(values));
+      outputs[index] =
+          layer.addInputs(layer.copyBiases(), 0, DenseLayer.rectifyValues(outputs[index - 1]));
     }
-    return new TokenScores(values[0], values[1], values[2]);
+    return outputs;
   }
 
   private static ScoreNetwork loadResource() {

@@ -6,8 +6,9 @@ package org.vikela.core.routing.split;
  * token makes the device a carrier; spare ones count only once it passes them on.
  *
  * @param decay spare token {@code j} scores {@code spare - decay * ln(j)}
+ * @param reserve what a sender's spare token gains while the note may get an urgent successor
  */
-public record TokenScores(float first, float spare, float decay) {
+public record TokenScores(float first, float spare, float decay, float reserve) {
   private static final float[] LOGARITHMS = new float[1_024];
 
   static {
@@ -16,8 +17,14 @@ public record TokenScores(float first, float spare, float decay) {
     }
   }
 
-  public TokenScores addToSpare(float bonus) {
-    return new TokenScores(first, spare + bonus, decay);
+  /** Reads the network's {@code outputs}; the reserve is 0 unless {@code reserving}. */
+  public static TokenScores fromOutputs(float[] outputs, boolean reserving) {
+    return new TokenScores(outputs[0], outputs[1], outputs[2], reserving ? outputs[3] : 0);
+  }
+
+  public TokenScores applyReserve(float maxBonus) {
+    return new TokenScores(
+        first, spare + Math.max(-maxBonus, Math.min(maxBonus, reserve)), decay, 0);
   }
 
   /** Returns the score of one more token for a device that has {@code tokenCount}. */

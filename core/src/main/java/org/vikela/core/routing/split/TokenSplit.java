@@ -2,8 +2,13 @@ package org.vikela.core.routing.split;
 
 /** Divides the tokens of two devices so that the sum of their scores is highest. */
 public record TokenSplit(TokenScores giver, TokenScores taker) {
-  /** A new copy must gain this much to be worth its transfer. */
-  public static final float TRANSFER_COST = 0.15f;
+  boolean hasReserve() {
+    return giver.reserve() != 0 || taker.reserve() != 0;
+  }
+
+  TokenSplit applyReserve(float maxBonus) {
+    return new TokenSplit(giver.applyReserve(maxBonus), taker.applyReserve(maxBonus));
+  }
 
   public TokenSplit swapSides() {
     return new TokenSplit(taker, giver);

@@ -26,7 +26,7 @@ class AdvertBuilderTest {
       Arrays.fill(row, 0.01f);
       row[1_000] = 0.5f;
     }
-    ContactRate rate = new ContactRate(5, 1, false, new float[Reach.HOURS_PER_DAY]);
+    ContactRate rate = new ReachSolver(List.of(), 0, true).solve(16).getContactRate();
     ByteWriter encoded = new ByteWriter();
 
     new AdvertBuilder(self, roster)

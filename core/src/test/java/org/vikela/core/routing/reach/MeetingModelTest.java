@@ -3,6 +3,7 @@ package org.vikela.core.routing.reach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.kernel.Micros;
 
@@ -27,6 +28,24 @@ class MeetingModelTest {
 
     assertThat(model.predictMeetings(once, NOW_MICROS)[12]).isPositive();
     assertThat(model.predictMeetings(twice, NOW_MICROS)[12]).isZero();
+  }
+
+  @Test
+  void repeatedMeetingsOnTheFirstDayPredictMoreThanOne() {
+    PeerHabit once = createHabit(4, 0);
+    PeerHabit often = createHabit(4, 0);
+    for (int minute = 580; minute <= 610; minute += 10) {
+      often.recordMeeting(often.getAdvert(), minute * Micros.MINUTE);
+    }
+    long noonMicros = 12 * Micros.HOUR;
+    MeetingModel model = new MeetingModel(List.of(once, often), noonMicros);
+
+    assertThat(sumMeetings(model.predictMeetings(often, noonMicros)))
+        .isGreaterThan(2 * sumMeetings(model.predictMeetings(once, noonMicros)));
+  }
+
+  private static double sumMeetings(float[] byHour) {
+    return IntStream.range(0, byHour.length).mapToDouble(hour -> byHour[hour]).sum();
   }
 
   private static PeerHabit createHabit(float peerContactsPerDay, int... days) {

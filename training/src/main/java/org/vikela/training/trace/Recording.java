@@ -15,10 +15,10 @@ import org.vikela.scenario.Note;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.ScenarioHeader;
 
-/** One scenario's meetings and notes. Immutable, and shared by the threads that replay it. */
-public final class District {
-  private static final long MAX_PREDECESSOR_AGE_MICROS = 2 * Micros.PER_DAY;
-  private static final int MAX_CHAIN_LENGTH = 12;
+/** One scenario's meetings and notes. */
+public final class Recording {
+  private static final long MAX_PREDECESSOR_AGE_MICROS = 3 * Micros.PER_DAY;
+  private static final int MAX_CHAIN_LENGTH = 10;
 
   private final Roster roster;
   private final MeetingGraph graph;
@@ -26,7 +26,7 @@ public final class District {
   private final int[] predecessors;
   private final ScenarioHeader header;
 
-  public District(Scenario scenario, SplittableRandom random) {
+  public Recording(Scenario scenario, SplittableRandom random) {
     header = scenario.header();
     roster =
         new SeededProgram(

@@ -16,29 +16,39 @@ import org.vikela.scenario.Note;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.ScenarioHeader;
 import org.vikela.training.fit.NetworkFitter;
-import org.vikela.training.trace.District;
+import org.vikela.training.trace.Recording;
 
 /** The sender meets two carriers, of which only the second goes on to the destination. */
-class NoteFlowTest {
-  private static final Note NOTE = new Note(0, 0, 0, 3, 1_000, false, Micros.PER_DAY);
+class ChainFlowTest {
+  private static final Note NOTE = new Note(1, 1, 0, 3, 1_000, true, Micros.PER_DAY);
+  private static final Note PREDECESSOR = new Note(0, 0, 0, 3, 1_000, false, Micros.PER_DAY);
+
+  private final ChainFlow flow = createFlow();
 
   @Test
-  void noteIsLateIfTheDeadlinePrecedesTheLastHop() {
-    assertThat(createFlow(150).isDelivered()).isFalse();
+  void chainIsInfeasibleIfTheDeadlinePrecedesTheLastHop() {
+    assertThat(flow.routeChain(List.of(NOTE), 2 * Micros.PER_HOUR)).isFalse();
   }
 
   @Test
   void outcomeDependsOnTheTokensLeftForTheSecondCarrier() {
-    NoteFlow flow = createFlow(240);
-    NoteFlow.Step first = flow.listSplits().get(0);
+    flow.routeChain(List.of(PREDECESSOR), Micros.PER_DAY);
+    flow.routeChain(List.of(NOTE, PREDECESSOR), Micros.PER_DAY);
 
-    assertThat(flow.isDelivered()).isTrue();
-    assertThat(flow.listSplits()).extracting(NoteFlow.Step::firstResult).containsExactly(8, 4);
-    assertThat(flow.isDeliveredWith(first, 2)).isTrue();
-    assertThat(flow.isDeliveredWith(first, 1)).isFalse();
+    assertThat(flow.countLateNotes(flow.getDeliveries())).isZero();
+    assertThat(flow.listSplits()).containsExactly(0, 1);
+    assertThat(flow.getResult(0, 0)).isEqualTo(Counts.packCount(0, 16) + Counts.packCount(1, 8));
+    assertThat(countLateNotes(Counts.packCount(1, 6))).isZero();
+    assertThat(countLateNotes(Counts.packCount(1, 7))).isEqualTo(1);
+    assertThat(countLateNotes(Counts.packCount(0, 15) + Counts.packCount(1, 7))).isEqualTo(2);
   }
 
-  private static NoteFlow createFlow(int deadlineMinutes) {
+  /** Returns the late notes if the first carrier takes {@code moved} more tokens. */
+  private int countLateNotes(long moved) {
+    return flow.countLateNotes(flow.computeDeliveries(0, 1, moved));
+  }
+
+  private static ChainFlow createFlow() {
     List<DeviceSpec> devices =
         IntStream.range(0, 4)
             .mapToObj(
@@ -57,10 +67,9 @@ class NoteFlowTest {
             List.of(),
             List.of());
     SplittableRandom random = new SplittableRandom(1);
-    ScoreNetwork sprayAndWait = new NetworkFitter(random).getNetwork();
-    long deadlineMicros = deadlineMinutes * 60L * Micros.PER_SECOND;
-    return new NoteFlow(
-        new Episode(new District(scenario, random), sprayAndWait, NOTE, deadlineMicros), NOTE);
+    ScoreNetwork sprayAndWait = new NetworkFitter(random).copyNetwork();
+    Recording recording = new Recording(scenario, random);
+    return new ChainFlow(recording.getGraph(), new RouteSplits(recording, sprayAndWait));
   }
 
   private static Contact createContact(int hour, int first, int second) {

@@ -75,7 +75,9 @@ public final class ReplicaTable {
     return holderShares[slot];
   }
 
-  /** Returns the share of recent peers that came from another village that lacks the title. */
+  /**
+   * Returns the share of recent peers that came from a village that lacks the title, without it.
+   */
   double getForeignLackShare(int slot) {
     return Math.max(0, foreignShare - foreignSupplyShares[slot]);
   }

@@ -6,7 +6,8 @@ import org.vikela.core.discovery.EnergyUse;
 /**
  * Values a copy by the requests that it is expected to serve, per megabyte. The gain of one more
  * copy falls exponentially with the copies ahead of it: those seen on peers, and those that devices
- * earlier in the title's {@link Placement} order will hold.
+ * earlier in the title's {@link Placement} order will hold. journal/file-regions.md gives the gain
+ * of each term.
  */
 final class UtilityPolicy implements CachePolicy {
   private static final double MEGABYTE = 1e6;

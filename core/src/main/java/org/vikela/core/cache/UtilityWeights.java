@@ -5,8 +5,7 @@ import org.vikela.core.kernel.Parameter;
 import org.vikela.core.kernel.Policies;
 
 /**
- * The weights of {@link UtilityPolicy}; journal/file-cache.md gives the effect of each. A gain of 1
- * is the first copy in a village of a title that one requester was heard to ask for.
+ * The weights of {@link UtilityPolicy}; journal/file-regions.md says how they were fitted.
  *
  * @param minimumGainPerMegabyte speculative downloads of lower value are not started
  * @param placementDecay how fast gain falls with the device's rank in the title's placement order

@@ -61,7 +61,10 @@ public record InventoryPage(int index, int digest, byte[] codes) {
     return WEIGHTS.length + availability.ordinal();
   }
 
-  /** Returns the claim code nearest to the open requests of {@code value}, or else its forecast. */
+  /**
+   * Returns the claim code nearest to the open requests of {@code value}, or else to its forecast.
+   * A value with neither gets the least weight that does not count towards a region.
+   */
   public static int encodeValue(ImportValue value) {
     boolean open = value.forecastRequests() == 0 || value.openRequests() > MIN_OPEN_REQUESTS;
     double weight = Interest.MAX_WEIGHT * (open ? value.openRequests() : value.forecastRequests());

@@ -118,6 +118,9 @@ final class TitleDemand {
       if (claim.canReceiveBroadcast()
           && claim.getStatedMicros() < windowMicros + MAX_BURST_END_MICROS) {
         claim.getSegments().clear(segment);
+        if (claim.countMissingSegments() == 0) {
+          firstCopyWeights.remove(census.findRegion(claim.getVillage()));
+        }
       }
     }
   }

@@ -29,6 +29,12 @@ public final class RoundPlanner {
   private static final Parameter MIN_BROADCAST_RECEIVERS =
       new Parameter("crowd.min_broadcast_receivers", 5, 1, 1e9);
 
+  /**
+   * A broadcast must be worth this many times its best claim, or unicast serves that claim first.
+   */
+  private static final Parameter MIN_BROADCAST_RATIO =
+      new Parameter("crowd.min_broadcast_ratio", 2.5, 0, 1e9);
+
   private static final Parameter RECEIPTS =
       Parameter.createSwitch("crowd.broadcast_receipts", true);
 
@@ -40,7 +46,7 @@ public final class RoundPlanner {
   private static final int ATTENDEES_PER_INTERVAL_ROUND = 16;
 
   public static final List<Parameter> PARAMETERS =
-      List.of(PARTNER_INTERVAL, MIN_BROADCAST_RECEIVERS, RECEIPTS);
+      List.of(PARTNER_INTERVAL, MIN_BROADCAST_RECEIVERS, MIN_BROADCAST_RATIO, RECEIPTS);
 
   private static final double ROUND_SECONDS = (double) CrowdHeader.ROUND_MICROS / Micros.SECOND;
 
@@ -94,7 +100,8 @@ public final class RoundPlanner {
         new RoundState(
             listUnreportedDevices(),
             election.getTerm().number() < MAX_GROWING_TERMS && isGrowing(attendees, windowMicros),
-            context.kernel().getPolicies().getValue(MIN_BROADCAST_RECEIVERS));
+            context.kernel().getPolicies().getValue(MIN_BROADCAST_RECEIVERS),
+            context.kernel().getPolicies().getValue(MIN_BROADCAST_RATIO));
     // Only a device that was heard in the last window is known to be present.
     List<Attendee> present = new ArrayList<>(attendees);
     present.removeIf(

@@ -12,7 +12,11 @@ import org.vikela.core.discovery.EnergyUse;
  * @param assignedDevices the devices that have not reported since their last assignment
  * @param growing whether so many devices are arriving that a broadcast would have to be repeated
  */
-record RoundState(Set<Integer> assignedDevices, boolean growing, double minBroadcastReceivers) {
+record RoundState(
+    Set<Integer> assignedDevices,
+    boolean growing,
+    double minBroadcastReceivers,
+    double minBroadcastRatio) {
   boolean isAvailable(Attendee attendee) {
     return !attendee.status().busy()
         && !attendee.status().lowEnergy()

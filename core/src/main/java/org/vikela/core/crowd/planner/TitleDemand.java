@@ -31,11 +31,6 @@ final class TitleDemand {
   private static final double POPULAR_REQUEST_SHARE = 0.25;
 
   /**
-   * A broadcast must be worth this many times its best claim, or unicast serves that claim first.
-   */
-  private static final double MIN_BROADCAST_VALUE_RATIO = 2.5;
-
-  /**
    * About the least value for each second that a full crowd serves. Unicast would serve every
    * better claim in turn, so each counts the same in the choice of a broadcast.
    */
@@ -166,7 +161,7 @@ final class TitleDemand {
     if (claims.size() < round.minBroadcastReceivers() || !segments.isBroadcastPossible()) {
       return null;
     }
-    double[] values = computeBroadcastValues(round.minBroadcastReceivers());
+    double[] values = computeBroadcastValues(round);
     int bestSegment = 0;
     int segmentCount = 0;
     for (int segment = 0; segment < values.length; segment++) {
@@ -199,7 +194,7 @@ final class TitleDemand {
   }
 
   /** Returns the value of broadcasting each segment, or 0 if it has too few receivers. */
-  private double[] computeBroadcastValues(double minReceivers) {
+  private double[] computeBroadcastValues(RoundState round) {
     double[] values = new double[segments.getCount()];
     int[] counts = new int[values.length];
     double[] savings = new double[values.length];
@@ -223,11 +218,13 @@ final class TitleDemand {
         }
       }
     }
-    double minSaving = popular || broadcast ? 0 : MIN_BROADCAST_VALUE_RATIO * maxSaving;
+    double minSaving = popular || broadcast ? 0 : round.minBroadcastRatio() * maxSaving;
     Arrays.setAll(
         values,
         segment ->
-            counts[segment] < minReceivers || savings[segment] < minSaving ? 0 : values[segment]);
+            counts[segment] < round.minBroadcastReceivers() || savings[segment] < minSaving
+                ? 0
+                : values[segment]);
     return values;
   }
 }

@@ -23,17 +23,22 @@ public record Candidate(
     double host) {
   /** Returns the share of the value of {@code demand} that the pattern catches. */
   public double estimateCapture(Demand demand) {
-    return computeValue(demand.applyTolerance(pattern.getToleranceSeconds()))
+    double tolerance = pattern.getToleranceSeconds();
+    return computeValue(
+            demand, demand.estimateOverlap(tolerance), demand.estimateRemoteOverlap(tolerance))
         / demand.getTotalWatts();
   }
 
-  /** Returns the value caught of a {@code demand} to which the pattern's tolerance was applied. */
-  double computeValue(Demand demand) {
-    return demand.alignedWatts() * aligned
-        + demand.remoteWatts() * remote
-        + demand.formerWatts() * former
+  /** Returns the value caught of {@code demand}. Peers outside the overlaps count as one-sided. */
+  double computeValue(Demand demand, double overlap, double remoteOverlap) {
+    double outsideWatts =
+        (demand.alignedWatts() + demand.formerWatts()) * (1 - overlap)
+            + demand.remoteWatts() * (1 - remoteOverlap);
+    return demand.alignedWatts() * overlap * aligned
+        + demand.remoteWatts() * remoteOverlap * remote
+        + demand.formerWatts() * overlap * former
         + demand.unalignedWatts() * unaligned
-        + demand.oneSidedWatts() * oneSided
+        + (demand.oneSidedWatts() + outsideWatts) * oneSided
         + demand.visitorWatts() * visitor
         + demand.hostWatts() * host;
   }

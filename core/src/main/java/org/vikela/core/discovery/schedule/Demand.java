@@ -24,24 +24,15 @@ public record Demand(
   private static final double MIN_REMOTE_ERROR_SECONDS = 0.5;
   private static final double REMOTE_ERROR_FACTOR = 5;
 
-  /** Returns this demand with the peers beyond {@code toleranceSeconds} counted as one-sided. */
-  Demand applyTolerance(double toleranceSeconds) {
-    double overlap = CaptureModel.estimateOverlap(toleranceSeconds, errorSeconds);
-    double remoteOverlap =
-        CaptureModel.estimateOverlap(
-            toleranceSeconds,
-            Math.max(MIN_REMOTE_ERROR_SECONDS, REMOTE_ERROR_FACTOR * errorSeconds));
-    double outsideWatts =
-        (alignedWatts + formerWatts) * (1 - overlap) + remoteWatts * (1 - remoteOverlap);
-    return new Demand(
-        alignedWatts * overlap,
-        errorSeconds,
-        remoteWatts * remoteOverlap,
-        formerWatts * overlap,
-        unalignedWatts,
-        oneSidedWatts + outsideWatts,
-        visitorWatts,
-        hostWatts);
+  /** Returns the share of the aligned and former peers within {@code toleranceSeconds}. */
+  double estimateOverlap(double toleranceSeconds) {
+    return CaptureModel.estimateOverlap(toleranceSeconds, errorSeconds);
+  }
+
+  /** Returns the share of the remote peers within {@code toleranceSeconds}. */
+  double estimateRemoteOverlap(double toleranceSeconds) {
+    return CaptureModel.estimateOverlap(
+        toleranceSeconds, Math.max(MIN_REMOTE_ERROR_SECONDS, REMOTE_ERROR_FACTOR * errorSeconds));
   }
 
   double getTotalWatts() {

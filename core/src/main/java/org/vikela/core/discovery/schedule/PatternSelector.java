@@ -80,10 +80,13 @@ public final class PatternSelector {
       if (row[0].watts() > limitWatts || totalWatts - price * row[0].watts() <= bestGain) {
         break;
       }
-      Demand reachable = demand.applyTolerance(row[0].pattern().getToleranceSeconds());
+      double tolerance = row[0].pattern().getToleranceSeconds();
+      double overlap = demand.estimateOverlap(tolerance);
+      double remoteOverlap = demand.estimateRemoteOverlap(tolerance);
       double previousGain = Double.NEGATIVE_INFINITY;
       for (Candidate candidate : row) {
-        double gain = candidate.computeValue(reachable) - price * candidate.watts();
+        double gain =
+            candidate.computeValue(demand, overlap, remoteOverlap) - price * candidate.watts();
         // Probes have diminishing returns.
         if (gain < previousGain || candidate.watts() > limitWatts) {
           break;

@@ -33,8 +33,8 @@ public final class PartnerSelector {
 
   private static final int MAX_CATALOG_DIALS_PER_ROUND = 300;
 
-  /** More simultaneous sessions than this lose most of the channel to contention. */
-  private static final double MAX_DIALS_PER_ROUND = 1000;
+  /** A larger crowd dials no more than this one, or it would lose the channel to contention. */
+  private static final double MAX_DIALING_DEVICES = 320;
 
   /** After this long without a session any partner will do, to spread rosters and clocks. */
   private static final long MAX_IDLE_MICROS = 20 * Micros.MINUTE;
@@ -72,7 +72,7 @@ public final class PartnerSelector {
     meetings.recordMeeting(peer, context.getNowMicros());
   }
 
-  /** Makes the next selection value the attendees again, and prefer {@code nextCatalogSource}. */
+  /** Makes the next selection value the attendees again, and sets the catalog source. */
   public void refreshCandidates(@Nullable Attendee nextCatalogSource) {
     catalogSource = nextCatalogSource;
     if (context.getNowMicros() - rankingMicros > MAX_RANKING_AGE_MICROS) {
@@ -82,11 +82,10 @@ public final class PartnerSelector {
   }
 
   public void dialPartners() {
-    int dialCount =
-        Math.min(
-            MAX_PARTNERS_PER_ROUND,
-            (int) (MAX_DIALS_PER_ROUND / directory.getListedSize() + random.nextDouble()));
-    dialCount = Math.min(dialCount, 1 + partnerRoundCount++ / ROUNDS_PER_ADDED_PARTNER);
+    int partnerCount =
+        Math.min(MAX_PARTNERS_PER_ROUND, 1 + partnerRoundCount++ / ROUNDS_PER_ADDED_PARTNER);
+    double dialShare = Math.min(1, MAX_DIALING_DEVICES / directory.getListedSize());
+    int dialCount = (int) (partnerCount * dialShare + random.nextDouble());
     if (dialCount == 0 || context.budget().isLow()) {
       return;
     }

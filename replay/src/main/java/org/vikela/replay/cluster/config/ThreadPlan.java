@@ -21,7 +21,7 @@ public record ThreadPlan(
   private static final int MIN_POLLING_CORE_COUNT = 16;
   private static final int MIN_POLLING_DEVICE_COUNT = 200;
   private static final long SPIN_NANOS = 3_000_000;
-  private static final double STEP_THREADS_PER_CORE = 0.6;
+  private static final double STEP_THREADS_PER_CORE = 0.7;
   private static final int WORKERS_PER_CORE = 4;
   private static final int CORES_PER_LOOP_THREAD = 8;
 

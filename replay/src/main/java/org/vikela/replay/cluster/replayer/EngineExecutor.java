@@ -22,7 +22,7 @@ import org.vikela.replay.scheduler.RankedTask;
  */
 final class EngineExecutor implements Executor {
   static final int MAX_BATCHES_IN_FLIGHT = 256;
-  static final int MAX_BATCHES_BESIDE_GATHERING = 6;
+  static final int MAX_BATCHES_BESIDE_GATHERING = 1;
   static final int MIN_GATHERING_BATCH_SIZE = 32;
 
   /** A gathering issues a large batch about every 10 ms, and has ended after this long without. */

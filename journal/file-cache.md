@@ -219,3 +219,5 @@ but it shows that the valuation is about half of the lead over `lru`.
 The goal of half is met overall (0.46 / 0.47 / 0.49) and missed for the tail (0.56 / 0.54 / 0.61). Against the
 last row it is missed for both. Seed 1 gave about 0.4 for each, so it is an easier seed, or the tuning fitted it.
 In the model, neither more uniform placement nor a value for passing titles on moved the tail.
+
+[file-regions.md](file-regions.md) continues from here, and supersedes these defaults.

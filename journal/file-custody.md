@@ -66,3 +66,28 @@ A title is lost if its publisher is wiped before any peer has a whole copy. With
 disks among the 375 devices of `clinic`, 9 of 75 titles were lost to disk faults, with no violation.
 That run left files almost no energy in the first three days. Copies of a title that has not left
 its village now use the custody energy class, not the prefetch class.
+
+## When the publisher is the only custodian
+
+Caches with no room for more custody trusted week-old evidence of a wiped publisher, and evicted last copies
+([black-box-faults.md](black-box-faults.md)). The test was rebuilt for `simulate` as 20 separate networks. In each,
+ten workers hold three titles apiece; one publisher has 14 titles and is wiped at hour 44, and the workers then
+request a second publisher's ten. So 24 titles compete for 30 slots, and every rule trades requests for titles.
+
+| rule for a copy with no known custodian but the publisher | last copies evicted, of 280 | never left the publisher | requests unmet, of 3,800 |
+| --- | --- | --- | --- |
+| None (`7f5d112`) | 25 | 1 | 248 |
+| Custody may fill all but one slot; protected after two days without news | 3 | 4 | 1,536 |
+| Only a request evicts it, and last | 13 | 11 | 259 |
+| After 12 hours without news, evicted only if a holder earlier in the title's order was met | 0 | 3 | 2,247 |
+| Evicted last; after 18 hours without news, only if 7% of recent peers held it | 11 | 1 | 300 |
+| The same with 10% (chosen) | 7 | 1 | 365 |
+| The same with 14% | 5 | 1 | 454 |
+| The same with a threshold from 15% down to 5% by position in the order | 10 | 1 | 382 |
+
+The fourth rule is the only one with a proof, since the earliest holder never evicts. But its evidence cannot be
+relayed, so several holders keep each title and the network stops serving requests: 53% were unmet even with no
+wipe, against 12% before and 17% with the chosen rule. With 6 titles from the wiped publisher no rule loses any.
+
+The third rule kept relays from replacing a common title with one that had not left the publisher. Retuned
+weights had the same effect, until the import term was made to fall with the copies seen on peers.

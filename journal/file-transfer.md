@@ -90,3 +90,11 @@ on average, at 20 bytes each. Sending only what changed since the last meeting w
 needs state for each peer, and could save at most the 300 bytes of the summaries. Two chunks in a frame
 would save about 4 bytes for each MB, and is untried.
 The session history of `36ce075` later took about 200 bytes from the median session without notes.
+
+## A real 200 MB file
+
+Rerun at `0bbe8bf` with `replay --file-scale 1 --devices-per-process 1 --speed 30`: three processes with `-Xmx64m`,
+and 23 contacts of 20 s between publisher and carrier, then 23 between carrier and requester. 200,000,000 random
+bytes were published over HTTP. `kill -9` hit the publisher when the carrier had 68 MB, the carrier at 149 MB, the
+carrier again when the requester had 109 MB, and the requester at 151 MB. The content call gave 409 on 1,867 polls,
+no answer or 503 on 20, as while restarting, and then the identical bytes. The run had no violation.

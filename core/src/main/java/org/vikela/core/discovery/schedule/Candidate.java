@@ -23,23 +23,8 @@ public record Candidate(
     double host) {
   /** Returns the share of the value of {@code demand} that the pattern catches. */
   public double estimateCapture(Demand demand) {
-    double tolerance = pattern.getToleranceSeconds();
-    return computeValue(
-            demand, demand.estimateOverlap(tolerance), demand.estimateRemoteOverlap(tolerance))
-        / demand.getTotalWatts();
-  }
-
-  /** Returns the value caught of {@code demand}. Peers outside the overlaps count as one-sided. */
-  double computeValue(Demand demand, double overlap, double remoteOverlap) {
-    double outsideWatts =
-        (demand.alignedWatts() + demand.formerWatts()) * (1 - overlap)
-            + demand.remoteWatts() * (1 - remoteOverlap);
-    return demand.alignedWatts() * overlap * aligned
-        + demand.remoteWatts() * remoteOverlap * remote
-        + demand.formerWatts() * overlap * former
-        + demand.unalignedWatts() * unaligned
-        + (demand.oneSidedWatts() + outsideWatts) * oneSided
-        + demand.visitorWatts() * visitor
-        + demand.hostWatts() * host;
+    ReachableDemand reachable = new ReachableDemand(demand);
+    reachable.setTolerance(pattern.getToleranceSeconds());
+    return reachable.computeValue(this) / demand.getTotalWatts();
   }
 }

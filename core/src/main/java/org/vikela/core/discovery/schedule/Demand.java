@@ -21,19 +21,6 @@ public record Demand(
     double oneSidedWatts,
     double visitorWatts,
     double hostWatts) {
-  private static final double MIN_REMOTE_ERROR_SECONDS = 0.5;
-  private static final double REMOTE_ERROR_FACTOR = 5;
-
-  /** Returns the share of the aligned and former peers within {@code toleranceSeconds}. */
-  double estimateOverlap(double toleranceSeconds) {
-    return CaptureModel.estimateOverlap(toleranceSeconds, errorSeconds);
-  }
-
-  /** Returns the share of the remote peers within {@code toleranceSeconds}. */
-  double estimateRemoteOverlap(double toleranceSeconds) {
-    return CaptureModel.estimateOverlap(
-        toleranceSeconds, Math.max(MIN_REMOTE_ERROR_SECONDS, REMOTE_ERROR_FACTOR * errorSeconds));
-  }
 
   double getTotalWatts() {
     return alignedWatts

@@ -76,17 +76,15 @@ public final class PatternSelector {
     Candidate best = null;
     double bestGain = Double.NEGATIVE_INFINITY;
     double totalWatts = demand.getTotalWatts();
+    ReachableDemand reachable = new ReachableDemand(demand);
     for (Candidate[] row : rows) {
       if (row[0].watts() > limitWatts || totalWatts - price * row[0].watts() <= bestGain) {
         break;
       }
-      double tolerance = row[0].pattern().getToleranceSeconds();
-      double overlap = demand.estimateOverlap(tolerance);
-      double remoteOverlap = demand.estimateRemoteOverlap(tolerance);
+      reachable.setTolerance(row[0].pattern().getToleranceSeconds());
       double previousGain = Double.NEGATIVE_INFINITY;
       for (Candidate candidate : row) {
-        double gain =
-            candidate.computeValue(demand, overlap, remoteOverlap) - price * candidate.watts();
+        double gain = reachable.computeValue(candidate) - price * candidate.watts();
         // Probes have diminishing returns.
         if (gain < previousGain || candidate.watts() > limitWatts) {
           break;

@@ -41,6 +41,7 @@ final class ReachRoute implements PeerRoute {
   private final CarrierProfile own;
   private final CarrierProfile peer;
   private final MeetingScorer scorer;
+  private final boolean inCrowd;
   private final Map<Integer, Comparison> comparisons = new HashMap<>();
   private @Nullable Comparison latest;
   private int judgedNoteCount;
@@ -49,6 +50,7 @@ final class ReachRoute implements PeerRoute {
     this.context = context;
     this.own = own;
     this.peer = peer;
+    this.inCrowd = inCrowd;
     scorer = new MeetingScorer(ScoreNetwork.getDefault(), own, peer, inCrowd);
   }
 
@@ -76,7 +78,7 @@ final class ReachRoute implements PeerRoute {
     return context
         .agePolicy()
         .countTokensToGive(
-            judgement.split(), judgement.own(), age, note.getTokenCount(), peerTokenCount);
+            judgement.split(), judgement.own(), age, inCrowd, note.getTokenCount(), peerTokenCount);
   }
 
   @Override

@@ -166,9 +166,15 @@ final class ChainFlow {
     RouteSplits.Decision decision = splits.getDecision(meeting);
     NoteAge age = getAge(noteIndex, meeting);
     return firstCount
-        - POLICY.countTokensToGive(decision.split(), decision.first(), age, firstCount, secondCount)
+        - POLICY.countTokensToGive(
+            decision.split(), decision.first(), age, decision.inCrowd(), firstCount, secondCount)
         + POLICY.countTokensToGive(
-            decision.split().swapSides(), decision.second(), age, secondCount, firstCount);
+            decision.split().swapSides(),
+            decision.second(),
+            age,
+            decision.inCrowd(),
+            secondCount,
+            firstCount);
   }
 
   private void recordMeeting(int meeting, long first, long second, long firstResult) {

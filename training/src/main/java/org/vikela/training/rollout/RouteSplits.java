@@ -27,7 +27,7 @@ final class RouteSplits {
   private static final int VARIANT_COUNT = 3;
 
   /** The split with side 0 as the giver, and the sides as carriers. */
-  record Decision(TokenSplit split, Candidate first, Candidate second) {
+  record Decision(TokenSplit split, Candidate first, Candidate second, boolean inCrowd) {
     Candidate getCandidate(int side) {
       return side == 0 ? first : second;
     }
@@ -78,9 +78,9 @@ final class RouteSplits {
       Meeting session = graph.getMeeting(meeting);
       Candidate first = createCandidate(session.first());
       Candidate second = createCandidate(session.second());
-      MeetingScorer scorer =
-          new MeetingScorer(network, session.first(), session.second(), session.crowd() != null);
-      decision = new Decision(scorer.createSplit(first, second), first, second);
+      boolean inCrowd = session.crowd() != null;
+      MeetingScorer scorer = new MeetingScorer(network, session.first(), session.second(), inCrowd);
+      decision = new Decision(scorer.createSplit(first, second), first, second, inCrowd);
       decisions[index] = decision;
       decisionIndexes.add(index);
     }

@@ -24,11 +24,19 @@ public record AgePolicy(
   private static final float MIN_TRANSFER_COST = 0.15f;
   private static final float MAX_LONG_ROUTE_TRANSFER_COST = 0.45f;
 
+  /** A crowd shares one channel, and its many sessions would pass tokens in circles. */
+  private static final float CROWD_TRANSFER_COST = 0.25f;
+
   /** Returns how many of its {@code giverCount} tokens {@code giver} should pass on. */
   public int countTokensToGive(
-      TokenSplit split, Candidate giver, NoteAge age, int giverCount, int takerCount) {
+      TokenSplit split,
+      Candidate giver,
+      NoteAge age,
+      boolean inCrowd,
+      int giverCount,
+      int takerCount) {
     int keptCount = giver.origin() == Origin.SENDER ? 1 : 0;
-    float cost = computeTransferCost(age, giver);
+    float cost = computeTransferCost(age, giver) + (inCrowd ? CROWD_TRANSFER_COST : 0);
     if (!split.hasReserve() || !isReserving(age)) {
       return split.countTokensToGive(giverCount, takerCount, keptCount, cost);
     }

@@ -17,8 +17,8 @@ class AgePolicyTest {
     Candidate outsider = createCandidate(false, 40, Origin.OTHER_VILLAGE);
     Candidate resident = createCandidate(true, 40, Origin.OTHER_VILLAGE);
 
-    assertThat(AgePolicy.DEFAULT.countTokensToGive(split, outsider, age, 1, 0)).isZero();
-    assertThat(AgePolicy.DEFAULT.countTokensToGive(split, resident, age, 1, 0)).isEqualTo(1);
+    assertThat(AgePolicy.DEFAULT.countTokensToGive(split, outsider, age, false, 1, 0)).isZero();
+    assertThat(AgePolicy.DEFAULT.countTokensToGive(split, resident, age, false, 1, 0)).isEqualTo(1);
   }
 
   @Test
@@ -31,8 +31,18 @@ class AgePolicyTest {
                 new NoteAge(0, 7 * Micros.DAY, false),
                 new NoteAge(0, 7 * Micros.DAY, true),
                 new NoteAge(2 * Micros.DAY, 7 * Micros.DAY, false)))
-        .extracting(age -> AgePolicy.DEFAULT.countTokensToGive(split, sender, age, 16, 0))
+        .extracting(age -> AgePolicy.DEFAULT.countTokensToGive(split, sender, age, false, 16, 0))
         .containsExactly(2, 8, 8);
+  }
+
+  @Test
+  void smallGainMovesATokenOnlyOutsideACrowd() {
+    TokenSplit split = new TokenSplit(ORDINARY, new TokenScores(1.3f, 0, 1, 0));
+    NoteAge age = new NoteAge(0, Micros.DAY, true);
+    Candidate giver = createCandidate(false, 40, Origin.SAME_VILLAGE);
+
+    assertThat(AgePolicy.DEFAULT.countTokensToGive(split, giver, age, false, 1, 0)).isEqualTo(1);
+    assertThat(AgePolicy.DEFAULT.countTokensToGive(split, giver, age, true, 1, 0)).isZero();
   }
 
   @Test
@@ -41,8 +51,8 @@ class AgePolicyTest {
     NoteAge age = new NoteAge(0, 7 * Micros.DAY, false);
     Candidate sender = createCandidate(false, 40, Origin.SENDER);
 
-    assertThat(AgePolicy.DEFAULT.countTokensToGive(split, sender, age, 16, 0)).isEqualTo(1);
-    assertThat(AgePolicy.DEFAULT.countTokensToGive(split, sender, age, 15, 0)).isZero();
+    assertThat(AgePolicy.DEFAULT.countTokensToGive(split, sender, age, false, 16, 0)).isEqualTo(1);
+    assertThat(AgePolicy.DEFAULT.countTokensToGive(split, sender, age, false, 15, 0)).isZero();
   }
 
   @Test

@@ -53,7 +53,7 @@ unheard receipts are in primitive arrays.
 - **Growing coalescing** (`416382d`) doubled a device's interval while its exchange lasted. Devices were
   then at different levels, and a few at 250 ms kept every tick busy. A fixed second is less code and
   better, for 26 J a device in a market. Growing from 1 s to 4 s gained nothing (1,870 against 1,855).
-- **Joining sooner broke urgent delivery,** for one note in three of six runs. A member that happened to
+- **Joining sooner broke urgent delivery,** for one note in three of nine runs. A member that happened to
   be awake had heard the newcomer as an outsider, and its radio's repeat filter then dropped the one
   beacon that paged it. The first beacon now waits until that filter has ended.
 - **A partner round every 16 rounds** after the first half hour saved 3,000 commits but hardly any
@@ -78,10 +78,12 @@ Far more moves are of live tokens that pass between nearly equal carriers. With 
 | 0.15 | 105,000 | 22,200 | 1,162 | 0.872 |
 | 0.3 | 66,000 | 18,700 | 1,025 | 0.874 |
 
+The router has added such a cost since `8887223`.
+
 ## Late for lack of a session
 
-In `district` seed 2, 103 such notes missed their carrier in a market, and seven attendees account for 97.
-Each lives in a clinic's village, and half of the notes were for the hospital. The holders had met other carriers instead.
+In `district` seed 2, 103 such notes missed their carrier in a market, and seven attendees account for at least 94.
+Each lives in a clinic's village, and half of the notes were for the hospital.
 
 | Choice of partners, six markets | Sessions | 24 h ratio | `no_session` |
 | --- | --- | --- | --- |
@@ -92,8 +94,8 @@ Each lives in a clinic's village, and half of the notes were for the hospital. T
 | Valuable dials go first, so that they get a busy carrier's links | 15,600 | 0.888 | 54 |
 | Everything is offered again every 40 minutes | 17,600 | 0.887 | 60 |
 
-Four times the sessions gain nothing that the noise does not cover: most late notes only change their cause.
-On `district`, 18 carriers gave the same 74 as 12, for a sixth more control airtime. The limit is the 16
+Four times the sessions gain nothing that the noise does not cover.
+On `district`, 18 carriers gave the same 74 as 12, for a sixth more control airtime. I conclude that the limit is the 16
 tokens and the forecast, not the partners.
 
 An attendee cannot keep its habits while it is in the market, so I tried to correct its forecast there.

@@ -21,11 +21,11 @@ public record AgePolicy(
   /** The cost of a route that takes about two days. */
   private static final int SHORT_ROUTE_COST = 90;
 
-  private static final float MIN_TRANSFER_COST = 0.15f;
+  private static final float MIN_TRANSFER_COST = 0.1f;
   private static final float MAX_LONG_ROUTE_TRANSFER_COST = 0.45f;
 
   /** A crowd shares one channel, and its many sessions would pass tokens in circles. */
-  private static final float CROWD_TRANSFER_COST = 0.25f;
+  private static final float CROWD_TRANSFER_COST = 0.2f;
 
   /** Returns how many of its {@code giverCount} tokens {@code giver} should pass on. */
   public int countTokensToGive(

@@ -12,7 +12,7 @@ class AgePolicyTest {
 
   @Test
   void oldNoteMovesForASmallGainOnlyInItsDestinationsVillage() {
-    TokenSplit split = new TokenSplit(ORDINARY, new TokenScores(1.3f, 0, 1, 0));
+    TokenSplit split = new TokenSplit(ORDINARY, new TokenScores(1.2f, 0, 1, 0));
     NoteAge age = new NoteAge(4 * Micros.DAY, 7 * Micros.DAY, false);
     Candidate outsider = createCandidate(false, 40, Origin.OTHER_VILLAGE);
     Candidate resident = createCandidate(true, 40, Origin.OTHER_VILLAGE);
@@ -37,7 +37,7 @@ class AgePolicyTest {
 
   @Test
   void smallGainMovesATokenOnlyOutsideACrowd() {
-    TokenSplit split = new TokenSplit(ORDINARY, new TokenScores(1.3f, 0, 1, 0));
+    TokenSplit split = new TokenSplit(ORDINARY, new TokenScores(1.2f, 0, 1, 0));
     NoteAge age = new NoteAge(0, Micros.DAY, true);
     Candidate giver = createCandidate(false, 40, Origin.SAME_VILLAGE);
 

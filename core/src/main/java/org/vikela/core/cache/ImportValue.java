@@ -8,9 +8,9 @@ package org.vikela.core.cache;
  */
 public record ImportValue(double openRequests, double forecastRequests) {
   /** The forecast for any title, and for each past requester of it. */
-  private static final double PRIOR_REQUESTS = 0.016;
+  private static final double PRIOR_REQUESTS = 0.032;
 
-  private static final double REQUESTS_PER_REQUESTER = 0.03;
+  private static final double REQUESTS_PER_REQUESTER = 0.021;
 
   /** The probability that a copy reaches a requester in its holder's village. */
   private static final double DELIVERY_PROBABILITY = 0.72;

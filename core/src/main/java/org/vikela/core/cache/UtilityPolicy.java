@@ -132,7 +132,7 @@ final class UtilityPolicy implements CachePolicy {
       gain += weights.spreadGain() * (villageFactor + placementFactor);
     }
     if (replicas.isPublishedInVillage(slot)) {
-      gain += ORIGIN_GAIN * requesters * StrictMath.exp(-seenCopies / 2);
+      gain += ORIGIN_GAIN * StrictMath.exp(-seenCopies / 2);
     }
 
     OpenDemand open = demand.findOpenDemand(slot);

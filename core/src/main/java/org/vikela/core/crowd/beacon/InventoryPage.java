@@ -19,7 +19,7 @@ public record InventoryPage(int index, int digest, byte[] codes) {
   public static final int MAX_PAGE_COUNT = 1 << 10;
 
   /** The weight of each claim code: first those of forecast requests, then those of open ones. */
-  private static final double[] WEIGHTS = {0, 0.5, 1.4, 2.7, 5, 9, 16, 1, 8, 15, 22, 25, 28};
+  private static final double[] WEIGHTS = {0, 1, 1.7, 2.6, 4.2, 7, 13, 1, 8, 15, 22, 25, 28};
 
   private static final int FIRST_OPEN_CODE = 7;
 

@@ -30,13 +30,13 @@ class InventoryPageTest {
     int codeSet =
         (1 << InventoryPage.encodeValue(new ImportValue(0.8, 0.3)))
             | (1 << InventoryPage.encodeValue(new ImportValue(0, 0.03)))
-            | (1 << InventoryPage.encodeValue(new ImportValue(0, 0.29)))
+            | (1 << InventoryPage.encodeValue(new ImportValue(0, 0.22)))
             | InventoryPage.AVAILABILITY_CODES;
 
     assertThat(InventoryPage.decodeOpenWeight(codeSet))
         .isCloseTo(0.8 * Interest.MAX_WEIGHT, withinPercentage(10));
     assertThat(InventoryPage.decodeForecastWeight(codeSet))
-        .isCloseTo(0.29 * Interest.MAX_WEIGHT, withinPercentage(10));
+        .isCloseTo(0.22 * Interest.MAX_WEIGHT, withinPercentage(10));
     assertThat(InventoryPage.decodeOpenWeight(InventoryPage.AVAILABILITY_CODES)).isZero();
   }
 

@@ -109,3 +109,36 @@ The second and third rows had a bug: claims were built before a title's populari
 The lower broadcast threshold is shared with the baselines. On seeds 101 and 103 it took `lru` from 722, 141 and
 796, 136 to 698, 160 and 781, 147: better overall and worse in the tail. It is therefore a setting, and
 `crowd.min_broadcast_ratio=4.3` restores the old one.
+
+## What notes cost
+
+Notes share a market's airtime. On seed 1, the same file policy gave 243, 32 without notes, and 299, 36 with a router
+whose tokens circled in markets and took 8% of their airtime. After `8887223` limited that, it gave 253, 35.
+
+With 500 MB caches and every publisher wiped on day 14, seed 103 lost no title. Just before the wipe, 599 of 600
+titles were on 3 devices in 2 villages. That run had the fourth row's policy.
+
+## Reporting seeds
+
+The defaults of `3e88469`, without notes and with `--seed 1`. [Benchmarks](../docs/benchmarks.md) has the runs with
+notes, and the baselines.
+
+| generator, seeds 2 / 3 / 4 | unmet | tail |
+| --- | --- | --- |
+| Java | 380 / 314 / 378 | 56 / 46 / 80 |
+| Reference | 325 / 290 / 392 | 57 / 56 / 56 |
+
+The reference seed 2 also ran with notes, the circling router and `--seed 2`, and gave 418, 74. Its workers spent
+30% more energy on discovery, and the causes were not separated. A third of that increase was in 20 titles of
+ranks 11 to 30; the largest losses were videos of about 180 MB that crossed their second market late.
+
+That prompted one more sweep of the model, on the tuning seeds with less airtime and energy. Half the prior forecast,
+0.03 for each requester, and the origin's gain multiplied by the requesters took 311, 54 to 296, 58. It trades the
+tail for the total, was never run on a district in the product, and was not kept; `ad37938` has it. Broadcast ratios
+of 2, 3.2 and 4 were all worse than 2.5.
+
+## Untried
+
+- About 200 s at the end of each market go to assignments for devices that have left.
+- Small unicasts add about 2,800 serial steps to a simulated market, together with other changes of the same day.
+  Starting a round's unicasts together would share their opening exchanges.

@@ -1,6 +1,6 @@
 # Replay speed
 
-The target is `district` (21 days, file scale 1024) in 5 minutes on 32 cores. **It is missed: 385 to 407 s.**
+The target is `district` (21 days, file scale 1024) in 5 minutes on 32 cores. **It takes 274 s**, down from 385 to 407 s.
 Each figure is one run unless stated; equal runs on these virtual machines differed by up to 15%.
 
 `./vikela replay district --output out --file-scale 1024`, scenario seed 2, analysis included:
@@ -10,14 +10,69 @@ Each figure is one run unless stated; equal runs on these virtual machines diffe
 | `aeae0ac` | 32 shared cores | 4, of 400 devices each | 1,172 s | | about 150 GB |
 | `e439613` | 32 idle AMD EPYC cores | 1, 1 (the default) | 385 s | 6,125 s, polling included | 140 GB in 7.9 million requests |
 | `399afb2` | Another machine with 32 nearly idle cores | 1, 1 (the default) | 407 s | 7,275 s, polling included | |
+| `2d8111a` | 32 idle AMD EPYC cores, instrumented, 256 batches in flight | 1, 1 (the default) | 306 s | 5,569 s, polling included | 130 GB in 5.3 million requests |
+| `b926217` | 32 idle AMD EPYC cores, the machine's first run | 1, 1 (the default) | **274 s** | 4,974 s, polling included | 123 GB in 5.0 million requests |
 | `d877ee1` | Pinned to 2 shared cores | 1, 1 (the default) | 2,018 s | 3,592 s | 126 GB, without file system metadata |
+| Shortly before `1480f36`, with its changes | Pinned to 2 shared cores | 1, 1 (the default) | 1,486 s | 2,564 s | |
 
 The first two rows differ in machine load, and in the device code and engine too. At `e439613` the commit
 digest and all four result files equal those of `simulate`. Halving the partner rounds, by `399afb2`, was
-expected to bring it near 300 s, and showed no gain on that machine. The 2-core run sized its heaps for 24 GiB and
-peaked at 14.7 GiB resident; its page cache was not limited.
+expected to bring it near 300 s, and showed no gain on that machine. At `b926217` the digest and result files again equal those of `simulate`. The 2-core runs sized their heaps for 24 GiB, and
+peaked at 14.7 and 17.3 GiB resident; their page cache was not limited.
 
-## Roofline of the whole run
+## Roofline at `b926217`
+
+Markets and villages use one disk queue, and overlapping them gains nothing, so their times add up.
+The parts come from instrumented runs of 3.5 days, and from the disk's counters in the whole run.
+
+| part | measured | limit | what sets the limit |
+| --- | --- | --- | --- |
+| 12 markets | About 105 s | About 60 s | 3.3 s each in `simulate`, and 1.7 s of syncs in sequence |
+| Villages, while the disk is fast | About 110 s | About 105 s | 110 GB at 1.05 GB/s, in 35,000 requests a second |
+| Added by periods in which the disk is slow | About 45 s | 0 | For about 75 s it wrote 430 MB/s with a queue of 100 |
+| Creating 3,000 stores, and the analysis | About 14 s | | |
+
+The slow periods came on each of four machines, and we did not find their
+cause. **A disk that is always that slow would need about 375 s.** The next gain is therefore in
+bytes. Estimated from traces, the payload is 52 GB, partial pages and inodes 12, zeros that allocate logs 15,
+and SQLite with its journal 40.
+
+## From 385 s to 274 s
+
+The device code changed meanwhile: a market fell from 11,000 batches to 7,600, and those with a commit from
+3,700 to 1,900. Whole runs therefore do not separate the changes.
+
+| change | measured on | by itself |
+| --- | --- | --- |
+| [Cheaper checkpoints](storage.md#cheaper-checkpoints) | A trace of commits | 97 µs of the disk for each commit became about 61. |
+| [Commits share a sync](group-commit.md) | The same trace, counted | 31% fewer syncs in villages, and 4% in markets. Not timed alone. |
+| 256 batches in flight and 128 workers, for 128 and 64 | Villages, changing the limit every 2 s | About 28,000, 36,000 and 40,000 disk requests a second with 48, 128 and 320. |
+| A reader with a backlog coalesces its writes | Villages between two markets | The readers' 10.6 s became 6.8 s, and the wall time stayed at 5.5 s. The first 1.08 million batches took 17.9 s against 24.3 s on another machine. |
+| A worker that loses the race for a step keeps polling | One market | Nothing: 9.8 s either way. Kept because it also stops polling on a core whose worker waits for the disk. |
+| 23 step threads for 19; now 22 | One market | Steps were queued for 1.4 s instead of 1.8 s. |
+| 1 village batch beside a market, for 6 | Markets with 0, 6 and 16 | 12.4 s; 13 to 18 s; 25 s. The 200,000 and 550,000 batches beside them take 3 and 8 s alone. A limit of 1 lets a second gathering advance. |
+| Promoting every survivor at once | Collector pauses in 3.5 days | Nothing: 2.3 s against 2.1 s. Not kept. |
+
+Conditional card marks and computing the oracle during the run were not timed by themselves. The host's
+collector still pauses for about 13 s of a run.
+
+A market with no village beside it, in seconds:
+
+| code | engine | request in transit | queued | last step | its commit | reply in transit |
+| --- | --- | --- | --- | --- | --- | --- |
+| `3ad6b05` | 2.1 | 0.9 | 2.2 | 3.6 | 3.0 | 0.8 |
+| Shortly before `1480f36`, 23 step threads | 1.8 | 0.6 | 1.4 | 2.2 | 1.7 | 0.6 |
+
+### Wrong guesses
+
+- Filling the disk during a market was expected to hide the villages. Each sync is three dependent requests,
+  so even a short queue doubles it, and the market's steps slowed by a third as well.
+- Once commits were cheap, the disk was expected to remain the limit. The replayer's three readers were, at
+  40 µs a batch.
+- `PollingPool.Batch` and `SharedLoop` were to be merged. The latter now partitions by device and has a waiting
+  publisher, so they share only `SpinWait`.
+
+## Roofline at `e439613`
 
 | resource | demand | limit | time |
 | --- | --- | --- | --- |

@@ -92,6 +92,38 @@ when a device's next timer is 15 minutes away. With the log still limited to 4 M
 market took over 8 ms while others in their batch did not, 2.5 s in all. A quarter of the attendees write
 more than the 1 MiB reserved for them, so the limit between idle periods is 12 MiB.
 
+## Cheaper checkpoints
+
+The disk again, with 1,024 files that are overwritten 28 KB at a time, in syncs a second:
+
+| write | 1 thread | 16 | 64 | requests each |
+| --- | --- | --- | --- | --- |
+| Buffered, then `fdatasync` | 2,300 | 13,600 | 19,100 | 2.8 to 3 |
+| `O_DIRECT`, then `fdatasync` | 3,200 | 16,700 | 25,800 | 2.7 to 3 |
+| `O_DIRECT`, then `fdatasync` of a clean file | 4,300 | 23,500 | 33,600 | 2 |
+
+Only the last avoids the inode's write, and no file system promises that it is durable. `O_DIRECT` would also
+send a district's 29 million reads to the disk. Both were rejected.
+
+A trace of 158 devices for 10.5 days, busy carriers included, with 25.6 KB a commit on 64 threads. Times
+are medians of three runs on a busy machine, and each row includes the kept rows above it.
+
+| variant | µs a commit | KB written a commit |
+| --- | --- | --- |
+| Before | 97 | 61.5 |
+| Pages of 32 KiB | 72 | 64.4 |
+| **Pages of 16 KiB** | 71 | 62.9 |
+| **A log that doubles after a checkpoint with 600 deletions** | 66 | 59.9 |
+| **A persistent journal, and zeros written in large blocks** | 61 | 59.8 |
+
+In a later series, the journal gained 5 µs and blocks of 32 KiB 2, and pages of 8 KiB were 5 slower than 16 KiB.
+Larger pages write more bytes and are faster, probably because the writes are contiguous. Earlier tuning counted
+bytes only, and so had rejected them. With the journals and longer logs, a district's disk use rose from 26 to 35 GB.
+
+We had planned a store that writes each value once. Its best case, measured by discarding every checkpoint,
+was 66 µs against 104 in the same series, so it was not built. Appending without zeros saved 10 KB a commit
+and cost 0.4 requests, for 105 µs against 100.
+
 ## Smaller decisions
 
 - **Chunk files.** A value of 128 KiB or more is its own file. It is written once, its space returns to
@@ -100,8 +132,8 @@ more than the 1 MiB reserved for them, so the limit between idle periods is 12 M
 - **Read-only open.** Recovery writes, and a frozen process still holds its locks. `inspect` therefore
   recovers a copy, which chunk files keep small.
 - **The commit counter** is a second sync for each commit. Without it, a power loss followed by the
-  restore of a recent snapshot would go unnoticed, so a node pays it. A replay restores snapshots only
-  after a boot has repaired the counter, and uses `openWriteBack`.
+  restore of a recent snapshot would go unnoticed, so a node pays it. A replay raises the counter whenever it
+  opens a store, and uses `openWriteBack`.
 - **Chained checksums.** If record 2 of 3 is damaged and a new record of the same length replaces it, an
   independent checksum would make the old record 3 valid again.
 

@@ -34,6 +34,23 @@ The bit set was a wrong guess: the profiler blamed a third of the time on a smal
 the change the same samples moved to the lookup of the note. The cost was the cache misses of reaching
 a random note's array 40 million times, which the partitions turn into sequential writes.
 
+## Serial phases on 32 cores
+
+On 32 cores the analysis of `district` took about 6 s, and a profile by time showed one or two busy
+threads for a third of it. It now takes 3.3 s, with the JVM's exit. The phases below are read from two
+such profiles on a shared machine, to 0.2 s.
+
+| change | before | after |
+| --- | --- | --- |
+| A partition's changes are counted, then copied to arrays of the exact size | 0.7 s | 0.2 s |
+| A path search offers a note to a gathering once for each interval, not for each attendee | 1.1 s | 0.5 s |
+| Figures and title replicas run beside the note results, and tallies merge without encoding | 1.1 s | Hidden, which exposed 0.4 s of writing CSV |
+| The device with the most commits is scanned first | 1.4 s | 1.4 s; no single-threaded tail, but fewer free cores |
+| Note results in a sorted list, rows formatted in parallel, path searches that stop at the oracle's arrival | | Not timed by themselves |
+
+Checking during the run was not built. A scan needs all of a device's commits and faults in order, and
+the checker would no longer read the files that `vikela check` reads.
+
 ## Roofline
 
 Decoding 650 MB and moving 24 bytes a change twice is a few CPU-seconds at memory speed. The rest is

@@ -2,40 +2,104 @@
 
 ## Result
 
-The target is `district`, 21 days at file scale 1024, in 60 s on 32 cores. **It is missed: 85 s.**
+The target is `district`, 21 days at file scale 1024, in 60 s on 32 cores. **It takes 53 s on a quiet
+host, and misses with 63 s as a virtual machine's first run or when the host is contended.**
 
-`./vikela simulate district --output out --file-scale 1024`, scenario seed 2, analysis included:
+`./vikela simulate district --seed 2 --output out --file-scale 1024`, scenario seed 2, on 32 virtual
+AMD EPYC cores that run nothing else. Times are the shell's. `wall_s` in `summary.json` is less: it
+omits the analysis and the JVM's start and exit, 3.6 s now and about 7 s in 0.2.0.
 
-| Machine | Commit | Wall | CPU | Memory |
-| --- | --- | --- | --- | --- |
-| 32 idle AMD EPYC cores | `dcf849b` | 168 s (165-173, 3 runs) | 2,240 s | About 8 GB after a young collection |
-| The same | `2099b87` | 85 s (80-89, 3 runs) | 2,040 s, spinning included | Not measured |
-| A JVM limited to 2 processors and 24 GiB (`-XX:ActiveProcessorCount=2 -XX:MaxRAM=24g`), on a busy machine | `dcf849b` less one change to discovery | 959 s | 1,900 s | 12.3 GiB peak resident |
-| The same | `4a780d6` | 697 s | 1,400 s | 10.0 GiB peak resident |
+| Commit | Wall, in order of the runs | Time that the cores waited for the host | CPU, spinning included |
+| --- | --- | --- | --- |
+| `dcf849b` | 168 s (165-173, 3 runs) | Not recorded | 2,240 s |
+| `2099b87` | 85 s (80-89, 3 runs) | Not recorded | 2,040 s |
+| `1a12e8f` | 65.8 s (the machine's first), 50.7 s, 50.6 s | 38 s, 1 s, 1 s | 1,450 s |
+| `b6772db`, alternating with it | 57.0 s, 50.5 s, 54.2 s | 10 s, 1 s, 2 s | 1,540 s |
+| `ad37938`, with three timers for each market batch | 62.5 s (the machine's first large run), 62.7 s, 52.8 s | 12 s, 17 s, 1 s | 1,510-1,760 s |
+
+Pinned to 2 cores of a busy machine with `-XX:MaxRAM=24g`, `b6772db` without `1a12e8f` takes 625 s,
+1,090 s of CPU and 13.8 GiB. Its result files equal those of a run on 14 threads.
 
 Timed alternately with the `baseline` tag on 32 idle cores, `4929481` simulates the first 3 days without
 files in 12.1 s (12.0-12.5) against 36.7 s (34.9-45.4), a ratio of 0.33.
 
-The twelve markets are on different days and share visitors, so each waits for the one before.
-[The critical path of a market](market-critical-path.md) has the designs that would shorten it.
-
 ## Roofline
 
-One run of 80 s (`8f777de`, seed 1, 32 idle cores, `-Xmx30g`, 20 spinning workers), with timers around
-each batch. Its 5.8 s of collector pauses are spread over the rows.
+The twelve markets are on different days and share visitors, so each waits for the one before
+([the critical path of a market](market-critical-path.md)). Collector pauses are spread over the rows.
 
-| Part | For 21 days | For one day | What bounds it |
+| Part | `8f777de`, seed 1 | `ad37938`, seed 2 | What bounds it |
 | --- | --- | --- | --- |
-| The slowest step of each of 131,000 market batches | 39 s | 1.9 s | One thread, mostly waiting for memory |
-| The rest of those batches | 10 s | 0.5 s | Batches with more steps than threads, and most pauses |
-| The radio model between them | 13 s | 0.6 s | One thread for frames and commands |
-| Loading, compilation, and the 2.4 days before the first market | 6 s | 0.3 s | The JIT compiler |
-| Village work that no market hides | 6 s | 0.3 s | 32 cores |
-| Analysis | 6 s | 0.3 s | About 65 s of CPU, in code that is not compiled yet |
+| Market batches | 49 s for 131,000 | 29.4 s for 107,000 | Mostly each batch's slowest step, on one thread |
+| The radio model between them | 13 s | 8.8 s | One thread for frames and commands |
+| Loading, compilation, and the 2.4 days before the first market | 6 s | 5.3 s | The JIT compiler |
+| Village work that no market hides | 6 s | 6.0 s | 32 cores, on the days without a market |
+| Analysis and exit | 6 s | 3.3 s | Code that is not compiled yet |
+| Total; of it collector pauses | 80 s; 5.8 s | 52.8 s; 4.5 s | |
 
-At `dcf849b`, cryptography and hashing needed about 15 s of CPU a day, or 10 s of the run on 32 cores, and the history
-29 MB a day, or 2 s. Neither binds. The first row is the limit for these protocols: with it alone, 60 s
-leaves 21 s for rows that take 41 s.
+At `dcf849b`, cryptography and hashing needed about 15 s of CPU a day, or 10 s of the run on 32 cores,
+and the history 29 MB a day, or 2 s. Neither binds. Memory latency does. A pointer chase and a
+two-thread exchange in C, beside other work on the machine, gave:
+
+| Access | Time |
+| --- | --- |
+| A working set of 0.5 to 2 MB | 10-19 ns |
+| 8 MB to 2 GB | 146-252 ns |
+| A line that another core wrote | 50 ns for half of the pairs of cores, 230 ns for the others |
+
+So a market's 3.2 s are the time of 16 million dependent misses, or 1,800 for each batch. The limit
+with no serial part is about 1,000 s of work on 32 cores, or 31 s.
+
+## From 85 s, each change by itself
+
+Over the same commits the protocols came to need fewer and cheaper batches, and the router and the file
+planner grew, so the rows do not add up to the total. The machine was shared, and equal runs differed
+by 10% or more. Three methods were usable:
+
+- **Toggled:** the change is switched every 128 batches, in two runs of opposite phase, so both arms
+  have the same batches and the same noise. One market of `district`, 14 cores; about 3% of error.
+- **Rotated:** single-threaded runs of one market at the same time, which swap cores four times a
+  second. Equal runs differ by 4%.
+- **Five days** of `district` on 32 idle cores, the two quiet runs of three.
+
+| Change | Measured on | Before | After | Kept |
+| --- | --- | --- | --- | --- |
+| Together: request, step and reply on one worker; a claim counter for each worker; the next two rows | One market's radio model, 14 cores | 1.0-1.7 s | 0.65-0.85 s | Yes |
+| The engine's thread runs no step of a shared batch, and prefetches the commands of those that finish | Toggled: radio model; steps | 1.08 s; 2.67 s | 0.92 s; 2.71 s | Yes |
+| A radio that has no beacon due is not asked for its beacons | Toggled: radio model | 1.15 s | 1.04 s | Yes |
+| In-memory rows are updated between batches | Toggled: steps | 2.59 s | 2.51 s | Yes, although at the limit of the method |
+| A device stays on the worker that last ran it, against assignment by index | Toggled: both | 3.54 s | 3.51 s | No; it is in `1a12e8f` |
+| A worker computes the X25519 of a dialed pair between batches | Toggled: both | 2.93 s | 3.13 s | No; the same commit |
+| A batch of one step goes to a worker | Toggled: both | 3.30 s | 3.34 s | No; the same commit |
+| The AES-GCM provider is looked up once | Share of the batches' path | 2.4% | 0.4% | Yes |
+| A hash index in `SightingTable` | The same | 2.6% | 2.2-3.5% | Yes, but only for its bound in larger crowds |
+| 8-byte alignment, with a 30 GiB heap, for a scenario of 2 to 40 MB | Rotated: steps | 23.1 s | 21.6 s, 22.4 s | Yes |
+| No allocation prefetch, against the default | The same | 21.8 s | 21.6 s, 22.4 s | No |
+| `prefetchw` 512 bytes ahead; AVX2 only; more inlining | The same | 21.6 s, 22.4 s | 21.5; 22.1; 23.5 s | No |
+| Conditional card marks | One market's steps, 14 cores, three pairs | 30.4, 30.1, 26.1 s | 23.5, 28.9, 27.9 s | Yes; within the noise |
+| No tiered compilation | Five days | 20.1 s, 19.1 s | 17.4 s, 17.5 s | From 24 cores and 2 MB; on 2 cores it was a tenth slower |
+| 14 or 26 reserved workers instead of 20 | The same | The same | 18.8, 18.3 s; 19.8, 20.5 s | 16 |
+| Immediate promotion, and no uncommon traps | The same | The same | 19.5 s, 19.0 s | No |
+| 32 collector threads instead of 23 | Their pauses | 1.30 s, 1.22 s | 1.29 s, 1.30 s | No |
+| Wake patterns are rated with no temporary `Demand` | First day on one thread: selection; collections | 3.6 s; 5 | 6.0 s; 1 | No: the arithmetic moved into the inner loop |
+| With one mutable `ReachableDemand` | The same | 3.6 s; 5 | 3.5 s; 1 | Yes |
+
+Not timed by themselves: parallel planning with the oracle on two background threads, workers that
+stay reserved through a collector pause, and a reused digest in `BlockTree` (7% of allocation).
+[Checking a history quickly](checker-speed.md) has the analysis.
+
+### Wrong guesses
+
+- With 230 ns between cores I expected device affinity to work this time, since the radio model's
+  loops used it too. A market takes about as much CPU on one thread as on eleven, so the misses go to
+  memory and not to another core.
+- Key agreement is 4% of the path, yet computing it early lost time. The likely cause is that the gap
+  between two batches is shorter than one X25519, so the worker is late for its next step.
+- One comparison on fixed cores showed a 10% gain from no allocation prefetch, and the next an 11%
+  loss. Virtual cores differ by that much; rotating the runs removed it.
+- A machine's first run has 100 s more system time and 4 s more in pauses, probably because the host
+  maps each of the 26 GB that the heap touches. Interning is not at fault: 95% of the bytes of sealed
+  notes are already shared.
 
 ## From 168 s, each change by itself
 
@@ -121,6 +185,8 @@ before their own next step.
 
 ## What remains
 
-The path's profile is flat: X25519 and AES-GCM have 6% each, and no other function more than 3%. The
-same steps took 2.9 s for each market at a load of about 15 and 5.1 s when the machine was busier, which
-points to memory latency. Reaching 60 s takes fewer sessions or exchanges in a market.
+The path's profile is flat: X25519 and AES-GCM have about 4.5% each, and no other function more than
+3%. The largest groups are the coordinator's plan (11%) and the 4,000 batches of a market that hold
+frames of at most three devices (an eighth of the batches' time). A run promotes about 15 GB to keep
+4 GB. On the conference trace, whose batches average under two steps, runs took 30-33 s against 27 and
+43 s before, so a small loss there is not excluded.

@@ -160,3 +160,13 @@ free byte, and resumed when space returned; its flash held exactly the 73 acknow
 A median send is under four bare fsyncs at either size; the disk was busier in the first column. With no
 contact history, the first session copies every note, at about 80 µs each. The second and third move no
 new note and still cost about 45 µs a stored note, which we have not profiled.
+
+The same benchmark at `b926217`, with 16 KiB pages, at a load of 45. `StoreCrashTest` passed 50 rounds there too.
+
+| | 10,000 notes | 100,000 notes |
+| --- | --- | --- |
+| Send, p50 / p99 | 3.62 / 14.7 ms | 0.86 / 13.8 ms |
+| Bare fsync between the sends | 0.72 / 9.4 ms | 0.25 / 8.4 ms |
+| Load in a warm JVM | 0.16 s | 0.54 s |
+| Live heap | 15.0 MB | 28.3 MB |
+| First four sessions, CPU of both ends | 0.68, 0.14, 0.10, 0.18 s | 6.0, 1.6, 1.4, 3.3 s |

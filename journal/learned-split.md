@@ -1,5 +1,7 @@
 # A learned split
 
+This entry covers the first weights. [Later training](router-training.md) replaced them.
+
 **Problem.** [The linear split](forwarding.md) had reached a plateau: three evolution-strategy fits ended
 at 0.863 to 0.866 of the oracle's 24 h share. Half the best baseline's avoidable late notes needs about
 0.89. One run of 23,000 notes gave the search one number, with a noise of 0.002, so it could fit only

@@ -265,6 +265,60 @@ and no deleted row. With the log's `fdatasync` removed, 7 of 8 recoveries lost c
 | The full-disk test frees more pages | It follows the larger log. The fault and its assertions are unchanged. |
 | `HostileCarrierTest` skips altered notes that do not decode | A transfer can no longer encode them. |
 
+## Fourth check, at `fc53a6b`
+
+It followed shared syncs, cheaper checkpoints, rejoining, the new note exchange in crowds and the guard for
+last copies. The black-box test and its judge were unchanged. **The judge failed the run: nine notes had no
+outcome at its end.** No other rule failed, and `check` passed on the full histories.
+
+### Four machines, seed 71
+
+The size was as before, on 6 cores each. The faults were those of the third check, 11 to 20 s later: 9 power
+losses, 4 partitions, a pause and a full disk. Two replayers were also killed during the market, and the test
+added 27 signals. The run was not repeated.
+
+| Promise | Record | Verdict |
+| --- | --- | --- |
+| 1. Saved data survives | 4,536 confirmed notes, 16 titles, 558 repeated answers, 1 answer of 507 | Held |
+| 2. At most once, and whole | 2,960 notes shown in 56,058 inbox reads; 2,272 correct file responses | Held |
+| 3. Send order | 661 gaps, none early | Held |
+| 4. Copies | 21,410 copies in 10 freezes of all devices and 1 partial; at most 8 of a note | Held |
+| 5. Outcomes | 2,951 `delivered`, 1,576 `expired_unconfirmed`, **9 `saved`**; all 990 requests ended | No wrong report; **9 `NOTE_UNRESOLVED`** |
+
+The urgent wait was 299 / 771 / 1,071 virtual seconds (p50 / p90 / p99), about half of the third check's.
+
+### Receipts are slower than in 0.2.0
+
+All nine were routine notes that were shown during the last market. Their receipts had not reached the
+senders when the scenario ended. One cause was a mistake in the test: the fault schedule began 16 s late, so
+the last power loss came after the load, in the first of the two markets that the judge relies on.
+
+That is not the only cause. `simulate` ran the same contacts, notes and device outages, without files or
+partitions, on seeds 1 to 8:
+
+| Notes still `saved`, sum of all seeds | 0.2.0 | `fc53a6b` |
+| --- | --- | --- |
+| Outages as recorded | 10, in 6 seeds | 44, in 8 seeds |
+| The last outage at its planned time | 3, in 2 seeds | 24, in 8 seeds |
+| As recorded, with one more cycle and market | Not run | 0 |
+
+In the second row, 3,161-3,184 notes ended `delivered` with 0.2.0 and 3,014-3,094 with `fc53a6b`. This is an
+open regression in delay for five-minute markets of 80 devices with low copy limits. Whether the exchange in
+crowds or the new router causes it was not measured.
+
+### Other checks
+
+| Check | Result |
+| --- | --- |
+| Unpaced, 4 machines, 240 devices, 21 days with 3 markets: 18 power losses, a partition, 2 replayers and a host killed | `check` passed on full and reduced histories. All 33,596 notes, 883 requests and 75 titles were submitted exactly once, and no device fenced itself. The 9 losses that were measured changed 196 commit logs. |
+| The same for 8 days, with 80 rollbacks of a day and 16 power losses | `check` passed. All 13,035 notes were saved once, and exactly the 80 restored devices fenced themselves. A disk that was full for 14 s refused nothing, so that fault is untested. |
+| The store program above, 34 power losses in 192,000 commits | All 68 verified opens had every acknowledged commit and no deleted row. |
+| Rollbacks and clock steps, as above | No duplicate or excess copy in 322 notes; `check` passed. On idle devices `overdue` appeared after 26-29 hours. |
+| Eviction after a publisher's wipe, 14 titles, two seeds | **Full holders evicted the last copy of 2** on the third check's seed, where they had evicted 4, and of none on a new seed. Another 2 and 1 had no copy but the publisher's. Both are documented limits. |
+| `tiny`, replayed by 0.2.0 | `inspect` was equal for all 24 stores, `check` passed, and `report` gave the same figures. An interrupted run resumed with the new fingerprint substituted, and passed. |
+| Three `vikela node` directories of 0.2.0, ended by SIGKILL | Equal listings and idempotent answers; all 211 notes arrived once and in order, and 4 files whole. |
+| Fault tests changed since `7f5d112` | None is less strict: the edits follow renamed constants, wire formats and beacon windows. `RoutingTest` lost one test of the router's policy, which injects no fault. |
+
 ## Not covered
 
 No outside check covers revocation, corrupt chunks or the energy budget. Eviction, rollbacks, clock

@@ -43,7 +43,7 @@ public final class RoundPlanner {
       new Parameter("crowd.partner_interval_rounds", 8, 1, 16);
 
   /** A smaller crowd has spare airtime and changes sooner, so its partner rounds are closer. */
-  private static final int ATTENDEES_PER_INTERVAL_ROUND = 16;
+  private static final int ATTENDEES_PER_INTERVAL_ROUND = 32;
 
   public static final List<Parameter> PARAMETERS =
       List.of(PARTNER_INTERVAL, MIN_BROADCAST_RECEIVERS, MIN_BROADCAST_RATIO, RECEIPTS);

@@ -319,6 +319,29 @@ crowds or the new router causes it was not measured.
 | Three `vikela node` directories of 0.2.0, ended by SIGKILL | Equal listings and idempotent answers; all 211 notes arrived once and in order, and 4 files whole. |
 | Fault tests changed since `7f5d112` | None is less strict: the edits follow renamed constants, wire formats and beacon windows. `RoutingTest` lost one test of the router's policy, which injects no fault. |
 
+## Fifth check, at `f3c8b1a`
+
+Release 0.3.0 holds partner rounds more often in mid-sized crowds (`52166d9`). It ran once with the fourth
+check's judge, seed 71, workload and limits, on four machines of 6 cores. **Neither the judge nor `check` on
+the full histories found a violation.**
+
+The faults followed the third check's table to within a second: 9 power losses, 4 partitions, a pause and a
+full disk. The replayers of machines 0 and 3 were also killed, at 103 and 135 s, and the test added 25 signals.
+
+| Promise | Record |
+| --- | --- |
+| 1. Saved data survives | 4,400 confirmed notes, 16 titles, 532 repeated answers |
+| 2. At most once, and whole | 2,874 notes shown in 56,202 inbox reads; 2,326 correct file responses |
+| 3. Send order | 661 gaps, none early |
+| 4. Copies | 21,967 copies in 10 freezes of all devices and 1 partial; at most 8 of a note |
+| 5. Outcomes | 2,871 `delivered`, 1,529 `expired_unconfirmed`, none `saved`; all 995 requests ended |
+
+- The build and the timing of the faults both differ from the failed run's. This one run does not show which
+  of them removed the unresolved notes, or that receipts are as fast as in 0.2.0.
+- The full disk had 68 KiB free just after it was filled, and no call got 507, so refused writes were not
+  observed in this run.
+- The urgent wait was 326 / 786 / 1,100 virtual seconds (p50 / p90 / p99).
+
 ## Not covered
 
 No outside check covers revocation, corrupt chunks or the energy budget. Eviction, rollbacks, clock

@@ -302,9 +302,21 @@ partitions, on seeds 1 to 8:
 | The last outage at its planned time | 3, in 2 seeds | 24, in 8 seeds |
 | As recorded, with one more cycle and market | Not run | 0 |
 
-In the second row, 3,161-3,184 notes ended `delivered` with 0.2.0 and 3,014-3,094 with `fc53a6b`. This is an
-open regression in delay for five-minute markets of 80 devices with low copy limits. Whether the exchange in
-crowds or the new router causes it was not measured.
+In the second row, 3,161-3,184 notes ended `delivered` with 0.2.0 and 3,014-3,094 with `fc53a6b`. This was a
+regression in delay for five-minute markets of 80 devices with low copy limits. Sessions for joining, files
+and urgent notes had stopped relaying notes, which left such a market about three partner rounds. Each change
+by itself, on the second row:
+
+| At `2527283` | Still `saved` | `delivered` |
+| --- | --- | --- |
+| No change | 21 | 24,428 |
+| Receipt broadcasts wait while the crowd grows | 22 | 24,495 |
+| Receipts that arrive during a session are offered | 14 | 24,503 |
+| Three dials from the first round | 5 | 24,751 |
+| Every session relays notes, which a large market cannot afford | 0 | 25,015 |
+| **Partner rounds twice as often below 224 attendees** | 0 | 25,058 |
+
+With that fix, seeds 9 to 16 leave 2 notes `saved`, as 0.2.0 does, and the recorded outages leave 1.
 
 ### Other checks
 

@@ -115,3 +115,14 @@ Flat hours or a shorter discount helped when every device used them, and flat ho
 ones did, since the two kinds' costs no longer compared. Adopting the mode from peers gained 0.002, and was
 dropped because it would spread from a conference to a whole district. On the workplace trace ln(reach)
 alone gives 0.63 against the network's 0.54, but it is one village, and I found no safe test for it.
+
+## In the product
+
+At `f3c8b1a`, the 24 h ratio on the three reporting districts is 0.893 / 0.899 / 0.883, from 0.891 / 0.891 /
+0.881. Avoidable late notes are 0.508 / 0.455 / 0.499 of the baseline's, which the crowd changes helped too.
+Builds that differ only in crowd settings move a seed's ratio by up to 0.005, so two of those three are at
+the target within noise. On the reference generator the gain was 0.002, and 0.51 to 0.52 remains.
+
+The gain cost something on mobility that training never sees: with random waypoints the 24 h share fell by
+0.6 to 1.8 points, though it still leads the baseline by over 3. One hamlet's urgent ratio was 0.59 in two
+builds and 0.39 in the next, with the same router. A single hamlet ranks nothing.

@@ -22,6 +22,9 @@ vikela replay scenario --output run --devices-per-process 1000 --hosts hosts --h
 | 16 | 12,000 | 246 s | 82 s | 1.08 | equal | 116 s | 3.6 MB, 402 KB |
 | 64 | 48,000 | 215 s | 72 s | 0.95 | equal | 570 s | 3.7 MB, 390 KB |
 
+The same runs at `2b7b766`, on machines of one processor family, took 101, 126 and 131 s, a growth of
+1.30. All three were equal to `simulate`.
+
 ## One process for each device
 
 | scenario | commit | machines | wall | result |

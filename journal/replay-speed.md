@@ -1,6 +1,7 @@
 # Replay speed
 
-The target is `district` (21 days, file scale 1024) in 5 minutes on 32 cores. **It takes 274 s**, down from 385 to 407 s.
+The target is `district` (21 days, file scale 1024) in 5 minutes on 32 cores. **It takes 274 s**, down from 385 to 407 s,
+and 238 s at `f3c8b1a` on another machine.
 Each figure is one run unless stated; equal runs on these virtual machines differed by up to 15%.
 
 `./vikela replay district --output out --file-scale 1024`, scenario seed 2, analysis included:

@@ -2,8 +2,8 @@
 
 ## Result
 
-The target is `district`, 21 days at file scale 1024, in 60 s on 32 cores. **It takes 53 s on a quiet
-host, and misses with 63 s as a virtual machine's first run or when the host is contended.**
+The target is `district`, 21 days at file scale 1024, in 60 s on 32 cores. **It takes 50 s on a quiet
+host, and misses with up to 69 s as a virtual machine's first run or when the host is contended.**
 
 `./vikela simulate district --seed 2 --output out --file-scale 1024`, scenario seed 2, on 32 virtual
 AMD EPYC cores that run nothing else. Times are the shell's. `wall_s` in `summary.json` is less: it
@@ -16,6 +16,8 @@ omits the analysis and the JVM's start and exit, 3.6 s now and about 7 s in 0.2.
 | `1a12e8f` | 65.8 s (the machine's first), 50.7 s, 50.6 s | 38 s, 1 s, 1 s | 1,450 s |
 | `b6772db`, alternating with it | 57.0 s, 50.5 s, 54.2 s | 10 s, 1 s, 2 s | 1,540 s |
 | `ad37938`, with three timers for each market batch | 62.5 s (the machine's first large run), 62.7 s, 52.8 s | 12 s, 17 s, 1 s | 1,510-1,760 s |
+| `2527283` | 68.8 s (the first), 60.2 s, 63.4 s, 58.1 s | 141 s, 29 s, 45 s, 10 s | Not recorded |
+| `f3c8b1a`, another machine, seeds 2, 3 and 4 | 50.2 s, 50.4 s, 49.4 s | Not recorded | Not recorded |
 
 Pinned to 2 cores of a busy machine with `-XX:MaxRAM=24g`, `b6772db` without `1a12e8f` takes 625 s,
 1,090 s of CPU and 13.8 GiB. Its result files equal those of a run on 14 threads.

@@ -8,10 +8,9 @@ package org.vikela.core.platform;
  */
 public record Frame(byte[] bytes, int paddingBytes, int payloadBytes) {
   public static final int MAX_UNICAST_BYTES = 2 << 20;
-  public static final int MAX_BROADCAST_BYTES = 64 << 10;
 
-  /** The radio adds an 8-byte timestamp, which makes 200 bytes. */
-  public static final int MAX_BEACON_BYTES = 192;
+  /** The manufacturer data that fits in a connectable legacy BLE advert. */
+  public static final int MAX_ADVERT_BYTES = 24;
 
   /** Returns the size that airtime and energy are charged for. */
   public int getAirBytes() {

@@ -2,29 +2,35 @@ package org.vikela.core.platform;
 
 import java.util.List;
 
-/** What a device asks of its radio. A command for a link that has closed is ignored. */
+/**
+ * What a device asks of its radio. {@link RadioProfile} has the costs and limits. A command for a
+ * link that has closed is ignored. A radio starts with its advert and its scan off.
+ */
 public sealed interface RadioCommand {
-  /**
-   * Replaces the wake cycles. The radio also listens while a link is open or being set up.
-   *
-   * @param repeatFilterMicros after reporting a beacon, the radio reports no other from the same
-   *     address for this long
-   * @param coalescingMicros the radio may hold link events for up to this long, so that several
-   *     share one step and one commit; not the {@code SendCompleted} of a batch that took longer
-   */
-  record SetSchedule(List<WakeCycle> cycles, long repeatFilterMicros, long coalescingMicros)
-      implements RadioCommand {
-    public SetSchedule(List<WakeCycle> cycles, long repeatFilterMicros) {
-      this(cycles, repeatFilterMicros, 0);
+  /** Replaces the advert, which the radio repeats without waking the device. */
+  record SetAdvert(byte[] payload, AdvertInterval interval) implements RadioCommand {
+    public static final SetAdvert OFF = new SetAdvert(new byte[0], AdvertInterval.OFF);
+
+    public SetAdvert {
+      if (payload.length > Frame.MAX_ADVERT_BYTES) {
+        throw new IllegalArgumentException(
+            "payload has " + payload.length + " bytes; the limit is " + Frame.MAX_ADVERT_BYTES);
+      }
     }
   }
 
-  /** Replaces the content of later beacons. */
-  record SetBeacon(byte[] payload) implements RadioCommand {}
+  /**
+   * Stops the scan and, unless {@code mode} is {@code OFF}, starts one at a new random phase, even
+   * if the mode is unchanged. A start beyond {@link RadioProfile.Scan#maxStarts} fails with no
+   * event and leaves the scan off.
+   */
+  record SetScan(ScanMode mode) implements RadioCommand {}
 
   /**
-   * Opens a link to an address that was heard. Ends in {@code LinkOpened} or {@code ConnectFailed};
-   * two devices that connect to each other get one link.
+   * Dials an address. Ends in {@code LinkOpened} or {@code ConnectFailed}. It fails at once while
+   * another dial is pending, if this device has no free link, or if the address was not heard
+   * within {@link RadioProfile.Link#addressTtlMicros}. Two devices that dial each other get one
+   * link, and one {@code LinkOpened} each, which ends both dials.
    */
   record Connect(int address) implements RadioCommand {}
 
@@ -34,9 +40,33 @@ public sealed interface RadioCommand {
   /** Closes a link after its queued frames. Only the peer gets {@code LinkClosed}. */
   record Close(long linkId) implements RadioCommand {}
 
-  /** Queues a burst of broadcast frames. {@code BroadcastCompleted} follows the last one. */
-  record Broadcast(List<Frame> frames) implements RadioCommand {}
+  /**
+   * Leaves any Wi-Fi group and creates one that this device owns. {@code GroupCreated} follows. The
+   * group draws idle power until {@code LeaveGroup}, even with no client and no link.
+   *
+   * @param channel from 0 to {@link RadioProfile.Wifi#channelCount} - 1
+   */
+  record CreateGroup(int channel) implements RadioCommand {}
 
-  /** Drops every link, pending connection and queued frame, with no event for this device. */
+  /**
+   * Leaves any Wi-Fi group and joins the one that the link's peer owns; the radios exchange the
+   * credentials. The link keeps working on its base bearer meanwhile. On success both ends get
+   * {@code BearerChanged(WIFI)}. If the peer's group is not yet created, is full or ends during the
+   * join, only this device gets {@code BearerChanged(BASE)}. A client leaves the group, or abandons
+   * the join, when this link closes.
+   */
+  record JoinGroup(long linkId) implements RadioCommand {}
+
+  /**
+   * Leaves the Wi-Fi group, or abandons its creation or the join. An owner's group ends. Both ends
+   * of each affected link get {@code BearerChanged(BASE)}, or {@code LinkClosed} if an end has no
+   * free link on the base bearer. Ignored outside a group.
+   */
+  record LeaveGroup() implements RadioCommand {}
+
+  /**
+   * Turns the advert and the scan off and drops the group, the dial, every link and every queued
+   * frame, with no event for this device.
+   */
   record Reset() implements RadioCommand {}
 }

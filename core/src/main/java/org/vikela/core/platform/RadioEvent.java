@@ -2,35 +2,45 @@ package org.vikela.core.platform;
 
 import java.util.List;
 
-/** What a radio reports. An address is an opaque radio address, not a roster index. */
+/**
+ * What a radio reports. An address is an opaque handle for dialling, not a roster index: only an
+ * advert's payload identifies its sender.
+ */
 public sealed interface RadioEvent {
   /**
-   * A beacon, possibly reported some time after it was heard.
-   *
-   * @param senderMicros the sender's monotonic clock at transmission
-   * @param receiverMicros this device's monotonic clock at reception
+   * An advert, reported up to about a second after it was heard. The driver may omit a payload that
+   * it reported for the same address within {@link #REPEAT_FILTER_MICROS}. That filter is software:
+   * an omitted advert still costs its CPU wake.
    */
-  record BeaconHeard(int address, byte[] payload, long senderMicros, long receiverMicros)
-      implements RadioEvent {}
+  record AdvertHeard(int address, byte[] payload) implements RadioEvent {
+    /** Shorter than the gap between two low-power windows, so each of them reports all it hears. */
+    public static final long REPEAT_FILTER_MICROS = 9_000_000;
+  }
 
-  /** A new link. Exactly one end is the {@code initiator}; a {@code linkId} is never reused. */
+  /**
+   * A new link on the base bearer. Exactly one end is the {@code initiator}; a {@code linkId} is
+   * never reused.
+   */
   record LinkOpened(long linkId, int address, boolean initiator) implements RadioEvent {}
 
-  /** The peer left, or one end has no free link. */
+  /** The dial was invalid or lost, or the peer left, is not advertising or has no free link. */
   record ConnectFailed(int address) implements RadioEvent {}
 
-  /** Whole frames, in order. A frame that a cut interrupted is never reported. */
+  /** Whole frames, in order, on any bearer. A frame that a cut interrupted is never reported. */
   record FramesReceived(long linkId, List<byte[]> frames) implements RadioEvent {}
 
   /** The frames of a {@code Send} have left the radio; that does not say that they arrived. */
   record SendCompleted(long linkId) implements RadioEvent {}
 
-  /** The peer closed the link or went out of range. */
+  /**
+   * The peer closed the link, or has been unreachable for {@link
+   * RadioProfile.Link#lossTimeoutMicros}. Frames sent during that timeout are lost.
+   */
   record LinkClosed(long linkId) implements RadioEvent {}
 
-  /** The frames of one burst that this radio was awake for and did not lose. */
-  record BroadcastReceived(int address, List<byte[]> frames) implements RadioEvent {}
+  /** The group of the last {@code CreateGroup} accepts clients. */
+  record GroupCreated() implements RadioEvent {}
 
-  /** The oldest queued burst has left the radio. */
-  record BroadcastCompleted() implements RadioEvent {}
+  /** The link's frames, queued ones included, now travel on {@code bearer}. None is lost. */
+  record BearerChanged(long linkId, Bearer bearer) implements RadioEvent {}
 }

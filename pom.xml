@@ -17,7 +17,9 @@
     <module>core</module>
     <module>history</module>
     <module>scenario</module>
+    <module>runtime</module>
     <module>node</module>
+    <module>baselines</module>
     <module>replay</module>
     <module>analysis</module>
     <module>training</module>
@@ -51,7 +53,17 @@
       </dependency>
       <dependency>
         <groupId>org.vikela</groupId>
+        <artifactId>vikela-runtime</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.vikela</groupId>
         <artifactId>vikela-node</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.vikela</groupId>
+        <artifactId>vikela-baselines</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

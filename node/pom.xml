@@ -7,11 +7,11 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>vikela-node</artifactId>
-  <description>A device as a process: store, HTTP API, web app and LAN radio.</description>
+  <description>A device as a JVM process, its API client and the programme directory.</description>
   <dependencies>
     <dependency>
       <groupId>org.vikela</groupId>
-      <artifactId>vikela-core</artifactId>
+      <artifactId>vikela-runtime</artifactId>
     </dependency>
     <dependency>
       <groupId>org.xerial</groupId>
@@ -24,10 +24,6 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.james</groupId>
-      <artifactId>apache-mime4j-core</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -19,6 +19,10 @@
     </dependency>
     <dependency>
       <groupId>org.vikela</groupId>
+      <artifactId>vikela-baselines</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.vikela</groupId>
       <artifactId>vikela-scenario</artifactId>
     </dependency>
     <dependency>

@@ -14,17 +14,18 @@ import org.slf4j.LoggerFactory;
 import org.vikela.core.Device;
 import org.vikela.core.identity.Identity;
 import org.vikela.core.platform.Platform;
-import org.vikela.node.http.Credentials;
-import org.vikela.node.http.Route;
-import org.vikela.node.lan.LanRadio;
-import org.vikela.node.odk.OpenRosaRoutes;
-import org.vikela.node.server.ApiServer;
-import org.vikela.node.server.DeviceEndpoint;
-import org.vikela.node.store.DataDirectory;
-import org.vikela.node.store.DirectoryLock;
-import org.vikela.node.store.DurableFiles;
-import org.vikela.node.store.FileCommitCounter;
-import org.vikela.node.store.SqliteStore;
+import org.vikela.runtime.DeviceDriver;
+import org.vikela.runtime.http.Credentials;
+import org.vikela.runtime.http.Route;
+import org.vikela.runtime.lan.LanRadio;
+import org.vikela.runtime.odk.OpenRosaRoutes;
+import org.vikela.runtime.server.ApiServer;
+import org.vikela.runtime.server.DeviceEndpoint;
+import org.vikela.runtime.store.DataDirectory;
+import org.vikela.runtime.store.DirectoryLock;
+import org.vikela.runtime.store.DurableFiles;
+import org.vikela.runtime.store.FileCommitCounter;
+import org.vikela.runtime.store.SqliteStore;
 
 /** One enrolled device with its store, LAN radio and HTTP API. */
 public final class LanNode implements AutoCloseable {

@@ -4,8 +4,8 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.DeviceSettings;
-import org.vikela.node.lan.LanSettings;
-import org.vikela.node.store.DataDirectory;
+import org.vikela.runtime.lan.LanSettings;
+import org.vikela.runtime.store.DataDirectory;
 
 /**
  * The configuration of a {@link LanNode}.

@@ -15,10 +15,10 @@ import org.vikela.core.identity.Enrolment;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.node.program.ProgramDirectory;
-import org.vikela.node.store.DataDirectory;
-import org.vikela.node.store.SqliteStore;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
+import org.vikela.runtime.store.DataDirectory;
+import org.vikela.runtime.store.SqliteStore;
 
 class LanNodeTest {
   @RegisterExtension final TestProgram program = new TestProgram();

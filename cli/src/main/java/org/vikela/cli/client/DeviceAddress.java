@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.node.client.DeviceClient;
-import org.vikela.node.http.Json;
+import org.vikela.runtime.http.Json;
 import picocli.CommandLine.Option;
 
 /** The options that select a running device. */

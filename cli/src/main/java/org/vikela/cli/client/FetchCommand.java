@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Hashes;
 import org.vikela.node.client.DeviceClient;
-import org.vikela.node.http.Json;
+import org.vikela.runtime.http.Json;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

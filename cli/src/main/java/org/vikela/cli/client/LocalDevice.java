@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.vikela.node.client.DeviceClient;
-import org.vikela.node.store.DataDirectory;
+import org.vikela.runtime.store.DataDirectory;
 
 /** Finds a device by its data directory. A client may directly follow {@code vikela node &}. */
 final class LocalDevice {

@@ -8,7 +8,7 @@ import java.net.URLEncoder;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.node.client.DeviceClient;
-import org.vikela.node.http.Json;
+import org.vikela.runtime.http.Json;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;

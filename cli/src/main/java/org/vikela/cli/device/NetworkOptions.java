@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.vikela.node.lan.LanSettings;
+import org.vikela.runtime.lan.LanSettings;
 import picocli.CommandLine.Option;
 
 /** The addresses of a node. */

@@ -22,8 +22,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.node.client.DeviceClient;
-import org.vikela.node.http.Json;
-import org.vikela.node.store.DataDirectory;
+import org.vikela.runtime.http.Json;
+import org.vikela.runtime.store.DataDirectory;
 
 /** Runs the packaged commands as separate processes, on loopback addresses only. */
 class NodeIT {

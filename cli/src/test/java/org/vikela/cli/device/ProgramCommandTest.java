@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.vikela.cli.VikelaCommand;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Identity;
-import org.vikela.node.store.DataDirectory;
+import org.vikela.runtime.store.DataDirectory;
 
 class ProgramCommandTest {
   private final StringWriter output = new StringWriter();

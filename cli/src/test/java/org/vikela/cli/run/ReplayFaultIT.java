@@ -14,8 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.node.client.DeviceClient;
-import org.vikela.node.http.Json;
 import org.vikela.replay.cluster.launcher.ClusterFile;
+import org.vikela.runtime.http.Json;
 import org.vikela.scenario.Micros;
 
 /** A paced cluster, seen through its HTTP API, while its processes and disks fail. */

@@ -13,7 +13,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteRequest;
-import org.vikela.node.http.Json;
+import org.vikela.runtime.http.Json;
 
 /** Calls one device's API. A refusal is an {@link ApiException}. Thread-safe. */
 public final class DeviceClient {

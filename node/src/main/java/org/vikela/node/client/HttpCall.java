@@ -11,7 +11,7 @@ import java.net.Proxy;
 import java.net.URI;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.vikela.node.http.Json;
+import org.vikela.runtime.http.Json;
 
 /** One HTTP request. {@code HttpURLConnection} starts much sooner than {@code HttpClient}. */
 final class HttpCall {

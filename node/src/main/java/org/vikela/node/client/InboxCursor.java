@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.vikela.node.store.DurableFiles;
+import org.vikela.runtime.store.DurableFiles;
 
 /** The last inbox entry that a reader has handled, optionally kept in a file. */
 public final class InboxCursor {

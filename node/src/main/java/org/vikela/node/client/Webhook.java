@@ -10,7 +10,7 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.vikela.core.identity.Hashes;
-import org.vikela.node.http.Json;
+import org.vikela.runtime.http.Json;
 
 /**
  * Posts inbox entries to a URL, at least once each, with a key by which the receiver drops repeats.

@@ -21,10 +21,10 @@ import org.vikela.core.identity.PrivateKeys;
 import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.core.identity.PublicKeys;
 import org.vikela.core.identity.Roster;
-import org.vikela.node.store.DataDirectory;
-import org.vikela.node.store.DirectoryLock;
-import org.vikela.node.store.DurableFiles;
-import org.vikela.node.store.KeyFile;
+import org.vikela.runtime.store.DataDirectory;
+import org.vikela.runtime.store.DirectoryLock;
+import org.vikela.runtime.store.DurableFiles;
+import org.vikela.runtime.store.KeyFile;
 
 /**
  * An open, locked programme directory. Each change is validated whole before anything is written.

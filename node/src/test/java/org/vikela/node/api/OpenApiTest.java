@@ -16,11 +16,12 @@ import org.vikela.core.file.model.FileState;
 import org.vikela.core.file.model.RequestState;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.UndeliverableReason;
-import org.vikela.node.http.Json;
-import org.vikela.node.http.Route;
 import org.vikela.node.testing.Reply;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
+import org.vikela.runtime.api.ApiRoutes;
+import org.vikela.runtime.http.Json;
+import org.vikela.runtime.http.Route;
 
 class OpenApiTest {
   @RegisterExtension final TestProgram program = new TestProgram();

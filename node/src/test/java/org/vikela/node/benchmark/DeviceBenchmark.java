@@ -19,9 +19,9 @@ import org.vikela.core.message.api.QueueStatistics;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.MemoryCounter;
 import org.vikela.node.example.EmbeddedHandset;
-import org.vikela.node.store.DurableFiles;
-import org.vikela.node.store.FileCommitCounter;
-import org.vikela.node.store.SqliteStore;
+import org.vikela.runtime.store.DurableFiles;
+import org.vikela.runtime.store.FileCommitCounter;
+import org.vikela.runtime.store.SqliteStore;
 
 /** Measures a device that holds many notes. Arguments: a directory on the disk, and note counts. */
 public final class DeviceBenchmark {

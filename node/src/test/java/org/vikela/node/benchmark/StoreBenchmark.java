@@ -13,9 +13,9 @@ import java.util.stream.IntStream;
 import org.vikela.core.platform.Entropy;
 import org.vikela.core.platform.Table;
 import org.vikela.core.platform.WriteBatch;
-import org.vikela.node.host.DaemonThreads;
-import org.vikela.node.store.DurableFiles;
-import org.vikela.node.store.SqliteStore;
+import org.vikela.runtime.driver.DaemonThreads;
+import org.vikela.runtime.store.DurableFiles;
+import org.vikela.runtime.store.SqliteStore;
 
 /**
  * Measures commits beside bare syncs. Arguments: a directory, the store count, the thread count.

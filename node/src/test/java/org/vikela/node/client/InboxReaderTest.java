@@ -22,10 +22,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.vikela.node.host.DaemonThreads;
-import org.vikela.node.http.Json;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
+import org.vikela.runtime.driver.DaemonThreads;
+import org.vikela.runtime.http.Json;
 
 class InboxReaderTest {
   @RegisterExtension final TestProgram program = new TestProgram();

@@ -6,11 +6,12 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.vikela.node.api.ApiRoutes;
-import org.vikela.node.http.Route;
 import org.vikela.node.testing.Reply;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
+import org.vikela.runtime.api.ApiRoutes;
+import org.vikela.runtime.http.Route;
+import org.vikela.runtime.server.ApiServer;
 
 class ApiServerTest {
   @RegisterExtension final TestProgram program = new TestProgram();

@@ -15,6 +15,7 @@ import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
+import org.vikela.runtime.server.ApiServer;
 
 class WebAppTest {
   private static final String REFERRAL =

@@ -8,7 +8,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import org.vikela.node.http.Json;
+import org.vikela.runtime.http.Json;
 
 /** A response that the JDK's client received; it shares no code with the product's client. */
 public record Reply(HttpResponse<byte[]> response) {

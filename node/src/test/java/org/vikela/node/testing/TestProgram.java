@@ -23,11 +23,11 @@ import org.vikela.core.platform.RadioProfile;
 import org.vikela.node.LanNode;
 import org.vikela.node.NodeSettings;
 import org.vikela.node.client.DeviceClient;
-import org.vikela.node.lan.LanRadio;
-import org.vikela.node.lan.LanSettings;
 import org.vikela.node.program.ProgramDirectory;
-import org.vikela.node.store.DataDirectory;
-import org.vikela.node.store.DurableFiles;
+import org.vikela.runtime.lan.LanRadio;
+import org.vikela.runtime.lan.LanSettings;
+import org.vikela.runtime.store.DataDirectory;
+import org.vikela.runtime.store.DurableFiles;
 
 /** A programme of amina, juma and the publisher clinic. Its nodes use loopback addresses only. */
 public final class TestProgram implements BeforeEachCallback, AfterEachCallback {

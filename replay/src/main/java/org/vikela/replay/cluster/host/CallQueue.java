@@ -11,8 +11,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.vikela.node.host.DeviceUnavailableException;
 import org.vikela.replay.cluster.protocol.Message;
+import org.vikela.runtime.driver.DeviceUnavailableException;
 
 /**
  * A device's HTTP calls that wait for a step at the run's present time. A note that was saved at

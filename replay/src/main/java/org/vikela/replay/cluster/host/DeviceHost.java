@@ -15,10 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import org.vikela.history.HistoryWriter;
-import org.vikela.node.host.DaemonThreads;
-import org.vikela.node.server.ApiServer;
-import org.vikela.node.server.DeviceEndpoint;
-import org.vikela.node.store.DataDirectory;
 import org.vikela.replay.cluster.config.ClusterConfig;
 import org.vikela.replay.cluster.config.Placement;
 import org.vikela.replay.cluster.config.RunLayout;
@@ -31,6 +27,10 @@ import org.vikela.replay.cluster.transport.PollingPool;
 import org.vikela.replay.cluster.transport.Threads;
 import org.vikela.replay.cluster.transport.Transport;
 import org.vikela.replay.handset.HandsetFactory;
+import org.vikela.runtime.driver.DaemonThreads;
+import org.vikela.runtime.server.ApiServer;
+import org.vikela.runtime.server.DeviceEndpoint;
+import org.vikela.runtime.store.DataDirectory;
 
 /** The main class of a device host process. */
 public final class DeviceHost {

@@ -17,14 +17,14 @@ import org.vikela.core.platform.WriteBatch;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.history.HistoryFormat;
 import org.vikela.history.HistoryRecord;
-import org.vikela.node.store.DataDirectory;
-import org.vikela.node.store.DirectoryLock;
-import org.vikela.node.store.DurableFiles;
-import org.vikela.node.store.FileCommitCounter;
-import org.vikela.node.store.SqliteStore;
 import org.vikela.replay.cluster.config.RunLayout;
 import org.vikela.replay.cluster.recording.SharedHistory;
 import org.vikela.replay.handset.HandsetStorage;
+import org.vikela.runtime.store.DataDirectory;
+import org.vikela.runtime.store.DirectoryLock;
+import org.vikela.runtime.store.DurableFiles;
+import org.vikela.runtime.store.FileCommitCounter;
+import org.vikela.runtime.store.SqliteStore;
 
 /**
  * A device's SQLite store. A commit's history is in the same transaction, in the {@link RunRow},

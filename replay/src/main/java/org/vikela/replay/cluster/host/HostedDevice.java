@@ -6,13 +6,13 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.vikela.core.Services;
 import org.vikela.core.platform.StoreFullException;
-import org.vikela.node.host.DeviceAccess;
-import org.vikela.node.host.DeviceUnavailableException;
 import org.vikela.replay.cluster.config.SyncPolicy;
 import org.vikela.replay.cluster.protocol.LauncherChannel;
 import org.vikela.replay.handset.Handset;
 import org.vikela.replay.handset.HandsetReply;
 import org.vikela.replay.handset.HandsetRequest;
+import org.vikela.runtime.driver.DeviceAccess;
+import org.vikela.runtime.driver.DeviceUnavailableException;
 import org.vikela.scenario.Micros;
 
 /** One device of a host. Its monitor serializes the replayer's steps and the API's queries. */

@@ -7,12 +7,12 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
-import org.vikela.node.server.DeviceEndpoint;
 import org.vikela.replay.cluster.protocol.Message;
 import org.vikela.replay.cluster.transport.Connection;
 import org.vikela.replay.cluster.transport.PollingPool;
 import org.vikela.replay.handset.HandsetReply;
 import org.vikela.replay.handset.HandsetRequest;
+import org.vikela.runtime.server.DeviceEndpoint;
 
 /** Serves the home replayer's requests, those for different devices in parallel. */
 final class ReplayerClient implements Connection.Listener<Message> {

@@ -3,8 +3,8 @@ package org.vikela.replay.cluster.host;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import org.vikela.core.platform.WriteBatch;
-import org.vikela.node.store.SqliteStore;
 import org.vikela.replay.handset.StateTables;
+import org.vikela.runtime.store.SqliteStore;
 
 /**
  * The size of a store's state tables, kept current without reading the disk. It takes about 24

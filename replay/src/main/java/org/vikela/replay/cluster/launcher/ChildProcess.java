@@ -10,11 +10,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.vikela.node.host.DaemonThreads;
 import org.vikela.replay.cluster.protocol.Control;
 import org.vikela.replay.cluster.protocol.ControlLines;
 import org.vikela.replay.cluster.protocol.LauncherChannel;
 import org.vikela.replay.cluster.transport.Threads;
+import org.vikela.runtime.driver.DaemonThreads;
 
 /**
  * Keeps one child running. It is restarted after a signal or an I/O error. Any other failure is a

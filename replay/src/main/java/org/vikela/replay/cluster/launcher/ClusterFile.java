@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.vikela.node.client.DeviceClient;
-import org.vikela.node.store.DurableFiles;
+import org.vikela.runtime.store.DurableFiles;
 
 /** The content of {@code cluster.json}: this machine's processes, with devices by id. */
 public record ClusterFile(Map<String, DeviceEntry> devices, List<ReplayerEntry> replayers) {

@@ -5,12 +5,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import org.vikela.node.store.DirectoryLock;
-import org.vikela.node.store.DurableFiles;
 import org.vikela.replay.cluster.config.ClusterConfig;
 import org.vikela.replay.cluster.config.RunLayout;
 import org.vikela.replay.cluster.config.Topology;
 import org.vikela.replay.cluster.transport.RecordCodec;
+import org.vikela.runtime.store.DirectoryLock;
+import org.vikela.runtime.store.DurableFiles;
 
 /** Holds an output directory for one launcher, and tells a new run from one that resumes. */
 public final class RunDirectory implements Closeable {

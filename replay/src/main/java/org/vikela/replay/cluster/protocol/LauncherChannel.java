@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.vikela.core.platform.StoreFullException;
-import org.vikela.node.host.DaemonThreads;
 import org.vikela.replay.cluster.config.Topology;
+import org.vikela.runtime.driver.DaemonThreads;
 
 /** A child's end of the pipes to the launcher. The child halts as soon as the launcher is gone. */
 public final class LauncherChannel {

@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import org.vikela.node.store.DurableFiles;
 import org.vikela.replay.cluster.transport.RecordCodec;
 import org.vikela.replay.state.DeviceState;
+import org.vikela.runtime.store.DurableFiles;
 
 /**
  * What a replayer needs after a restart. It may be a second old: hosts refuse requests from before

@@ -3,10 +3,10 @@ package org.vikela.replay.cluster.replayer;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
-import org.vikela.node.host.DaemonThreads;
 import org.vikela.replay.cluster.config.PacedTime;
 import org.vikela.replay.cluster.config.Timing;
 import org.vikela.replay.engine.Pacer;
+import org.vikela.runtime.driver.DaemonThreads;
 
 /** Virtual time that follows the wall clock. It jumps forward on request, and never back. */
 final class PaceClock implements Pacer {

@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.vikela.node.host.DaemonThreads;
 import org.vikela.replay.cluster.config.ClusterConfig;
 import org.vikela.replay.cluster.config.Topology;
 import org.vikela.replay.cluster.protocol.Control;
@@ -15,6 +14,7 @@ import org.vikela.replay.cluster.protocol.LauncherChannel;
 import org.vikela.replay.cluster.protocol.Message;
 import org.vikela.replay.cluster.transport.Threads;
 import org.vikela.replay.cluster.transport.Transport;
+import org.vikela.runtime.driver.DaemonThreads;
 import org.vikela.scenario.ScenarioSource;
 import org.vikela.scenario.io.ScenarioReader;
 

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ProtocolException;
 import java.nio.channels.SocketChannel;
-import org.vikela.node.host.DaemonThreads;
+import org.vikela.runtime.driver.DaemonThreads;
 
 /**
  * Length-prefixed messages on an authenticated socket. Sending never blocks. Nothing is

@@ -8,8 +8,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
-import org.vikela.node.host.DaemonThreads;
 import org.vikela.replay.time.SpinWait;
+import org.vikela.runtime.driver.DaemonThreads;
 
 /**
  * Runs the steps of each batch in parallel, and batches in order of arrival. It takes no lock,

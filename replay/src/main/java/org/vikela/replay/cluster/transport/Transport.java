@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.vikela.node.host.DaemonThreads;
+import org.vikela.runtime.driver.DaemonThreads;
 
 /** Accepts and dials the connections of one protocol. Each connection has two threads. */
 public final class Transport<M> {

@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
-import org.vikela.node.host.DeviceUnavailableException;
 import org.vikela.replay.cluster.protocol.Message;
+import org.vikela.runtime.driver.DeviceUnavailableException;
 
 class CallQueueTest {
   private static final long PRESENT_MICROS = 1_000;

@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.vikela.node.host.DaemonThreads;
+import org.vikela.runtime.driver.DaemonThreads;
 
 class TransportTest {
   private static final long SPIN_NANOS = 100_000;

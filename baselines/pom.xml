@@ -1,0 +1,17 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.vikela</groupId>
+    <artifactId>vikela-parent</artifactId>
+    <version>0.3.0</version>
+  </parent>
+  <artifactId>vikela-baselines</artifactId>
+  <description>Comparison policies, which the simulator injects.</description>
+  <dependencies>
+    <dependency>
+      <groupId>org.vikela</groupId>
+      <artifactId>vikela-core</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,5 +1,0 @@
-/** The calls of the device API; docs/api.md and the OpenAPI file describe them. */
-@NullMarked
-package org.vikela.node.api;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** A device's radio on an IP network: UDP beacons, TCP links and a modelled energy budget. */
-@NullMarked
-package org.vikela.node.lan;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** An OpenRosa server: published files are its forms, and its submissions become notes. */
-@NullMarked
-package org.vikela.node.odk;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The HTTP server: devices' base URLs, authentication, dispatch and the web app's assets. */
-@NullMarked
-package org.vikela.node.server;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,108 @@
+package org.vikela.runtime.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.vikela.core.platform.StoreReader;
+import org.vikela.core.platform.Table;
+import org.vikela.core.platform.WriteBatch;
+import org.vikela.node.testing.TestNode;
+
+/** Freezes and kills a process that commits without pause, so often during a checkpoint. */
+class StoreCrashTest {
+  private static final Table TABLE = new Table(100, "test");
+  private static final int RETAINED_COUNT = 25;
+
+  @TempDir Path directory;
+
+  /** Commit N adds row N and deletes row N - RETAINED_COUNT. Each is acknowledged with one byte. */
+  public static void main(String[] arguments) {
+    SqliteStore store = SqliteStore.open(Path.of(arguments[0]));
+    for (int number = Integer.parseInt(arguments[1]) + 1; !System.out.checkError(); number++) {
+      store.commit(
+          new WriteBatch(
+              List.of(
+                  new WriteBatch.Write(TABLE, encodeKey(number), createValue(number)),
+                  new WriteBatch.Write(TABLE, encodeKey(number - RETAINED_COUNT), null)),
+              List.of()));
+      System.out.write(0);
+      if (number % RETAINED_COUNT == 0) {
+        store.reserveLogSpace(CommitLog.INITIAL_TARGET_BYTES / 2);
+      }
+    }
+  }
+
+  @Test
+  void everyAcknowledgedCommitSurvivesWhole() throws Exception {
+    Path storeDirectory = directory.resolve("store");
+    int lastNumber = 0;
+    for (int round = 0; round < Integer.getInteger("vikela.store.crashes", 5); round++) {
+      Process writer =
+          new ProcessBuilder(
+                  Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                  "-Xlog:disable",
+                  "-Dorg.sqlite.tmpdir=" + directory,
+                  "-cp",
+                  System.getProperty("java.class.path"),
+                  getClass().getName(),
+                  storeDirectory.toString(),
+                  Integer.toString(lastNumber))
+              .start();
+      int acknowledgedCount = 1 + round;
+      try {
+        assertThat(writer.getInputStream().readNBytes(acknowledgedCount))
+            .hasSize(acknowledgedCount);
+        Thread.sleep(new Random(round).nextInt(200));
+        new ProcessBuilder("sh", "-c", "kill -STOP " + writer.pid()).start().waitFor();
+        acknowledgedCount += writer.getInputStream().available();
+        try (ReadOnlyStore frozen = ReadOnlyStore.open(storeDirectory)) {
+          assertThat(verifyRows(frozen.getReader()))
+              .isGreaterThanOrEqualTo(lastNumber + acknowledgedCount);
+        }
+      } finally {
+        writer.destroyForcibly().waitFor();
+      }
+      try (SqliteStore recovered = SqliteStore.open(storeDirectory)) {
+        int acknowledgedNumber = lastNumber + acknowledgedCount;
+        lastNumber = verifyRows(recovered);
+        assertThat(lastNumber).isGreaterThanOrEqualTo(acknowledgedNumber);
+      }
+    }
+  }
+
+  /** Returns the number of the commit that the rows are exactly the result of. */
+  private static int verifyRows(StoreReader store) {
+    List<Integer> numbers = new ArrayList<>();
+    store.scan(
+        TABLE,
+        (key, value) -> {
+          int number = ByteBuffer.wrap(key).getInt();
+          numbers.add(number);
+          assertThat(value).isEqualTo(createValue(number));
+        });
+    int lastNumber = Collections.max(numbers);
+    assertThat(numbers)
+        .isEqualTo(
+            IntStream.rangeClosed(Math.max(1, lastNumber - RETAINED_COUNT + 1), lastNumber)
+                .boxed()
+                .toList());
+    return lastNumber;
+  }
+
+  private static byte[] encodeKey(int number) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(number).array();
+  }
+
+  private static byte[] createValue(int number) {
+    return TestNode.createRandomBytes(
+        (number % 10 == 0 ? SqliteStore.MIN_FILE_VALUE_BYTES : 100_000) + number % 1000);
+  }
+}

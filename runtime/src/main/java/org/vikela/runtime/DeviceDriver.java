@@ -1,0 +1,161 @@
+package org.vikela.runtime;
+
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.vikela.core.Device;
+import org.vikela.core.Services;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.platform.DeviceOutput;
+import org.vikela.core.platform.RadioEvent;
+import org.vikela.core.platform.Reading;
+import org.vikela.core.platform.StoreFullException;
+import org.vikela.runtime.driver.DaemonThreads;
+import org.vikela.runtime.driver.DeviceAccess;
+import org.vikela.runtime.driver.DeviceUnavailableException;
+import org.vikela.runtime.lan.LanRadio;
+
+/**
+ * Serializes a device's API calls, radio events and timers, each on the thread that has it. The
+ * lock is fair, so a file transfer cannot starve an urgent send.
+ */
+public final class DeviceDriver implements DeviceAccess, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DeviceDriver.class);
+  private static final long FAILED_STEP_RETRY_MICROS = Micros.SECOND;
+
+  private final Device device;
+  private final LanRadio radio;
+  private final ReentrantLock lock = new ReentrantLock(true);
+  private final Condition timerChanged = lock.newCondition();
+  private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+  private final SessionTrigger sessionTrigger = new SessionTrigger();
+  private Runnable commitListener = () -> {};
+  private long nextTimerMicros;
+
+  public DeviceDriver(Device device, LanRadio radio) {
+    this.device = device;
+    this.radio = radio;
+  }
+
+  public void startDevice(Runnable onCommit) {
+    commitListener = onCommit;
+    runStep(List.of());
+    radio.startReporting(event -> runStep(List.of(event)));
+    DaemonThreads.startThread("device-timer", this::runTimers);
+  }
+
+  /** Returns after {@link #close}, or throws the storage failure that stopped the device. */
+  public void waitUntilStopped() {
+    stopped.join();
+  }
+
+  @Override
+  public <T> T call(Function<Services, T> action) {
+    return query(
+        services -> {
+          setTimer(0);
+          T result = action.apply(services);
+          if (services.kernel().getTransaction().isCommitRequired()) {
+            sessionTrigger.requestSessions(services);
+          }
+          return result;
+        });
+  }
+
+  @Override
+  public <T> T query(Function<Services, T> action) {
+    lock.lock();
+    try {
+      if (stopped.isDone()) {
+        throw new DeviceUnavailableException("the device has stopped");
+      }
+      return device.call(radio.takeReading(), action);
+    } catch (UncheckedIOException | Error e) {
+      stopped.completeExceptionally(e);
+      throw e;
+    } catch (RuntimeException e) {
+      // The device may have discarded its heap state; a step loads it and resets the radio.
+      setTimer(0);
+      throw e;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  @Override
+  public void close() {
+    lock.lock();
+    try {
+      if (stopped.complete(true)) {
+        device.saveSoftState(radio.takeReading());
+      }
+    } catch (StoreFullException e) {
+      LOG.warn("Learned contact statistics were not saved: the storage is full");
+    } finally {
+      timerChanged.signalAll();
+      lock.unlock();
+    }
+  }
+
+  private void runTimers() {
+    try {
+      while (waitForTimer()) {
+        runStep(List.of());
+      }
+    } catch (InterruptedException e) {
+      stopped.completeExceptionally(e);
+    }
+  }
+
+  private boolean waitForTimer() throws InterruptedException {
+    lock.lock();
+    try {
+      while (!stopped.isDone()) {
+        long delayMicros = nextTimerMicros - radio.takeReading().monotonicMicros();
+        if (delayMicros <= 0) {
+          return true;
+        }
+        timerChanged.await(delayMicros, TimeUnit.MICROSECONDS);
+      }
+      return false;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void runStep(List<RadioEvent> events) {
+    lock.lock();
+    try {
+      if (!stopped.isDone()) {
+        Reading reading = radio.takeReading();
+        DeviceOutput output = device.step(reading, events);
+        output.commands().forEach(command -> radio.executeCommand(command, reading));
+        setTimer(output.nextTimerMicros());
+        if (output.commitCount() > 0) {
+          commitListener.run();
+        }
+      }
+    } catch (UncheckedIOException | Error e) {
+      // The last commit's outcome is unknown, and only recovery in a new process can tell.
+      stopped.completeExceptionally(e);
+    } catch (RuntimeException e) {
+      LOG.error("A step failed; the device reloads its state from the store", e);
+      setTimer(radio.takeReading().monotonicMicros() + FAILED_STEP_RETRY_MICROS);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void setTimer(long dueMicros) {
+    if (dueMicros < nextTimerMicros) {
+      timerChanged.signalAll();
+    }
+    nextTimerMicros = dueMicros;
+  }
+}

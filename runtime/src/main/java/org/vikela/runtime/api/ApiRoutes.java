@@ -1,0 +1,31 @@
+package org.vikela.runtime.api;
+
+import java.util.List;
+import org.vikela.runtime.http.Route;
+
+/** The route table of the device API. */
+public final class ApiRoutes {
+  public static final List<Route> ROUTES =
+      List.of(
+          new Route("POST", "/v1/messages", MessageHandlers::sendMessage),
+          new Route("GET", "/v1/messages", MessageHandlers::listOutbox),
+          new Route("GET", "/v1/messages/{message_id}", MessageHandlers::getMessage),
+          new Route("GET", "/v1/inbox", MessageHandlers::readInbox),
+          new Route("POST", "/v1/files", FileHandlers::publishFile),
+          new Route("GET", "/v1/files", FileHandlers::listFiles),
+          new Route("GET", "/v1/files/{sha256}", FileHandlers::getFile),
+          new Route("DELETE", "/v1/files/{sha256}", FileHandlers::withdrawFile),
+          new Route("PUT", "/v1/files/{sha256}/request", FileHandlers::requestFile),
+          new Route("DELETE", "/v1/files/{sha256}/request", FileHandlers::cancelRequest),
+          new Route(
+              "GET",
+              "/v1/files/{sha256}/content",
+              FileHandlers::mayReadContent,
+              FileHandlers::getContent),
+          new Route("GET", "/v1/status", DeviceHandlers::getStatus),
+          new Route("GET", "/v1/roster", DeviceHandlers::getRoster),
+          new Route("PUT", "/v1/roster", DeviceHandlers::importRoster),
+          new Route("GET", "/metrics", Metrics::getMetrics));
+
+  private ApiRoutes() {}
+}

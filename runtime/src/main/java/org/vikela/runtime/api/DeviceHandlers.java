@@ -1,0 +1,132 @@
+package org.vikela.runtime.api;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.Objects;
+import org.vikela.core.Services;
+import org.vikela.core.discovery.ListeningStatus;
+import org.vikela.core.file.model.LibraryStatus;
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.Roster;
+import org.vikela.core.identity.RosterFile;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.QueueStatistics;
+import org.vikela.core.platform.Reading;
+import org.vikela.core.session.Sessions;
+import org.vikela.core.wire.MalformedDataException;
+import org.vikela.runtime.http.HttpException;
+import org.vikela.runtime.http.Json;
+import org.vikela.runtime.http.Request;
+import org.vikela.runtime.http.Response;
+import org.vikela.runtime.http.Status;
+
+/** The device's status and its roster. */
+final class DeviceHandlers {
+  /** About 200,000 entries. */
+  private static final int MAX_ROSTER_BYTES = 32 << 20;
+
+  private static final long NEIGHBOR_WINDOW_MICROS = 5 * Micros.MINUTE;
+
+  private DeviceHandlers() {}
+
+  static Response getStatus(Request request) {
+    return Response.fromJson(Status.OK, request.getDevice().query(DeviceHandlers::encodeStatus));
+  }
+
+  static Response getRoster(Request request) {
+    return Response.fromJson(
+        Status.OK,
+        request
+            .getDevice()
+            .query(
+                services ->
+                    RosterJson.encodeRoster(
+                        services.membership().getVersion(), services.membership().listMembers())));
+  }
+
+  static Response importRoster(Request request) throws IOException {
+    try {
+      Roster roster = RosterFile.decode(request.readBody(MAX_ROSTER_BYTES));
+      int version =
+          request
+              .getDevice()
+              .call(
+                  services -> {
+                    services.membership().importRoster(roster);
+                    return services.membership().getVersion();
+                  });
+      return Response.fromJson(Status.OK, Json.createObject().put("version", version));
+    } catch (MalformedDataException e) {
+      throw HttpException.createBadRequest(
+          "the request body is not a valid roster: " + e.getMessage());
+    }
+  }
+
+  static ObjectNode encodeStatus(Services services) {
+    Kernel kernel = services.kernel();
+    Membership membership = services.membership();
+    Member self = membership.getSelf();
+    Member latest = Objects.requireNonNullElse(membership.findMember(self.index()), self);
+    ObjectNode json =
+        RosterJson.encodeMember(self)
+            .put("revoked", latest.revoked() || latest.generation() > self.generation())
+            .put("incarnation", kernel.getIncarnation())
+            .put("roster_version", membership.getVersion());
+    Reading reading = kernel.getClock().getReading();
+    json.putObject("battery")
+        .put("remaining_j", reading.remainingJoules())
+        .put("budget_j", kernel.getSettings().radio().budget().joules())
+        .put("until_charge_s", reading.microsUntilCharge() / Micros.SECOND);
+    putStorage(json.putObject("storage"), kernel, services.files().getStatus());
+    putQueues(json.putObject("queues"), services.messages().getStatistics());
+    putContacts(json, services.sessions(), services.discovery().getStatus());
+    return json;
+  }
+
+  private static void putStorage(ObjectNode json, Kernel kernel, LibraryStatus library) {
+    json.put("free_bytes", kernel.getTransaction().getFreeBytes())
+        .put("commit_count", kernel.getCommitNumber())
+        .put("cache_bytes", library.cacheBytes())
+        .put("cache_used_bytes", library.usedBytes())
+        .put("file_scale", kernel.getSettings().fileScale())
+        .put("title_count", library.titleCount())
+        .put("complete_count", library.completeCount())
+        .put("custody_count", library.custodyCount())
+        .put("open_request_count", library.openRequestCount());
+  }
+
+  private static void putQueues(ObjectNode json, QueueStatistics queues) {
+    json.put("outbox_count", queues.outboxCount())
+        .put("pending_count", queues.pendingCount())
+        .put("inbox_count", queues.inboxCount())
+        .put("held_back_count", queues.heldBackCount())
+        .put("relayed_count", queues.relayedCount())
+        .put("urgent_count", queues.urgentCount())
+        .put("receipt_count", queues.receiptCount())
+        .put("stored_bytes", queues.storedBytes());
+  }
+
+  private static void putContacts(ObjectNode json, Sessions sessions, ListeningStatus listening) {
+    json.putObject("radio")
+        .put("listening_policy", listening.policy())
+        .put("synchronization", Json.formatEnum(listening.synchronization()))
+        .put("listening_w", listening.listeningWatts())
+        .put("link_count", sessions.getLinkCount());
+    ArrayNode neighbors = json.putArray("neighbors");
+    sessions
+        .getNeighborhood()
+        .listHeardWithin(NEIGHBOR_WINDOW_MICROS)
+        .forEach(neighbor -> neighbors.add(RosterJson.encodeMember(neighbor.member())));
+    ArrayNode contacts = json.putArray("predicted_contacts");
+    for (ListeningStatus.LikelyContact contact : listening.likelyContacts()) {
+      contacts.add(
+          RosterJson.encodeMember(contact.member())
+              .put("probability", contact.probability())
+              .put("expected_in_s", contact.microsUntilExpected() / Micros.SECOND));
+    }
+    listening.hourlyContacts().forEach(json.putArray("hourly_contacts")::add);
+  }
+}

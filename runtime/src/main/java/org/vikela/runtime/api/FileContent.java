@@ -1,0 +1,136 @@
+package org.vikela.runtime.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.URLEncoder;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import org.vikela.core.file.model.FileId;
+import org.vikela.core.file.model.FileInfo;
+import org.vikela.core.file.model.FileState;
+import org.vikela.runtime.driver.DeviceAccess;
+import org.vikela.runtime.http.HttpException;
+import org.vikela.runtime.http.Json;
+import org.vikela.runtime.http.Request;
+import org.vikela.runtime.http.Response;
+import org.vikela.runtime.http.Status;
+
+/** The verified content of a whole file, read from the device a chunk at a time. */
+public record FileContent(DeviceAccess device, FileId id, FileInfo.Listing listing) {
+  /** Types that a browser may display. None can run a script; every other file is a download. */
+  private static final Map<String, String> INLINE_TYPES =
+      Map.of(
+          "mp4",
+          "video/mp4",
+          "m4v",
+          "video/mp4",
+          "3gp",
+          "video/3gpp",
+          "webm",
+          "video/webm",
+          "mp3",
+          "audio/mpeg",
+          "ogg",
+          "audio/ogg",
+          "wav",
+          "audio/wav",
+          "png",
+          "image/png",
+          "jpg",
+          "image/jpeg",
+          "jpeg",
+          "image/jpeg");
+
+  public static boolean isWhole(FileInfo file) {
+    return file.state() == FileState.COMPLETE || file.state() == FileState.SAVED;
+  }
+
+  /** Returns the content of {@code file}, or refuses with 409 if it is not whole. */
+  public static FileContent fromFile(DeviceAccess device, FileInfo file) {
+    FileInfo.Listing listing = file.listing();
+    if (listing == null || !isWhole(file)) {
+      throw new HttpException(
+          Status.CONFLICT,
+          "the file is not whole on this device; its file_state is "
+              + Json.formatEnum(file.state()));
+    }
+    return new FileContent(device, file.id(), listing);
+  }
+
+  /** Returns the content, or the part that the request's Range header selects. */
+  public Response createResponse(Request request) {
+    long length = listing.contentBytes();
+    String entityTag = "\"" + id + "\"";
+    Optional<ByteRange> selection =
+        request
+            .findHeader("Range")
+            .filter(header -> request.findHeader("If-Range").orElse(entityTag).equals(entityTag))
+            .flatMap(header -> ByteRange.parseHeader(header, length));
+    ByteRange range = selection.orElse(new ByteRange(0, length));
+    if (selection.isPresent() && range.isEmpty()) {
+      return new HttpException(
+              Status.RANGE_NOT_SATISFIABLE, "Range selects none of the file's " + length + " bytes")
+          .toResponse()
+          .setHeader("Content-Range", "bytes */" + length);
+    }
+    // The first chunk is verified while the status can still report that it is corrupt.
+    byte[] first = readChunk(range.start(), range.end());
+    Response response =
+        new Response(
+            selection.isPresent() ? Status.PARTIAL_CONTENT : Status.OK,
+            range.end() - range.start(),
+            output -> {
+              Response.writeBytes(output, first);
+              writeRange(output, range.start() + first.length, range.end());
+            });
+    if (selection.isPresent()) {
+      response.setHeader(
+          "Content-Range", "bytes " + range.start() + "-" + (range.end() - 1) + "/" + length);
+    }
+    return setTypeHeaders(response)
+        .setHeader("Accept-Ranges", "bytes")
+        .setHeader("ETag", entityTag);
+  }
+
+  public void writeTo(OutputStream output) throws IOException {
+    writeRange(output, 0, listing.contentBytes());
+  }
+
+  private Response setTypeHeaders(Response response) {
+    String name = listing.name();
+    String type =
+        INLINE_TYPES.get(name.substring(name.lastIndexOf('.') + 1).toLowerCase(Locale.ROOT));
+    String encodedName = URLEncoder.encode(name, UTF_8).replace("+", "%20").replace("*", "%2A");
+    return response
+        .setHeader("Content-Type", type == null ? "application/octet-stream" : type)
+        .setHeader(
+            "Content-Disposition",
+            (type == null ? "attachment" : "inline") + "; filename*=UTF-8''" + encodedName);
+  }
+
+  private void writeRange(OutputStream output, long start, long end) throws IOException {
+    for (long offset = start; offset < end; ) {
+      byte[] bytes = readChunk(offset, end);
+      Response.writeBytes(output, bytes);
+      offset += bytes.length;
+    }
+  }
+
+  private byte[] readChunk(long offset, long end) {
+    int maxLength = (int) Math.min(Integer.MAX_VALUE, end - offset);
+    if (maxLength == 0) {
+      return new byte[0];
+    }
+    return device
+        .call(services -> Optional.ofNullable(services.files().readContent(id, offset, maxLength)))
+        .filter(bytes -> bytes.length > 0)
+        .orElseThrow(
+            () ->
+                new HttpException(
+                    Status.CONFLICT,
+                    "the stored file is corrupt; the device will fetch the damaged part again"));
+  }
+}

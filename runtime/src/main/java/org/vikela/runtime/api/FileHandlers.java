@@ -1,0 +1,204 @@
+package org.vikela.runtime.api;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.Function;
+import org.vikela.core.file.FileLibrary;
+import org.vikela.core.file.model.FileId;
+import org.vikela.core.file.model.FileInfo;
+import org.vikela.core.file.model.PublishOptions;
+import org.vikela.core.file.model.RequestState;
+import org.vikela.core.wire.MalformedDataException;
+import org.vikela.runtime.driver.DeviceAccess;
+import org.vikela.runtime.http.Fields;
+import org.vikela.runtime.http.HttpException;
+import org.vikela.runtime.http.Json;
+import org.vikela.runtime.http.Request;
+import org.vikela.runtime.http.Response;
+import org.vikela.runtime.http.Status;
+
+/** Publishing, the catalog and requests. */
+final class FileHandlers {
+  private static final int UPLOAD_BUFFER_BYTES = 1 << 20;
+
+  private FileHandlers() {}
+
+  static Response publishFile(Request request) throws IOException {
+    DeviceAccess device = request.getDevice();
+    PublishOptions options = parseOptions(request);
+    long uploadId =
+        device.call(services -> services.files().beginPublish(extendTtl(options, device)));
+    try {
+      InputStream body = request.exchange().getRequestBody();
+      byte[] buffer = new byte[UPLOAD_BUFFER_BYTES];
+      int length;
+      while ((length = body.readNBytes(buffer, 0, buffer.length)) > 0) {
+        byte[] bytes = Arrays.copyOf(buffer, length);
+        device.run(services -> services.files().appendPublish(uploadId, bytes));
+      }
+      FileInfo file = device.call(services -> services.files().finishPublish(uploadId));
+      return Response.fromJson(Status.CREATED, encodeFile(request, file))
+          .setHeader("Location", request.target().basePath() + "/v1/files/" + file.id());
+    } catch (IOException | RuntimeException e) {
+      try {
+        device.run(services -> services.files().abortPublish(uploadId));
+      } catch (RuntimeException abortFailure) {
+        // The device discards unfinished uploads when it next loads its state.
+        e.addSuppressed(abortFailure);
+      }
+      throw e;
+    }
+  }
+
+  static Response listFiles(Request request) {
+    ObjectNode json = Json.createObject();
+    ArrayNode files = json.putArray("files");
+    request
+        .getDevice()
+        .query(services -> services.files().listFiles())
+        .forEach(file -> files.add(encodeFile(request, file)));
+    return Response.fromJson(Status.OK, json);
+  }
+
+  static Response getFile(Request request) {
+    return Response.fromJson(Status.OK, encodeFile(request, waitForFile(request)));
+  }
+
+  static Response getContent(Request request) {
+    return FileContent.fromFile(request.getDevice(), waitForFile(request)).createResponse(request);
+  }
+
+  static Response withdrawFile(Request request) {
+    FileId id = getFileId(request);
+    return changeFile(request, files -> files.withdrawFile(id));
+  }
+
+  static Response requestFile(Request request) throws IOException {
+    FileId id = getFileId(request);
+    long ttlMicros =
+        request
+            .parseJsonBody("ttl_s")
+            .findMicros("ttl_s")
+            .orElse(FileLibrary.DEFAULT_REQUEST_TTL_MICROS);
+    return changeFile(
+        request, files -> files.requestFile(id, extendTtl(ttlMicros, request.getDevice())));
+  }
+
+  static Response cancelRequest(Request request) {
+    FileId id = getFileId(request);
+    return changeFile(request, files -> files.cancelRequest(id));
+  }
+
+  /** A video element cannot send a header, so a key for one file is accepted in the URL. */
+  static boolean mayReadContent(Request request) {
+    return request.hasBearerToken()
+        || request
+            .target()
+            .credentials()
+            .matchesKey(
+                getContentPath(request.getPathParameter("sha256")),
+                request.parseQuery().findText("key").orElse(""));
+  }
+
+  private static PublishOptions parseOptions(Request request) {
+    Fields query = request.parseQuery();
+    // In a scaled run the body holds the stored bytes, so its length is not the nominal size.
+    boolean scaled =
+        request.getDevice().query(services -> services.kernel().getSettings().fileScale() > 1);
+    return new PublishOptions(
+        query.getText("name"),
+        query.findMicros("ttl_s").orElse(PublishOptions.NO_EXPIRY),
+        request.findContentLength().filter(length -> !scaled).orElse(PublishOptions.UNKNOWN_SIZE),
+        query.findText("replaces").map(text -> parseFileId("replaces", text)).orElse(null));
+  }
+
+  private static FileInfo waitForFile(Request request) {
+    FileId id = getFileId(request);
+    return LongPoll.waitUntil(
+            request,
+            services -> Optional.ofNullable(services.files().findFile(id)),
+            file -> file.isEmpty() || file.get().requestState() != RequestState.OPEN)
+        .orElseThrow(
+            () ->
+                new HttpException(
+                    Status.NOT_FOUND,
+                    "sha256 " + id + " is not in the catalog and has not been requested"));
+  }
+
+  private static Response changeFile(Request request, Function<FileLibrary, FileInfo> change) {
+    FileInfo file = request.getDevice().call(services -> change.apply(services.files()));
+    return Response.fromJson(Status.OK, encodeFile(request, file));
+  }
+
+  private static PublishOptions extendTtl(PublishOptions options, DeviceAccess device) {
+    return new PublishOptions(
+        options.name(),
+        extendTtl(options.ttlMicros(), device),
+        options.sizeBytes(),
+        options.replaces());
+  }
+
+  /** Leaves an infinite or invalid lifetime as it is. */
+  private static long extendTtl(long ttlMicros, DeviceAccess device) {
+    return ttlMicros > 0 && ttlMicros < PublishOptions.MAX_TTL_MICROS
+        ? Math.min(PublishOptions.MAX_TTL_MICROS, ttlMicros + device.getLagMicros())
+        : ttlMicros;
+  }
+
+  private static FileId getFileId(Request request) {
+    return parseFileId("sha256", request.getPathParameter("sha256"));
+  }
+
+  private static FileId parseFileId(String fieldName, String text) {
+    try {
+      return FileId.parseHex(text);
+    } catch (MalformedDataException e) {
+      throw HttpException.createBadRequest(fieldName + " must be 64 hexadecimal digits");
+    }
+  }
+
+  private static String getContentPath(String sha256) {
+    return "/v1/files/" + sha256 + "/content";
+  }
+
+  private static ObjectNode encodeFile(Request request, FileInfo file) {
+    String sha256 = file.id().toHex();
+    ObjectNode json =
+        Json.createObject()
+            .put("sha256", sha256)
+            .put("state", summarizeState(file))
+            .put("file_state", Json.formatEnum(file.state()))
+            .put("request_state", Json.formatEnum(file.requestState()))
+            .put("received_bytes", file.receivedBytes())
+            .put("custody", file.custody());
+    FileInfo.Listing listing = file.listing();
+    if (listing != null) {
+      json.put("name", listing.name())
+          .put("publisher", listing.publisher())
+          .put("size_bytes", listing.sizeBytes())
+          .put(
+              "progress",
+              listing.sizeBytes() == 0 ? 1 : (double) file.receivedBytes() / listing.sizeBytes());
+      Optional.ofNullable(listing.replacedBy())
+          .ifPresent(next -> json.put("replaced_by", next.toHex()));
+    }
+    if (FileContent.isWhole(file)) {
+      String path = getContentPath(sha256);
+      json.put("content_path", path + "?key=" + request.target().credentials().deriveKey(path));
+    }
+    return json;
+  }
+
+  /** Until a file is whole, the state of the app's request says more than the file's own. */
+  private static String summarizeState(FileInfo file) {
+    return switch (FileContent.isWhole(file) ? RequestState.COMPLETE : file.requestState()) {
+      case OPEN -> "requested";
+      case EXPIRED, UNDELIVERABLE -> Json.formatEnum(file.requestState());
+      case NONE, COMPLETE, CANCELLED -> Json.formatEnum(file.state());
+    };
+  }
+}

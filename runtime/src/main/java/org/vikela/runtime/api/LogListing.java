@@ -1,0 +1,89 @@
+package org.vikela.runtime.api;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import org.vikela.core.Services;
+import org.vikela.core.message.Messages;
+import org.vikela.core.message.api.QueueStatistics;
+import org.vikela.runtime.driver.DeviceAccess;
+import org.vikela.runtime.driver.DeviceUnavailableException;
+import org.vikela.runtime.http.Fields;
+import org.vikela.runtime.http.Json;
+import org.vikela.runtime.http.Request;
+import org.vikela.runtime.http.Response;
+import org.vikela.runtime.http.Status;
+
+/**
+ * Streams a range of an append-only log. It reads a batch for each device call, so neither the heap
+ * nor the time for which the device is blocked grows with the log.
+ *
+ * @param arrayName the response's field for the entries
+ */
+record LogListing(
+    String arrayName,
+    int batchSize,
+    ToLongFunction<QueueStatistics> lastIndex,
+    BatchReader reader) {
+  /** Returns those of the {@code count} entries after {@code afterIndex} that are to be listed. */
+  interface BatchReader {
+    List<ObjectNode> readBatch(Messages messages, long afterIndex, int count);
+  }
+
+  private record Head(long incarnation, long lastIndex) {}
+
+  Response createResponse(Request request) {
+    Fields query = request.parseQuery();
+    long after = query.findInteger("after", 0).orElse(0L);
+    long limit = query.findInteger("limit", 1).orElse(Long.MAX_VALUE);
+    Head head = LongPoll.waitUntil(request, this::getHead, current -> current.lastIndex() > after);
+    return new Response(
+            Status.OK,
+            Response.UNKNOWN_LENGTH,
+            output -> writeBody(output, request.getDevice(), head, after, limit))
+        .setHeader("Content-Type", Json.MEDIA_TYPE);
+  }
+
+  private Head getHead(Services services) {
+    return new Head(
+        services.kernel().getIncarnation(),
+        lastIndex.applyAsLong(services.messages().getStatistics()));
+  }
+
+  private void writeBody(
+      OutputStream output, DeviceAccess device, Head head, long after, long limit)
+      throws IOException {
+    JsonGenerator json = Json.MAPPER.createGenerator(output);
+    json.writeStartObject();
+    json.writeNumberField("device_incarnation", head.incarnation());
+    json.writeNumberField("last_index", head.lastIndex());
+    json.writeArrayFieldStart(arrayName);
+    long remaining = limit;
+    for (long index = after; index < head.lastIndex() && remaining > 0; ) {
+      int count = (int) Math.min(batchSize, Math.min(remaining, head.lastIndex() - index));
+      for (ObjectNode entry : readBatch(device, head, index, count)) {
+        json.writeTree(entry);
+        remaining--;
+      }
+      index += count;
+    }
+    json.writeEndArray();
+    json.writeEndObject();
+    json.flush();
+  }
+
+  private List<ObjectNode> readBatch(DeviceAccess device, Head head, long afterIndex, int count) {
+    Optional<List<ObjectNode>> batch =
+        device.query(
+            services ->
+                services.kernel().getIncarnation() == head.incarnation()
+                    ? Optional.of(reader.readBatch(services.messages(), afterIndex, count))
+                    : Optional.empty());
+    return batch.orElseThrow(
+        () -> new DeviceUnavailableException("the device was reset during the response"));
+  }
+}

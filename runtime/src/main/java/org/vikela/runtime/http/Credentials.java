@@ -1,0 +1,33 @@
+package org.vikela.runtime.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import org.vikela.core.identity.Hashes;
+
+/** A device's bearer token, and the keys derived from it for clients that cannot send a header. */
+public final class Credentials {
+  private static final String SCHEME = "Bearer ";
+  private static final int KEY_BYTES = 16;
+
+  private final byte[] token;
+
+  public Credentials(String token) {
+    this.token = token.getBytes(UTF_8);
+  }
+
+  /** Returns a key that grants access to {@code scope} only, and does not reveal the token. */
+  public String deriveKey(String scope) {
+    return HexFormat.of().formatHex(Hashes.computeHmac(token, scope.getBytes(UTF_8)), 0, KEY_BYTES);
+  }
+
+  public boolean matchesKey(String scope, String key) {
+    return MessageDigest.isEqual(deriveKey(scope).getBytes(UTF_8), key.getBytes(UTF_8));
+  }
+
+  boolean matchesAuthorization(String header) {
+    return header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
+        && MessageDigest.isEqual(token, header.substring(SCHEME.length()).strip().getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,147 @@
+package org.vikela.runtime.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.net.URLDecoder;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.kernel.Micros;
+
+/** The named values of a query string or a JSON body. Every error is a 400 that names the field. */
+public final class Fields {
+  private final JsonNode values;
+  private final boolean numbersAreText;
+
+  private Fields(JsonNode values, boolean numbersAreText) {
+    this.values = values;
+    this.numbersAreText = numbersAreText;
+  }
+
+  static Fields parseQuery(@Nullable String rawQuery) {
+    ObjectNode values = Json.createObject();
+    for (String pair : Objects.requireNonNullElse(rawQuery, "").split("&", -1)) {
+      String[] parts = pair.split("=", 2);
+      if (parts.length == 2 && !parts[1].isEmpty()) {
+        values.put(URLDecoder.decode(parts[0], UTF_8), URLDecoder.decode(parts[1], UTF_8));
+      }
+    }
+    return new Fields(values, true);
+  }
+
+  /** Parses an object that has only {@code knownNames}; an empty body is an empty object. */
+  static Fields parseJson(byte[] body, List<String> knownNames) {
+    JsonNode values = body.length == 0 ? Json.createObject() : readTree(body);
+    if (!values.isObject()) {
+      throw HttpException.createBadRequest("the request body must be a JSON object");
+    }
+    for (Map.Entry<String, JsonNode> field : values.properties()) {
+      if (!knownNames.contains(field.getKey())) {
+        throw HttpException.createBadRequest(
+            "unknown field '" + field.getKey() + "'; expected one of " + knownNames);
+      }
+    }
+    return new Fields(values, false);
+  }
+
+  public Optional<String> findText(String name) {
+    if (!values.hasNonNull(name)) {
+      return Optional.empty();
+    }
+    if (!values.get(name).isTextual()) {
+      throw HttpException.createBadRequest(name + " must be a string");
+    }
+    return Optional.of(values.get(name).asText());
+  }
+
+  public String getText(String name) {
+    return findText(name).orElseThrow(() -> HttpException.createBadRequest(name + " is required"));
+  }
+
+  public byte[] getBase64(String name) {
+    try {
+      // base64(1) wraps its output in lines.
+      return Base64.getDecoder().decode(getText(name).replace("\r", "").replace("\n", ""));
+    } catch (IllegalArgumentException e) {
+      throw HttpException.createBadRequest(name + " is not valid base64");
+    }
+  }
+
+  public <E extends Enum<E>> Optional<E> findEnum(String name, Class<E> type) {
+    List<E> constants = List.of(type.getEnumConstants());
+    List<String> choices = constants.stream().map(Json::formatEnum).toList();
+    Optional<Integer> index = findText(name).map(choices::indexOf);
+    if (index.orElse(0) < 0) {
+      throw HttpException.createBadRequest(name + " must be one of " + choices);
+    }
+    return index.map(constants::get);
+  }
+
+  public boolean getFlag(String name) {
+    return findEnum(name, Flag.class).orElse(Flag.FALSE) == Flag.TRUE;
+  }
+
+  public Optional<Long> findInteger(String name, long minimum) {
+    return findNumber(
+            name,
+            "an integer of at least " + minimum,
+            value -> value >= minimum && value == Math.rint(value))
+        .map(Double::longValue);
+  }
+
+  /** Reads a number of seconds; a value too large for the result becomes {@link Long#MAX_VALUE}. */
+  public Optional<Long> findMicros(String name) {
+    return findNumber(name, "a number of seconds that is not negative", value -> value >= 0)
+        .map(seconds -> Math.round(seconds * Micros.SECOND));
+  }
+
+  private Optional<Double> findNumber(String name, String expectation, Predicate<Double> isValid) {
+    if (!values.hasNonNull(name)) {
+      return Optional.empty();
+    }
+    JsonNode value = values.get(name);
+    HttpException invalid = HttpException.createBadRequest(name + " must be " + expectation);
+    if (!numbersAreText && !value.isNumber()) {
+      throw invalid;
+    }
+    try {
+      double number = new BigDecimal(value.asText()).doubleValue();
+      if (!isValid.test(number)) {
+        throw invalid;
+      }
+      return Optional.of(number);
+    } catch (NumberFormatException e) {
+      throw invalid;
+    }
+  }
+
+  private static JsonNode readTree(byte[] body) {
+    try {
+      return Json.MAPPER.reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(body);
+    } catch (IOException e) {
+      // The parser's own message may quote a note's body.
+      JsonLocation location = e instanceof JsonProcessingException json ? json.getLocation() : null;
+      throw HttpException.createBadRequest(
+          "the request body is malformed JSON"
+              + (location == null
+                  ? ""
+                  : " at line " + location.getLineNr() + ", column " + location.getColumnNr()));
+    }
+  }
+
+  private enum Flag {
+    TRUE,
+    FALSE
+  }
+}

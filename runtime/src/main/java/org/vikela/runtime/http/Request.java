@@ -1,0 +1,64 @@
+package org.vikela.runtime.http;
+
+import com.sun.net.httpserver.HttpExchange;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.vikela.runtime.driver.ChangeSignal;
+import org.vikela.runtime.driver.DeviceAccess;
+
+/** One request to one device. */
+public record Request(HttpExchange exchange, Target target, Map<String, String> pathParameters) {
+  /** Fits the largest note in base64, even if every character is escaped. */
+  public static final int MAX_JSON_BYTES = 1 << 20;
+
+  /** The device under {@code basePath}. */
+  public record Target(
+      String basePath, Credentials credentials, DeviceAccess device, ChangeSignal changes) {}
+
+  public DeviceAccess getDevice() {
+    return target.device();
+  }
+
+  public Optional<String> findHeader(String name) {
+    return Optional.ofNullable(exchange.getRequestHeaders().getFirst(name));
+  }
+
+  public boolean hasBearerToken() {
+    return findHeader("Authorization")
+        .filter(target.credentials()::matchesAuthorization)
+        .isPresent();
+  }
+
+  public String getPathParameter(String name) {
+    return Objects.requireNonNull(pathParameters.get(name), name);
+  }
+
+  public Fields parseQuery() {
+    return Fields.parseQuery(exchange.getRequestURI().getRawQuery());
+  }
+
+  /** Parses the body, which must be a JSON object with no other fields than {@code knownNames}. */
+  public Fields parseJsonBody(String... knownNames) throws IOException {
+    return Fields.parseJson(readBody(MAX_JSON_BYTES), List.of(knownNames));
+  }
+
+  /** Reads the whole body, or refuses it with 413. */
+  public byte[] readBody(int maxBytes) throws IOException {
+    if (findContentLength().orElse(0L) <= maxBytes) {
+      byte[] body = exchange.getRequestBody().readNBytes(maxBytes + 1);
+      if (body.length <= maxBytes) {
+        return body;
+      }
+    }
+    throw new HttpException(
+        Status.CONTENT_TOO_LARGE, "the request body exceeds the limit of " + maxBytes + " bytes");
+  }
+
+  /** Returns the body's length, unless it is chunked. */
+  public Optional<Long> findContentLength() {
+    return findHeader("Content-Length").map(Long::parseLong);
+  }
+}

@@ -1,0 +1,5 @@
+/** A device's radio on an IP network: UDP beacons, TCP links and a modelled energy budget. */
+@NullMarked
+package org.vikela.runtime.lan;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,200 @@
+package org.vikela.runtime.odk;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.vikela.core.file.model.FileInfo;
+import org.vikela.core.kernel.RequestRejectedException;
+import org.vikela.core.message.api.OutboxEntry;
+import org.vikela.runtime.api.FileContent;
+import org.vikela.runtime.driver.DeviceAccess;
+import org.vikela.runtime.http.Credentials;
+import org.vikela.runtime.http.Fields;
+import org.vikela.runtime.http.HttpException;
+import org.vikela.runtime.http.Request;
+import org.vikela.runtime.http.Response;
+import org.vikela.runtime.http.Route;
+import org.vikela.runtime.http.Status;
+import org.w3c.dom.Element;
+
+/**
+ * OpenRosa's form list and submission calls for one device. ODK Collect cannot send a bearer token,
+ * so its server URL holds a key that grants these calls only.
+ */
+public final class OpenRosaRoutes {
+  private static final String KEY_SCOPE = "odk";
+  private static final int MAX_REQUEST_BYTES = 4 << 20;
+
+  private final DeviceAccess device;
+  private final String destination;
+  private final FormCatalog catalog;
+
+  private OpenRosaRoutes(DeviceAccess device, String destination) {
+    this.device = device;
+    this.destination = destination;
+    catalog = new FormCatalog(device);
+  }
+
+  /** Returns routes that send each submission to {@code destination}, which must be enrolled. */
+  public static List<Route> createRoutes(DeviceAccess device, String destination) {
+    if (device.query(services -> services.membership().findMember(destination) == null)) {
+      throw new IllegalArgumentException(
+          "the ODK destination '" + destination + "' is not in this device's roster");
+    }
+    OpenRosaRoutes routes = new OpenRosaRoutes(device, destination);
+    return List.of(
+        createRoute("GET", "/formList", routes::listForms),
+        createRoute("GET", "/forms/{sha256}/manifest", routes::getManifest),
+        createRoute("GET", "/files/{sha256}", routes::getFile),
+        createRoute("GET", "/submission", request -> Response.fromStatus(Status.NO_CONTENT)),
+        createRoute("POST", "/submission", routes::submitForm));
+  }
+
+  /** Returns the path of the server URL, relative to the device's URL. */
+  public static String getBasePath(Credentials credentials) {
+    return "/odk/" + credentials.deriveKey(KEY_SCOPE);
+  }
+
+  private Response listForms(Request request) {
+    Fields query = request.parseQuery();
+    boolean allVersions = query.getFlag("listAllVersions");
+    Element root = Xml.createRoot("http://openrosa.org/xforms/xformsList", "xforms");
+    Set<String> listedIds = new HashSet<>();
+    for (FormCatalog.Form form : catalog.listForms()) {
+      String formId = form.definition().formId();
+      if (query.findText("formID").orElse(formId).equals(formId)
+          && (listedIds.add(formId) || allVersions)) {
+        Element element = Xml.appendElement(root, "xform");
+        Xml.appendText(element, "formID", formId);
+        Xml.appendText(element, "name", form.definition().title());
+        Xml.appendText(element, "version", form.definition().version());
+        appendDownload(element, request, form.file());
+        if (!form.mediaByName().isEmpty()) {
+          Xml.appendText(
+              element,
+              "manifestUrl",
+              getServerUrl(request) + "/forms/" + form.file().id() + "/manifest");
+        }
+      }
+    }
+    return Xml.createResponse(Status.OK, root);
+  }
+
+  private Response getManifest(Request request) {
+    FormCatalog.Form form =
+        catalog.listForms().stream()
+            .filter(candidate -> isRequested(request, candidate.file()))
+            .findFirst()
+            .orElseThrow(OpenRosaRoutes::createNotFound);
+    Element root = Xml.createRoot("http://openrosa.org/xforms/xformsManifest", "manifest");
+    form.mediaByName()
+        .forEach(
+            (name, file) -> {
+              Element element = Xml.appendElement(root, "mediaFile");
+              Xml.appendText(element, "filename", name);
+              appendDownload(element, request, file);
+            });
+    return Xml.createResponse(Status.OK, root);
+  }
+
+  private Response getFile(Request request) {
+    for (FormCatalog.Form form : catalog.listForms()) {
+      if (isRequested(request, form.file())) {
+        // An XForm is XHTML, so a browser that opens it must not run its scripts.
+        return FileContent.fromFile(device, form.file())
+            .createResponse(request)
+            .setHeader("Content-Type", "text/xml")
+            .setHeader("Content-Security-Policy", "sandbox");
+      }
+      for (FileInfo media : form.mediaByName().values()) {
+        if (isRequested(request, media)) {
+          return FileContent.fromFile(device, media).createResponse(request);
+        }
+      }
+    }
+    throw createNotFound();
+  }
+
+  private Response submitForm(Request request) throws IOException {
+    String contentType =
+        request
+            .findHeader("Content-Type")
+            .orElseThrow(() -> HttpException.createBadRequest("Content-Type is required"));
+    Submission submission =
+        Submission.parseParts(
+            Part.parseMultipart(contentType, request.readBody(MAX_REQUEST_BYTES)));
+    try {
+      OutboxEntry entry =
+          device.call(services -> submission.sendTo(services.messages(), destination));
+      return createEnvelope(
+          Status.CREATED,
+          "submit_success",
+          "Saved on this device for "
+              + entry.destination().enrolment().name()
+              + ". The Vikela outbox shows when it is delivered.");
+    } catch (RequestRejectedException e) {
+      if (e.getReason() == RequestRejectedException.Reason.CONFLICT) {
+        return createEnvelope(
+            Status.CONFLICT,
+            "error",
+            "this instanceID was already submitted with other content or to another destination");
+      }
+      throw e;
+    }
+  }
+
+  private void appendDownload(Element parent, Request request, FileInfo file) {
+    Xml.appendText(parent, "hash", catalog.computeHash(file));
+    Xml.appendText(parent, "downloadUrl", getServerUrl(request) + "/files/" + file.id());
+  }
+
+  private static Route createRoute(String method, String path, Route.Handler handler) {
+    return new Route(
+        method,
+        "/odk/{key}" + path,
+        request ->
+            request.target().credentials().matchesKey(KEY_SCOPE, request.getPathParameter("key")),
+        request ->
+            runHandler(handler, request)
+                .setHeader("X-OpenRosa-Version", "1.0")
+                .setHeader(
+                    "X-OpenRosa-Accept-Content-Length", Integer.toString(MAX_REQUEST_BYTES)));
+  }
+
+  private static Response runHandler(Route.Handler handler, Request request) throws IOException {
+    try {
+      return handler.handleRequest(request);
+    } catch (RuntimeException e) {
+      HttpException refusal = HttpException.fromFailure(e);
+      return createEnvelope(refusal.getStatus(), "error", String.valueOf(refusal.getMessage()));
+    }
+  }
+
+  private static Response createEnvelope(Status status, String nature, String text) {
+    Element root = Xml.createRoot("http://openrosa.org/http/response", "OpenRosaResponse");
+    Element message = Xml.appendElement(root, "message");
+    message.setAttribute("nature", nature);
+    message.setTextContent(text);
+    return Xml.createResponse(status, root).setHeader("Content-Language", "en");
+  }
+
+  private static String getServerUrl(Request request) {
+    String host =
+        request
+            .findHeader("Host")
+            .orElseThrow(() -> HttpException.createBadRequest("Host is required"));
+    return "http://"
+        + host
+        + request.target().basePath()
+        + getBasePath(request.target().credentials());
+  }
+
+  private static boolean isRequested(Request request, FileInfo file) {
+    return file.id().toHex().equals(request.getPathParameter("sha256"));
+  }
+
+  private static HttpException createNotFound() {
+    return new HttpException(Status.NOT_FOUND, "no published form has this file");
+  }
+}

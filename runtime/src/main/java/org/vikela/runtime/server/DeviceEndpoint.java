@@ -1,0 +1,25 @@
+package org.vikela.runtime.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URI;
+import java.net.URLEncoder;
+import org.vikela.runtime.driver.ChangeSignal;
+import org.vikela.runtime.driver.DeviceAccess;
+
+/**
+ * A device that an {@link ApiServer} serves.
+ *
+ * @param url the base URL, with no trailing slash
+ */
+public record DeviceEndpoint(URI url, String token, DeviceAccess device, ChangeSignal changes) {
+  /** Wakes this device's long polls. The host calls it after each step that committed. */
+  public void notifyChanged() {
+    changes.notifyChanged();
+  }
+
+  /** Returns the link that opens the web app and signs in. Browsers never send the fragment. */
+  public String getAppUrl() {
+    return url + "/#token=" + URLEncoder.encode(token, UTF_8);
+  }
+}

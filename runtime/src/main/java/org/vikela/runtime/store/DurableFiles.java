@@ -1,0 +1,113 @@
+package org.vikela.runtime.store;
+
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** File operations that survive a power loss and give no access to other users. */
+public final class DurableFiles {
+  private DurableFiles() {}
+
+  /** Replaces {@code file} atomically with an owner-only file that holds {@code content}. */
+  public static void writeAtomically(Path file, byte[] content) throws IOException {
+    Path directory = getParent(file);
+    Path temporaryFile = Files.createTempFile(directory, ".vikela", ".tmp");
+    try {
+      writeAndSync(temporaryFile, content);
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+    syncDirectory(directory);
+  }
+
+  /** Creates {@code directory} and its missing ancestors, owner-only, and syncs their entries. */
+  public static void createDirectories(Path directory) throws IOException {
+    if (Files.isDirectory(directory)) {
+      return;
+    }
+    createDirectories(getParent(directory));
+    if (isPosix(directory)) {
+      Files.createDirectories(
+          directory,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    } else {
+      Files.createDirectories(directory);
+    }
+    syncDirectory(getParent(directory));
+  }
+
+  /** Deletes {@code directory} and everything in it, if it exists. */
+  public static void deleteRecursively(Path directory) throws IOException {
+    if (!Files.exists(directory)) {
+      return;
+    }
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+  }
+
+  /** Returns the absolute directory that holds {@code path}. */
+  public static Path getParent(Path path) {
+    Path absolutePath = path.toAbsolutePath();
+    return Objects.requireNonNullElse(absolutePath.getParent(), absolutePath);
+  }
+
+  /** Shares a file that is never modified in place; FAT and other volumes need a copy. */
+  static void linkOrCopy(Path source, Path target) throws IOException {
+    try {
+      Files.createLink(target, source);
+    } catch (FileSystemException noHardLinks) {
+      writeAtomically(target, Files.readAllBytes(source));
+    }
+  }
+
+  static void restrictToOwner(Path path) throws IOException {
+    if (isPosix(path) && Files.exists(path)) {
+      Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(path);
+      if (permissions.retainAll(PosixFilePermissions.fromString("rwx------"))) {
+        Files.setPosixFilePermissions(path, permissions);
+      }
+    }
+  }
+
+  /** Uses a stream: a channel would leave each thread a native buffer of the content's size. */
+  static void writeAndSync(Path file, byte[] content) throws IOException {
+    try (FileOutputStream output = new FileOutputStream(file.toFile())) {
+      output.write(content);
+      output.getChannel().force(true);
+    }
+  }
+
+  static void syncFile(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      channel.force(true);
+    }
+  }
+
+  /** Makes the entries of {@code directory} durable. Windows cannot open a directory to do so. */
+  static void syncDirectory(Path directory) throws IOException {
+    if (isPosix(directory)) {
+      try (FileChannel channel = FileChannel.open(directory)) {
+        channel.force(true);
+      }
+    }
+  }
+
+  private static boolean isPosix(Path path) {
+    return path.getFileSystem().supportedFileAttributeViews().contains("posix");
+  }
+}

@@ -1,0 +1,34 @@
+package org.vikela.runtime.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import org.vikela.core.identity.PrivateKeys;
+
+/** An owner-only text file that holds a key seed in hexadecimal. */
+public final class KeyFile {
+  private KeyFile() {}
+
+  public static byte[] generateSeed() {
+    byte[] seed = new byte[PrivateKeys.SEED_BYTES];
+    new SecureRandom().nextBytes(seed);
+    return seed;
+  }
+
+  public static void writeSeed(Path file, byte[] seed) throws IOException {
+    DurableFiles.writeAtomically(file, (HexFormat.of().formatHex(seed) + "\n").getBytes(UTF_8));
+  }
+
+  public static PrivateKeys readKeys(Path file) throws IOException {
+    String text = new String(Files.readAllBytes(file), UTF_8).strip();
+    if (!text.matches("\\p{XDigit}{64}")) {
+      throw new IllegalArgumentException(
+          file + " is not a key file: expected 64 hexadecimal digits");
+    }
+    return new PrivateKeys(HexFormat.of().parseHex(text));
+  }
+}

@@ -30,6 +30,7 @@ public final class Device {
 
   private final Identity identity;
   private final DeviceSettings settings;
+  private final PolicySet policies;
   private final Platform platform;
   private final DeviceClock clock;
   private final long firstIncarnation;
@@ -41,9 +42,20 @@ public final class Device {
    * empty, in the first {@link #step} or {@link #call}.
    */
   public Device(Identity identity, DeviceSettings settings, Platform platform, Reading reading) {
+    this(identity, settings, PolicySet.DEFAULT, platform, reading);
+  }
+
+  /** Creates a device that runs {@code policies} in place of the product's own. */
+  public Device(
+      Identity identity,
+      DeviceSettings settings,
+      PolicySet policies,
+      Platform platform,
+      Reading reading) {
     PolicyCatalog.validate(settings.policies());
     this.identity = identity;
     this.settings = settings;
+    this.policies = policies;
     this.platform = platform;
     firstIncarnation = identity.getMember().getFirstIncarnation();
     clock = Kernel.resumeClock(platform.store(), reading);
@@ -110,7 +122,7 @@ public final class Device {
   private Services loadServices() {
     Kernel kernel = new Kernel(platform, settings, clock, firstIncarnation);
     kernel.submit(new RadioCommand.Reset());
-    Services loaded = Services.load(kernel, identity);
+    Services loaded = Services.load(kernel, identity, policies);
     kernel.commit();
     return loaded;
   }

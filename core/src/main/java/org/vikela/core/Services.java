@@ -21,7 +21,7 @@ public record Services(
     FileLibrary files,
     Crowd crowd) {
   /** Loads every feature's state from the store. */
-  static Services load(Kernel kernel, Identity identity) {
+  static Services load(Kernel kernel, Identity identity, PolicySet policies) {
     Membership membership = new Membership(identity, kernel.getTransaction());
     Sessions sessions = new Sessions(kernel, membership);
     Discovery discovery = new Discovery(kernel, membership, sessions);

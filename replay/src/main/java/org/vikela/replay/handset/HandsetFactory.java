@@ -3,6 +3,7 @@ package org.vikela.replay.handset;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.vikela.baselines.Baselines;
 import org.vikela.core.Device;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.SeededProgram;
@@ -56,6 +57,7 @@ public final class HandsetFactory {
     return new Device(
         program.getIdentity(device),
         settings.getDeviceSettings(devices.get(device)),
+        Baselines.selectPolicies(settings.device().policies()),
         new Platform(store, counter, random::nextBytes),
         reading);
   }

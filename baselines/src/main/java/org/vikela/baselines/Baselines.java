@@ -1,0 +1,13 @@
+package org.vikela.baselines;
+
+import org.vikela.core.PolicySet;
+import org.vikela.core.kernel.Policies;
+
+/** Resolves the policy names of a run. */
+public final class Baselines {
+  private Baselines() {}
+
+  public static PolicySet selectPolicies(Policies names) {
+    return PolicySet.DEFAULT;
+  }
+}

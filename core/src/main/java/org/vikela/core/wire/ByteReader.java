@@ -103,6 +103,15 @@ public final class ByteReader {
     return new String(readBytes(), StandardCharsets.UTF_8);
   }
 
+  public void skipBytes(int length) {
+    advance(length);
+  }
+
+  /** Returns a view of the remaining bytes that has its own position. */
+  public ByteReader duplicate() {
+    return new ByteReader(buffer, position, limit);
+  }
+
   public int getRemainingBytes() {
     return limit - position;
   }

@@ -1,116 +1,79 @@
 package org.vikela.core.discovery;
 
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.vikela.core.discovery.clock.ClockOptions;
-import org.vikela.core.discovery.clock.Synchronizer;
-import org.vikela.core.discovery.predict.ContactPredictor;
-import org.vikela.core.discovery.predict.FrequentPeers;
-import org.vikela.core.discovery.predict.RareLinkSearch;
-import org.vikela.core.discovery.predict.VillageIsolation;
-import org.vikela.core.identity.Member;
-import org.vikela.core.identity.Membership;
-import org.vikela.core.kernel.Kernel;
-import org.vikela.core.kernel.Micros;
-import org.vikela.core.kernel.Policies;
-import org.vikela.core.platform.RadioEvent;
-import org.vikela.core.platform.Table;
-import org.vikela.core.wire.ByteReader;
-import org.vikela.core.wire.ByteWriter;
-
 /**
- * Everything that a device has learned about its contacts and their clocks. It is one row of under
- * 600 bytes, which is written with the next commit and never causes one.
+ * Everything that a device has learned about its contacts. It is one row of under 600 bytes, which
+ * is written with the next commit and never causes one. A lost row is learned again.
  */
 final class ContactKnowledge {
-  private static final Table TABLE = new Table(50, "listening");
-  private static final byte[] KEY = {0};
+  static final Table TABLE = new Table(50, "listening");
+
+  private static final byte[] KEY = {1};
   private static final int MAX_LIKELY_CONTACTS = 10;
 
-  /**
-   * Moves the clock root to a device that meets other villages, from where its news spreads
-   * soonest.
-   */
-  private static final double OUTSIDE_ACTIVITY_WEIGHT = 20;
+  /** The tags of the row and of a report to a peer. */
+  private static final int OUTSIDE_RATE_TAG = 1;
+
+  private static final int PREDICTOR_TAG = 2;
+  private static final int FREQUENT_PEERS_TAG = 3;
 
   private final Kernel kernel;
   private final Membership membership;
-  private final Synchronizer synchronizer;
   private final ContactPredictor predictor;
-  private final VillageIsolation isolation;
-  private final RareLinkSearch rareLinks;
+  private final OutsideContactRate outsideRate = new OutsideContactRate();
   private final FrequentPeers frequentPeers = new FrequentPeers();
   private final Runnable rowWriter = this::writeRow;
+
+  /** The number of devices in this one's village, or 0 if the roster changed since it was counted. */
+  private int villageSize;
 
   ContactKnowledge(Kernel kernel, Membership membership) {
     this.kernel = kernel;
     this.membership = membership;
-    Policies policies = kernel.getPolicies();
-    ClockOptions options =
-        new ClockOptions(
-            policies.isEnabled(ListeningParameters.RENDEZVOUS),
-            policies.isEnabled(ListeningParameters.RAW_SKEW),
-            policies.isEnabled(ListeningParameters.PHASE_FEEDBACK),
-            policies.isEnabled(ListeningParameters.CLOCK_ROOT),
-            policies.isEnabled(ListeningParameters.FORMER_WINDOW));
-    synchronizer = new Synchronizer(kernel.getClock(), kernel.getRandom(), options);
-    ContactPredictor.Terms terms =
-        new ContactPredictor.Terms(
-            policies.isEnabled(ListeningParameters.TIME_OF_DAY),
-            policies.isEnabled(ListeningParameters.BURSTS));
-    predictor = new ContactPredictor(terms, kernel.getClock().getHabitMicros());
-    List<Member> members = membership.listMembers();
-    isolation =
-        new VillageIsolation(membership.getSelf(), members, kernel.getClock().getMonotonicMicros());
-    rareLinks = new RareLinkSearch(membership.getSelf(), members, isolation, predictor);
+    predictor = new ContactPredictor(kernel.getClock().getHabitMicros());
+    membership.addListener(member -> villageSize = 0);
     byte[] row = kernel.getTransaction().get(TABLE, KEY);
     if (row != null) {
-      readRow(new ByteReader(row));
+      FieldReader fields = new FieldReader(row);
+      outsideRate.mergeState(fields.getSection(OUTSIDE_RATE_TAG), 1);
+      predictor.restoreState(fields.getSection(PREDICTOR_TAG));
+      frequentPeers.restoreState(fields.getSection(FREQUENT_PEERS_TAG));
     }
-  }
-
-  Synchronizer getSynchronizer() {
-    return synchronizer;
   }
 
   ContactPredictor getPredictor() {
     return predictor;
   }
 
-  VillageIsolation getIsolation() {
-    return isolation;
-  }
-
-  RareLinkSearch getRareLinks() {
-    return rareLinks;
+  double getOutsideContactsPerDay() {
+    return outsideRate.getContactsPerDay();
   }
 
   /** Accounts for the time since the last call, in which {@code captureRatio} was in effect. */
   void advanceTime(double captureRatio) {
-    rareLinks.advanceTime(kernel.getClock().getHabitMicros() - predictor.getNowMicros());
-    predictor.advanceTo(kernel.getClock().getHabitMicros(), captureRatio);
-    isolation.advanceTo(kernel.getClock().getMonotonicMicros());
-    synchronizer.setInHamlet(isolation.isHamlet());
-    synchronizer.setActivity(
-        (predictor.getMeanPerHour() + OUTSIDE_ACTIVITY_WEIGHT * isolation.getOutsidePerHour())
-            * Micros.DAY
-            / Micros.HOUR);
+    long nowMicros = kernel.getClock().getHabitMicros();
+    outsideRate.advanceTime(nowMicros - predictor.getNowMicros());
+    predictor.advanceTo(nowMicros, captureRatio);
     kernel.getTransaction().runBeforeNextCommit(rowWriter);
   }
 
-  void writeReport(ByteWriter report, Member peer, RadioEvent.@Nullable BeaconHeard beacon) {
-    rareLinks.writeReport(report);
-    isolation.writeReport(report, peer);
-    synchronizer.writeReport(report, beacon);
+  /** Records the start of a contact with {@code peer}, one of {@code neighborCount} in range. */
+  void recordContact(Member peer, int neighborCount) {
+    predictor.recordContact();
+    if (!isOfOwnVillage(peer)) {
+      outsideRate.recordMeeting(getVillageSize(), neighborCount);
+    }
   }
 
-  void mergeReport(ByteReader report, Member peer, RadioEvent.@Nullable BeaconHeard beacon) {
-    rareLinks.mergeReport(report, peer);
-    isolation.mergeReport(report, peer, predictor.predictRelativeRate(0));
-    boolean outsider = peer.villageIndex() != membership.getSelf().villageIndex();
-    synchronizer.mergeReport(report, peer.index(), outsider, beacon);
+  FieldWriter createReport(Member peer) {
+    FieldWriter report = new FieldWriter();
+    return isOfOwnVillage(peer) ? report.writeBytes(OUTSIDE_RATE_TAG, outsideRate.encodeState()) : report;
+  }
+
+  void mergeReport(Member peer, FieldReader report) {
     frequentPeers.recordMeeting(peer.index(), kernel.getClock().getHabitMicros());
+    if (isOfOwnVillage(peer) && report.hasField(OUTSIDE_RATE_TAG)) {
+      outsideRate.mergeState(report.getSection(OUTSIDE_RATE_TAG), 0.5);
+    }
   }
 
   List<ListeningStatus.LikelyContact> listLikelyContacts() {
@@ -127,24 +90,29 @@ final class ContactKnowledge {
     return contacts;
   }
 
-  private void readRow(ByteReader row) {
-    synchronizer.restoreState(row);
-    predictor.restoreState(row);
-    isolation.restoreState(row);
-    frequentPeers.restoreState(row);
-    // Rows of the first format end here.
-    if (row.hasRemaining()) {
-      rareLinks.restoreState(row);
+  private boolean isOfOwnVillage(Member member) {
+    return member.villageIndex() == membership.getSelf().villageIndex();
+  }
+
+  private int getVillageSize() {
+    if (villageSize == 0) {
+      for (Member member : membership.listMembers()) {
+        villageSize += isOfOwnVillage(member) && !member.revoked() ? 1 : 0;
+      }
     }
+    return villageSize;
   }
 
   private void writeRow() {
-    ByteWriter row = new ByteWriter();
-    synchronizer.saveState(row);
-    predictor.saveState(row);
-    isolation.saveState(row);
-    frequentPeers.saveState(row);
-    rareLinks.saveState(row);
+    ByteWriter predictorState = new ByteWriter();
+    predictor.saveState(predictorState);
+    ByteWriter peerState = new ByteWriter();
+    frequentPeers.saveState(peerState);
+    FieldWriter row =
+        new FieldWriter()
+            .writeBytes(OUTSIDE_RATE_TAG, outsideRate.encodeState())
+            .writeBytes(PREDICTOR_TAG, predictorState.toByteArray())
+            .writeBytes(FREQUENT_PEERS_TAG, peerState.toByteArray());
     kernel.getTransaction().writeDeferred(TABLE, KEY, row.toByteArray());
   }
 }

@@ -1,69 +1,71 @@
 package org.vikela.core.discovery;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.vikela.core.discovery.schedule.FixedSchedule;
-import org.vikela.core.discovery.schedule.RadioCosts;
-import org.vikela.core.identity.Member;
-import org.vikela.core.identity.Membership;
-import org.vikela.core.kernel.Kernel;
-import org.vikela.core.kernel.Micros;
-import org.vikela.core.kernel.Parameter;
-import org.vikela.core.kernel.Policies;
-import org.vikela.core.kernel.Timers;
-import org.vikela.core.platform.RadioEvent;
-import org.vikela.core.platform.WakeCycle;
-import org.vikela.core.session.Channel;
-import org.vikela.core.session.Conversation;
-import org.vikela.core.session.Neighbor;
-import org.vikela.core.session.Neighborhood;
-import org.vikela.core.session.RadioPlan;
-import org.vikela.core.session.Session;
-import org.vikela.core.session.Sessions;
-import org.vikela.core.wire.ByteReader;
-import org.vikela.core.wire.ByteWriter;
-import org.vikela.core.wire.MalformedDataException;
-
-/** Sets the radio's schedule, and divides the energy budget. */
+/** Finds the devices in range, makes this one findable, and divides the energy budget. */
 public final class Discovery {
-  private static final String PERIODIC = "periodic";
-  private static final String LINEAR = "linear";
   private static final String ALWAYS_ON = "always-on";
 
-  public static final List<String> POLICY_NAMES =
-      List.of(Policies.OWN, PERIODIC, LINEAR, ALWAYS_ON);
-  public static final List<Parameter> PARAMETERS = ListeningParameters.ALL;
+  public static final List<String> POLICY_NAMES = List.of(Policies.OWN, ALWAYS_ON);
+  public static final List<Parameter> PARAMETERS = List.of(PredictivePolicy.EFFORT);
 
-  /** Clock offsets drift, so an older beacon is not used for synchronization. */
-  private static final long MAX_BEACON_AGE_MICROS = 2 * Micros.MINUTE;
+  private static final ListeningMode ALWAYS_ON_MODE =
+      ListeningMode.createScanning(AdvertInterval.MILLIS_250, ScanMode.CONTINUOUS);
 
-  private static final long GROUP_WINDOW_MICROS = 40 * Micros.SECOND;
+  /** A step that runs for another reason replaces a plan of this age, which costs no wake. */
+  private static final long MIN_PLAN_MICROS = 2 * Micros.MINUTE;
+
+  /** Longer than any probe period, so that a probing device needs no wake for planning. */
+  private static final long MAX_PLAN_MICROS = ListeningMode.MAX_PROBE_PERIOD_MICROS + Micros.MINUTE;
 
   private final Kernel kernel;
-  private final Neighborhood neighborhood;
-  private final RadioPlan radioPlan;
-  private final EnergyController energy;
   private final ListeningPolicy policy;
-  private final ContactDetector contacts = new ContactDetector();
+  private final ModeModel model;
+  private final EnergyGovernor governor;
+  private final ContactKnowledge knowledge;
+  private final Advertiser advertiser;
+  private final Scanner scanner;
+  private final Neighborhood neighborhood;
   private final Timers.Timer planTimer;
 
-  public Discovery(Kernel kernel, Membership membership, Sessions sessions) {
+  /** Recorded at the end of the step, when the number of devices in range is known. */
+  private final List<Member> newContacts = new ArrayList<>();
+
+  private ListeningMode mode = ListeningMode.MINIMUM;
+  private double captureRatio;
+  private long replanMicros;
+  private boolean carryingUrgent;
+
+  public Discovery(Kernel kernel, Membership membership, ListeningPolicy policy) {
     this.kernel = kernel;
-    radioPlan = sessions.getRadioPlan();
-    RadioCosts costs = new RadioCosts(kernel.getSettings().radio());
-    energy = new EnergyController(kernel.getClock(), costs);
-    policy =
-        switch (kernel.getPolicies().listening()) {
-          case PERIODIC -> new PeriodicPolicy(kernel, costs, energy);
-          case LINEAR -> new LinearPolicy(kernel, costs, energy);
-          case ALWAYS_ON -> createAlwaysOnPolicy(kernel, costs);
-          default -> new RendezvousPolicy(kernel, membership, energy);
-        };
+    this.policy = policy;
+    model = new ModeModel(kernel.getSettings().radio());
+    governor = new EnergyGovernor(kernel.getClock(), kernel.getSettings().radio());
+    knowledge = new ContactKnowledge(kernel, membership);
+    AdvertCodec codec = new AdvertCodec(membership, kernel.getEntropy());
+    advertiser = new Advertiser(kernel, membership, codec);
+    scanner = new Scanner(kernel);
+    neighborhood = new Neighborhood(kernel.getClock(), membership, codec, scanner);
+    neighborhood.addContactListener(neighbor -> newContacts.add(neighbor.getMember()));
     planTimer = kernel.getTimers().createTimer(this::updatePlan);
-    neighborhood = sessions.getNeighborhood();
-    neighborhood.addListener(neighbor -> recordSighting(neighbor.member()));
-    sessions.register(Channel.DISCOVERY, this::openConversation);
     updatePlan();
+  }
+
+  /** Returns the policy of {@link #POLICY_NAMES} that the {@code listening} setting names. */
+  public static ListeningPolicy createPolicy(Kernel kernel) {
+    return kernel.getPolicies().listening().equals(ALWAYS_ON)
+        ? (conditions, energyPrice) -> ALWAYS_ON_MODE
+        : new PredictivePolicy(kernel.getSettings());
+  }
+
+  public Neighborhood getNeighborhood() {
+    return neighborhood;
+  }
+
+  public Advertiser getAdvertiser() {
+    return advertiser;
+  }
+
+  public Scanner getScanner() {
+    return scanner;
   }
 
   /**
@@ -71,83 +73,90 @@ public final class Discovery {
    * use. Takes constant time.
    */
   public double getSpareJoules(EnergyUse use) {
-    return energy.getSpareJoules(use);
+    return governor.getSpareJoules(use);
   }
 
-  /** Tells the listening policy whether the device holds an urgent note; the next plan uses it. */
+  /** Returns how long {@link #getSpareJoules} would keep a link on the base bearer busy. */
+  public double getSpareLinkMicros(EnergyUse use) {
+    return governor.getSpareJoules(use) / governor.getLinkWatts() * Micros.SECOND;
+  }
+
+  /** Adds a link that spent {@code durationMicros} on the base bearer to the energy forecast. */
+  public void recordLink(long durationMicros) {
+    governor.recordLink(durationMicros);
+  }
+
+  /** Tells the listening policy whether the device holds an urgent note. */
   public void setCarryingUrgent(boolean carrying) {
-    policy.setCarryingUrgent(carrying);
+    if (carrying != carryingUrgent) {
+      carryingUrgent = carrying;
+      replanMicros = Long.MIN_VALUE;
+    }
   }
 
-  /** Returns the predicted contacts and the state of the slot clock. Changes no state. */
+  /** Returns what a session tells {@code peer} about this device's contacts. */
+  public FieldWriter createReport(Member peer) {
+    return knowledge.createReport(peer);
+  }
+
+  /** Reads what the {@link #createReport} of {@code peer} wrote. */
+  public void mergeReport(Member peer, FieldReader report) {
+    knowledge.mergeReport(peer, report);
+  }
+
+  /** Returns the mode and the predicted contacts. Changes no state. */
   public ListeningStatus getStatus() {
-    return policy.getStatus(kernel.getPolicies().listening(), energy.getPlannedWatts());
+    List<Double> hourlyContacts = new ArrayList<>();
+    predictHours().forEach(hour -> hourlyContacts.add(hour.contactsPerHour()));
+    return new ListeningStatus(
+        kernel.getPolicies().listening(),
+        mode,
+        governor.getPlannedWatts(),
+        hourlyContacts,
+        knowledge.listLikelyContacts());
   }
 
-  /** This baseline bounds capture from above. It ignores the budget, which a run must raise. */
-  private static ListeningPolicy createAlwaysOnPolicy(Kernel kernel, RadioCosts costs) {
-    long startMicros =
-        kernel.getClock().getMonotonicMicros() - kernel.getRandom().nextLong(Micros.SECOND);
-    FixedSchedule schedule = FixedSchedule.createContinuous(costs, startMicros);
-    return () -> new ListeningPolicy.Plan(schedule.cycles(), schedule.watts(), Micros.HOUR, 0, 0);
+  /** Submits this step's changes of the advert and the scan. Call it last in each step. */
+  public void flush() {
+    if (!newContacts.isEmpty()) {
+      knowledge.advanceTime(captureRatio);
+      int neighborCount = Math.max(newContacts.size(), neighborhood.getCount());
+      newContacts.forEach(peer -> knowledge.recordContact(peer, neighborCount));
+      newContacts.clear();
+    }
+    if (kernel.getClock().getMonotonicMicros() >= replanMicros) {
+      updatePlan();
+    }
+    advertiser.flush();
+    scanner.flush();
   }
 
   private void updatePlan() {
-    ListeningPolicy.Plan plan = policy.createPlan();
-    setSchedule(plan.cycles());
-    planTimer.scheduleAt(energy.reservePlan(plan));
+    knowledge.advanceTime(captureRatio);
+    mode = governor.planListening(policy, predictConditions(0, MAX_PLAN_MICROS), MAX_PLAN_MICROS, predictHours());
+    captureRatio = model.computeCaptureRatio(mode, mode);
+    advertiser.setInterval(mode.advert());
+    scanner.setMode(mode);
+    replanMicros = kernel.getClock().getMonotonicMicros() + MIN_PLAN_MICROS;
+    planTimer.scheduleAfter(MAX_PLAN_MICROS);
   }
 
-  private void setSchedule(List<WakeCycle> cycles) {
-    // In a crowd this schedule takes effect only after the device has left.
-    int neighborCount =
-        radioPlan.isOverridden() ? 0 : neighborhood.countHeardWithin(GROUP_WINDOW_MICROS);
-    radioPlan.setSchedule(RadioCosts.createSchedule(cycles, neighborCount));
-  }
-
-  private void recordSighting(Member peer) {
-    // A crowd's hundreds of contacts say nothing about the hours in which this policy listens.
-    if (!radioPlan.isOverridden()
-        && contacts.recordSighting(peer.index(), kernel.getClock().getMonotonicMicros())) {
-      policy.recordContact();
-      setSchedule(radioPlan.getSchedule().cycles());
+  private List<ListeningPolicy.Conditions> predictHours() {
+    List<ListeningPolicy.Conditions> hours = new ArrayList<>();
+    for (int hour = 0; hour < ListeningStatus.FORECAST_HOURS; hour++) {
+      hours.add(predictConditions(hour * Micros.HOUR, Micros.HOUR));
     }
+    return hours;
   }
 
-  private Conversation openConversation(Session session) {
-    Member peer = session.getPeer();
-    recordSighting(peer);
-    ByteWriter report = new ByteWriter();
-    policy.writeReport(report, peer, findRecentBeacon(peer));
-    if (report.size() > 0) {
-      session.send(Channel.DISCOVERY, report);
-    }
-    return new Conversation() {
-      private boolean reportReceived;
-
-      @Override
-      public void onMessage(ByteReader message) {
-        if (reportReceived) {
-          throw new MalformedDataException("a session carries at most one discovery report");
-        }
-        reportReceived = true;
-        policy.setInCrowd(radioPlan.isOverridden());
-        policy.mergeReport(message, peer, findRecentBeacon(peer));
-      }
-
-      @Override
-      public void onClosed(boolean acknowledged) {
-        updatePlan();
-      }
-    };
-  }
-
-  private RadioEvent.@Nullable BeaconHeard findRecentBeacon(Member peer) {
-    Neighbor neighbor = neighborhood.findNeighbor(peer.index());
-    return neighbor != null
-            && kernel.getClock().getMonotonicMicros() - neighbor.beacon().receiverMicros()
-                <= MAX_BEACON_AGE_MICROS
-        ? neighbor.beacon()
-        : null;
+  private ListeningPolicy.Conditions predictConditions(long aheadMicros, long durationMicros) {
+    ContactPredictor predictor = knowledge.getPredictor();
+    return new ListeningPolicy.Conditions(
+        aheadMicros,
+        predictor.predictPerHour(kernel.getClock().getHabitMicros() + aheadMicros, durationMicros),
+        predictor.getMeanPerHour(),
+        knowledge.getOutsideContactsPerDay(),
+        carryingUrgent,
+        neighborhood.getPermanentCount());
   }
 }

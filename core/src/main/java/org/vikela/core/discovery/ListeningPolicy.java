@@ -1,57 +1,33 @@
 package org.vikela.core.discovery;
 
-import java.util.Collections;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.vikela.core.identity.Member;
-import org.vikela.core.platform.RadioEvent;
-import org.vikela.core.platform.WakeCycle;
-import org.vikela.core.wire.ByteReader;
-import org.vikela.core.wire.ByteWriter;
-
-/** Decides when the radio wakes. */
-interface ListeningPolicy {
+/** Selects the listening mode. The energy governor also calls it to forecast later hours. */
+@FunctionalInterface
+public interface ListeningPolicy {
   /**
-   * A schedule and its cost.
+   * What a device expects at one time.
    *
-   * @param watts the mean power of {@code cycles}, sleep excluded
-   * @param validMicros the time after which the policy needs to plan again
-   * @param forecastWatts the mean power that the policy expects to use until the next charge
-   * @param protectedWatts the part of {@code forecastWatts} that requested files may not take
+   * @param aheadMicros how far that time is from now
+   * @param contactsPerHour the contact rate predicted for that time
+   * @param meanContactsPerHour the contact rate over all hours
+   * @param outsideContactsPerDay how often any device of its village meets another village's
+   * @param carryingUrgent whether it holds an urgent note
+   * @param permanentNeighborCount the devices in range, if some have been for a long time, else 0
    */
-  record Plan(
-      List<WakeCycle> cycles,
-      double watts,
-      long validMicros,
-      double forecastWatts,
-      double protectedWatts) {}
+  record Conditions(
+      long aheadMicros,
+      double contactsPerHour,
+      double meanContactsPerHour,
+      double outsideContactsPerDay,
+      boolean carryingUrgent,
+      int permanentNeighborCount) {}
 
-  /** Returns the schedule from now on. Called at boot, after each session and when a plan ends. */
-  Plan createPlan();
+  /**
+   * Returns the mode for {@code conditions}. Changes no state.
+   *
+   * @param energyPrice 1 while the budget suffices; the governor doubles it until the forecast fits
+   */
+  ListeningMode selectMode(Conditions conditions, double energyPrice);
 
   /** Notes that a peer has come into range. */
   default void recordContact() {}
-
-  default void setCarryingUrgent(boolean carrying) {}
-
-  default void setInCrowd(boolean inCrowd) {}
-
-  /** Writes what a session tells {@code peer}, whose recent {@code beacon} may have been heard. */
-  default void writeReport(
-      ByteWriter report, Member peer, RadioEvent.@Nullable BeaconHeard beacon) {}
-
-  /** Reads what the {@link #writeReport} of {@code peer} wrote. */
-  default void mergeReport(
-      ByteReader report, Member peer, RadioEvent.@Nullable BeaconHeard beacon) {}
-
-  /** Returns the policy's predictions. By default it has none. */
-  default ListeningStatus getStatus(String policyName, double listeningWatts) {
-    return new ListeningStatus(
-        policyName,
-        ListeningStatus.Synchronization.UNSYNCHRONIZED,
-        0,
-        listeningWatts,
-        Collections.nCopies(ListeningStatus.FORECAST_HOURS, 0.0),
-        List.of());
-  }
 }

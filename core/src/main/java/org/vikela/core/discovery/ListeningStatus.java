@@ -7,29 +7,20 @@ import org.vikela.core.identity.Member;
  * A snapshot of the listening policy for an app.
  *
  * @param policy the value of the {@code listening} setting
- * @param clockErrorMicros the typical difference expected between this slot clock and a peer's
- * @param listeningWatts the mean power of the current schedule, sleep excluded
+ * @param mode the current advert interval and scan
+ * @param listeningWatts the mean power of the current mode, sleep excluded
  * @param hourlyContacts the expected number of contacts in each of the next 24 hours, from now
  * @param likelyContacts at most ten peers, the most probable first
  */
 public record ListeningStatus(
     String policy,
-    Synchronization synchronization,
-    long clockErrorMicros,
+    ListeningMode mode,
     double listeningWatts,
     List<Double> hourlyContacts,
     List<LikelyContact> likelyContacts) {
   static final int FORECAST_HOURS = 24;
 
-  /** How well the device's slot clock agrees with those of its peers. */
-  public enum Synchronization {
-    /** No clock has been exchanged since boot, or the policy has no slot clock. */
-    UNSYNCHRONIZED,
-    /** Clocks have been exchanged, but many peers are still expected to differ. */
-    CONVERGING,
-    /** Nearly all peers are expected to wake in the same windows. */
-    SYNCHRONIZED
-  }
+  
 
   /**
    * A peer that this device has met repeatedly.

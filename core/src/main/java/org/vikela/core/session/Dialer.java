@@ -1,118 +1,302 @@
 package org.vikela.core.session;
 
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.IntPredicate;
-import org.vikela.core.kernel.Kernel;
-import org.vikela.core.platform.RadioCommand;
-import org.vikela.core.wire.ByteWriter;
-
 /**
- * Tracks pending connections, and how soon each address is worth another session. Often only one
- * device of a pair hears the other, so the beacon lists the recent peers that should connect again.
+ * Decides which neighbor to dial, one at a time. An urgent request, and the first session of a
+ * contact outside a crowd, are dialed at once. All other sessions wait for the {@link DialPacer}.
  */
 final class Dialer {
-  private static final int MAX_RECENT_PEERS = 12;
+  /** With more neighbors than this, a device no longer meets each of them. */
+  private static final int MAX_GROUP_SIZE = 12;
+
+  /** Long enough to hear the slowest advert several times. */
+  private static final long SEARCH_MICROS = 6 * Micros.SECOND;
+
+  /** An advert is reported a little after it was heard, so its address expires that much sooner. */
+  private static final long ADDRESS_MARGIN_MICROS = 3 * Micros.SECOND;
+
+  /** A dial, or an incoming link, until the link closes. */
+  private static final class Attempt {
+    private final int address;
+    private final long startMicros;
+    private @Nullable PeerState peer;
+    private long chargedMicros;
+    private long linkStartMicros;
+    private boolean inSession;
+    private boolean settled;
+    private Bearer bearer = Bearer.BASE;
+
+    Attempt(int address, long startMicros) {
+      this.address = address;
+      this.startMicros = startMicros;
+    }
+  }
 
   private final Kernel kernel;
-  private final RadioPlan radioPlan;
-  private final Set<Integer> pendingAddresses = new HashSet<>();
+  private final Discovery discovery;
+  private final RadioProfile.Link limits;
+  private final DialPacer pacer;
+  private final Timers.Timer timer;
+  private final Map<Integer, PeerState> peersByIndex = new LinkedHashMap<>();
+  private final Map<Long, Attempt> attemptsByLink = new LinkedHashMap<>();
 
-  /** By address, in the order in which the latest attempts ended. */
-  private final Map<Integer, PeerState> peers = new LinkedHashMap<>();
+  /** The neighbors for which the scan is continuous, until they are heard or the search ends. */
+  private final List<PeerState> searchedPeers = new ArrayList<>();
 
-  /** Those of {@link #peers} with the latest complete sessions, which may still be in range. */
-  private final List<PeerState> recentPeers = new ArrayList<>();
+  private @Nullable Attempt pendingDial;
+  private boolean selectionNeeded;
+  private long peerSearchEndMicros = Long.MIN_VALUE;
+  private long openSearchEndMicros = Long.MIN_VALUE;
 
-  Dialer(Kernel kernel, RadioPlan radioPlan) {
+  /** Until then, a peer that this device cannot hear may be in range. */
+  private long invitingUntilMicros = Long.MIN_VALUE;
+
+  Dialer(Kernel kernel, Discovery discovery) {
     this.kernel = kernel;
-    this.radioPlan = radioPlan;
+    this.discovery = discovery;
+    limits = kernel.getSettings().radio().link();
+    pacer = new DialPacer(kernel.getClock(), limits, discovery);
+    timer = kernel.getTimers().createTimer(() -> selectionNeeded = true);
+    discovery.getNeighborhood().addContactListener(this::onContactStarted);
+    discovery.getNeighborhood().addAdvertListener(this::onAdvertHeard);
   }
 
-  int getPendingCount() {
-    return pendingAddresses.size();
+  boolean isCrowded() {
+    return discovery.getNeighborhood().getCount() > MAX_GROUP_SIZE;
   }
 
-  boolean isPending(int address) {
-    return pendingAddresses.contains(address);
+  /** Returns the number of links that are open or being dialed. */
+  int getLinkCount() {
+    return attemptsByLink.size() + (pendingDial != null ? 1 : 0);
   }
 
-  /** Records a beacon, and returns whether a session with its sender is due. */
-  boolean recordBeacon(int address, boolean invitesThisDevice) {
-    PeerState peer = peers.get(address);
-    return peer == null
-        || peer.recordBeacon(getNowMicros())
-        || (invitesThisDevice && !peer.hasFailed());
+  @Nullable PeerState findPeer(int memberIndex) {
+    return peersByIndex.get(memberIndex);
   }
 
-  void dial(int address) {
-    pendingAddresses.add(address);
-    kernel.submit(new RadioCommand.Connect(address));
-  }
-
-  void onLinkOpened(int address) {
-    pendingAddresses.remove(address);
-  }
-
-  void onAttemptFailed(int address) {
-    endAttempt(address).recordFailure(getNowMicros());
-  }
-
-  void onSessionCompleted(int address, int memberIndex) {
-    PeerState peer = endAttempt(address);
-    peer.recordSession(memberIndex, getNowMicros());
-    recentPeers.removeIf(recent -> recent.getMemberIndex() == memberIndex);
-    recentPeers.add(peer);
-    if (recentPeers.size() > MAX_RECENT_PEERS) {
-      recentPeers.remove(0);
+  void requestSession(int memberIndex, Reopening reopening) {
+    PeerState peer = findPeer(memberIndex);
+    if (peer != null) {
+      peer.addRequest(reopening);
+      selectionNeeded = true;
     }
-    updateBeacon();
+    if (peer == null || !peer.getNeighbor().isHeard()) {
+      inviteUnheardPeers();
+    }
   }
 
-  /** Invites recent peers, and returns the addresses of those whose last attempt did not fail. */
-  List<Integer> invitePeers(IntPredicate memberFilter) {
-    List<Integer> addresses = new ArrayList<>();
-    for (PeerState peer : recentPeers) {
-      if (peer.hasRecentSession(getNowMicros()) && memberFilter.test(peer.getMemberIndex())) {
-        peer.markInvited();
-        if (!peer.hasFailed()) {
-          addresses.add(peer.getAddress());
+  void requestSessions(IntPredicate memberFilter, Reopening reopening) {
+    peersByIndex.forEach(
+        (memberIndex, peer) -> {
+          if (memberFilter.test(memberIndex)) {
+            peer.addRequest(reopening);
+          }
+        });
+    selectionNeeded = true;
+    inviteUnheardPeers();
+  }
+
+  /** Scans continuously for a few seconds, for devices that are in range but not yet known. */
+  void searchForNeighbors() {
+    if (discovery.getSpareJoules(EnergyUse.ROUTINE_NOTES) > 0) {
+      openSearchEndMicros = getNowMicros() + SEARCH_MICROS;
+    }
+  }
+
+  void onLinkOpened(RadioEvent.LinkOpened opened) {
+    Attempt attempt = takePendingDial(opened.address());
+    if (attempt == null) {
+      attempt = new Attempt(opened.address(), getNowMicros());
+    }
+    attempt.linkStartMicros = getNowMicros();
+    attemptsByLink.put(opened.linkId(), attempt);
+  }
+
+  void onConnectFailed(int address) {
+    Attempt attempt = takePendingDial(address);
+    if (attempt != null) {
+      Objects.requireNonNull(attempt.peer).recordFailure(getNowMicros());
+      settleCost(attempt, false);
+    }
+  }
+
+  void onSessionOpened(long linkId, Member member) {
+    Attempt attempt = getAttempt(linkId);
+    PeerState peer = getPeer(discovery.getNeighborhood().recordSessionStart(member));
+    if (attempt.peer != null && !attempt.peer.equals(peer)) {
+      // Another device answered at the address of the one that was dialed.
+      attempt.peer.recordFailure(getNowMicros());
+    }
+    attempt.peer = peer;
+    attempt.inSession = true;
+    peer.recordSessionStart();
+  }
+
+  void onBearerChanged(long linkId, Bearer bearer) {
+    Attempt attempt = getAttempt(linkId);
+    attempt.bearer = bearer;
+    settleCost(attempt, true);
+    selectionNeeded = true;
+  }
+
+  /**
+   * Ends the attempt of {@code linkId}.
+   *
+   * @param completed whether its session ended with nothing left to say
+   */
+  void onLinkClosed(long linkId, boolean completed) {
+    Attempt attempt = getAttempt(linkId);
+    attemptsByLink.remove(linkId);
+    settleCost(attempt, true);
+    selectionNeeded = true;
+    PeerState peer = attempt.peer;
+    if (peer == null) {
+      return;
+    }
+    if (!attempt.inSession) {
+      peer.recordFailure(getNowMicros());
+      return;
+    }
+    discovery.getNeighborhood().recordSessionEnd(peer.getNeighbor());
+    if (completed) {
+      peer.recordCompletedSession(getNowMicros());
+    } else {
+      peer.recordCutSession(getNowMicros(), getNowMicros() - attempt.linkStartMicros);
+    }
+    if (!peer.getNeighbor().isHeard()) {
+      invitingUntilMicros = getNowMicros() + 2 * PeerState.MAX_RESYNC_MICROS;
+      if (peer.hasRequest()) {
+        inviteUnheardPeers();
+      }
+    }
+  }
+
+  /** Starts the next dial, if one is due. Takes time linear in the number of neighbors. */
+  void flush() {
+    if (selectionNeeded && pendingDial == null) {
+      selectionNeeded = false;
+      dialNextPeer();
+    }
+    searchedPeers.removeIf(peer -> !peer.hasRequest() || isDialable(peer, getNowMicros()));
+    if (searchedPeers.isEmpty() || getNowMicros() >= peerSearchEndMicros) {
+      searchedPeers.clear();
+      peerSearchEndMicros = Long.MIN_VALUE;
+    }
+    discovery.getScanner().searchUntil(Math.max(openSearchEndMicros, peerSearchEndMicros));
+  }
+
+  private void dialNextPeer() {
+    long nowMicros = getNowMicros();
+    boolean crowded = isCrowded();
+    int freeLinkCount = countFreeLinks();
+    long unpacedMicros =
+        freeLinkCount > 0 && discovery.getSpareJoules(EnergyUse.URGENT_NOTES) > 0
+            ? nowMicros
+            : Long.MAX_VALUE;
+    // The last link is kept for urgent dials, in both directions.
+    long pacedMicros = freeLinkCount > 1 ? pacer.getNextDialMicros() : Long.MAX_VALUE;
+    long wakeMicros = Long.MAX_VALUE;
+    PeerState best = null;
+    peersByIndex.values().removeIf(peer -> !peer.getNeighbor().isPresent());
+    for (PeerState peer : peersByIndex.values()) {
+      if (!peer.isDue(nowMicros)) {
+        continue;
+      }
+      long dialMicros = Math.max(peer.getRetryMicros(), isPaced(peer, crowded) ? pacedMicros : unpacedMicros);
+      if (dialMicros > nowMicros) {
+        // Any other neighbor waits for its next advert, which wakes the device in any case.
+        if (peer.getPriority() != Reopening.ROUTINE || isDialable(peer, dialMicros)) {
+          wakeMicros = Math.min(wakeMicros, dialMicros);
         }
+      } else if (!isDialable(peer, nowMicros)) {
+        searchForPeer(peer);
+      } else if ((best == null || peer.precedes(best)) && !isLinked(peer.getNeighbor().getAddress())) {
+        best = peer;
       }
     }
-    updateBeacon();
-    return addresses;
+    timer.scheduleAt(best == null ? wakeMicros : Long.MAX_VALUE);
+    if (best != null) {
+      dialPeer(best, isPaced(best, crowded));
+    }
   }
 
-  private PeerState endAttempt(int address) {
-    pendingAddresses.remove(address);
-    Iterator<PeerState> oldestFirst = peers.values().iterator();
-    while (oldestFirst.hasNext()
-        && (oldestFirst.next().isExpired(getNowMicros())
-            || peers.size() > Neighborhood.MAX_NEIGHBORS)) {
-      oldestFirst.remove();
-    }
-    PeerState previous = peers.remove(address);
-    PeerState peer = previous != null ? previous : new PeerState(address);
-    peers.put(address, peer);
-    return peer;
+  private static boolean isPaced(PeerState peer, boolean crowded) {
+    return peer.getPriority() != Reopening.URGENT && (crowded || peer.hasCompletedSession());
   }
 
-  /** No timer ends an invitation: once it has expired, its peer connects in any case. */
-  private void updateBeacon() {
-    recentPeers.removeIf(peer -> !peer.hasRecentSession(getNowMicros()));
-    ByteWriter section = new ByteWriter();
-    for (PeerState peer : recentPeers) {
-      if (peer.isInvited()) {
-        section.writeVarint(peer.getMemberIndex());
-      }
+  private void dialPeer(PeerState peer, boolean paced) {
+    Attempt attempt = new Attempt(peer.getNeighbor().getAddress(), getNowMicros());
+    attempt.peer = peer;
+    attempt.chargedMicros = paced ? pacer.chargeEstimate() : 0;
+    pendingDial = attempt;
+    kernel.submit(new RadioCommand.Connect(attempt.address));
+  }
+
+  private void searchForPeer(PeerState peer) {
+    if (peer.takeSearch()) {
+      searchedPeers.add(peer);
+      peerSearchEndMicros = getNowMicros() + SEARCH_MICROS;
     }
-    radioPlan.setBeaconSection(BeaconSection.INVITATIONS, section.toByteArray());
+  }
+
+  private void inviteUnheardPeers() {
+    if (getNowMicros() < invitingUntilMicros) {
+      discovery.getAdvertiser().invitePeers();
+    }
+  }
+
+  /** Accounts, once, for the time that {@code attempt} has spent dialing and on the base bearer. */
+  private void settleCost(Attempt attempt, boolean linked) {
+    if (attempt.settled) {
+      return;
+    }
+    attempt.settled = true;
+    discovery.recordLink(linked ? getNowMicros() - attempt.linkStartMicros : 0);
+    if (attempt.chargedMicros > 0) {
+      pacer.settleCharge(attempt.chargedMicros, getNowMicros() - attempt.startMicros, linked);
+    }
+  }
+
+  private @Nullable Attempt takePendingDial(int address) {
+    Attempt attempt = pendingDial;
+    if (attempt == null || attempt.address != address) {
+      return null;
+    }
+    pendingDial = null;
+    selectionNeeded = true;
+    return attempt;
+  }
+
+  private void onContactStarted(Neighbor neighbor) {
+    peersByIndex.put(neighbor.getMember().index(), new PeerState(neighbor, getNowMicros(), kernel.getRandom()));
+  }
+
+  private void onAdvertHeard(Neighbor neighbor) {
+    getPeer(neighbor).checkInvitation();
+    selectionNeeded = true;
+  }
+
+  private boolean isDialable(PeerState peer, long timeMicros) {
+    return peer.isDialable(timeMicros, limits.addressTtlMicros() - ADDRESS_MARGIN_MICROS);
+  }
+
+  private boolean isLinked(int address) {
+    return attemptsByLink.values().stream().anyMatch(attempt -> attempt.address == address);
+  }
+
+  private int countFreeLinks() {
+    int count = limits.maxLinks();
+    for (Attempt attempt : attemptsByLink.values()) {
+      count -= attempt.bearer == Bearer.BASE ? 1 : 0;
+    }
+    return count;
+  }
+
+  private PeerState getPeer(Neighbor neighbor) {
+    return Objects.requireNonNull(findPeer(neighbor.getMember().index()));
+  }
+
+  private Attempt getAttempt(long linkId) {
+    return Objects.requireNonNull(attemptsByLink.get(linkId));
   }
 
   private long getNowMicros() {

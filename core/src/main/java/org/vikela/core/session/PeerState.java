@@ -1,86 +1,151 @@
 package org.vikela.core.session;
 
-import org.vikela.core.kernel.Micros;
-
-/** The outcome of the latest connection with one address, and when another is due. */
+/** The sessions with one neighbor during one contact, and when another is due. */
 final class PeerState {
-  /** A neighbor that stays in range is contacted again this long after a complete session. */
-  private static final long RESYNC_MICROS = 10 * Micros.MINUTE;
+  /** With no news, sessions repeat after the age of the contact, within these limits. */
+  private static final long MIN_RESYNC_MICROS = 10 * Micros.MINUTE;
 
-  /** A beacon after this much silence starts a new contact, which gets its own session. */
-  private static final long ABSENCE_MICROS = 90 * Micros.SECOND;
+  static final long MAX_RESYNC_MICROS = Micros.HOUR;
 
-  private static final long FIRST_RETRY_MICROS = Micros.SECOND;
+  private static final int IMMEDIATE_RETRY_COUNT = 3;
+  private static final long FIRST_BACKOFF_MICROS = 250 * Micros.MILLISECOND;
+  private static final long MAX_BACKOFF_MICROS = 10 * Micros.MINUTE;
 
-  private final int address;
-  private int memberIndex;
-  private long sessionEndMicros;
-  private long attemptEndMicros;
-  private long heardMicros;
+  /** After a failure, a neighbor that has been silent for this long has probably left. */
+  private static final long RETRY_WINDOW_MICROS = 20 * Micros.SECOND;
 
-  /** The delay after a failed attempt, which doubles with each failure; 0 after a success. */
-  private long retryMicros;
+  /** A session that lasted this long before it was cut ends a series of failures. */
+  private static final long PROGRESS_MICROS = 10 * Micros.SECOND;
 
-  private boolean invited;
+  private final Neighbor neighbor;
+  private final long contactStartMicros;
 
-  PeerState(int address) {
-    this.address = address;
+  /** Orders equally due neighbors: at random before any attempt, then the least recent first. */
+  private long turn;
+
+  private @Nullable Reopening request;
+
+  /** The request that the open session serves. It is restored if the session is cut. */
+  private Reopening servedRequest = Reopening.ROUTINE;
+
+  private boolean searchAllowed;
+  private boolean sessionCompleted;
+  private long resyncMicros = Long.MIN_VALUE;
+  private int failureCount;
+  private long backoffMicros;
+  private long retryMicros = Long.MIN_VALUE;
+
+  /** The neighbor's invitation count at the last session, if it had not heard this device. */
+  private @Nullable Byte servedInvitationCount;
+
+  PeerState(Neighbor neighbor, long nowMicros, SplittableRandom random) {
+    this.neighbor = neighbor;
+    contactStartMicros = nowMicros;
+    turn = Long.MIN_VALUE + random.nextInt(Integer.MAX_VALUE);
   }
 
-  int getAddress() {
-    return address;
+  Neighbor getNeighbor() {
+    return neighbor;
   }
 
-  /** Returns the peer of the latest complete session. */
-  int getMemberIndex() {
-    return memberIndex;
+  boolean hasCompletedSession() {
+    return sessionCompleted;
   }
 
-  void recordSession(int peerIndex, long nowMicros) {
-    memberIndex = peerIndex;
-    sessionEndMicros = nowMicros;
-    attemptEndMicros = nowMicros;
-    heardMicros = nowMicros;
-    retryMicros = 0;
-    invited = false;
+  boolean hasRequest() {
+    return request != null;
+  }
+
+  boolean isDue(long nowMicros) {
+    return !neighbor.isInSession() && (request != null || nowMicros >= resyncMicros);
+  }
+
+  Reopening getPriority() {
+    return request != null ? request : Reopening.ROUTINE;
+  }
+
+  boolean precedes(PeerState other) {
+    int order = getPriority().compareTo(other.getPriority());
+    return order != 0 ? order > 0 : turn < other.turn;
+  }
+
+  long getRetryMicros() {
+    return retryMicros;
+  }
+
+  /** Returns whether the latest advert is recent enough for a dial at {@code timeMicros}. */
+  boolean isDialable(long timeMicros, long addressTtlMicros) {
+    long maxAgeMicros = failureCount == 0 ? addressTtlMicros : Math.min(addressTtlMicros, RETRY_WINDOW_MICROS);
+    return neighbor.getHeardMicros() > timeMicros - maxAgeMicros;
+  }
+
+  /** Returns true once for each request that is worth a continuous scan. */
+  boolean takeSearch() {
+    boolean allowed = searchAllowed;
+    searchAllowed = false;
+    return allowed;
+  }
+
+  void addRequest(Reopening reopening) {
+    searchAllowed |= reopening != Reopening.ROUTINE;
+    if (reopening == Reopening.URGENT) {
+      retryMicros = Long.MIN_VALUE;
+    }
+    raiseRequest(reopening);
+  }
+
+  void setServedInvitationCount(@Nullable Byte count) {
+    servedInvitationCount = count;
+  }
+
+  /** Requests a session if the latest advert invites the peers that its sender does not hear. */
+  void checkInvitation() {
+    if (servedInvitationCount != null && servedInvitationCount != neighbor.getInvitationCount()) {
+      servedInvitationCount = neighbor.getInvitationCount();
+      raiseRequest(Reopening.ROUTINE);
+    }
+  }
+
+  void recordSessionStart() {
+    servedRequest = getPriority();
+    request = null;
+    searchAllowed = false;
+  }
+
+  void recordCompletedSession(long nowMicros) {
+    sessionCompleted = true;
+    turn = nowMicros;
+    resyncMicros =
+        nowMicros + Math.max(MIN_RESYNC_MICROS, Math.min(MAX_RESYNC_MICROS, nowMicros - contactStartMicros));
+    clearFailures();
+  }
+
+  void recordCutSession(long nowMicros, long durationMicros) {
+    if (durationMicros >= PROGRESS_MICROS) {
+      clearFailures();
+    }
+    raiseRequest(servedRequest);
+    recordFailure(nowMicros);
   }
 
   void recordFailure(long nowMicros) {
-    attemptEndMicros = nowMicros;
-    retryMicros = Math.min(RESYNC_MICROS, Math.max(FIRST_RETRY_MICROS, 2 * retryMicros));
-  }
-
-  /** Records a beacon, and returns whether a session is due. It stays due until an attempt ends. */
-  boolean recordBeacon(long nowMicros) {
-    boolean due =
-        hasFailed()
-            ? nowMicros - attemptEndMicros >= retryMicros
-            : invited || !hasRecentSession(nowMicros) || nowMicros - heardMicros >= ABSENCE_MICROS;
-    if (!due) {
-      heardMicros = nowMicros;
+    if (++failureCount > IMMEDIATE_RETRY_COUNT) {
+      backoffMicros =
+          Math.max(FIRST_BACKOFF_MICROS, Math.min(MAX_BACKOFF_MICROS, backoffMicros + backoffMicros / 2));
+      turn = nowMicros;
     }
-    return due;
+    retryMicros = nowMicros + backoffMicros;
   }
 
-  /** Makes a session due at both ends, until one completes. */
-  void markInvited() {
-    invited = true;
+  private void raiseRequest(Reopening reopening) {
+    if (request == null || reopening.compareTo(request) > 0) {
+      request = reopening;
+    }
   }
 
-  boolean isInvited() {
-    return invited;
-  }
-
-  boolean hasFailed() {
-    return retryMicros > 0;
-  }
-
-  boolean hasRecentSession(long nowMicros) {
-    return nowMicros - sessionEndMicros < RESYNC_MICROS;
-  }
-
-  /** Returns whether the state no longer affects any decision. */
-  boolean isExpired(long nowMicros) {
-    return nowMicros - attemptEndMicros > 2 * RESYNC_MICROS;
+  private void clearFailures() {
+    failureCount = 0;
+    backoffMicros = 0;
+    retryMicros = Long.MIN_VALUE;
   }
 }

@@ -1,11 +1,13 @@
 package org.vikela.core.session;
 
-/** How much energy a feature spends to reach peers again. Each level includes those before it. */
+/** How much a feature needs another session with a neighbor, from least to most. */
 public enum Reopening {
-  /** Connects when either device next hears the other, which costs nothing if the peer has left. */
-  AT_NEXT_BEACON,
-  /** Connects now to the neighbors that were just heard. */
-  IF_HEARD,
-  /** Connects now to silent peers of recent sessions too. One that has left costs an attempt. */
-  AT_ONCE
+  /** There is news that the neighbor may need. It is dialed in its turn, once it is heard. */
+  ROUTINE,
+
+  /** Data is addressed to the neighbor, or an app is waiting. It is searched for and goes first. */
+  PREFERRED,
+
+  /** As {@link #PREFERRED}, and the dial is exempt from pacing. */
+  URGENT
 }

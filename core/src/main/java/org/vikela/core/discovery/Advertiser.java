@@ -1,0 +1,56 @@
+package org.vikela.core.discovery;
+
+/** The device's own advert. Changes reach the radio once a step. */
+public final class Advertiser {
+  /** An unchanged payload would let a listener follow the handset. */
+  private static final long RESEAL_MICROS = 15 * Micros.MINUTE;
+
+  private final Kernel kernel;
+  private final AdvertCodec codec;
+  private AdvertInterval interval = AdvertInterval.OFF;
+  private AdvertHints hints = AdvertHints.EMPTY;
+  private long resealMicros = Long.MIN_VALUE;
+
+  Advertiser(Kernel kernel, Membership membership, AdvertCodec codec) {
+    this.kernel = kernel;
+    this.codec = codec;
+    membership.addListener(member -> requestReseal());
+  }
+
+  /** Sets the 48 bits that neighbors read with {@link Neighbor#getCrowdHints}. */
+  public void setCrowdHints(long crowdHints) {
+    if (crowdHints != hints.crowdHints()) {
+      hints = new AdvertHints(hints.invitationCount(), crowdHints);
+      requestReseal();
+    }
+  }
+
+  /** Asks the peers that hear this device, but that it does not hear, to dial it. */
+  public void invitePeers() {
+    hints = new AdvertHints((byte) (hints.invitationCount() + 1), hints.crowdHints());
+    requestReseal();
+  }
+
+  public byte getInvitationCount() {
+    return hints.invitationCount();
+  }
+
+  void setInterval(AdvertInterval next) {
+    if (next != interval) {
+      interval = next;
+      requestReseal();
+    }
+  }
+
+  void flush() {
+    long nowMicros = kernel.getClock().getMonotonicMicros();
+    if (nowMicros >= resealMicros) {
+      resealMicros = nowMicros + RESEAL_MICROS;
+      kernel.submit(new RadioCommand.SetAdvert(codec.seal(hints.encode()), interval));
+    }
+  }
+
+  private void requestReseal() {
+    resealMicros = Long.MIN_VALUE;
+  }
+}

@@ -1,0 +1,165 @@
+package org.vikela.core.discovery;
+
+/**
+ * Divides the energy that is left until the next charge. It lowers the listening mode until the
+ * forecast fits, sessions included. Every other use may spend what exceeds its reserve, and a less
+ * valuable use has a larger reserve, so uses stop in reverse order of value as the battery drains.
+ */
+final class EnergyGovernor {
+  /** Shares of a full budget. Nothing may spend the first: it covers the links that peers open. */
+  private static final double OVERRUN_SHARE = 0.03;
+
+  private static final double URGENT_SHARE = 0.002;
+  private static final double ROUTINE_SHARE = 0.005;
+
+  /** What custody leaves for requests, and what prefetching leaves for both. */
+  private static final double CUSTODY_MARGIN_SHARE = 0.02;
+
+  private static final double PREFETCH_MARGIN_SHARE = 0.15;
+
+  /** The share of the sustainable power below which files never push listening. */
+  private static final double PROTECTED_SHARE = 0.8;
+
+  /** Files leave this multiple of the listening forecast, which omits bursts of contacts. */
+  private static final double FORECAST_MARGIN_FACTOR = 1.15;
+
+  private static final double MAX_PRICE = 1 << 14;
+  private static final long SESSION_MEMORY_MICROS = 2 * Micros.DAY;
+
+  private final DeviceClock clock;
+  private final RadioProfile radio;
+  private final ModeModel model;
+  private final double minimumWatts;
+  private double plannedWatts;
+  private long planEndMicros;
+
+  /** The mean listening power until the next charge if energy were plentiful. */
+  private double desiredWatts;
+
+  private double sessionWatts;
+  private long sessionWattsMicros;
+
+  EnergyGovernor(DeviceClock clock, RadioProfile radio) {
+    this.clock = clock;
+    this.radio = radio;
+    model = new ModeModel(radio);
+    minimumWatts = model.computeWatts(ListeningMode.MINIMUM, 0);
+    sessionWattsMicros = clock.getMonotonicMicros();
+  }
+
+  /** Returns the listening power that a full budget sustains beside sleep and the reserves. */
+  static double getSustainableWatts(RadioProfile radio) {
+    double joules = (1 - OVERRUN_SHARE - URGENT_SHARE - ROUTINE_SHARE) * radio.budget().joules();
+    return Math.max(0, joules * Micros.SECOND / radio.budget().periodMicros() - radio.cpu().sleepWatts());
+  }
+
+  /**
+   * Returns the mode for the next {@code validMicros}, and reserves its energy.
+   *
+   * @param current the conditions during {@code validMicros}
+   * @param hourly the conditions in each of the next 24 hours, which later days repeat
+   */
+  ListeningMode planListening(
+      ListeningPolicy policy,
+      ListeningPolicy.Conditions current,
+      long validMicros,
+      List<ListeningPolicy.Conditions> hourly) {
+    decaySessionWatts();
+    planEndMicros = clock.getMonotonicMicros() + validMicros;
+    desiredWatts = forecastWatts(policy, hourly, 1);
+    for (double price = 1; price <= MAX_PRICE; price *= 2) {
+      ListeningMode mode = policy.selectMode(current, price);
+      plannedWatts = model.computeWatts(mode, current.permanentNeighborCount());
+      double laterWatts = price == 1 ? desiredWatts : forecastWatts(policy, hourly, price);
+      if (computeListeningJoules(laterWatts) + getNoteJoules() <= getUsableJoules()) {
+        return mode;
+      }
+    }
+    plannedWatts = minimumWatts;
+    return ListeningMode.MINIMUM;
+  }
+
+  /** Adds a link that spent {@code durationMicros} on the base bearer to the forecast. */
+  void recordLink(long durationMicros) {
+    decaySessionWatts();
+    double joules = radio.link().dial().joules() + getLinkWatts() * durationMicros / Micros.SECOND;
+    sessionWatts += joules * Micros.SECOND / SESSION_MEMORY_MICROS;
+  }
+
+  /** Returns the power of a busy link on the base bearer. */
+  double getLinkWatts() {
+    return Math.max(
+        radio.link().busyWatts(), radio.cpu().wakeJoules() * Micros.SECOND / radio.cpu().wakeMicros());
+  }
+
+  double getPlannedWatts() {
+    return plannedWatts;
+  }
+
+  /** Takes constant time. */
+  double getSpareJoules(EnergyUse use) {
+    double forecastWatts = FORECAST_MARGIN_FACTOR * desiredWatts;
+    double protectedWatts = Math.min(forecastWatts, PROTECTED_SHARE * getSustainableWatts(radio));
+    double reserveJoules =
+        switch (use) {
+          case URGENT_NOTES -> computeListeningJoules(minimumWatts);
+          case ROUTINE_NOTES ->
+              computeListeningJoules(Math.max(minimumWatts, protectedWatts / 2))
+                  + URGENT_SHARE * radio.budget().joules();
+          case REQUESTED_FILES -> computeFileReserve(protectedWatts, 0);
+          case CUSTODY -> computeFileReserve(protectedWatts, CUSTODY_MARGIN_SHARE);
+          case PREFETCH -> computeFileReserve(forecastWatts, PREFETCH_MARGIN_SHARE);
+        };
+    return Math.max(0, getUsableJoules() - reserveJoules);
+  }
+
+  /** Returns the mean power until the next charge of the modes selected at {@code price}. */
+  private double forecastWatts(
+      ListeningPolicy policy, List<ListeningPolicy.Conditions> hourly, double price) {
+    double hourCount = getSecondsUntilCharge() * Micros.SECOND / Micros.HOUR;
+    double dayCount = Math.floor(hourCount / hourly.size());
+    double wattHours = 0;
+    for (int hour = 0; hour < hourly.size(); hour++) {
+      ListeningPolicy.Conditions conditions = hourly.get(hour);
+      wattHours +=
+          (dayCount + Estimates.clamp(hourCount - dayCount * hourly.size() - hour, 0, 1))
+              * model.computeWatts(policy.selectMode(conditions, price), conditions.permanentNeighborCount());
+    }
+    return wattHours / hourCount;
+  }
+
+  /** Energy does not carry over, so the margin is no larger than what could still be spent. */
+  private double computeFileReserve(double listeningWatts, double marginShare) {
+    return computeListeningJoules(listeningWatts)
+        + getNoteJoules()
+        + Math.min(
+            marginShare * radio.budget().joules(), radio.scan().windowWatts() * getSecondsUntilCharge());
+  }
+
+  /** Returns the cost of the current plan, followed by {@code laterWatts} until the next charge. */
+  private double computeListeningJoules(double laterWatts) {
+    double planSeconds = (double) (planEndMicros - clock.getMonotonicMicros()) / Micros.SECOND;
+    return laterWatts * getSecondsUntilCharge()
+        + Math.max(0, plannedWatts - laterWatts) * Estimates.clamp(planSeconds, 0, getSecondsUntilCharge());
+  }
+
+  private double getUsableJoules() {
+    return clock.getReading().remainingJoules()
+        - OVERRUN_SHARE * radio.budget().joules()
+        - radio.cpu().sleepWatts() * getSecondsUntilCharge();
+  }
+
+  private double getNoteJoules() {
+    return (URGENT_SHARE + ROUTINE_SHARE) * radio.budget().joules()
+        + sessionWatts * getSecondsUntilCharge();
+  }
+
+  private void decaySessionWatts() {
+    sessionWatts *= Estimates.computeDecay(clock.getMonotonicMicros() - sessionWattsMicros, SESSION_MEMORY_MICROS);
+    sessionWattsMicros = clock.getMonotonicMicros();
+  }
+
+  private double getSecondsUntilCharge() {
+    return Math.max(1, (double) clock.getReading().microsUntilCharge() / Micros.SECOND);
+  }
+}

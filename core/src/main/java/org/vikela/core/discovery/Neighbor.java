@@ -1,0 +1,89 @@
+package org.vikela.core.discovery;
+
+/** An enrolled device during one contact. */
+public final class Neighbor {
+  private final Member member;
+  private RadioEvent.@Nullable AdvertHeard advert;
+  private AdvertHints hints = AdvertHints.EMPTY;
+  private long heardMicros = Long.MIN_VALUE;
+  private long seenMicros;
+  private long seenReceiveMicros;
+  private boolean inSession;
+  private boolean present = true;
+
+  Neighbor(Member member) {
+    this.member = member;
+  }
+
+  public Member getMember() {
+    return member;
+  }
+
+  /** Returns false for a device that is known only from the sessions that it opened. */
+  public boolean isHeard() {
+    return advert != null;
+  }
+
+  /** Returns the address of the latest advert. Requires {@link #isHeard}. */
+  public int getAddress() {
+    return Objects.requireNonNull(advert).address();
+  }
+
+  /** Returns the monotonic time of the latest advert, or {@code Long.MIN_VALUE}. */
+  public long getHeardMicros() {
+    return heardMicros;
+  }
+
+  /** Returns what the neighbor passed to {@link Advertiser#setCrowdHints}. */
+  public long getCrowdHints() {
+    return hints.crowdHints();
+  }
+
+  public byte getInvitationCount() {
+    return hints.invitationCount();
+  }
+
+  public boolean isInSession() {
+    return inSession;
+  }
+
+  /** Returns false once the contact has ended. The next contact has a new instance. */
+  public boolean isPresent() {
+    return present;
+  }
+
+  boolean hasPayload(byte[] payload) {
+    return advert != null && Arrays.equals(advert.payload(), payload);
+  }
+
+  void setAdvert(RadioEvent.AdvertHeard heard, AdvertHints heardHints) {
+    advert = heard;
+    hints = heardHints;
+  }
+
+  void setHeardMicros(long nowMicros) {
+    heardMicros = nowMicros;
+  }
+
+  void setInSession(boolean inSession) {
+    this.inSession = inSession;
+  }
+
+  /** Records evidence of presence, on the monotonic clock and the scanner's receive clock. */
+  void recordSighting(long nowMicros, long receiveMicros) {
+    seenMicros = nowMicros;
+    seenReceiveMicros = receiveMicros;
+  }
+
+  boolean isSeenSince(long startMicros) {
+    return inSession || seenMicros >= startMicros;
+  }
+
+  long getSeenReceiveMicros() {
+    return seenReceiveMicros;
+  }
+
+  void endContact() {
+    present = false;
+  }
+}

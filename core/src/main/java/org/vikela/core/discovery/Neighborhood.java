@@ -1,0 +1,153 @@
+package org.vikela.core.discovery;
+
+/**
+ * The enrolled devices that are probably in range. Silence is evidence of absence only while the
+ * receiver is on, so a device that rarely scans keeps its neighbors longer. An advert costs constant
+ * time.
+ */
+public final class Neighborhood {
+  /** A contact ends after this much silence, if that includes the receive time below. */
+  private static final long ABSENCE_MICROS = 2 * Micros.MINUTE;
+
+  private static final long ABSENCE_RECEIVE_MICROS = 3_500 * Micros.MILLISECOND;
+  private static final long EXPIRY_INTERVAL_MICROS = 10 * Micros.SECOND;
+
+  /** Neighbors are expected to stay once the device has not been alone for this long. */
+  private static final long PERMANENT_MICROS = 10 * Micros.MINUTE;
+
+  private final DeviceClock clock;
+  private final AdvertCodec codec;
+  private final Scanner scanner;
+  private final Map<Integer, Neighbor> neighborsByIndex = new LinkedHashMap<>();
+  private final Map<Integer, Neighbor> neighborsByAddress = new HashMap<>();
+  private final List<Consumer<Neighbor>> contactListeners = new ArrayList<>();
+  private final List<Consumer<Neighbor>> advertListeners = new ArrayList<>();
+  private long nextExpiryMicros = Long.MIN_VALUE;
+  private long occupiedSinceMicros;
+  private long lastSightingMicros;
+
+  Neighborhood(DeviceClock clock, Membership membership, AdvertCodec codec, Scanner scanner) {
+    this.clock = clock;
+    this.codec = codec;
+    this.scanner = scanner;
+    membership.addListener(
+        member -> removeNeighbors(neighbor -> neighbor.getMember().index() == member.index()));
+  }
+
+  /** Calls {@code listener} at the first advert or session of each contact. */
+  public void addContactListener(Consumer<Neighbor> listener) {
+    contactListeners.add(listener);
+  }
+
+  /** Calls {@code listener} for each advert of an enrolled device. */
+  public void addAdvertListener(Consumer<Neighbor> listener) {
+    advertListeners.add(listener);
+  }
+
+  public @Nullable Neighbor findNeighbor(int memberIndex) {
+    removeAbsentNeighbors();
+    return neighborsByIndex.get(memberIndex);
+  }
+
+  public int getCount() {
+    removeAbsentNeighbors();
+    return neighborsByIndex.size();
+  }
+
+  /** Returns the neighbors with an advert or a session in the last {@code windowMicros}. */
+  public List<Neighbor> listHeardWithin(long windowMicros) {
+    removeAbsentNeighbors();
+    List<Neighbor> recent = new ArrayList<>(neighborsByIndex.values());
+    recent.removeIf(neighbor -> !neighbor.isSeenSince(clock.getMonotonicMicros() - windowMicros));
+    return recent;
+  }
+
+  /** Records {@code advert}, unless it is foreign or malformed. */
+  public void recordAdvert(RadioEvent.AdvertHeard advert) {
+    removeAbsentNeighbors();
+    Neighbor neighbor = neighborsByAddress.get(advert.address());
+    int previousCount = neighborsByIndex.size();
+    if (neighbor == null || !neighbor.hasPayload(advert.payload())) {
+      AdvertCodec.Content content = codec.open(advert.payload());
+      if (content == null) {
+        return;
+      }
+      neighbor = findOrAddNeighbor(content.sender());
+      removeAddress(neighbor);
+      neighbor.setAdvert(advert, AdvertHints.decode(content.hints()));
+      neighborsByAddress.put(advert.address(), neighbor);
+    }
+    neighbor.setHeardMicros(clock.getMonotonicMicros());
+    recordSighting(neighbor, neighborsByIndex.size() > previousCount);
+    notifyListeners(advertListeners, neighbor);
+  }
+
+  /** Records that a session with {@code peer} has opened; the contact lasts at least as long. */
+  public Neighbor recordSessionStart(Member peer) {
+    boolean contactStarted = findNeighbor(peer.index()) == null;
+    Neighbor neighbor = findOrAddNeighbor(peer);
+    neighbor.setInSession(true);
+    recordSighting(neighbor, contactStarted);
+    return neighbor;
+  }
+
+  public void recordSessionEnd(Neighbor neighbor) {
+    neighbor.setInSession(false);
+    recordSighting(neighbor, false);
+  }
+
+  /** Returns the number of neighbors if some have been in range for a long time, and otherwise 0. */
+  int getPermanentCount() {
+    return lastSightingMicros - occupiedSinceMicros >= PERMANENT_MICROS ? getCount() : 0;
+  }
+
+  private Neighbor findOrAddNeighbor(Member member) {
+    if (neighborsByIndex.isEmpty()) {
+      occupiedSinceMicros = clock.getMonotonicMicros();
+    }
+    return neighborsByIndex.computeIfAbsent(member.index(), index -> new Neighbor(member));
+  }
+
+  private void recordSighting(Neighbor neighbor, boolean contactStarted) {
+    lastSightingMicros = clock.getMonotonicMicros();
+    neighbor.recordSighting(lastSightingMicros, scanner.getReceiveMicros());
+    if (contactStarted) {
+      notifyListeners(contactListeners, neighbor);
+    }
+  }
+
+  private void removeAbsentNeighbors() {
+    long nowMicros = clock.getMonotonicMicros();
+    if (nowMicros >= nextExpiryMicros) {
+      nextExpiryMicros = nowMicros + EXPIRY_INTERVAL_MICROS;
+      long startReceiveMicros = scanner.getReceiveMicros() - ABSENCE_RECEIVE_MICROS;
+      removeNeighbors(
+          neighbor ->
+              !neighbor.isSeenSince(nowMicros - ABSENCE_MICROS)
+                  && neighbor.getSeenReceiveMicros() < startReceiveMicros);
+    }
+  }
+
+  private void removeNeighbors(Predicate<Neighbor> filter) {
+    for (Iterator<Neighbor> iterator = neighborsByIndex.values().iterator(); iterator.hasNext(); ) {
+      Neighbor neighbor = iterator.next();
+      if (filter.test(neighbor)) {
+        iterator.remove();
+        removeAddress(neighbor);
+        neighbor.endContact();
+      }
+    }
+  }
+
+  private void removeAddress(Neighbor neighbor) {
+    if (neighbor.isHeard()) {
+      neighborsByAddress.remove(neighbor.getAddress(), neighbor);
+    }
+  }
+
+  private static void notifyListeners(List<Consumer<Neighbor>> listeners, Neighbor neighbor) {
+    for (Consumer<Neighbor> listener : listeners) {
+      listener.accept(neighbor);
+    }
+  }
+}

@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 import org.vikela.core.Device;
 import org.vikela.core.identity.Identity;
 import org.vikela.core.platform.Platform;
+import org.vikela.core.platform.Reading;
 import org.vikela.runtime.DeviceDriver;
 import org.vikela.runtime.http.Credentials;
 import org.vikela.runtime.http.Route;
@@ -53,7 +54,9 @@ public final class LanNode implements AutoCloseable {
     resources.push(radio);
     driver =
         new DeviceDriver(
-            new Device(identity, settings.device(), platform, radio.takeReading()), radio);
+            new Device(identity, settings.device(), platform, takeReading()),
+            radio,
+            this::takeReading);
     resources.push(driver);
     if (driver.query(services -> services.kernel().isFencedAtBoot())) {
       LOG.warn(
@@ -109,6 +112,14 @@ public final class LanNode implements AutoCloseable {
   @Override
   public synchronized void close() {
     closeAll(resources);
+  }
+
+  private Reading takeReading() {
+    return new Reading(
+        System.nanoTime() / 1000,
+        System.currentTimeMillis(),
+        radio.getRemainingJoules(),
+        radio.getMicrosUntilCharge());
   }
 
   private static Platform openPlatform(

@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.vikela.core.Device;
@@ -19,7 +20,7 @@ import org.vikela.core.platform.StoreFullException;
 import org.vikela.runtime.driver.DaemonThreads;
 import org.vikela.runtime.driver.DeviceAccess;
 import org.vikela.runtime.driver.DeviceUnavailableException;
-import org.vikela.runtime.lan.LanRadio;
+import org.vikela.runtime.driver.Radio;
 
 /**
  * Serializes a device's API calls, radio events and timers, each on the thread that has it. The
@@ -30,15 +31,16 @@ public final class DeviceDriver implements DeviceAccess, AutoCloseable {
   private static final long FAILED_STEP_RETRY_MICROS = Micros.SECOND;
 
   private final Device device;
-  private final LanRadio radio;
+  private final Radio radio;
+  private final Supplier<Reading> sensors;
   private final ReentrantLock lock = new ReentrantLock(true);
   private final Condition timerChanged = lock.newCondition();
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
-  private final SessionTrigger sessionTrigger = new SessionTrigger();
   private Runnable commitListener = () -> {};
   private long nextTimerMicros;
 
-  public DeviceDriver(Device device, LanRadio radio) {
+  public DeviceDriver(Device device, Radio radio, Supplier<Reading> sensors) {
+    this.sensors = sensors;
     this.device = device;
     this.radio = radio;
   }
@@ -46,7 +48,7 @@ public final class DeviceDriver implements DeviceAccess, AutoCloseable {
   public void startDevice(Runnable onCommit) {
     commitListener = onCommit;
     runStep(List.of());
-    radio.startReporting(event -> runStep(List.of(event)));
+    radio.startReporting(this::runStep);
     DaemonThreads.startThread("device-timer", this::runTimers);
   }
 
@@ -60,11 +62,7 @@ public final class DeviceDriver implements DeviceAccess, AutoCloseable {
     return query(
         services -> {
           setTimer(0);
-          T result = action.apply(services);
-          if (services.kernel().getTransaction().isCommitRequired()) {
-            sessionTrigger.requestSessions(services);
-          }
-          return result;
+          return action.apply(services);
         });
   }
 
@@ -75,7 +73,7 @@ public final class DeviceDriver implements DeviceAccess, AutoCloseable {
       if (stopped.isDone()) {
         throw new DeviceUnavailableException("the device has stopped");
       }
-      return device.call(radio.takeReading(), action);
+      return device.call(sensors.get(), action);
     } catch (UncheckedIOException | Error e) {
       stopped.completeExceptionally(e);
       throw e;
@@ -93,7 +91,7 @@ public final class DeviceDriver implements DeviceAccess, AutoCloseable {
     lock.lock();
     try {
       if (stopped.complete(true)) {
-        device.saveSoftState(radio.takeReading());
+        device.saveSoftState(sensors.get());
       }
     } catch (StoreFullException e) {
       LOG.warn("Learned contact statistics were not saved: the storage is full");
@@ -117,7 +115,7 @@ public final class DeviceDriver implements DeviceAccess, AutoCloseable {
     lock.lock();
     try {
       while (!stopped.isDone()) {
-        long delayMicros = nextTimerMicros - radio.takeReading().monotonicMicros();
+        long delayMicros = nextTimerMicros - sensors.get().monotonicMicros();
         if (delayMicros <= 0) {
           return true;
         }
@@ -133,9 +131,8 @@ public final class DeviceDriver implements DeviceAccess, AutoCloseable {
     lock.lock();
     try {
       if (!stopped.isDone()) {
-        Reading reading = radio.takeReading();
-        DeviceOutput output = device.step(reading, events);
-        output.commands().forEach(command -> radio.executeCommand(command, reading));
+        DeviceOutput output = device.step(sensors.get(), events);
+        output.commands().forEach(radio::executeCommand);
         setTimer(output.nextTimerMicros());
         if (output.commitCount() > 0) {
           commitListener.run();
@@ -146,7 +143,7 @@ public final class DeviceDriver implements DeviceAccess, AutoCloseable {
       stopped.completeExceptionally(e);
     } catch (RuntimeException e) {
       LOG.error("A step failed; the device reloads its state from the store", e);
-      setTimer(radio.takeReading().monotonicMicros() + FAILED_STEP_RETRY_MICROS);
+      setTimer(sensors.get().monotonicMicros() + FAILED_STEP_RETRY_MICROS);
     } finally {
       lock.unlock();
     }

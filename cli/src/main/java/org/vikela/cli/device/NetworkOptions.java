@@ -18,7 +18,7 @@ final class NetworkOptions {
       names = "--peer",
       paramLabel = "HOST:PORT",
       description =
-          "Also send beacons here, where broadcasts do not reach. Repeatable; one side is enough.")
+          "Also send adverts here, where broadcasts do not reach. Repeatable; one side is enough.")
   private List<String> peers = new ArrayList<>();
 
   @Option(
@@ -62,17 +62,21 @@ final class NetworkOptions {
     if (!matcher.matches()) {
       throw new IllegalArgumentException("--peer must be HOST or HOST:PORT, got '" + text + "'");
     }
-    return resolveAddress(
-        "--peer",
-        matcher.group(1),
-        matcher.group(2) == null ? LanSettings.DEFAULT_PORT : Integer.parseInt(matcher.group(2)));
+    int peerPort =
+        matcher.group(2) == null ? LanSettings.DEFAULT_PORT : Integer.parseInt(matcher.group(2));
+    requireValidPort("--peer", peerPort);
+    return InetSocketAddress.createUnresolved(matcher.group(1), peerPort);
   }
 
-  private static InetSocketAddress resolveAddress(String optionNames, String host, int portNumber) {
+  private static void requireValidPort(String optionNames, int portNumber) {
     if (portNumber < 0 || portNumber > MAX_PORT) {
       throw new IllegalArgumentException(
           optionNames + ": the port must be from 0 to " + MAX_PORT + ", got " + portNumber);
     }
+  }
+
+  private static InetSocketAddress resolveAddress(String optionNames, String host, int portNumber) {
+    requireValidPort(optionNames, portNumber);
     InetSocketAddress address = new InetSocketAddress(host, portNumber);
     if (address.isUnresolved()) {
       throw new IllegalArgumentException(optionNames + ": unknown host '" + host + "'");

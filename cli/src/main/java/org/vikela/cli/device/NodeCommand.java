@@ -60,8 +60,9 @@ public final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--energy-budget",
       paramLabel = "JOULES",
-      description = "The radio's modelled energy for three days. Default: ${DEFAULT-VALUE}.")
-  private long budgetJoules = (long) RadioProfile.DEFAULT.budget().joules();
+      description =
+          "Model a handset's battery and scan windows, with this much energy for three days (a handset has 6000). Default: no limit.")
+  private @Nullable Long budgetJoules;
 
   @Option(
       names = "--listening",
@@ -94,15 +95,15 @@ public final class NodeCommand implements Callable<Integer> {
   }
 
   private NodeSettings createSettings() {
-    if (budgetJoules <= 0) {
+    if (budgetJoules != null && budgetJoules <= 0) {
       throw new IllegalArgumentException("--energy-budget must be positive, got " + budgetJoules);
     }
     DeviceSettings defaults = DeviceSettings.DEFAULT;
     DeviceSettings device =
         new DeviceSettings(
-            LanRadio.createProfile(
-                new RadioProfile.Budget(
-                    (double) budgetJoules, defaults.radio().budget().periodMicros())),
+            budgetJoules == null
+                ? RadioProfile.LAN
+                : LanRadio.createBatteryProfile(budgetJoules.doubleValue()),
             defaults.urgentCopyLimit(),
             defaults.routineCopyLimit(),
             cacheBytes,

@@ -31,7 +31,7 @@ public final class EmbeddedHandset {
   private long monotonicMicros;
   private long nextTimerMicros;
   private long lastLinkId;
-  private byte[] beacon = new byte[0];
+  private byte[] advert = new byte[0];
 
   public EmbeddedHandset(Identity identity, Store store, CommitCounter counter) {
     Platform platform = new Platform(store, counter, new SecureRandom()::nextBytes);
@@ -47,9 +47,7 @@ public final class EmbeddedHandset {
   /** Lets this handset hear {@code peer}, and runs both for {@code durationMicros}. */
   public void meetPeer(EmbeddedHandset peer, long durationMicros) {
     runUntilIdle(peer);
-    pendingEvents.add(
-        new RadioEvent.BeaconHeard(
-            PEER_ADDRESS, peer.beacon, peer.monotonicMicros, monotonicMicros));
+    pendingEvents.add(new RadioEvent.AdvertHeard(PEER_ADDRESS, peer.advert));
     for (long remainingMicros = durationMicros; remainingMicros > 0; ) {
       runUntilIdle(peer);
       long sleepMicros =
@@ -74,10 +72,10 @@ public final class EmbeddedHandset {
     output.commands().forEach(command -> executeCommand(command, peer));
   }
 
-  /** A real radio also follows {@code SetSchedule}, {@code Broadcast} and {@code Reset}. */
+  /** A real radio also follows {@code SetScan}, {@code Reset} and the Wi-Fi commands. */
   private void executeCommand(RadioCommand command, EmbeddedHandset peer) {
-    if (command instanceof RadioCommand.SetBeacon setBeacon) {
-      beacon = setBeacon.payload();
+    if (command instanceof RadioCommand.SetAdvert setAdvert) {
+      advert = setAdvert.payload();
     } else if (command instanceof RadioCommand.Connect) {
       lastLinkId = Math.max(lastLinkId, peer.lastLinkId) + 1;
       peer.lastLinkId = lastLinkId;

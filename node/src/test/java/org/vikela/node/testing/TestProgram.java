@@ -17,14 +17,12 @@ import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.kernel.DeviceSettings;
-import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Policies;
 import org.vikela.core.platform.RadioProfile;
 import org.vikela.node.LanNode;
 import org.vikela.node.NodeSettings;
 import org.vikela.node.client.DeviceClient;
 import org.vikela.node.program.ProgramDirectory;
-import org.vikela.runtime.lan.LanRadio;
 import org.vikela.runtime.lan.LanSettings;
 import org.vikela.runtime.store.DataDirectory;
 import org.vikela.runtime.store.DurableFiles;
@@ -79,7 +77,7 @@ public final class TestProgram implements BeforeEachCallback, AfterEachCallback 
       throws IOException {
     DeviceSettings device =
         new DeviceSettings(
-            LanRadio.createProfile(new RadioProfile.Budget(1e6, Micros.DAY)),
+            RadioProfile.LAN,
             32,
             16,
             cacheBytes,

@@ -1,47 +1,48 @@
 package org.vikela.runtime.lan;
 
 import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.Set;
+import org.vikela.core.kernel.Micros;
 
-/**
- * Where radio addresses were heard, and which peers get beacons by unicast. Thread-safe.
- *
- * <p>A schedule may guarantee only that one of two devices hears the other, so a peer that sends
- * unicast beacons gets them too, whether or not this radio was listening.
- */
+/** Where radio addresses were heard, and which peers get adverts by unicast. Thread-safe. */
 final class AddressBook {
-  private static final int MAX_HEARD_ADDRESSES = 4096;
-  private static final int MAX_LEARNED_PEERS = 32;
+  private static final int MAX_ENTRIES = 4096;
+  private static final long REPEAT_FILTER_MICROS = Micros.SECOND;
 
   /** Limits what a datagram with a false source can direct at a third party. */
   private static final int CREDITS_PER_DATAGRAM = 4;
 
-  private static final int MAX_CREDITS = 1024;
+  private static final int MAX_CREDITS = 32;
 
-  private record Heard(InetSocketAddress source, long reportedMicros) {}
+  private record Heard(InetSocketAddress source, byte[] payload, long timeMicros) {}
 
-  private final List<InetSocketAddress> configuredPeers;
+  private final Map<InetSocketAddress, List<InetSocketAddress>> addressesByPeer = new HashMap<>();
   private final Map<Integer, Heard> heardByAddress = new LinkedHashMap<>();
   private final Map<InetSocketAddress, Integer> creditsByPeer = new LinkedHashMap<>();
 
-  AddressBook(List<InetSocketAddress> configuredPeers) {
-    this.configuredPeers = configuredPeers;
+  /** Records the present {@code addresses} of a configured {@code peer}. */
+  synchronized void setPeerAddresses(InetSocketAddress peer, List<InetSocketAddress> addresses) {
+    addressesByPeer.put(peer, addresses);
   }
 
-  /** Records a beacon, unless one from {@code address} was recorded within {@code filterMicros}. */
-  synchronized boolean recordBeacon(
-      int address, InetSocketAddress source, long nowMicros, long filterMicros) {
-    Heard previous = heardByAddress.get(address);
-    if (previous != null && nowMicros - previous.reportedMicros() < filterMicros) {
+  /** Records {@code advert}, and returns false if it only repeats a recent one. */
+  synchronized boolean recordAdvert(Datagram advert, InetSocketAddress source, long nowMicros) {
+    Heard previous = heardByAddress.get(advert.address());
+    if (previous != null
+        && nowMicros - previous.timeMicros() < REPEAT_FILTER_MICROS
+        && Arrays.equals(previous.payload(), advert.payload())) {
       return false;
     }
-    heardByAddress.remove(address);
-    heardByAddress.put(address, new Heard(source, nowMicros));
-    evictOldest(heardByAddress, MAX_HEARD_ADDRESSES);
+    heardByAddress.remove(advert.address());
+    heardByAddress.put(advert.address(), new Heard(source, advert.payload(), nowMicros));
+    evictOldest(heardByAddress);
     return true;
   }
 
@@ -49,26 +50,24 @@ final class AddressBook {
     return Optional.ofNullable(heardByAddress.get(address)).map(Heard::source);
   }
 
-  /** Credits {@code source}, which sent a unicast beacon, with beacons in return. */
+  /** Credits {@code source}, which sent a unicast advert, with adverts in return. */
   synchronized void creditPeer(InetSocketAddress source) {
     creditsByPeer.merge(
         source, CREDITS_PER_DATAGRAM, (held, added) -> Math.min(MAX_CREDITS, held + added));
-    evictOldest(creditsByPeer, MAX_LEARNED_PEERS);
+    evictOldest(creditsByPeer);
   }
 
-  /** Returns the unicast targets of one beacon, and debits their credits. */
-  synchronized List<InetSocketAddress> takeTargets() {
-    List<InetSocketAddress> targets =
-        Stream.concat(configuredPeers.stream(), creditsByPeer.keySet().stream())
-            .distinct()
-            .toList();
+  /** Returns the unicast targets of one advert, and debits their credits. */
+  synchronized Set<InetSocketAddress> takeTargets() {
+    Set<InetSocketAddress> targets = new LinkedHashSet<>(creditsByPeer.keySet());
+    addressesByPeer.values().forEach(targets::addAll);
     creditsByPeer.replaceAll((peer, credits) -> credits - 1);
     creditsByPeer.values().removeIf(credits -> credits == 0);
     return targets;
   }
 
-  private static void evictOldest(Map<?, ?> entries, int maxSize) {
-    if (entries.size() > maxSize) {
+  private static void evictOldest(Map<?, ?> entries) {
+    if (entries.size() > MAX_ENTRIES) {
       entries.remove(entries.keySet().iterator().next());
     }
   }

@@ -7,38 +7,45 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.vikela.core.platform.Frame;
+import java.util.function.LongSupplier;
 import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.platform.RadioProfile;
-import org.vikela.core.platform.Reading;
-import org.vikela.runtime.driver.DaemonThreads;
+import org.vikela.core.platform.ScanMode;
+import org.vikela.runtime.driver.Radio;
 
-/** Executes a device's radio commands on an IP network. No method waits for the network. */
-public final class LanRadio implements AutoCloseable {
+/** A radio on an IP network: adverts over UDP, and links over TCP. It has no Wi-Fi groups. */
+public final class LanRadio implements Radio, AutoCloseable {
   /** A free TCP port may be taken for UDP; another is then tried. */
   private static final int MAX_BIND_ATTEMPTS = 10;
 
-  private final RadioContext context;
-  private final BeaconSocket beacons;
+  private final AddressBook addressBook = new AddressBook();
+  private final EnergyBudget energy;
+  private final PeerResolver resolver;
+  private final AdvertSocket adverts;
   private final LinkTable links;
+  private final Connector connector;
   private final int port;
-  private volatile Consumer<RadioEvent> listener = event -> {};
+  private volatile Consumer<List<RadioEvent>> listener = events -> {};
 
   private LanRadio(
       LanSettings settings, RadioProfile profile, ServerSocket tcp, DatagramSocket udp) {
-    MonotonicClock clock = new MonotonicClock();
-    context =
+    long originNanos = System.nanoTime();
+    LongSupplier clock = () -> TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - originNanos);
+    energy = new EnergyBudget(profile, clock);
+    RadioContext context =
         new RadioContext(
             new SecureRandom().nextInt(Integer.MAX_VALUE),
+            profile,
             clock,
-            new EnergyMeter(profile, clock::getMicros),
-            new AddressBook(settings.peers()),
-            event -> listener.accept(event));
-    beacons = new BeaconSocket(udp, context);
-    links = new LinkTable(tcp, context, profile.link().maxLinks());
+            energy,
+            events -> listener.accept(events));
+    resolver = new PeerResolver(settings, addressBook);
+    adverts = new AdvertSocket(udp, context, addressBook);
+    links = new LinkTable(context);
+    connector = new Connector(tcp, context, links, adverts::requestCallback);
     port = tcp.getLocalPort();
   }
 
@@ -59,80 +66,65 @@ public final class LanRadio implements AutoCloseable {
     }
   }
 
-  /** Returns the default profile with {@code budget}, and broadcast to linked peers only. */
-  public static RadioProfile createProfile(RadioProfile.Budget budget) {
-    RadioProfile base = RadioProfile.DEFAULT;
-    RadioProfile.Channel channel = base.channel();
+  /**
+   * Returns the LAN's profile with a handset's scan windows, and {@code joules} for each period.
+   */
+  public static RadioProfile createBatteryProfile(double joules) {
+    RadioProfile lan = RadioProfile.LAN;
+    RadioProfile.Budget budget = new RadioProfile.Budget(joules, lan.budget().periodMicros());
     return new RadioProfile(
-        base.power(),
-        base.link(),
-        new RadioProfile.Channel(
-            channel.beaconMicros(),
-            channel.frameOverheadMicros(),
-            channel.latencyMicros(),
-            channel.broadcastBytesPerSecond(),
-            channel.broadcastLoss(),
-            true),
-        budget);
-  }
-
-  /** Starts reporting events, from several threads. A blocked listener delays that link's input. */
-  public void startReporting(Consumer<RadioEvent> eventListener) {
-    listener =
-        event -> {
-          if (event instanceof RadioEvent.LinkOpened) {
-            beacons.announceLink();
-          }
-          eventListener.accept(event);
-        };
-    beacons.startThreads();
-    links.startAccepting();
+        lan.advert(), RadioProfile.ANDROID.scan(), lan.cpu(), lan.link(), null, budget);
   }
 
   public int getPort() {
     return port;
   }
 
-  /** Returns the clocks and the modelled battery. */
-  public Reading takeReading() {
-    return context.energy().takeReading();
+  @Override
+  public void startReporting(Consumer<List<RadioEvent>> eventListener) {
+    listener = eventListener;
+    resolver.startThreads();
+    adverts.startThreads(connector::callBack);
+    connector.startAccepting();
   }
 
-  /** Executes a command of the step that had {@code reading}. Never calls the listener itself. */
-  public void executeCommand(RadioCommand command, Reading reading) {
-    if (command instanceof RadioCommand.SetSchedule schedule) {
-      beacons.setSchedule(schedule, reading.monotonicMicros());
-    } else if (command instanceof RadioCommand.SetBeacon beacon) {
-      beacons.setPayload(beacon.payload());
+  @Override
+  public double getRemainingJoules() {
+    return energy.getRemainingJoules();
+  }
+
+  @Override
+  public long getMicrosUntilCharge() {
+    return energy.getMicrosUntilCharge();
+  }
+
+  @Override
+  public void executeCommand(RadioCommand command) {
+    if (command instanceof RadioCommand.SetAdvert advert) {
+      adverts.setAdvert(advert);
+    } else if (command instanceof RadioCommand.SetScan scan) {
+      adverts.setScanMode(scan.mode());
     } else if (command instanceof RadioCommand.Connect connect) {
-      links.connectTo(connect.address());
+      connector.dialAddress(
+          connect.address(), addressBook.findSource(connect.address()).orElse(null));
     } else if (command instanceof RadioCommand.Send send) {
       links
           .findLink(send.linkId())
           .ifPresent(link -> link.sendFrames(send.frames(), send.reportCompletion()));
     } else if (command instanceof RadioCommand.Close close) {
-      links.closeLink(close.linkId());
-    } else if (command instanceof RadioCommand.Broadcast broadcast) {
-      broadcastFrames(broadcast.frames());
+      links.removeLink(close.linkId()).ifPresent(TcpLink::closeAfterQueuedFrames);
     } else if (command instanceof RadioCommand.Reset) {
+      adverts.setAdvert(RadioCommand.SetAdvert.OFF);
+      adverts.setScanMode(ScanMode.OFF);
       links.abortAll();
     }
   }
 
   @Override
   public void close() {
-    beacons.close();
+    resolver.close();
+    adverts.close();
+    connector.close();
     links.close();
-  }
-
-  private void broadcastFrames(List<Frame> frames) {
-    List<CompletableFuture<Boolean>> sends =
-        links.listLinks().stream().map(link -> link.broadcastFrames(frames)).toList();
-    DaemonThreads.startThread(
-        "broadcast",
-        () -> {
-          sends.forEach(CompletableFuture::join);
-          listener.accept(new RadioEvent.BroadcastCompleted());
-        });
   }
 }

@@ -1,14 +1,26 @@
 package org.vikela.runtime.lan;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.List;
 
 /**
- * Where a radio listens and beacons.
+ * Where a radio listens and advertises.
  *
- * @param address the UDP and TCP address. Beacons are broadcast only from the wildcard address.
- * @param peers addresses that get each beacon by unicast
+ * @param address the UDP and TCP address. Adverts are broadcast only from the wildcard address.
+ * @param peers the hosts and ports that get each advert by unicast; names are resolved periodically
  */
-public record LanSettings(InetSocketAddress address, List<InetSocketAddress> peers) {
+public record LanSettings(
+    InetSocketAddress address, List<InetSocketAddress> peers, NameService nameService) {
   public static final int DEFAULT_PORT = 8471;
+
+  /** Resolves a host name or parses a literal address. May block. */
+  public interface NameService {
+    InetAddress[] resolveHost(String host) throws UnknownHostException;
+  }
+
+  public LanSettings(InetSocketAddress address, List<InetSocketAddress> peers) {
+    this(address, peers, InetAddress::getAllByName);
+  }
 }

@@ -1,17 +1,21 @@
 package org.vikela.runtime.lan;
 
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.vikela.core.platform.RadioEvent;
+import org.vikela.core.platform.RadioProfile;
 
 /**
  * What the parts of one radio share.
  *
  * @param address this radio's address, which is random at each start
- * @param listener gets each event on a radio thread that holds no lock, and may block it
+ * @param clock microseconds since the radio was created
+ * @param listener gets events on a radio thread that holds no lock, and may block it
  */
 record RadioContext(
     int address,
-    MonotonicClock clock,
-    EnergyMeter energy,
-    AddressBook addressBook,
-    Consumer<RadioEvent> listener) {}
+    RadioProfile profile,
+    LongSupplier clock,
+    EnergyBudget energy,
+    Consumer<List<RadioEvent>> listener) {}

@@ -5,15 +5,15 @@ import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.vikela.core.platform.Frame;
@@ -21,39 +21,36 @@ import org.vikela.core.platform.RadioEvent;
 import org.vikela.runtime.driver.DaemonThreads;
 
 /**
- * An open link: records of a kind byte, a 4-byte length and a frame. The reader blocks while the
- * device handles its frames, so TCP's window limits what a peer can make this process buffer.
+ * An open link. Each record has the count of frame bytes received so far, a length and a frame; one
+ * with no frame is an acknowledgement or a heartbeat. The reader blocks while the device handles
+ * its frames, so TCP's window limits what a peer can make this process buffer.
  */
 final class TcpLink {
   private static final Logger LOG = LoggerFactory.getLogger(TcpLink.class);
-  private static final int HEARTBEAT = 0;
-  private static final int UNICAST = 1;
-  private static final int BROADCAST = 2;
-  private static final int HEARTBEAT_INTERVAL_MILLIS = 5_000;
-  private static final int READ_TIMEOUT_MILLIS = 4 * HEARTBEAT_INTERVAL_MILLIS;
-  private static final int BUFFER_BYTES = 64 << 10;
-
-  /** Frames to write; {@code onFinished} runs after they have left or the link has closed. */
-  private record Batch(int kind, List<Frame> frames, Runnable onFinished) {}
-
-  private static final Batch HEARTBEAT_BATCH =
-      new Batch(HEARTBEAT, List.of(new Frame(new byte[0], 0, 0)), () -> {});
+  private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
+  private static final int HEARTBEATS_PER_TIMEOUT = 5;
+  private static final int BUFFER_BYTES = 16 << 10;
+  private static final byte[] NO_FRAME = {};
 
   private final long id;
   private final int address;
   private final Socket socket;
   private final RadioContext context;
-  private final BlockingQueue<Batch> queue = new LinkedBlockingQueue<>();
-  private boolean writerStopped;
+  private final long timeoutMicros;
+  private final SendWindow window = new SendWindow();
+  private final Deque<byte[]> queuedFrames = new ArrayDeque<>();
+  private long receivedBytes;
+  private long reportedReceivedBytes;
 
-  /** Whether the device has closed the link, and expects no further event for it. */
-  private volatile boolean released;
+  /** When the device closed the link; it expects no further event for it. */
+  private volatile long releasedMicros = Long.MAX_VALUE;
 
   TcpLink(long id, int address, Socket socket, RadioContext context) {
     this.id = id;
     this.address = address;
     this.socket = socket;
     this.context = context;
+    timeoutMicros = context.profile().link().lossTimeoutMicros();
   }
 
   long getId() {
@@ -69,55 +66,44 @@ final class TcpLink {
    */
   void runReader(boolean initiator, Runnable onClosed) {
     DaemonThreads.startThread("link-writer", this::runWriter);
-    try (socket) {
-      reportEvent(new RadioEvent.LinkOpened(id, address, initiator));
-      socket.setSoTimeout(READ_TIMEOUT_MILLIS);
+    try {
+      reportEvents(List.of(new RadioEvent.LinkOpened(id, address, initiator)));
+      socket.setSoTimeout((int) TimeUnit.MICROSECONDS.toMillis(timeoutMicros));
       DataInputStream input =
           new DataInputStream(new BufferedInputStream(socket.getInputStream(), BUFFER_BYTES));
-      while (!context.energy().isExhausted()) {
-        readAvailableFrames(input);
+      while (context.clock().getAsLong() - timeoutMicros < releasedMicros
+          && !context.energy().isExhausted()) {
+        readArrivedRecords(input);
       }
     } catch (IOException e) {
       LOG.debug("Link {} closed: {}", id, e.toString());
     } finally {
-      queue.add(HEARTBEAT_BATCH);
       onClosed.run();
-      reportEvent(new RadioEvent.LinkClosed(id));
+      closeSocket();
+      reportEvents(List.of(new RadioEvent.LinkClosed(id)));
     }
   }
 
-  void sendFrames(List<Frame> frames, boolean reportCompletion) {
-    enqueueBatch(
-        new Batch(
-            UNICAST,
-            frames,
-            () -> {
-              if (reportCompletion && !socket.isClosed()) {
-                reportEvent(new RadioEvent.SendCompleted(id));
-              }
-            }));
-  }
-
-  /** Returns a future that completes when {@code frames} have left or the link has closed. */
-  CompletableFuture<Boolean> broadcastFrames(List<Frame> frames) {
-    CompletableFuture<Boolean> finished = new CompletableFuture<>();
-    if (!enqueueBatch(new Batch(BROADCAST, frames, () -> finished.complete(true)))) {
-      finished.complete(false);
+  synchronized void sendFrames(List<Frame> frames, boolean reportCompletion) {
+    long byteCount = 0;
+    for (Frame frame : frames) {
+      queuedFrames.add(frame.bytes());
+      byteCount += frame.bytes().length;
     }
-    return finished;
+    window.addSend(byteCount, reportCompletion, context.clock().getAsLong());
+    context.energy().chargeTransfer(byteCount);
+    notifyAll();
   }
 
   /** Ends the output after the queued frames. Closing with unread input would discard them. */
-  void closeAfterQueuedFrames() {
-    released = true;
-    enqueueBatch(new Batch(UNICAST, List.of(), () -> closeQuietly(socket::shutdownOutput)));
-    CompletableFuture.delayedExecutor(READ_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-        .execute(this::abortLink);
+  synchronized void closeAfterQueuedFrames() {
+    releasedMicros = context.clock().getAsLong();
+    notifyAll();
   }
 
   void abortLink() {
-    released = true;
-    closeQuietly(socket);
+    releasedMicros = context.clock().getAsLong();
+    closeSocket();
   }
 
   static void closeQuietly(Closeable resource) {
@@ -129,88 +115,119 @@ final class TcpLink {
   }
 
   /**
-   * Waits for a record, and reports it with those that have already arrived: one commit for all.
+   * Waits for one record, and reports it with those that have wholly arrived: one commit for all.
    */
-  private void readAvailableFrames(DataInputStream input) throws IOException {
-    List<byte[]> unicast = new ArrayList<>();
-    List<byte[]> broadcast = new ArrayList<>();
-    int totalBytes = 0;
+  private void readArrivedRecords(DataInputStream input) throws IOException {
+    List<RadioEvent> events = new ArrayList<>();
+    List<byte[]> frames = new ArrayList<>();
+    int byteCount = 0;
     try {
       do {
-        int kind = input.readUnsignedByte();
-        byte[] frame = readFrame(input, kind);
-        totalBytes += 1 + Integer.BYTES + frame.length;
-        if (kind != HEARTBEAT) {
-          (kind == UNICAST ? unicast : broadcast).add(frame);
+        int completedCount = window.acknowledgeBytes(input.readLong(), context.clock().getAsLong());
+        for (int index = 0; index < completedCount; index++) {
+          events.add(new RadioEvent.SendCompleted(id));
         }
-      } while (totalBytes < Frame.MAX_UNICAST_BYTES && input.available() > 0);
+        byte[] frame = readFrame(input);
+        byteCount += HEADER_BYTES + frame.length;
+        if (frame.length > 0) {
+          frames.add(frame);
+        }
+      } while (byteCount < Frame.MAX_UNICAST_BYTES && hasWholeRecord(input));
     } finally {
-      context.energy().chargeReceive(totalBytes);
-      if (!unicast.isEmpty()) {
-        reportEvent(new RadioEvent.FramesReceived(id, unicast));
+      if (!frames.isEmpty()) {
+        context.energy().chargeTransfer(byteCount);
+        events.add(new RadioEvent.FramesReceived(id, frames));
       }
-      if (!broadcast.isEmpty()) {
-        reportEvent(new RadioEvent.BroadcastReceived(address, broadcast));
-      }
+      reportEvents(events);
     }
   }
 
-  private static byte[] readFrame(DataInputStream input, int kind) throws IOException {
+  private static boolean hasWholeRecord(DataInputStream input) throws IOException {
+    int availableBytes = input.available();
+    if (availableBytes < HEADER_BYTES) {
+      return false;
+    }
+    input.mark(HEADER_BYTES);
+    input.readLong();
     int length = input.readInt();
-    if (kind > BROADCAST
-        || length < 0
-        || length > (kind == UNICAST ? Frame.MAX_UNICAST_BYTES : Frame.MAX_BROADCAST_BYTES)) {
-      throw new IOException("invalid record of kind " + kind + " and length " + length);
+    input.reset();
+    return length <= availableBytes - HEADER_BYTES;
+  }
+
+  private byte[] readFrame(DataInputStream input) throws IOException {
+    int length = input.readInt();
+    if (length < 0 || length > Frame.MAX_UNICAST_BYTES) {
+      throw new IOException("invalid frame length " + length);
     }
     byte[] frame = new byte[length];
-    input.readFully(frame);
+    for (int offset = 0; offset < length; ) {
+      int byteCount = input.read(frame, offset, length - offset);
+      if (byteCount < 0) {
+        throw new EOFException("the link closed within a frame");
+      }
+      offset += byteCount;
+      addReceivedBytes(byteCount);
+    }
     return frame;
+  }
+
+  private synchronized void addReceivedBytes(int byteCount) {
+    receivedBytes += byteCount;
+    notifyAll();
+  }
+
+  private synchronized long takeReceivedBytes() {
+    reportedReceivedBytes = receivedBytes;
+    return receivedBytes;
   }
 
   private void runWriter() {
     try {
       DataOutputStream output =
           new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), BUFFER_BYTES));
-      while (!socket.isOutputShutdown()) {
-        Batch batch = queue.poll(HEARTBEAT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-        writeBatch(output, Objects.requireNonNullElse(batch, HEARTBEAT_BATCH));
+      for (byte[] frame = waitForRecord(); frame != null; frame = waitForRecord()) {
+        for (; frame != null; frame = pollFrame()) {
+          output.writeLong(takeReceivedBytes());
+          output.writeInt(frame.length);
+          output.write(frame);
+        }
+        output.flush();
       }
+      socket.shutdownOutput();
     } catch (IOException | InterruptedException e) {
-      closeQuietly(socket);
-    } finally {
-      stopWriter().forEach(batch -> batch.onFinished().run());
+      closeSocket();
     }
   }
 
-  private void writeBatch(DataOutputStream output, Batch batch) throws IOException {
-    try {
-      for (Frame frame : batch.frames()) {
-        output.writeByte(batch.kind());
-        output.writeInt(frame.bytes().length);
-        output.write(frame.bytes());
-        context.energy().chargeTransmit(frame.bytes().length);
+  /** Returns the frame of the next record that is due, or null when the output has ended. */
+  private synchronized byte @Nullable [] waitForRecord() throws InterruptedException {
+    long heartbeatMicros = context.clock().getAsLong() + timeoutMicros / HEARTBEATS_PER_TIMEOUT;
+    while (queuedFrames.isEmpty() && !isReleased() && !socket.isClosed()) {
+      long waitMicros = heartbeatMicros - context.clock().getAsLong();
+      if (waitMicros <= 0 || reportedReceivedBytes < receivedBytes) {
+        return NO_FRAME;
       }
-      output.flush();
-    } catch (IOException e) {
-      closeQuietly(socket);
-      throw e;
-    } finally {
-      batch.onFinished().run();
+      TimeUnit.MICROSECONDS.timedWait(this, waitMicros);
     }
+    return queuedFrames.poll();
   }
 
-  private synchronized boolean enqueueBatch(Batch batch) {
-    return !writerStopped && queue.add(batch);
+  private synchronized byte @Nullable [] pollFrame() {
+    return queuedFrames.poll();
   }
 
-  private synchronized List<Batch> stopWriter() {
-    writerStopped = true;
-    return List.copyOf(queue);
+  private synchronized void closeSocket() {
+    closeQuietly(socket);
+    notifyAll();
   }
 
-  private void reportEvent(RadioEvent event) {
-    if (!released) {
-      context.listener().accept(event);
+  private boolean isReleased() {
+    return releasedMicros != Long.MAX_VALUE;
+  }
+
+  private void reportEvents(List<RadioEvent> events) {
+    if (!isReleased() && !events.isEmpty()) {
+      context.listener().accept(events);
     }
   }
 }

@@ -1,4 +1,4 @@
-/** A device's radio on an IP network: UDP beacons, TCP links and a modelled energy budget. */
+/** A device's radio on an IP network: UDP adverts, TCP links and a modelled energy budget. */
 @NullMarked
 package org.vikela.runtime.lan;
 

@@ -135,6 +135,7 @@ public final class Device {
       if (!timersHeld) {
         timers.runDueTimers();
       }
+      running.messages().drainChanges();
       running.sessions().flush();
     } while (!timersHeld && timers.getNextDueMicros() <= clock.getMonotonicMicros());
     return running.kernel();

@@ -16,7 +16,6 @@ import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.cursor.CursorPublisher;
 import org.vikela.core.message.exchange.MessageProtocol;
-import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.outbox.OutboxLog;
 import org.vikela.core.message.relay.Receipts;
 import org.vikela.core.message.relay.Relay;
@@ -43,9 +42,9 @@ public final class Messages {
       Sessions sessions,
       Discovery discovery,
       Routing routing) {
-    protocol = new MessageProtocol(kernel, membership, sessions, discovery, routing);
+    relay = Relay.load(kernel, membership, routing.isPriorityInherited());
+    protocol = new MessageProtocol(kernel, membership, sessions, discovery, routing, relay);
     sessions.register(Channel.MESSAGE, protocol);
-    relay = protocol.getRelay();
     outboxLog = relay.outbox().getLog();
   }
 
@@ -64,9 +63,7 @@ public final class Messages {
    * the request may have another extension.
    */
   public OutboxEntry send(NoteRequest request, long extensionMicros) {
-    return relay
-        .outbox()
-        .send(request, extensionMicros, copy -> relay.onCopyAdded(copy, Rumor.NO_PEER));
+    return relay.outbox().send(request, extensionMicros);
   }
 
   /** Returns the answer that the first request with {@code idempotencyKey} got. */
@@ -101,6 +98,11 @@ public final class Messages {
   /** Calls {@code listener} for each copy that is new here, gains tokens or becomes urgent. */
   public void setCopyListener(Consumer<Copy> listener) {
     protocol.setCopyListener(listener);
+  }
+
+  /** Passes this step's changes to the sessions. Only the device calls this. */
+  public void drainChanges() {
+    protocol.drainChanges();
   }
 
   /** Returns the queue sizes in constant time. */

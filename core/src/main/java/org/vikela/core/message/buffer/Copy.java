@@ -31,6 +31,7 @@ public final class Copy implements RoutedNote {
   private int changeSerial;
 
   private int sourceIndex;
+  private boolean queued;
 
   /** Describes {@code note}, with no token until a {@link CopyBuffer} adds it. */
   public Copy(SealedNote note, long createdMicros) {
@@ -149,9 +150,30 @@ public final class Copy implements RoutedNote {
         || (changeSerial > offeredSerial && sourceIndex != peerIndex);
   }
 
-  void markChanged(int serial, int peerIndex) {
+  /** Returns the peer that caused the latest change, or -1 if this device did. */
+  public int getSourceIndex() {
+    return sourceIndex;
+  }
+
+  /** Returns whether a later note or a repair request set the copy's urgency. */
+  public boolean hasInheritedUrgency() {
+    return urgent != sentUrgent || priorityStartMicros != createdMicros;
+  }
+
+  void markChanged(int serial) {
     changeSerial = serial;
+  }
+
+  /** Returns false if the copy is already in the {@link ChangeQueue}. */
+  boolean markQueued(int peerIndex) {
+    boolean added = !queued;
+    queued = true;
     sourceIndex = peerIndex;
+    return added;
+  }
+
+  void markDrained() {
+    queued = false;
   }
 
   void setTokenCount(int tokenCount) {

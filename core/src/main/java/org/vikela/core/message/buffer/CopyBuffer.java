@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Kernel;
@@ -25,12 +24,17 @@ public final class CopyBuffer {
   /** The limit on relayed copies, and separately on own copies. */
   public static final int MAX_COPIES = 131_072;
 
+  /** Flash that relayed copies leave free for the device's own inbox and outbox. */
+  private static final long FLASH_RESERVE_BYTES = 4L << 20;
+
   private final Transaction transaction;
   private final int selfIndex;
   private final IdIndex<Copy> copiesById = new IdIndex<>(Copy::getMessageId);
   private final SortedCopies sorted = new SortedCopies();
   private final OfferLog offerLog = new OfferLog();
-  private final Consumer<Boolean> urgencyListener;
+  private final RelayQuota quota = new RelayQuota();
+  private final ChangeQueue changes;
+  private final PriorityInheritance inheritance;
   private int ownCount;
   private int urgentCount;
   private long storedBytes;
@@ -38,14 +42,16 @@ public final class CopyBuffer {
   /**
    * Loads the copies. After fencing, only the one token of each own copy survives.
    *
-   * @param urgencyListener told whenever the buffer starts or stops holding an urgent copy
+   * @param priorityInherited whether an urgent note makes its predecessors urgent
    */
-  public CopyBuffer(Kernel kernel, int selfIndex, Consumer<Boolean> urgencyListener) {
+  public CopyBuffer(Kernel kernel, int selfIndex, boolean priorityInherited, ChangeQueue changes) {
     transaction = kernel.getTransaction();
     this.selfIndex = selfIndex;
-    this.urgencyListener = urgencyListener;
+    this.changes = changes;
+    inheritance = new PriorityInheritance(this, priorityInherited);
     List<Copy> stored = readCopies(transaction.getCommitted());
     stored.sort(SortedCopies::compareCopies);
+    inheritance.restoreUrgency(stored);
     stored.forEach(this::index);
     if (kernel.isFencedAtBoot()) {
       Collections.reverse(stored);
@@ -124,6 +130,21 @@ public final class CopyBuffer {
     index(copy);
     transaction.put(MessageTables.SEALED_NOTE, encodeKey(copy), note.bytes());
     setTokenCount(copy, tokenCount, cause, peerIndex);
+    inheritance.onCopyAdded(copy, peerIndex);
+  }
+
+  /** Returns whether a note of a sender with no other copy here would be admitted. */
+  public boolean hasRelaySpace() {
+    return quota.getFreeBytes(getAvailableBytes()) > 0;
+  }
+
+  /** Returns whether the sender and the stream of {@code copy} are within their share of space. */
+  public boolean hasRelaySpaceFor(Copy copy, boolean urgent) {
+    return quota.canAdmit(copy, urgent, getAvailableBytes());
+  }
+
+  private long getAvailableBytes() {
+    return transaction.getFreeBytes() - FLASH_RESERVE_BYTES;
   }
 
   /** Commits a debit or credit in this step. A {@code tokenCount} of 0 deletes the copy. */
@@ -133,6 +154,9 @@ public final class CopyBuffer {
     if (tokenCount == 0) {
       deleteCopy(copy);
       return;
+    }
+    if (tokenCount > copy.getTokenCount()) {
+      changes.addCopy(copy, peerIndex);
     }
     copy.setTokenCount(tokenCount);
     transaction.put(MessageTables.COPY, encodeKey(copy), copy.encodeRow());
@@ -150,7 +174,7 @@ public final class CopyBuffer {
       discardCopy(copy);
     } else if (copy.getTokenCount() > 1) {
       copy.setTokenCount(1);
-      transaction.writeDeferred(MessageTables.COPY, encodeKey(copy), copy.encodeRow());
+      saveDeferred(copy);
       transaction.audit(new CopyHeld(copy.getMessageId(), 1, Cause.DROPPED, CopyHeld.NO_PEER));
     }
   }
@@ -163,12 +187,37 @@ public final class CopyBuffer {
     byte[] key = encodeKey(copy);
     transaction.writeDeferred(MessageTables.COPY, key, null);
     transaction.writeDeferred(MessageTables.SEALED_NOTE, key, null);
+    if (copy.isUrgent()) {
+      // The deleted row may have been the only record of its predecessors' urgency.
+      List<Copy> copies = getCopies(copy.getStream());
+      int previousIndex = PriorityInheritance.findSuccessorIndex(copies, copy.getSequence()) - 1;
+      if (previousIndex >= 0 && copies.get(previousIndex).hasInheritedUrgency()) {
+        saveDeferred(copies.get(previousIndex));
+      }
+    }
   }
 
-  /** Makes a held {@code copy} urgent as of {@code startMicros}, with the next commit. */
-  public void markUrgent(Copy copy, long startMicros) {
-    updateUrgentCount(copy.isUrgent() ? 0 : 1);
-    copy.markUrgent(startMicros);
+  /**
+   * Makes the copies of {@code stream} up to {@code lastSequence} urgent as of {@code startMicros}.
+   */
+  public void promoteCopies(StreamId stream, long lastSequence, long startMicros, int sourceIndex) {
+    inheritance.promoteCopies(stream, lastSequence, startMicros, sourceIndex);
+  }
+
+  /**
+   * Makes consecutive {@code copies} of one stream urgent. Only the last row is rewritten, with the
+   * next commit, as loading derives the others from it.
+   */
+  void markUrgent(List<Copy> copies, long startMicros, int sourceIndex) {
+    for (Copy copy : copies) {
+      urgentCount += copy.isUrgent() ? 0 : 1;
+      copy.markUrgent(startMicros);
+      changes.addCopy(copy, sourceIndex);
+    }
+    saveDeferred(copies.get(copies.size() - 1));
+  }
+
+  private void saveDeferred(Copy copy) {
     transaction.writeDeferred(MessageTables.COPY, encodeKey(copy), copy.encodeRow());
   }
 
@@ -200,15 +249,11 @@ public final class CopyBuffer {
 
   private void updateTotals(Copy copy, int sign) {
     storedBytes += (long) sign * copy.getSizeBytes();
-    ownCount += isOwn(copy) ? sign : 0;
-    updateUrgentCount(copy.isUrgent() ? sign : 0);
-  }
-
-  private void updateUrgentCount(int delta) {
-    boolean wasCarrying = urgentCount > 0;
-    urgentCount += delta;
-    if (wasCarrying != (urgentCount > 0)) {
-      urgencyListener.accept(!wasCarrying);
+    urgentCount += copy.isUrgent() ? sign : 0;
+    if (isOwn(copy)) {
+      ownCount += sign;
+    } else {
+      quota.updateUsage(copy, sign);
     }
   }
 

@@ -17,8 +17,8 @@ public final class OfferLog {
   private int lastSerial;
 
   /** Records that {@code copy} is new here, has more tokens or became urgent. */
-  public void recordChange(Copy copy, int sourceIndex) {
-    copy.markChanged(++lastSerial, sourceIndex);
+  public void recordChange(Copy copy) {
+    copy.markChanged(++lastSerial);
   }
 
   /** Makes sessions with {@code peerIndex} offer notes to relay, too. */

@@ -7,11 +7,11 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
+import org.vikela.core.message.buffer.ChangeQueue;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.relay.NoteIntake;
 import org.vikela.core.message.relay.Relay;
-import org.vikela.core.message.relay.RelayListener;
 import org.vikela.core.routing.Routing;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Conversation;
@@ -22,22 +22,23 @@ import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.MalformedDataException;
 
 /** Runs the message channel of every session, and passes new copies on to the peers in range. */
-public final class MessageProtocol implements Protocol, RelayListener {
+public final class MessageProtocol implements Protocol {
 
   private final Map<Session, PeerExchange> exchanges = new LinkedHashMap<>();
   private final Reconnector reconnector;
   private final ExchangeContext context;
   private Consumer<Copy> copyListener = copy -> {};
 
-  /** Loads the device's notes. */
+  private boolean carryingUrgent;
+
   public MessageProtocol(
       Kernel kernel,
       Membership membership,
       Sessions sessions,
       Discovery discovery,
-      Routing routing) {
+      Routing routing,
+      Relay relay) {
     reconnector = new Reconnector(kernel, sessions);
-    Relay relay = Relay.load(kernel, membership, discovery, routing, this);
     context =
         new ExchangeContext(
             kernel,
@@ -55,19 +56,28 @@ public final class MessageProtocol implements Protocol, RelayListener {
     copyListener = listener;
   }
 
-  public Relay getRelay() {
-    return context.relay();
-  }
-
   @Override
   public Conversation open(Session session) {
     session.send(Channel.MESSAGE, context.createStart(session).encode());
     return new MessageConversation(session);
   }
 
-  @Override
-  public void onCopyAvailable(Copy copy, int sourceIndex) {
-    context.relay().buffer().getOfferLog().recordChange(copy, sourceIndex);
+  /** Offers the step's changes to the open sessions, and asks for sessions with other neighbors. */
+  public void drainChanges() {
+    if (carryingUrgent != (context.relay().buffer().getUrgentCount() > 0)) {
+      carryingUrgent = !carryingUrgent;
+      context.discovery().setCarryingUrgent(carryingUrgent);
+    }
+    ChangeQueue changes = context.relay().changes();
+    if (!changes.isEmpty()) {
+      changes.drainCopies().forEach(this::onCopyAvailable);
+      changes.drainRumors().forEach(this::onRumorAdded);
+    }
+  }
+
+  private void onCopyAvailable(Copy copy) {
+    int sourceIndex = copy.getSourceIndex();
+    context.relay().buffer().getOfferLog().recordChange(copy);
     // In a crowd, overlapping sessions that relayed to each other would keep each other open.
     boolean forAnyPeer = !context.isInCrowd() || sourceIndex == Rumor.NO_PEER;
     exchanges.forEach(
@@ -84,8 +94,7 @@ public final class MessageProtocol implements Protocol, RelayListener {
     copyListener.accept(copy);
   }
 
-  @Override
-  public void onRumorAdded(Rumor rumor) {
+  private void onRumorAdded(Rumor rumor) {
     if (!rumor.hasArrived()) {
       exchanges.keySet().forEach(Session::requestPoll);
       if (!context.isInCrowd()) {

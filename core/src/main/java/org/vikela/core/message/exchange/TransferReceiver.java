@@ -151,8 +151,9 @@ final class TransferReceiver {
     if (copy != null) {
       context
           .relay()
-          .inheritance()
-          .promote(copy.getStream(), copy.getSequence(), transfer.inheritedMicros(), peerIndex);
+          .buffer()
+          .promoteCopies(
+              copy.getStream(), copy.getSequence(), transfer.inheritedMicros(), peerIndex);
     }
     return reply;
   }

@@ -3,7 +3,6 @@ package org.vikela.core.message.outbox;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
@@ -64,8 +63,8 @@ public final class Outbox {
     return log;
   }
 
-  /** Saves a note and passes its copy to {@code onSaved}, unless {@code request} is a repeat. */
-  public OutboxEntry send(NoteRequest request, long extensionMicros, Consumer<Copy> onSaved) {
+  /** Saves a note, unless {@code request} is a repeat. */
+  public OutboxEntry send(NoteRequest request, long extensionMicros) {
     RequestValidator.requireWithinLimits(request);
     byte[] content = new NoteContent(request.contentType(), request.body()).encode();
     String key = request.idempotencyKey();
@@ -91,7 +90,6 @@ public final class Outbox {
     stream.advance(kernel.getTransaction(), copy.getExpiryMicros());
     pendingByExpiry.add(copy);
     scheduleExpiry();
-    onSaved.accept(copy);
     return entry;
   }
 

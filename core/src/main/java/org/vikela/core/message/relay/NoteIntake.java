@@ -15,11 +15,6 @@ import org.vikela.core.message.note.StreamId;
 
 /** Decides which offered notes and tokens a device takes, and stores them. */
 public final class NoteIntake {
-  /** The limit on the size of all copies, above which no other sender's note is taken. */
-  private static final long MAX_RELAYED_BYTES = 512L << 20;
-
-  /** Flash that relayed copies leave free for the device's own inbox and outbox. */
-  private static final long RELAY_RESERVE_BYTES = 4L << 20;
 
   /** Flash that arriving notes leave free, so that the commit of one batch fits. */
   private static final long INBOX_RESERVE_BYTES = 1L << 20;
@@ -76,7 +71,7 @@ public final class NoteIntake {
     } else if (receipt != null) {
       return Reply.ofReceipt(receipt);
     }
-    return hasRelaySpace() ? Reply.ACCEPTED : Reply.REFUSED;
+    return buffer.hasRelaySpace() ? Reply.ACCEPTED : Reply.REFUSED;
   }
 
   /** Takes a note that was created by {@code createdMicros} on this device's age clock. */
@@ -95,11 +90,12 @@ public final class NoteIntake {
       return deliver(note, createdMicros, tokenCount, sourceIndex);
     } else if (buffer.findCopy(note.getMessageId()) != null) {
       return receiveTokens(note.getMessageId(), tokenCount, sourceIndex);
-    } else if (stream.sender() == selfIndex || tokenCount == 0 || !hasRelaySpace()) {
+    } else if (stream.sender() == selfIndex
+        || tokenCount == 0
+        || !buffer.hasRelaySpaceFor(copy, copy.isUrgent())) {
       return Reply.REFUSED;
     }
     buffer.addCopy(copy, note, Math.min(tokenCount, maxTokenCount), Cause.RECEIVED, sourceIndex);
-    relay.onCopyAdded(copy, sourceIndex);
     return Reply.ACCEPTED;
   }
 
@@ -111,7 +107,6 @@ public final class NoteIntake {
       return receipt == null ? Reply.REFUSED : Reply.ofReceipt(receipt);
     }
     creditTokens(copy, tokenCount, Cause.RECEIVED, sourceIndex);
-    relay.listener().onCopyAvailable(copy, sourceIndex);
     return Reply.ACCEPTED;
   }
 
@@ -165,11 +160,5 @@ public final class NoteIntake {
 
   private boolean hasInboxSpace() {
     return kernel.getTransaction().getFreeBytes() >= INBOX_RESERVE_BYTES;
-  }
-
-  private boolean hasRelaySpace() {
-    return buffer.getRelayedCount() < CopyBuffer.MAX_COPIES
-        && buffer.getStoredBytes() < MAX_RELAYED_BYTES
-        && kernel.getTransaction().getFreeBytes() >= RELAY_RESERVE_BYTES;
   }
 }

@@ -5,6 +5,7 @@ import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Parameter;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.message.buffer.ChangeQueue;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.gossip.Rumor;
@@ -35,16 +36,16 @@ public final class Receipts implements Topic {
   private final int selfIndex;
   private final CopyBuffer buffer;
   private final Outbox outbox;
-  private final RelayListener listener;
+  private final ChangeQueue changes;
   private final int urgentTokenCount;
   private final int routineTokenCount;
 
-  Receipts(Kernel kernel, int selfIndex, CopyBuffer buffer, Outbox outbox, RelayListener listener) {
+  Receipts(Kernel kernel, int selfIndex, CopyBuffer buffer, Outbox outbox, ChangeQueue changes) {
     log = new RumorLog(kernel, MessageTables.RECEIPT, MAX_RECEIPTS);
     this.selfIndex = selfIndex;
     this.buffer = buffer;
     this.outbox = outbox;
-    this.listener = listener;
+    this.changes = changes;
     urgentTokenCount = (int) kernel.getPolicies().getValue(URGENT_TOKENS);
     routineTokenCount = (int) kernel.getPolicies().getValue(ROUTINE_TOKENS);
   }
@@ -77,7 +78,7 @@ public final class Receipts implements Topic {
       buffer.discardCopy(copy);
     }
     if (log.add(receipt)) {
-      listener.onRumorAdded(receipt);
+      changes.addRumor(receipt);
     }
   }
 

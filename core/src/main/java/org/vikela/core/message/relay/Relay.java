@@ -1,9 +1,8 @@
 package org.vikela.core.message.relay;
 
-import org.vikela.core.discovery.Discovery;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
-import org.vikela.core.message.buffer.Copy;
+import org.vikela.core.message.buffer.ChangeQueue;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.cursor.CursorCache;
 import org.vikela.core.message.cursor.CursorPublisher;
@@ -11,9 +10,8 @@ import org.vikela.core.message.inbox.Inbox;
 import org.vikela.core.message.incarnation.Incarnations;
 import org.vikela.core.message.note.NoteCipher;
 import org.vikela.core.message.outbox.Outbox;
-import org.vikela.core.routing.Routing;
 
-/** A device's stored state about notes. */
+/** A device's stored state about notes. It knows no protocol: sessions drain {@code changes}. */
 public record Relay(
     CopyBuffer buffer,
     Outbox outbox,
@@ -23,21 +21,16 @@ public record Relay(
     ResetNotices notices,
     CursorPublisher cursorPublisher,
     CursorCache cursorCache,
-    PriorityInheritance inheritance,
-    RelayListener listener) {
+    ChangeQueue changes) {
   /** Loads everything but bodies from the store, and starts the periodic sweep. */
-  public static Relay load(
-      Kernel kernel,
-      Membership membership,
-      Discovery discovery,
-      Routing routing,
-      RelayListener listener) {
+  public static Relay load(Kernel kernel, Membership membership, boolean priorityInherited) {
     int selfIndex = membership.getSelf().index();
-    CopyBuffer buffer = new CopyBuffer(kernel, selfIndex, discovery::setCarryingUrgent);
+    ChangeQueue changes = new ChangeQueue();
+    CopyBuffer buffer = new CopyBuffer(kernel, selfIndex, priorityInherited, changes);
     Incarnations incarnations = new Incarnations(kernel, membership);
     NoteCipher cipher = new NoteCipher(kernel, membership);
     Outbox outbox = new Outbox(kernel, membership, buffer, incarnations, cipher);
-    Receipts receipts = new Receipts(kernel, selfIndex, buffer, outbox, listener);
+    Receipts receipts = new Receipts(kernel, selfIndex, buffer, outbox, changes);
     CursorPublisher publisher = new CursorPublisher(kernel, membership);
     Relay relay =
         new Relay(
@@ -49,15 +42,8 @@ public record Relay(
             new ResetNotices(kernel, membership, incarnations, buffer, outbox),
             publisher,
             new CursorCache(kernel.getClock(), membership, buffer),
-            new PriorityInheritance(buffer, routing.isPriorityInherited(), listener),
-            listener);
+            changes);
     new Sweeper(kernel, relay, cipher).start();
     return relay;
-  }
-
-  /** Applies priority inheritance to a new {@code copy}, and offers it to the peers in range. */
-  public void onCopyAdded(Copy copy, int sourceIndex) {
-    inheritance.onCopyAdded(copy, sourceIndex);
-    listener.onCopyAvailable(copy, sourceIndex);
   }
 }

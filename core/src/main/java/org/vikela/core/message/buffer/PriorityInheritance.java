@@ -1,41 +1,36 @@
-package org.vikela.core.message.relay;
+package org.vikela.core.message.buffer;
 
 import java.util.Collections;
 import java.util.List;
 import org.vikela.core.kernel.Micros;
-import org.vikela.core.message.buffer.Copy;
-import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.note.StreamId;
 
 /** An urgent note is shown only after its predecessors, so it makes the copies of those urgent. */
-public final class PriorityInheritance {
+final class PriorityInheritance {
   /** Ages lose a little at each hop; a start that is later by less than this is the same start. */
   private static final long START_TOLERANCE_MICROS = 10 * Micros.MINUTE;
 
   private final CopyBuffer buffer;
   private final boolean enabled;
-  private final RelayListener listener;
 
-  PriorityInheritance(CopyBuffer buffer, boolean enabled, RelayListener listener) {
+  PriorityInheritance(CopyBuffer buffer, boolean enabled) {
     this.buffer = buffer;
     this.enabled = enabled;
-    this.listener = listener;
   }
 
   /**
    * Makes the copies of {@code stream} up to {@code lastSequence} urgent as of {@code startMicros}.
    * Urgency never increases along a stream, so the cost is that of the copies that change.
    */
-  public void promote(StreamId stream, long lastSequence, long startMicros, int sourceIndex) {
+  void promoteCopies(StreamId stream, long lastSequence, long startMicros, int sourceIndex) {
     List<Copy> copies = enabled ? buffer.getCopies(stream) : Collections.emptyList();
     int endIndex = findSuccessorIndex(copies, lastSequence);
     int startIndex = endIndex;
     while (startIndex > 0 && needsPromotion(copies.get(startIndex - 1), startMicros)) {
       startIndex--;
     }
-    for (Copy copy : copies.subList(startIndex, endIndex)) {
-      buffer.markUrgent(copy, startMicros);
-      listener.onCopyAvailable(copy, sourceIndex);
+    if (startIndex < endIndex) {
+      buffer.markUrgent(copies.subList(startIndex, endIndex), startMicros, sourceIndex);
     }
   }
 
@@ -45,9 +40,23 @@ public final class PriorityInheritance {
     int successorIndex = findSuccessorIndex(copies, copy.getSequence());
     if (successorIndex < copies.size() && copies.get(successorIndex).isUrgent()) {
       long startMicros = copies.get(successorIndex).getPriorityStartMicros();
-      promote(copy.getStream(), copy.getSequence(), startMicros, sourceIndex);
+      promoteCopies(copy.getStream(), copy.getSequence(), startMicros, sourceIndex);
     } else if (copy.isUrgent()) {
-      promote(copy.getStream(), copy.getSequence() - 1, copy.getPriorityStartMicros(), sourceIndex);
+      promoteCopies(
+          copy.getStream(), copy.getSequence() - 1, copy.getPriorityStartMicros(), sourceIndex);
+    }
+  }
+
+  /** Derives the urgency that is not stored, for {@code sortedCopies} that were just loaded. */
+  void restoreUrgency(List<Copy> sortedCopies) {
+    for (int index = sortedCopies.size() - 1; enabled && index > 0; index--) {
+      Copy successor = sortedCopies.get(index);
+      Copy copy = sortedCopies.get(index - 1);
+      if (successor.isUrgent()
+          && needsPromotion(copy, successor.getPriorityStartMicros())
+          && copy.getStream().equals(successor.getStream())) {
+        copy.markUrgent(successor.getPriorityStartMicros());
+      }
     }
   }
 
@@ -56,7 +65,7 @@ public final class PriorityInheritance {
   }
 
   /** Returns the index of the first copy with a sequence above {@code sequence}. */
-  private static int findSuccessorIndex(List<Copy> copies, long sequence) {
+  static int findSuccessorIndex(List<Copy> copies, long sequence) {
     int low = 0;
     int high = copies.size();
     while (low < high) {

@@ -1,8 +1,10 @@
 package org.vikela.core;
 
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Identity;
 import org.vikela.core.kernel.DeviceClock;
@@ -16,6 +18,7 @@ import org.vikela.core.platform.Platform;
 import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.platform.Reading;
+import org.vikela.core.platform.StoreDamagedException;
 import org.vikela.core.platform.StoreFullException;
 import org.vikela.core.session.StaleStoreException;
 
@@ -27,6 +30,9 @@ import org.vikela.core.session.StaleStoreException;
 public final class Device {
   /** After a commit fails for lack of space, timers wait this long before they try again. */
   private static final long FULL_STORE_RETRY_MICROS = 5 * Micros.MINUTE;
+
+  /** Each repair removes the damage that was found, so only a disk that keeps failing gets here. */
+  private static final int MAX_DAMAGED_ATTEMPTS = 16;
 
   private final Identity identity;
   private final DeviceSettings settings;
@@ -58,7 +64,7 @@ public final class Device {
     this.policies = policies;
     this.platform = platform;
     firstIncarnation = identity.getMember().getFirstIncarnation();
-    clock = Kernel.resumeClock(platform.store(), reading);
+    clock = retryAfterDamage(() -> Kernel.resumeClock(platform.store(), reading));
   }
 
   /**
@@ -68,7 +74,14 @@ public final class Device {
    */
   public DeviceOutput step(Reading reading, List<RadioEvent> events) {
     try {
-      return call(reading, running -> runStep(running, events)).drainOutput(timersHeldUntilMicros);
+      // The events belong to links that a reload closes, so a repeated attempt gets none.
+      Iterator<List<RadioEvent>> unhandled = List.of(events).iterator();
+      return retryAfterDamage(
+          () -> {
+            List<RadioEvent> batch = unhandled.hasNext() ? unhandled.next() : List.of();
+            return runTransaction(reading, running -> runStep(running, batch))
+                .drainOutput(timersHeldUntilMicros);
+          });
     } catch (StaleStoreException e) {
       platform.counter().write(e.getWitnessedCommitNumber());
       return step(reading, Collections.emptyList());
@@ -85,12 +98,30 @@ public final class Device {
   /**
    * Runs an app's {@code action} as one transaction, and returns its result once that is durable.
    * This is the only path to a commit. If anything fails, the heap state is discarded, with its
-   * unsent frames, and loaded again from the store by the next call.
+   * unsent frames, and loaded again from the store by the next call. If the store finds damage, the
+   * state is loaded and {@code action} runs again, so it must have no effect outside the device.
    *
    * @throws RequestRejectedException if {@code action} was refused
    * @throws StoreFullException if the transaction did not fit; nothing was saved
    */
   public <T extends @Nullable Object> T call(Reading reading, Function<Services, T> action) {
+    return retryAfterDamage(() -> runTransaction(reading, action));
+  }
+
+  private static <T extends @Nullable Object> T retryAfterDamage(Supplier<T> attempt) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return attempt.get();
+      } catch (StoreDamagedException e) {
+        if (attemptCount == MAX_DAMAGED_ATTEMPTS) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private <T extends @Nullable Object> T runTransaction(
+      Reading reading, Function<Services, T> action) {
     clock.advance(reading);
     Services running = services != null ? services : loadServices();
     services = null;
@@ -123,6 +154,7 @@ public final class Device {
     Kernel kernel = new Kernel(platform, settings, clock, firstIncarnation);
     kernel.submit(new RadioCommand.Reset());
     Services loaded = Services.load(kernel, identity, policies);
+    kernel.getTransaction().getLostRows().acknowledgeRecords(kernel.getTransaction());
     kernel.commit();
     return loaded;
   }

@@ -21,6 +21,7 @@ import org.vikela.core.platform.WriteBatch;
  */
 public final class Transaction {
   private final Store store;
+  private final LostRows lostRows;
   private Map<StoreKey, WriteBatch.Write> writes = new LinkedHashMap<>();
   private List<AuditEvent> events = new ArrayList<>();
   private final Set<Runnable> deferredWriters = new LinkedHashSet<>();
@@ -28,6 +29,12 @@ public final class Transaction {
 
   Transaction(Store store) {
     this.store = store;
+    lostRows = new LostRows(store);
+  }
+
+  /** Returns what flash damage has cost since the last load, for loading state at start-up. */
+  public LostRows getLostRows() {
+    return lostRows;
   }
 
   /** Returns the value of {@code key}, uncommitted writes included. */

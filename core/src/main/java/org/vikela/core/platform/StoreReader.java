@@ -3,7 +3,10 @@ package org.vikela.core.platform;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Read access to a device's flash. Callers do not modify the returned arrays. */
+/**
+ * Read access to a device's flash. Callers do not modify the returned arrays. A read never returns
+ * a damaged row and never omits one: it throws {@link StoreDamagedException}.
+ */
 public interface StoreReader {
   byte @Nullable [] get(Table table, byte[] key);
 

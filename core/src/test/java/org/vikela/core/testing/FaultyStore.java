@@ -1,11 +1,16 @@
 package org.vikela.core.testing;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.platform.Store;
+import org.vikela.core.platform.StoreDamage;
+import org.vikela.core.platform.StoreDamagedException;
 import org.vikela.core.platform.StoreFullException;
+import org.vikela.core.platform.StoreKey;
 import org.vikela.core.platform.Table;
 import org.vikela.core.platform.WriteBatch;
 
@@ -22,6 +27,8 @@ public final class FaultyStore implements Store {
 
   private final Consumer<WriteBatch> commitListener;
   private MemoryStore rows = new MemoryStore();
+  private long damageCount;
+  private boolean damageUnreported;
   private boolean full;
   private boolean fullReported;
   private int boundariesUntilCrash = -1;
@@ -49,6 +56,24 @@ public final class FaultyStore implements Store {
     fullReported = low;
   }
 
+  /**
+   * Records {@code damage} and drops its row, as the real store does. The next read or commit
+   * throws {@link StoreDamagedException}, which makes a running device load its state again.
+   */
+  public void injectDamage(StoreDamage damage) {
+    List<WriteBatch.Write> writes = new ArrayList<>(List.of(damage.toWrite(++damageCount)));
+    StoreKey key = damage.lostKey();
+    if (key != null) {
+      writes.add(new WriteBatch.Write(new Table(key.tableId(), "damaged"), key.bytes(), null));
+    }
+    rows.commit(new WriteBatch(writes, List.of()));
+    damageUnreported = true;
+  }
+
+  public void loseRow(Table table, byte[] key) {
+    injectDamage(StoreDamage.ofRow(new StoreKey(table.id(), key)));
+  }
+
   public boolean isFull() {
     return full;
   }
@@ -67,16 +92,19 @@ public final class FaultyStore implements Store {
 
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
+    reportDamage();
     return rows.get(table, key);
   }
 
   @Override
   public void scan(Table table, BiConsumer<byte[], byte[]> visitor) {
+    reportDamage();
     rows.scan(table, visitor);
   }
 
   @Override
   public void commit(WriteBatch batch) {
+    reportDamage();
     if (full) {
       throw new StoreFullException("injected full store");
     }
@@ -89,6 +117,13 @@ public final class FaultyStore implements Store {
   @Override
   public long getFreeBytes() {
     return fullReported ? 0 : rows.getFreeBytes();
+  }
+
+  private void reportDamage() {
+    if (damageUnreported) {
+      damageUnreported = false;
+      throw new StoreDamagedException("injected damage");
+    }
   }
 
   private void passBoundary() {

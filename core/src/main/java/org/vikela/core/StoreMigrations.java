@@ -1,0 +1,28 @@
+package org.vikela.core;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.vikela.core.platform.TableMigration;
+
+/** The conversions that a host applies when it copies a format 1 store to format 2. */
+public final class StoreMigrations {
+  private StoreMigrations() {}
+
+  /** Returns each feature's conversion. They are independent of each other. */
+  public static List<TableMigration> listMigrations() {
+    List<TableMigration> migrations = new ArrayList<>();
+    // Kernel, inbox and outbox.
+
+    // Roster and sessions.
+
+    // Copies and receipts.
+
+    // Files.
+
+    // Listening.
+
+    // Routing.
+
+    return migrations;
+  }
+}

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Policies;
 import org.vikela.core.platform.RadioProfile;
+import org.vikela.core.routing.Routing;
 import org.vikela.node.LanNode;
 import org.vikela.node.NodeSettings;
 import org.vikela.runtime.lan.LanRadio;
@@ -58,6 +59,20 @@ public final class NodeCommand implements Callable<Integer> {
   private long cacheBytes = DeviceSettings.DEFAULT.cacheBytes();
 
   @Option(
+      names = "--copy-limit",
+      paramLabel = "N",
+      description =
+          "The most devices that may hold one of this device's notes at once. Default: ${DEFAULT-VALUE}.")
+  private int copyLimit = DeviceSettings.DEFAULT.urgentCopyLimit();
+
+  @Option(
+      names = "--routine-spend",
+      paramLabel = "N",
+      description =
+          "The copies that a routine note uses until an urgent note follows it, or half of its lifetime passes. Default: ${DEFAULT-VALUE}.")
+  private int routineSpend = (int) Routing.ROUTINE_SPEND.defaultValue();
+
+  @Option(
       names = "--energy-budget",
       paramLabel = "JOULES",
       description = "The radio's modelled energy for three days. Default: ${DEFAULT-VALUE}.")
@@ -103,11 +118,16 @@ public final class NodeCommand implements Callable<Integer> {
             LanRadio.createProfile(
                 new RadioProfile.Budget(
                     (double) budgetJoules, defaults.radio().budget().periodMicros())),
-            defaults.urgentCopyLimit(),
-            defaults.routineCopyLimit(),
+            copyLimit,
+            copyLimit,
             cacheBytes,
             1,
-            new Policies(Policies.OWN, listening, Policies.OWN, Policies.OWN, Map.of()));
+            new Policies(
+                Policies.OWN,
+                listening,
+                Policies.OWN,
+                Policies.OWN,
+                Map.of(Routing.ROUTINE_SPEND.key(), (double) routineSpend)));
     return new NodeSettings(
         new DataDirectory(dataDirectory),
         counterDirectory == null ? getDefaultCounterDirectory() : counterDirectory,

@@ -27,10 +27,14 @@ public final class Routing {
       List.of(Policies.OWN, DIRECT, SPRAY_AND_WAIT, SPRAY_AND_FOCUS, PROPHET, EPIDEMIC);
   public static final List<Parameter> PARAMETERS = RoutingParameters.ALL;
 
+  /** The tokens of a routine note that are in use before its sender releases the others. */
+  public static final Parameter ROUTINE_SPEND = RoutingParameters.ROUTINE_SPEND;
+
   /** The cost of a destination that the device has no route to. */
   public static final int MAX_REACH_COST = 1_023;
 
   private final Router router;
+  private final SenderReserve reserve;
   private final int policyIndex;
   private final Map<Session, PeerRoute> routes = new HashMap<>();
   private final boolean copyLimitIgnored;
@@ -51,9 +55,8 @@ public final class Routing {
         };
     policyIndex = POLICY_NAMES.indexOf(policies.routing());
     copyLimitIgnored = policies.routing().equals(EPIDEMIC);
-    priorityInherited =
-        policies.routing().equals(Policies.OWN)
-            && policies.isEnabled(RoutingParameters.PRIORITY_INHERITANCE);
+    priorityInherited = policies.isEnabled(RoutingParameters.PRIORITY_INHERITANCE);
+    reserve = new SenderReserve(kernel, membership.getSelf().index());
     sessions.register(Channel.ROUTING, this::openConversation);
   }
 
@@ -95,7 +98,11 @@ public final class Routing {
         // The advert of another policy cannot be compared with this one.
         boolean samePolicy = message.readByte() == policyIndex;
         routes.computeIfAbsent(
-            session, key -> samePolicy ? handler.onAdvert(message) : FixedRouter.SPRAY_AND_WAIT);
+            session,
+            key ->
+                reserve.restrictRoute(
+                    samePolicy ? handler.onAdvert(message) : FixedRouter.SPRAY_AND_WAIT,
+                    session.getPeer().index()));
       }
 
       @Override

@@ -7,6 +7,9 @@ import org.vikela.core.routing.split.AgePolicy;
 
 /** The routers' settings. {@code journal/forwarding.md} gives what each one gains. */
 final class RoutingParameters {
+  static final Parameter ROUTINE_SPEND =
+      new Parameter("copy_limit.routine_spend", 16, 2, 1_000_000);
+
   static final Parameter PRIORITY_INHERITANCE =
       Parameter.createSwitch("router.priority_inheritance", true);
 
@@ -24,8 +27,7 @@ final class RoutingParameters {
    * The limit on how strongly a sender holds back the tokens of a routine note for an urgent
    * successor.
    */
-  static final Parameter RESERVE_BONUS =
-      new Parameter("router.reserve_bonus", AgePolicy.DEFAULT.maxReserveBonus(), 0, 10);
+  static final Parameter RESERVE_BONUS = new Parameter("router.reserve_bonus", 0, 0, 10);
 
   /** What each day of a note's age after the first adds to the gain that a new copy must bring. */
   static final Parameter DAILY_TRANSFER_COST =
@@ -43,6 +45,7 @@ final class RoutingParameters {
 
   static final List<Parameter> ALL =
       List.of(
+          ROUTINE_SPEND,
           PRIORITY_INHERITANCE,
           TIME_OF_DAY,
           REBALANCE,

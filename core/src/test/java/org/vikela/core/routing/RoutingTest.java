@@ -60,6 +60,6 @@ class RoutingTest {
 
     network.runSessions(network.getDevice(0), network.getDevice(1));
 
-    assertThat(TestApp.getTokenCount(network.getDevice(1), messageId)).isBetween(10, 20);
+    assertThat(TestApp.getTokenCount(network.getDevice(1), messageId)).isBetween(15, 30);
   }
 }

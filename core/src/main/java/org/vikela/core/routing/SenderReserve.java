@@ -1,0 +1,89 @@
+package org.vikela.core.routing;
+
+import org.vikela.core.kernel.DeviceClock;
+import org.vikela.core.kernel.Kernel;
+
+/**
+ * Hides some tokens of a routine note from every router while they are at the note's sender. They
+ * are released when the note becomes urgent, so that they leave together with the urgent successor
+ * that waits for it, or when half of its lifetime has passed without a receipt.
+ */
+final class SenderReserve {
+  private final DeviceClock clock;
+  private final int selfIndex;
+  private final int reservedCount;
+
+  SenderReserve(Kernel kernel, int selfIndex) {
+    this.selfIndex = selfIndex;
+    clock = kernel.getClock();
+    int spendCount = (int) kernel.getPolicies().getValue(Routing.ROUTINE_SPEND);
+    reservedCount = Math.max(0, kernel.getSettings().routineCopyLimit() - spendCount);
+  }
+
+  /** Returns {@code route} restricted to the tokens that are outside the reserve. */
+  PeerRoute restrictRoute(PeerRoute route, int peerIndex) {
+    return new PeerRoute() {
+      @Override
+      public boolean shouldOffer(RoutedNote note) {
+        return route.shouldOffer(hideReserve(note));
+      }
+
+      @Override
+      public int chooseTokenCount(RoutedNote note, int peerTokenCount) {
+        return route.chooseTokenCount(
+            hideReserve(note), countSpendable(note, peerIndex, peerTokenCount));
+      }
+
+      @Override
+      public boolean isCloserTo(int destination) {
+        return route.isCloserTo(destination);
+      }
+    };
+  }
+
+  private RoutedNote hideReserve(RoutedNote note) {
+    int spendableCount = countSpendable(note, selfIndex, note.getTokenCount());
+    return spendableCount == note.getTokenCount() ? note : new SpendableNote(note, spendableCount);
+  }
+
+  private int countSpendable(RoutedNote note, int holderIndex, int tokenCount) {
+    boolean reserving =
+        holderIndex == note.getSender()
+            && tokenCount > 0
+            && !note.isUrgent()
+            && clock.getAgeMicros() < (note.getPriorityStartMicros() + note.getExpiryMicros()) / 2;
+    return reserving ? Math.max(1, tokenCount - reservedCount) : tokenCount;
+  }
+
+  private record SpendableNote(RoutedNote note, int spendableCount) implements RoutedNote {
+    @Override
+    public int getSender() {
+      return note.getSender();
+    }
+
+    @Override
+    public int getDestination() {
+      return note.getDestination();
+    }
+
+    @Override
+    public boolean isUrgent() {
+      return note.isUrgent();
+    }
+
+    @Override
+    public long getPriorityStartMicros() {
+      return note.getPriorityStartMicros();
+    }
+
+    @Override
+    public long getExpiryMicros() {
+      return note.getExpiryMicros();
+    }
+
+    @Override
+    public int getTokenCount() {
+      return spendableCount;
+    }
+  }
+}

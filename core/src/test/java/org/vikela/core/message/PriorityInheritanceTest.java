@@ -6,17 +6,12 @@ import static org.vikela.core.testing.TestApp.getStatistics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.vikela.core.kernel.Policies;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.testing.TestApp;
-import org.vikela.core.testing.TestDevice;
-import org.vikela.core.testing.TestSettings;
 
-/** Only the project's own router enables inheritance. */
 class PriorityInheritanceTest extends NoteFixture {
   @Test
   void senderPromotesOnlyPredecessorsInTheSameStream() {
-    enableInheritance(sender);
     sendNote("predecessor");
     TestApp.sendNote(sender, carrier, "other stream");
     TestApp.sendNote(sender, destination, "urgent", Priority.URGENT);
@@ -26,10 +21,10 @@ class PriorityInheritanceTest extends NoteFixture {
   }
 
   @Test
-  void baselineRouterPromotesNothing() {
+  void baselineRouterPromotesPredecessorsToo() {
     sendNote("predecessor");
     TestApp.sendNote(sender, destination, "urgent", Priority.URGENT);
-    assertThat(getStatistics(sender).urgentCount()).isOne();
+    assertThat(getStatistics(sender).urgentCount()).isEqualTo(2);
   }
 
   @ParameterizedTest
@@ -39,17 +34,10 @@ class PriorityInheritanceTest extends NoteFixture {
     byte[] urgent =
         ScriptedPeer.readSealedNote(
             sender, TestApp.sendNote(sender, destination, "urgent", Priority.URGENT));
-    enableInheritance(carrier);
-    enableInheritance(secondCarrier);
     new ScriptedPeer(network, secondCarrier)
         .addTransfer(urgentFirst ? urgent : routine, 1)
         .addTransfer(urgentFirst ? routine : urgent, 1)
         .runSession(carrier);
     assertThat(getStatistics(carrier).urgentCount()).isEqualTo(2);
-  }
-
-  private static void enableInheritance(TestDevice device) {
-    device.setSettings(TestSettings.create(Policies.OWN, COPY_LIMIT));
-    device.boot();
   }
 }

@@ -2,8 +2,12 @@ package org.vikela.node.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.vikela.node.testing.Reply;
@@ -64,5 +68,24 @@ class ApiServerTest {
     assertThat(amina.callApi("GET", "/app/..%2Fvikela-app%2Fmain.js").getStatus()).isEqualTo(404);
     assertThat(amina.callApi("DELETE", "/v1/messages").getHeader("Allow")).isEqualTo("POST, GET");
     assertThat(amina.callApi("PUT", "/v1/roster", new byte[9]).getStatus()).isEqualTo(400);
+  }
+
+  @Test
+  void answersBesideMoreHalfSentRequestsThanItHasConnections() throws Exception {
+    TestNode amina = program.startNode("amina");
+    URI url = amina.node().getEndpoint().url();
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int index = 0; index < 1100; index++) {
+        sockets.add(new Socket(url.getHost(), url.getPort()));
+        sockets.get(index).getOutputStream().write("GET /v1/sta".getBytes(StandardCharsets.UTF_8));
+      }
+
+      assertThat(amina.callApi("GET", "/v1/status").getStatus()).isEqualTo(200);
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
   }
 }

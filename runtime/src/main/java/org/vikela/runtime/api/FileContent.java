@@ -83,7 +83,7 @@ public record FileContent(DeviceAccess device, FileId id, FileInfo.Listing listi
             selection.isPresent() ? Status.PARTIAL_CONTENT : Status.OK,
             range.end() - range.start(),
             output -> {
-              Response.writeBytes(output, first);
+              output.write(first);
               writeRange(output, range.start() + first.length, range.end());
             });
     if (selection.isPresent()) {
@@ -114,7 +114,7 @@ public record FileContent(DeviceAccess device, FileId id, FileInfo.Listing listi
   private void writeRange(OutputStream output, long start, long end) throws IOException {
     for (long offset = start; offset < end; ) {
       byte[] bytes = readChunk(offset, end);
-      Response.writeBytes(output, bytes);
+      output.write(bytes);
       offset += bytes.length;
     }
   }

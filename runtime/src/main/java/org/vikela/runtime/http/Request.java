@@ -1,6 +1,5 @@
 package org.vikela.runtime.http;
 
-import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +9,7 @@ import org.vikela.runtime.driver.ChangeSignal;
 import org.vikela.runtime.driver.DeviceAccess;
 
 /** One request to one device. */
-public record Request(HttpExchange exchange, Target target, Map<String, String> pathParameters) {
+public record Request(Exchange exchange, Target target, Map<String, String> pathParameters) {
   /** Fits the largest note in base64, even if every character is escaped. */
   public static final int MAX_JSON_BYTES = 1 << 20;
 
@@ -23,7 +22,7 @@ public record Request(HttpExchange exchange, Target target, Map<String, String> 
   }
 
   public Optional<String> findHeader(String name) {
-    return Optional.ofNullable(exchange.getRequestHeaders().getFirst(name));
+    return exchange.findHeader(name);
   }
 
   public boolean hasBearerToken() {
@@ -37,7 +36,7 @@ public record Request(HttpExchange exchange, Target target, Map<String, String> 
   }
 
   public Fields parseQuery() {
-    return Fields.parseQuery(exchange.getRequestURI().getRawQuery());
+    return Fields.parseQuery(exchange.getRawQuery());
   }
 
   /** Parses the body, which must be a JSON object with no other fields than {@code knownNames}. */

@@ -1,20 +1,17 @@
 package org.vikela.runtime.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.HashMap;
 import java.util.Map;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.io.entity.EntityTemplate;
+import org.apache.hc.core5.http.message.BasicClassicHttpResponse;
 
 /** A status, headers and a body that is written on demand. */
 public final class Response {
   public static final long UNKNOWN_LENGTH = -1;
-
-  // The values of HttpExchange.sendResponseHeaders.
-  private static final long NO_BODY = -1;
-  private static final long CHUNKED = 0;
-  private static final int MAX_WRITE_BYTES = 64 << 10;
 
   /** Writes a body. If it throws, the connection is cut, so the client sees an incomplete body. */
   public interface Body {
@@ -37,7 +34,7 @@ public final class Response {
   }
 
   public static Response fromBytes(Status status, String contentType, byte[] bytes) {
-    return new Response(status, bytes.length, output -> writeBytes(output, bytes))
+    return new Response(status, bytes.length, output -> output.write(bytes))
         .setHeader("Content-Type", contentType);
   }
 
@@ -45,31 +42,37 @@ public final class Response {
     return fromBytes(status, Json.MEDIA_TYPE, Json.encode(value));
   }
 
-  /** Writes in slices: each connection keeps a buffer of twice its largest write. */
-  public static void writeBytes(OutputStream output, byte[] bytes) throws IOException {
-    for (int offset = 0; offset < bytes.length; offset += MAX_WRITE_BYTES) {
-      output.write(bytes, offset, Math.min(MAX_WRITE_BYTES, bytes.length - offset));
-    }
-  }
-
   public Response setHeader(String name, String value) {
     headers.put(name, value);
     return this;
   }
 
-  /** Sends the response. Returns whether it had a body; if not, {@code exchange} is closed. */
-  public boolean sendTo(HttpExchange exchange) throws IOException {
-    headers.forEach(exchange.getResponseHeaders()::set);
-    if (length == 0 || exchange.getRequestMethod().equals("HEAD")) {
-      if (length > 0) {
-        exchange.getResponseHeaders().set("Content-Length", Long.toString(length));
+  /** Sets each of {@code defaults} that is not yet set. */
+  public Response addDefaultHeaders(Map<String, String> defaults) {
+    defaults.forEach(headers::putIfAbsent);
+    return this;
+  }
+
+  /** Returns the message to send. If the body fails, {@code onFailure} must cut the connection. */
+  public ClassicHttpResponse toMessage(Runnable onFailure) {
+    ClassicHttpResponse message = new BasicClassicHttpResponse(status.getCode(), status.getTitle());
+    headers.forEach(message::setHeader);
+    message.setEntity(
+        new EntityTemplate(length, null, null, output -> writeBody(output, onFailure)));
+    return message;
+  }
+
+  private void writeBody(OutputStream output, Runnable onFailure) throws IOException {
+    try {
+      body.writeTo(output);
+    } catch (IOException | RuntimeException | Error e) {
+      // The caller closes the output, which would end a chunked body as if it were whole.
+      try {
+        output.flush();
+      } finally {
+        onFailure.run();
       }
-      exchange.sendResponseHeaders(status.getCode(), NO_BODY);
-      return false;
+      throw e;
     }
-    exchange.sendResponseHeaders(status.getCode(), length == UNKNOWN_LENGTH ? CHUNKED : length);
-    body.writeTo(exchange.getResponseBody());
-    exchange.getResponseBody().flush();
-    return true;
   }
 }

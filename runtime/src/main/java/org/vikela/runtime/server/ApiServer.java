@@ -1,20 +1,16 @@
 package org.vikela.runtime.server;
 
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.vikela.runtime.api.ApiRoutes;
 import org.vikela.runtime.driver.ChangeSignal;
-import org.vikela.runtime.driver.DaemonThreads;
 import org.vikela.runtime.driver.DeviceAccess;
 import org.vikela.runtime.http.Credentials;
 import org.vikela.runtime.http.Request;
@@ -22,37 +18,19 @@ import org.vikela.runtime.http.Route;
 
 /** One HTTP listener for any number of devices, each with its own base URL and token. */
 public final class ApiServer implements AutoCloseable {
-  /** Each request in progress, a long poll included, holds a thread. Further ones are cut. */
-  private static final int MAX_CONCURRENT_REQUESTS = 1024;
+  /** How long a client may neither send nor read. */
+  private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(30);
 
-  private static final long IDLE_THREAD_SECONDS = 30;
-
-  static {
-    // The JDK writes headers and body separately; Nagle's algorithm would add 40 ms to each call.
-    System.setProperty("sun.net.httpserver.nodelay", "true");
-  }
-
-  private final HttpServer server;
   private final Dispatcher dispatcher;
-  private final ExecutorService executor =
-      new ThreadPoolExecutor(
-          0,
-          MAX_CONCURRENT_REQUESTS,
-          IDLE_THREAD_SECONDS,
-          TimeUnit.SECONDS,
-          new SynchronousQueue<>(),
-          new DaemonThreads("api"));
+  private final HttpListener server;
 
-  private ApiServer(HttpServer server, List<Route> extraRoutes) {
-    this.server = server;
+  private ApiServer(InetSocketAddress address, List<Route> extraRoutes) throws IOException {
     dispatcher =
         new Dispatcher(
             Stream.of(ApiRoutes.ROUTES, AssetRoutes.ROUTES, extraRoutes)
                 .flatMap(List::stream)
-                .toList());
-    server.createContext("/", dispatcher);
-    server.setExecutor(executor);
-    server.start();
+                .collect(Collectors.toList()));
+    server = new HttpListener(address, dispatcher, CLIENT_TIMEOUT);
   }
 
   /** Listens on {@code address}; port 0 selects a free port. */
@@ -63,7 +41,7 @@ public final class ApiServer implements AutoCloseable {
   /** Like {@link #start(InetSocketAddress)}, with {@code extraRoutes} under each device's URL. */
   public static ApiServer start(InetSocketAddress address, List<Route> extraRoutes)
       throws IOException {
-    return new ApiServer(HttpServer.create(address, MAX_CONCURRENT_REQUESTS), extraRoutes);
+    return new ApiServer(address, extraRoutes);
   }
 
   public int getPort() {
@@ -80,11 +58,9 @@ public final class ApiServer implements AutoCloseable {
     return addEndpoint(Dispatcher.DEVICE_PATH_PREFIX + index, token, device);
   }
 
-  /** Cuts every connection. No thread is interrupted: that would close a device's open files. */
   @Override
   public void close() {
-    server.stop(0);
-    executor.shutdown();
+    server.close();
   }
 
   private DeviceEndpoint addEndpoint(String basePath, String token, DeviceAccess device) {

@@ -1,11 +1,6 @@
 package org.vikela.runtime.server;
 
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
-import java.io.InputStream;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.vikela.runtime.http.Exchange;
 import org.vikela.runtime.http.HttpException;
 import org.vikela.runtime.http.Request;
 import org.vikela.runtime.http.Response;
@@ -20,12 +16,10 @@ import org.vikela.runtime.http.Route;
 import org.vikela.runtime.http.Status;
 
 /** Selects a request's device and route, authorizes it, and turns failures into problem details. */
-final class Dispatcher implements HttpHandler {
+final class Dispatcher {
   static final String DEVICE_PATH_PREFIX = "/devices/";
 
   private static final Pattern BASE_PATH = Pattern.compile(DEVICE_PATH_PREFIX + "\\d+");
-  private static final Duration MAX_DRAIN_TIME = Duration.ofSeconds(10);
-  private static final int DRAIN_BUFFER_BYTES = 8192;
   private static final Map<String, String> SECURITY_HEADERS =
       Map.of(
           "Content-Security-Policy",
@@ -47,25 +41,19 @@ final class Dispatcher implements HttpHandler {
     targetsByBasePath.put(target.basePath(), target);
   }
 
-  /** On an exception the server cuts the connection, where closing would end the body normally. */
-  @Override
-  public void handle(HttpExchange exchange) throws IOException {
-    SECURITY_HEADERS.forEach(exchange.getResponseHeaders()::set);
+  Response handleExchange(Exchange exchange) throws IOException {
     Response response;
     try {
       response = dispatchRequest(exchange);
     } catch (RuntimeException e) {
       response = HttpException.fromFailure(e).toResponse();
     }
-    if (response.sendTo(exchange)) {
-      drainBody(exchange.getRequestBody());
-    }
-    exchange.close();
+    return response.addDefaultHeaders(SECURITY_HEADERS);
   }
 
-  private Response dispatchRequest(HttpExchange exchange) throws IOException {
-    requireSameOrigin(exchange.getRequestHeaders());
-    String path = exchange.getRequestURI().getRawPath();
+  private Response dispatchRequest(Exchange exchange) throws IOException {
+    requireSameOrigin(exchange);
+    String path = exchange.getRawPath();
     Matcher matcher = BASE_PATH.matcher(path);
     Request.Target target = targetsByBasePath.get(matcher.lookingAt() ? matcher.group() : "");
     if (target == null) {
@@ -77,7 +65,7 @@ final class Dispatcher implements HttpHandler {
           "no device is served under this path");
     }
     String method =
-        exchange.getRequestMethod().equals("HEAD") ? "GET" : exchange.getRequestMethod();
+        exchange.message().getMethod().equals("HEAD") ? "GET" : exchange.message().getMethod();
     List<String> allowedMethods = new ArrayList<>();
     for (Route route : routes) {
       Optional<Map<String, String>> parameters =
@@ -109,20 +97,11 @@ final class Dispatcher implements HttpHandler {
     return route.handler().handleRequest(request);
   }
 
-  private static void requireSameOrigin(Headers headers) {
-    String origin = headers.getFirst("Origin");
-    if (origin != null && !origin.replaceFirst("^https?://", "").equals(headers.getFirst("Host"))) {
+  private static void requireSameOrigin(Exchange exchange) {
+    Optional<String> origin =
+        exchange.findHeader("Origin").map(url -> url.replaceFirst("^https?://", ""));
+    if (origin.isPresent() && !origin.equals(exchange.findHeader("Host"))) {
       throw new HttpException(Status.FORBIDDEN, "a page from another Origin may not call this API");
-    }
-  }
-
-  /** Many clients read no response, a refusal included, before they have sent their whole body. */
-  private static void drainBody(InputStream body) throws IOException {
-    long deadlineNanos = System.nanoTime() + MAX_DRAIN_TIME.toNanos();
-    byte[] buffer = new byte[DRAIN_BUFFER_BYTES];
-    int length = 0;
-    while (length >= 0 && System.nanoTime() - deadlineNanos < 0) {
-      length = body.read(buffer);
     }
   }
 }

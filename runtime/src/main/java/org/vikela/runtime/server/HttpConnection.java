@@ -1,0 +1,126 @@
+package org.vikela.runtime.server;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+import java.util.concurrent.TimeUnit;
+import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.HttpStatus;
+import org.apache.hc.core5.http.config.Http1Config;
+import org.apache.hc.core5.http.impl.DefaultConnectionReuseStrategy;
+import org.apache.hc.core5.http.impl.io.DefaultBHttpServerConnection;
+import org.apache.hc.core5.http.message.BasicClassicHttpResponse;
+import org.apache.hc.core5.http.message.MessageSupport;
+import org.apache.hc.core5.http.protocol.DefaultHttpProcessor;
+import org.apache.hc.core5.http.protocol.HttpCoreContext;
+import org.apache.hc.core5.http.protocol.HttpProcessor;
+import org.apache.hc.core5.http.protocol.ResponseConnControl;
+import org.apache.hc.core5.http.protocol.ResponseContent;
+import org.apache.hc.core5.http.protocol.ResponseDate;
+import org.apache.hc.core5.io.Closer;
+import org.vikela.runtime.http.Exchange;
+import org.vikela.runtime.http.HttpException;
+import org.vikela.runtime.http.Response;
+
+/** One client's HTTP/1.1 connection. */
+final class HttpConnection extends DefaultBHttpServerConnection {
+  private static final Http1Config LIMITS =
+      Http1Config.custom()
+          .setBufferSize(4096)
+          .setChunkSizeHint(8192)
+          .setMaxLineLength(16 << 10)
+          .setMaxHeaderCount(64)
+          .build();
+  private static final HttpProcessor FRAMING_HEADERS =
+      new DefaultHttpProcessor(
+          new ResponseDate(), new ResponseContent(), new ResponseConnControl());
+  private static final long MAX_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final TimedSocket socket;
+  private final Dispatcher dispatcher;
+
+  HttpConnection(Socket socket, Dispatcher dispatcher) {
+    super("http", LIMITS);
+    this.socket = new TimedSocket(socket);
+    this.dispatcher = dispatcher;
+  }
+
+  /** Returns how long the connection has been waiting for its client, or 0. Thread-safe. */
+  long getStalledNanos() {
+    return socket.getBlockedNanos();
+  }
+
+  /** Closes the socket without ending the response in progress. Thread-safe. */
+  void abortConnection() {
+    Closer.closeQuietly(socket.getSocket());
+  }
+
+  /** Answers requests until the connection cannot be reused. */
+  void serveRequests() throws IOException {
+    socket.getSocket().setTcpNoDelay(true);
+    bind(socket);
+    try {
+      boolean reusable = true;
+      while (reusable) {
+        reusable = serveRequest(HttpCoreContext.create());
+      }
+    } catch (org.apache.hc.core5.http.HttpException e) {
+      throw new IOException(e);
+    }
+  }
+
+  private boolean serveRequest(HttpCoreContext context)
+      throws IOException, org.apache.hc.core5.http.HttpException {
+    ClassicHttpRequest request;
+    try {
+      request = receiveRequestHeader();
+      if (request == null) {
+        return false;
+      }
+      receiveRequestEntity(request);
+    } catch (org.apache.hc.core5.http.HttpException e) {
+      String detail = "the request is not valid HTTP/1.1: " + e.getMessage();
+      sendResponse("GET", HttpException.createBadRequest(detail).toResponse(), context);
+      return false;
+    }
+    context.setRequest(request);
+    context.setProtocolVersion(request.getVersion());
+    if (request.containsHeader("Expect")) {
+      sendResponseHeader(new BasicClassicHttpResponse(HttpStatus.SC_CONTINUE));
+      flush();
+    }
+    Exchange exchange = new Exchange(request);
+    ClassicHttpResponse response =
+        sendResponse(request.getMethod(), dispatcher.handleExchange(exchange), context);
+    return drainBody(exchange.getRequestBody())
+        && DefaultConnectionReuseStrategy.INSTANCE.keepAlive(request, response, context);
+  }
+
+  private ClassicHttpResponse sendResponse(String method, Response answer, HttpCoreContext context)
+      throws IOException, org.apache.hc.core5.http.HttpException {
+    ClassicHttpResponse response = answer.toMessage(this::abortConnection);
+    FRAMING_HEADERS.process(response, response.getEntity(), context);
+    sendResponseHeader(response);
+    if (MessageSupport.canResponseHaveBody(method, response)) {
+      sendResponseEntity(response);
+    }
+    flush();
+    return response;
+  }
+
+  /**
+   * Returns whether the body ended. Many clients read no response, a refusal included, before they
+   * have sent their whole body.
+   */
+  private static boolean drainBody(InputStream body) throws IOException {
+    long deadlineNanos = System.nanoTime() + MAX_DRAIN_NANOS;
+    byte[] buffer = new byte[LIMITS.getBufferSize()];
+    while (System.nanoTime() - deadlineNanos < 0) {
+      if (body.read(buffer) < 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

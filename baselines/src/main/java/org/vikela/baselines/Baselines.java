@@ -1,5 +1,6 @@
 package org.vikela.baselines;
 
+import org.vikela.baselines.listening.ListeningBaselines;
 import org.vikela.core.PolicySet;
 import org.vikela.core.kernel.Policies;
 
@@ -8,6 +9,6 @@ public final class Baselines {
   private Baselines() {}
 
   public static PolicySet selectPolicies(Policies names) {
-    return PolicySet.DEFAULT;
+    return new PolicySet(ListeningBaselines::createPolicy);
   }
 }

@@ -1,6 +1,5 @@
 package org.vikela.core;
 
-import org.vikela.core.crowd.Crowd;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.file.FileLibrary;
 import org.vikela.core.identity.Identity;
@@ -18,29 +17,17 @@ public record Services(
     Sessions sessions,
     Discovery discovery,
     Messages messages,
-    FileLibrary files,
-    Crowd crowd) {
+    FileLibrary files) {
   /** Loads every feature's state from the store. */
   static Services load(Kernel kernel, Identity identity, PolicySet policies) {
     Membership membership = new Membership(identity, kernel.getTransaction());
-    Sessions sessions = new Sessions(kernel, membership);
-    Discovery discovery = new Discovery(kernel, membership, sessions);
+    Discovery discovery = new Discovery(kernel, membership, policies.listening().apply(kernel)); Sessions sessions = new Sessions(kernel, membership, discovery);
     Routing routing = new Routing(kernel, membership, sessions);
     Messages messages = new Messages(kernel, membership, sessions, discovery, routing);
     FileLibrary files = new FileLibrary(kernel, membership, sessions, discovery);
-    Crowd crowd =
-        new Crowd(
-            kernel, membership, sessions, new Crowd.Features(discovery, routing, messages, files));
-    return new Services(kernel, membership, sessions, discovery, messages, files, crowd);
+    
+    return new Services(kernel, membership, sessions, discovery, messages, files);
   }
 
-  void dispatch(RadioEvent event) {
-    if (event instanceof RadioEvent.BroadcastReceived burst) {
-      crowd.onBroadcastReceived(burst);
-    } else if (event instanceof RadioEvent.BroadcastCompleted) {
-      crowd.onBroadcastCompleted();
-    } else {
-      sessions.onEvent(event);
-    }
-  }
+  
 }

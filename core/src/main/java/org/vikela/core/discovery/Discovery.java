@@ -1,5 +1,19 @@
 package org.vikela.core.discovery;
 
+import org.vikela.core.platform.AdvertInterval;
+import java.util.ArrayList;
+import org.vikela.core.wire.FieldReader;
+import org.vikela.core.wire.FieldWriter;
+import org.vikela.core.kernel.Kernel;
+import java.util.List;
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Parameter;
+import org.vikela.core.kernel.Policies;
+import org.vikela.core.platform.ScanMode;
+import org.vikela.core.platform.TableMigration;
+import org.vikela.core.kernel.Timers;
 /** Finds the devices in range, makes this one findable, and divides the energy budget. */
 public final class Discovery {
   private static final String ALWAYS_ON = "always-on";
@@ -40,7 +54,7 @@ public final class Discovery {
     model = new ModeModel(kernel.getSettings().radio());
     governor = new EnergyGovernor(kernel.getClock(), kernel.getSettings().radio());
     knowledge = new ContactKnowledge(kernel, membership);
-    AdvertCodec codec = new AdvertCodec(membership, kernel.getEntropy());
+    AdvertCodec codec = new AdvertCodec(membership);
     advertiser = new Advertiser(kernel, membership, codec);
     scanner = new Scanner(kernel);
     neighborhood = new Neighborhood(kernel.getClock(), membership, codec, scanner);
@@ -56,7 +70,10 @@ public final class Discovery {
         : new PredictivePolicy(kernel.getSettings());
   }
 
-  public Neighborhood getNeighborhood() {
+  /** Drops what a format 1 store had learned about contacts. */
+public static TableMigration createMigration() { return TableMigration.dropTables(ContactKnowledge.TABLE); }
+
+public Neighborhood getNeighborhood() {
     return neighborhood;
   }
 
@@ -122,7 +139,7 @@ public final class Discovery {
       knowledge.advanceTime(captureRatio);
       int neighborCount = Math.max(newContacts.size(), neighborhood.getCount());
       newContacts.forEach(peer -> knowledge.recordContact(peer, neighborCount));
-      newContacts.clear();
+      newContacts.clear(); policy.recordContact();
     }
     if (kernel.getClock().getMonotonicMicros() >= replanMicros) {
       updatePlan();

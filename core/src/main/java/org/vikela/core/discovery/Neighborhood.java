@@ -1,5 +1,19 @@
 package org.vikela.core.discovery;
 
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import org.vikela.core.kernel.DeviceClock;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.Micros;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import org.vikela.core.platform.RadioEvent;
 /**
  * The enrolled devices that are probably in range. Silence is evidence of absence only while the
  * receiver is on, so a device that rarely scans keeps its neighbors longer. An advert costs constant
@@ -83,12 +97,11 @@ public final class Neighborhood {
   }
 
   /** Records that a session with {@code peer} has opened; the contact lasts at least as long. */
-  public Neighbor recordSessionStart(Member peer) {
+  public void recordSessionStart(Member peer) {
     boolean contactStarted = findNeighbor(peer.index()) == null;
     Neighbor neighbor = findOrAddNeighbor(peer);
     neighbor.setInSession(true);
     recordSighting(neighbor, contactStarted);
-    return neighbor;
   }
 
   public void recordSessionEnd(Neighbor neighbor) {

@@ -1,4 +1,4 @@
-/** When to listen and beacon, and how much energy other features may spend. */
+/** Adverts, scans and neighbors, and how much energy other features may spend. */
 @NullMarked
 package org.vikela.core.discovery;
 

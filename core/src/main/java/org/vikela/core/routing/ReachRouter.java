@@ -13,7 +13,6 @@ import org.vikela.core.routing.reach.LocalDevice;
 import org.vikela.core.routing.reach.MeetingHistory;
 import org.vikela.core.routing.reach.ReachEstimator;
 import org.vikela.core.routing.split.AgePolicy;
-import org.vikela.core.session.RadioPlan;
 import org.vikela.core.session.Sessions;
 import org.vikela.core.wire.ByteWriter;
 
@@ -23,15 +22,15 @@ final class ReachRouter implements Router {
 
   private final DeviceClock clock;
   private final Membership membership;
-  private final RadioPlan radioPlan;
-  private final BusyDestinationDetector busyDetector;
+  
+  private final Sessions sessions; private final BusyDestinationDetector busyDetector;
   private final ReachEstimator estimator;
   private final ReachRoute.Context routeContext;
 
   ReachRouter(Kernel kernel, Membership membership, Sessions sessions) {
     this.membership = membership;
-    clock = kernel.getClock();
-    radioPlan = sessions.getRadioPlan();
+    clock = kernel.getClock(); this.sessions = sessions;
+    
     busyDetector = new BusyDestinationDetector(kernel.getTransaction());
     Policies policies = kernel.getPolicies();
     estimator =
@@ -60,8 +59,8 @@ final class ReachRouter implements Router {
     ownProfile.write(advert);
     return message -> {
       CarrierProfile peerProfile = CarrierProfile.read(peer, device.roster(), message);
-      // A crowd overrides the radio plan, and its partners say nothing about daily habits.
-      boolean inCrowd = radioPlan.isOverridden();
+      // The partners in a crowd say nothing about daily habits.
+      boolean inCrowd = sessions.getOpenSessions().stream().anyMatch(session -> session.getPlan().crowded());
       if (!inCrowd) {
         estimator.recordMeeting(device, peerProfile);
       }

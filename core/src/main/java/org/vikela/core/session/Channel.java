@@ -6,6 +6,6 @@ public enum Channel {
   ROUTING,
   MESSAGE,
   DISCOVERY,
-  CROWD,
+  BEARER,
   FILE
 }

@@ -1,5 +1,23 @@
 package org.vikela.core.session;
 
+import java.util.ArrayList;
+import org.vikela.core.platform.Bearer;
+import org.vikela.core.discovery.Discovery;
+import org.vikela.core.discovery.EnergyUse;
+import java.util.function.IntPredicate;
+import org.vikela.core.kernel.Kernel;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.vikela.core.identity.Member;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.discovery.Neighbor;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.vikela.core.platform.RadioCommand;
+import org.vikela.core.platform.RadioEvent;
+import org.vikela.core.platform.RadioProfile;
+import org.vikela.core.kernel.Timers;
 /**
  * Decides which neighbor to dial, one at a time. An urgent request, and the first session of a
  * contact outside a crowd, are dialed at once. All other sessions wait for the {@link DialPacer}.
@@ -69,12 +87,11 @@ final class Dialer {
     return attemptsByLink.size() + (pendingDial != null ? 1 : 0);
   }
 
-  @Nullable PeerState findPeer(int memberIndex) {
-    return peersByIndex.get(memberIndex);
-  }
+  /** Requires that {@code member} is a neighbor. */
+PeerState getPeer(Member member) { return Objects.requireNonNull(peersByIndex.get(member.index())); }
 
   void requestSession(int memberIndex, Reopening reopening) {
-    PeerState peer = findPeer(memberIndex);
+    PeerState peer = peersByIndex.get(memberIndex);
     if (peer != null) {
       peer.addRequest(reopening);
       selectionNeeded = true;
@@ -93,11 +110,8 @@ final class Dialer {
         });
     selectionNeeded = true;
     inviteUnheardPeers();
-  }
-
-  /** Scans continuously for a few seconds, for devices that are in range but not yet known. */
-  void searchForNeighbors() {
-    if (discovery.getSpareJoules(EnergyUse.ROUTINE_NOTES) > 0) {
+// Two devices that only probe may be in range without knowing it.
+if (reopening != Reopening.ROUTINE && discovery.getScanner().isProbing() && discovery.getSpareJoules(EnergyUse.ROUTINE_NOTES) > 0) {
       openSearchEndMicros = getNowMicros() + SEARCH_MICROS;
     }
   }
@@ -121,7 +135,7 @@ final class Dialer {
 
   void onSessionOpened(long linkId, Member member) {
     Attempt attempt = getAttempt(linkId);
-    PeerState peer = getPeer(discovery.getNeighborhood().recordSessionStart(member));
+    discovery.getNeighborhood().recordSessionStart(member); PeerState peer = getPeer(member);
     if (attempt.peer != null && !attempt.peer.equals(peer)) {
       // Another device answered at the address of the one that was dialed.
       attempt.peer.recordFailure(getNowMicros());
@@ -271,7 +285,7 @@ final class Dialer {
   }
 
   private void onAdvertHeard(Neighbor neighbor) {
-    getPeer(neighbor).checkInvitation();
+    getPeer(neighbor.getMember()).checkInvitation();
     selectionNeeded = true;
   }
 
@@ -291,9 +305,7 @@ final class Dialer {
     return count;
   }
 
-  private PeerState getPeer(Neighbor neighbor) {
-    return Objects.requireNonNull(findPeer(neighbor.getMember().index()));
-  }
+  
 
   private Attempt getAttempt(long linkId) {
     return Objects.requireNonNull(attemptsByLink.get(linkId));

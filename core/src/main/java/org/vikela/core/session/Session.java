@@ -1,5 +1,7 @@
 package org.vikela.core.session;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -22,7 +24,8 @@ public final class Session {
   private final Handshake.Result handshake;
   private final FramePacker packer;
   private final Map<Channel, Conversation> conversations = new EnumMap<>(Channel.class);
-  private long sentCount;
+  private @Nullable SessionPlan plan;
+private long sentCount;
   private long receivedCount;
   private long acknowledgedCount;
 
@@ -48,7 +51,9 @@ public final class Session {
     return handshake.peerIncarnation();
   }
 
-  public boolean isInitiator() {
+  public SessionPlan getPlan() { return Objects.requireNonNull(plan); }
+
+public boolean isInitiator() {
     return link.isInitiator();
   }
 
@@ -103,7 +108,14 @@ public final class Session {
     return handshake.keys().peerRosterVersion();
   }
 
-  void open(Map<Channel, Protocol> protocols) {
+  long getLinkId() { return link.getId(); }
+
+long getBacklogBytes() { long bytes = 0; for (Conversation conversation : conversations.values()) { bytes += conversation.getBacklogBytes(); } return bytes; }
+
+/** Returns whether both ends have said all that they had to. */
+boolean isComplete() { return peerIdle && isAcknowledged(); }
+
+void open(SessionPlan sessionPlan, Map<Channel, Protocol> protocols) { plan = sessionPlan;
     protocols.forEach((channel, protocol) -> conversations.put(channel, protocol.open(this)));
   }
 

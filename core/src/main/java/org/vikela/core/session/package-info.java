@@ -1,4 +1,4 @@
-/** Beacons, neighbors, and authenticated, encrypted sessions that the features share. */
+/** Dialing, bearers, and the authenticated, encrypted sessions that the features share. */
 @NullMarked
 package org.vikela.core.session;
 

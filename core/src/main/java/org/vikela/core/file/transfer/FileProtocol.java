@@ -38,7 +38,7 @@ public final class FileProtocol implements Protocol {
     int neighborCount = sessions.getNeighborhood().countHeardWithin(NEIGHBOR_WINDOW_MICROS);
     sessions.reopen(
         index -> true,
-        neighborCount <= MAX_NOTIFIED_NEIGHBORS ? Reopening.IF_HEARD : Reopening.AT_NEXT_BEACON);
+        neighborCount <= MAX_NOTIFIED_NEIGHBORS ? Reopening.PREFERRED : Reopening.ROUTINE);
   }
 
   @Override
@@ -60,7 +60,7 @@ public final class FileProtocol implements Protocol {
     IntPredicate missedChange =
         index ->
             index == session.getPeer().index() ? changeCount > completedCount : completedCount > 0;
-    sessions.reopen(missedChange, Reopening.AT_NEXT_BEACON);
+    sessions.reopen(missedChange, Reopening.ROUTINE);
   }
 
   private long getChangeCount() {

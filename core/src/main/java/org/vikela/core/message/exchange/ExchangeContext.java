@@ -1,5 +1,6 @@
 package org.vikela.core.message.exchange;
 
+import org.vikela.core.session.Sessions;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
@@ -8,7 +9,6 @@ import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.relay.NoteIntake;
 import org.vikela.core.message.relay.Relay;
 import org.vikela.core.routing.Routing;
-import org.vikela.core.session.RadioPlan;
 import org.vikela.core.session.Session;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -17,7 +17,7 @@ import org.vikela.core.wire.ByteWriter;
 record ExchangeContext(
     Kernel kernel,
     Membership membership,
-    RadioPlan radioPlan,
+    Sessions sessions,
     Discovery discovery,
     Routing routing,
     Relay relay,
@@ -39,7 +39,7 @@ record ExchangeContext(
   }
 
   boolean isInCrowd() {
-    return radioPlan.isOverridden();
+    return false;
   }
 
   long getNowMicros() {

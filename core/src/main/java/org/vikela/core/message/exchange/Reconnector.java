@@ -75,13 +75,13 @@ final class Reconnector {
     IntPredicate uninformed = index -> !sources.contains(index);
     if (sessions.getNeighborhood().countHeardWithin(RECENT_MICROS) > MAX_GROUP_SIZE) {
       sessions.reopen(
-          uninformed.and(index -> targets.getOrDefault(index, false)), Reopening.IF_HEARD);
+          uninformed.and(index -> targets.getOrDefault(index, false)), Reopening.PREFERRED);
     } else {
       sessions.reopen(
           uninformed.and(index -> carriersNeeded || targets.containsKey(index)),
-          Reopening.IF_HEARD);
+          Reopening.PREFERRED);
       sessions.reopen(
-          uninformed, targets.containsValue(true) ? Reopening.AT_ONCE : Reopening.AT_NEXT_BEACON);
+          uninformed, targets.containsValue(true) ? Reopening.PREFERRED : Reopening.ROUTINE);
     }
     targets.clear();
     sources.clear();

@@ -12,10 +12,10 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.vikela.analysis.finding.Rule;
+import org.vikela.history.CommitEvent;
 import org.vikela.history.CommitEvent.Fenced;
 import org.vikela.history.CommitEvent.TokenCause;
 import org.vikela.history.CommitEvent.TokensChanged;
-import org.vikela.history.RunManifest;
 import org.vikela.scenario.FaultKind;
 import org.vikela.scenario.Micros;
 
@@ -27,10 +27,10 @@ class CopyLimitCheckTest extends CheckFixture {
 
   @Test
   void acceptsLostAndRefundedTokensAndAHeldBackNote() {
-    history.holdWithReservedToken(1, 200.5);
+
     history.addCommit(SENDER, 201, new TokensChanged(1, 1, TokenCause.GIVEN, CARRIER));
     history.addCommit(SENDER, 201.1, new TokensChanged(1, 3, TokenCause.REFUNDED, CARRIER));
-    history.giveTokens(1, 202, 1);
+    history.holdBackNote(1, 202);
     history.addCommit(SENDER, 203, new TokensChanged(1, 1, TokenCause.GIVEN, SECOND_CARRIER));
     assertNoViolation();
   }
@@ -39,20 +39,20 @@ class CopyLimitCheckTest extends CheckFixture {
   void detectsATokenWithNoGiver() {
     history.addCommit(DESTINATION, 202, createTokenChange(1, 1, TokenCause.RECEIVED));
 
-    assertViolation(Rule.COPIES, "none was reserved");
+    assertViolation(Rule.COPIES, "cause RECEIVED does not allow");
   }
 
   @Test
-  void detectsAReservedTokenAtACarrier() {
-    history.version = RunManifest.RESERVED_TOKEN_VERSION;
-    history.addCommit(CARRIER, 202, createTokenChange(1, 1, TokenCause.RECEIVED));
-
-    assertViolation(history.checkRun(directory), Rule.COPIES, "none was reserved for this device");
+  void detectsABodyThatOutlivesItsTokens() {
+    history.giveTokens(1, 201, 1);
+    history.addCommit(CARRIER, 202, new CommitEvent.BodiesStored(1));
+    history.addCommit(CARRIER, 203, createTokenChange(1, 0, TokenCause.DROPPED));
+    assertViolation(Rule.COPIES, "stores 1 sealed notes, but has tokens for 0");
   }
 
   @Test
   void detectsAnExcessCopyThatLastsOneMicrosecond() {
-    history.holdWithReservedToken(1, 201);
+    history.holdBackNote(1, 201);
     for (int carrier : List.of(CARRIER, SECOND_CARRIER, THIRD_CARRIER)) {
       history.addCommit(carrier, 202, new TokensChanged(1, 1, TokenCause.RECEIVED, SENDER));
       history.addCommit(

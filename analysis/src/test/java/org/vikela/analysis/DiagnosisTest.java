@@ -65,7 +65,7 @@ class DiagnosisTest {
 
   @Test
   void reportsANoteHeldBackAtTheDestination() {
-    history.holdWithReservedToken(1, 4);
+    history.holdBackNote(1, 4);
     assertCause("blocked_behind_predecessor");
   }
 

@@ -57,7 +57,7 @@ final class HistoryBuilder {
   static final long DURATION_MICROS = 10 * Micros.PER_DAY;
 
   final List<HistoryRecord> records = new ArrayList<>();
-  int version = RunManifest.CURRENT_VERSION;
+
   final Map<String, String> settings =
       new HashMap<>(
           Map.of(
@@ -132,12 +132,10 @@ final class HistoryBuilder {
         CARRIER, hours + 0.001, new TokensChanged(messageId, tokens, TokenCause.RECEIVED, SENDER));
   }
 
-  /**
-   * Holds a note at its destination as release 0.1.0 did, and marks the run as one of that release.
-   */
-  void holdWithReservedToken(long messageId, double hours) {
-    version = RunManifest.RESERVED_TOKEN_VERSION;
-    addCommit(DESTINATION, hours, createTokenChange(messageId, 1, TokenCause.RECEIVED));
+  /** Holds a note at its destination with one of the sender's 3 tokens. */
+  void holdBackNote(long messageId, double hours) {
+    addCommit(SENDER, hours, new TokensChanged(messageId, 2, TokenCause.GIVEN, DESTINATION));
+    addCommit(DESTINATION, hours, new TokensChanged(messageId, 1, TokenCause.RECEIVED, SENDER));
   }
 
   void showNote(long messageId, double hours, long inboxIndex) {
@@ -177,7 +175,7 @@ final class HistoryBuilder {
         .mapToObj(
             host -> {
               Path output = root.resolve("machine-" + host);
-              new RunManifest(version, run, host, devices)
+              new RunManifest(RunManifest.CURRENT_VERSION, run, host, devices)
                   .write(HistoryFormat.resolveDirectory(output));
               try (HistoryWriter writer =
                   HistoryWriter.open(HistoryFormat.resolveDirectory(output), "test")) {

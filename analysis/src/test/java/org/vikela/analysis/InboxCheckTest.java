@@ -29,7 +29,7 @@ class InboxCheckTest extends CheckFixture {
 
   @Test
   void acceptsAGapAtExpiry() {
-    history.holdWithReservedToken(2, 60);
+    history.holdBackNote(2, 60);
     history.addCommit(
         DESTINATION,
         73,

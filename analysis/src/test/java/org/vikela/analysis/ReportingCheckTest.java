@@ -62,7 +62,7 @@ class ReportingCheckTest extends CheckFixture {
 
   @Test
   void detectsANoteThatTheDestinationHoldsBackForever() {
-    history.holdWithReservedToken(1, 2);
+    history.holdBackNote(1, 2);
     history.reportOutcome(1, 73, OutboxState.EXPIRED_UNCONFIRMED);
     assertViolation(history.checkRun(directory), Rule.REPORTING, "destination: still holds");
   }

@@ -32,13 +32,15 @@ public sealed interface CommitEvent {
       int bodyDigest)
       implements CommitEvent {}
 
-  /**
-   * The device now holds {@code tokens} of a note; with 0 it has no copy. In a history of protocol
-   * version 1, a destination that holds a note back uses a reserved token: {@code RECEIVED} from
-   * {@link #NO_PEER}.
-   */
+  /** The device now holds {@code tokens} of a note; with 0 it has no copy. */
   record TokensChanged(long messageId, int tokens, TokenCause cause, int peer)
       implements CommitEvent {}
+
+  /**
+   * The flash now holds {@code bodyCount} sealed notes. The host counts the rows that the device
+   * writes and deletes, so this does not rely on what the device reports.
+   */
+  record BodiesStored(int bodyCount) implements CommitEvent {}
 
   /** A note entered the inbox. */
   record NoteShown(

@@ -49,7 +49,8 @@ public final class HistoryFormat {
               CommitEvent.FileDropped.class,
               CommitEvent.CustodyChanged.class,
               CommitEvent.RequestChanged.class,
-              CommitEvent.RequestedBytesReceived.class));
+              CommitEvent.RequestedBytesReceived.class,
+              CommitEvent.BodiesStored.class));
 
   private HistoryFormat() {}
 

@@ -24,13 +24,10 @@ import java.util.TreeMap;
  * @param devices every device of the run, by index
  */
 public record RunManifest(int version, RunInfo run, int hostIndex, List<DeviceInfo> devices) {
-  /** Release 0.1.0, whose senders reserved one token of each note for its destination. */
-  public static final int RESERVED_TOKEN_VERSION = 1;
 
   /** Increment when a history needs other checks than that of the previous release. */
   public static final int CURRENT_VERSION = 2;
 
-  private static final int LAST_IMPLICIT_VERSION = 2;
   private static final String VERSION_FIELD = "version";
   private static final String FILE_NAME = "run.json";
   private static final ObjectMapper MAPPER =
@@ -83,24 +80,13 @@ public record RunManifest(int version, RunInfo run, int hostIndex, List<DeviceIn
       if (!(content instanceof ObjectNode fields)) {
         throw new IllegalArgumentException(file + ": expected a JSON object");
       }
-      int version =
-          fields.has(VERSION_FIELD) ? fields.get(VERSION_FIELD).asInt() : inferVersion(fields);
-      if (version != RESERVED_TOKEN_VERSION) {
-        HistoryFormat.checkVersion(file, version, CURRENT_VERSION);
-      }
-      return MAPPER.treeToValue(fields.put(VERSION_FIELD, version), RunManifest.class);
+      HistoryFormat.checkVersion(file, fields.path(VERSION_FIELD).asInt(), CURRENT_VERSION);
+      return MAPPER.treeToValue(fields, RunManifest.class);
     } catch (JacksonException e) {
       throw new IllegalArgumentException(file + ": " + e.getOriginalMessage(), e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  /** Releases 0.1.0 and 0.2.0 wrote no version, and only the first has this setting. */
-  private static int inferVersion(JsonNode fields) {
-    return fields.path("run").path("settings").has("router.contact_rate_weight")
-        ? RESERVED_TOKEN_VERSION
-        : LAST_IMPLICIT_VERSION;
   }
 
   /** Creates {@code historyDirectory} if necessary and replaces its manifest atomically. */

@@ -137,22 +137,22 @@ class HistoryFileTest {
   }
 
   @Test
-  void infersAMissingManifestVersionAndRejectsALaterOne() throws IOException {
-    assertThat(readManifest("", "router.contact_rate_weight").version()).isEqualTo(1);
-    assertThat(readManifest("", "router.reserve_bonus").version()).isEqualTo(2);
-    assertThatThrownBy(() -> readManifest("\"version\": 99,", "routing"))
+  void rejectsAMissingOrLaterManifestVersion() {
+    assertThatThrownBy(() -> readManifest(""))
+        .hasMessageContaining("run.json: format version is 0");
+    assertThatThrownBy(() -> readManifest("\"version\": 99,"))
         .hasMessageContaining("run.json: format version is 99");
   }
 
-  private RunManifest readManifest(String versionField, String settingKey) throws IOException {
+  private RunManifest readManifest(String versionField) throws IOException {
     Files.writeString(
         RunManifest.resolveFile(directory),
         """
         {%s "hostIndex": 0, "devices": [],
          "run": {"scenarioName": "tiny", "mode": "simulate", "seed": 1, "durationMicros": 9,
-                 "warmupMicros": 0, "fileScale": 1, "hostCount": 1, "settings": {"%s": "1"}}}
+                 "warmupMicros": 0, "fileScale": 1, "hostCount": 1, "settings": {}}}
         """
-            .formatted(versionField, settingKey));
+            .formatted(versionField));
     return RunManifest.read(directory);
   }
 

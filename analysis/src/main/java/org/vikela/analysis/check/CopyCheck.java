@@ -10,7 +10,6 @@ import org.vikela.analysis.scan.Labels;
 import org.vikela.analysis.scan.NoteTrace;
 import org.vikela.analysis.scan.NoteTrace.Change;
 import org.vikela.analysis.scan.OutboxNote;
-import org.vikela.history.RunManifest;
 import org.vikela.history.RunManifest.RunInfo;
 
 /**
@@ -23,7 +22,6 @@ public final class CopyCheck {
   private final int routineLimit;
   private final boolean flooding;
   private final boolean complete;
-  private final boolean tokenReserved;
 
   /**
    * The local copies of one note.
@@ -41,7 +39,6 @@ public final class CopyCheck {
     urgentLimit = (int) run.getNumber("copy_limit.urgent");
     routineLimit = (int) run.getNumber("copy_limit.routine");
     flooding = isFlooding(run);
-    tokenReserved = history.getVersion() == RunManifest.RESERVED_TOKEN_VERSION;
   }
 
   /** Returns whether the run uses the flooding baseline, which has no copy limit. */
@@ -61,15 +58,7 @@ public final class CopyCheck {
     for (int index = 0; index < changes.size(); index++) {
       Change change = changes.get(index);
       ledger.applyChange(change);
-      if (!flooding
-          && change.kind() == NoteTrace.Kind.RESERVED_TOKEN
-          && !isTokenReservedFor(change.device(), note)) {
-        findings.addViolation(
-            createViolation(
-                messageId,
-                change,
-                "is held with a reserved token, but none was reserved for this device"));
-      }
+
       if (index + 1 == changes.size()
           || changes.get(index + 1).timeMicros() > change.timeMicros()) {
         peakCount = Math.max(peakCount, ledger.holderCount);
@@ -77,10 +66,6 @@ public final class CopyCheck {
       }
     }
     return new CopyCounts(peakCount, ledger.totalCount, ledger.holderCount);
-  }
-
-  private boolean isTokenReservedFor(int device, @Nullable OutboxNote note) {
-    return tokenReserved && (note == null || device == note.getSaved().destination());
   }
 
   private boolean checkInstant(long messageId, Change change, Ledger ledger, int limit) {

@@ -76,10 +76,6 @@ public final class RunHistory {
     return manifest.run();
   }
 
-  public int getVersion() {
-    return manifest.version();
-  }
-
   public List<Integer> getHostIndexes() {
     return List.copyOf(hostIndexes);
   }

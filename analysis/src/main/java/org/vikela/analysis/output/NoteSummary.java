@@ -1,6 +1,7 @@
 package org.vikela.analysis.output;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import org.HdrHistogram.Histogram;
@@ -9,6 +10,7 @@ import org.vikela.analysis.figure.Metric;
 import org.vikela.analysis.figure.NoteFigures;
 import org.vikela.analysis.figure.Tally;
 import org.vikela.analysis.reduce.MergedRun;
+import org.vikela.analysis.scan.DeviceResult;
 
 /** The figures of {@code summary.json} about notes. */
 final class NoteSummary {
@@ -45,6 +47,17 @@ final class NoteSummary {
     putShares(
         "worst_village_72h", Metric.SHOWN_72H, NoteFigures.toVillageGroup(worstVillage.orElse("")));
     putCounts();
+    putTokenCounts();
+  }
+
+  /** A destroyed token was debited for a handover, and then neither received nor taken back. */
+  private void putTokenCounts() {
+    Collection<DeviceResult> devices = merged.devices().values();
+    long debitedCount = devices.stream().mapToLong(DeviceResult::debitedTokenCount).sum();
+    long destroyedCount =
+        debitedCount - devices.stream().mapToLong(DeviceResult::creditedTokenCount).sum();
+    summary.put("debited_token_count", debitedCount).put("destroyed_token_count", destroyedCount);
+    Json.putNumber(summary, "destroyed_token_share", (double) destroyedCount / debitedCount);
   }
 
   private void putGroup(String group) {

@@ -18,6 +18,8 @@ public record DeviceResult(
     int fenceCount,
     int unexplainedFenceCount,
     int erasedNoteCount,
+    long debitedTokenCount,
+    long creditedTokenCount,
     int commitDigest) {
   public int getDevice() {
     return totals.device();

@@ -93,6 +93,8 @@ public final class DeviceScanner {
             fenceCount,
             unexplainedFenceCount,
             outbox.countErasedNotes(),
+            tokens.getDebitedCount(),
+            tokens.getCreditedCount(),
             Long.hashCode(commitDigest));
     return new ScannedDevice(
         result,

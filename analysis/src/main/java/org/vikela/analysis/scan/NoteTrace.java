@@ -29,8 +29,7 @@ public final class NoteTrace {
   public enum Kind {
     /** Another local device. */
     LOCAL_TRANSFER,
-    /** A token that the sender left out for the destination, as in histories of release 0.1.0. */
-    RESERVED_TOKEN,
+
     OTHER
   }
 

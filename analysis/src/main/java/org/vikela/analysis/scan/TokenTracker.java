@@ -19,6 +19,10 @@ final class TokenTracker implements Tracker {
   private final LongSet createdNotes = new LongOpenHashSet();
   private final List<ScannedDevice.RemoteTransfer> remoteTransfers = new ArrayList<>();
   private boolean fencing;
+  private long debitedCount;
+  private long creditedCount;
+  private int bodyCount;
+  private boolean excessBodiesReported;
 
   TokenTracker(ScanContext context, NoteTraces traces) {
     this.context = context;
@@ -37,8 +41,20 @@ final class TokenTracker implements Tracker {
     return remoteTransfers;
   }
 
+  long getDebitedCount() {
+    return debitedCount;
+  }
+
+  /** Returns the tokens that the device received or took back. */
+  long getCreditedCount() {
+    return creditedCount;
+  }
+
   @Override
   public void applyEvent(CommitEvent event) {
+    if (event instanceof CommitEvent.BodiesStored stored) {
+      bodyCount = stored.bodyCount();
+    }
     if (!(event instanceof TokensChanged change)) {
       return;
     }
@@ -59,10 +75,13 @@ final class TokenTracker implements Tracker {
               + change.cause()
               + " does not allow");
     }
+    if (change.cause() == TokenCause.GIVEN) {
+      debitedCount += previous - tokens;
+    } else if (isTransfer(change)) {
+      creditedCount += tokens - previous;
+    }
     NoteTrace.Kind kind = NoteTrace.Kind.OTHER;
-    if (change.cause() == TokenCause.RECEIVED && change.peer() == CommitEvent.NO_PEER) {
-      kind = NoteTrace.Kind.RESERVED_TOKEN;
-    } else if (isTransfer(change) && context.history.isLocal(change.peer())) {
+    if (isTransfer(change) && context.history.isLocal(change.peer())) {
       kind = NoteTrace.Kind.LOCAL_TRANSFER;
     } else if (isTransfer(change)) {
       boolean received = change.cause() == TokenCause.RECEIVED;
@@ -81,6 +100,12 @@ final class TokenTracker implements Tracker {
   @Override
   public void finishCommit() {
     fencing = false;
+    if (bodyCount > tokensByNote.size() && !excessBodiesReported) {
+      excessBodiesReported = true;
+      context.reportInferredViolation(
+          Rule.COPIES,
+          "stores " + bodyCount + " sealed notes, but has tokens for " + tokensByNote.size());
+    }
   }
 
   @Override
@@ -108,8 +133,7 @@ final class TokenTracker implements Tracker {
         && switch (change.cause()) {
           case CREATED -> createdNotes.add(change.messageId()) && previous == 0;
           case GIVEN, DROPPED -> tokens <= previous;
-          case RECEIVED -> hasPeer ? tokens >= previous : tokens == 1;
-          case REFUNDED -> hasPeer && tokens >= previous;
+          case RECEIVED, REFUNDED -> hasPeer && tokens >= previous;
           case KEPT -> fencing && tokens <= 1 && createdNotes.contains(change.messageId());
         };
   }

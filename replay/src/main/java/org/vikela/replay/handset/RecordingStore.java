@@ -15,6 +15,7 @@ import org.vikela.history.HistoryRecord;
 final class RecordingStore implements Store {
   private final int device;
   private final HandsetStorage storage;
+  private final BodyCounter bodies;
   private HandsetStorage.Cursor cursor;
   private long timeMicros;
   private boolean diskFull;
@@ -24,6 +25,7 @@ final class RecordingStore implements Store {
   RecordingStore(int device, HandsetStorage storage) {
     this.device = device;
     this.storage = storage;
+    bodies = new BodyCounter(storage);
     cursor = storage.readCursor();
     stagedNextSequence = cursor.nextSequence();
   }
@@ -55,7 +57,10 @@ final class RecordingStore implements Store {
     if (diskFull) {
       throw new StoreFullException("the disk is full");
     }
-    commitWithHistory(batch.writes(), AuditMapper.mapEvents(batch.events()));
+    List<CommitEvent> events = AuditMapper.mapEvents(batch.events());
+    bodies.addCountIfChanged(batch.writes(), events);
+    commitWithHistory(batch.writes(), events);
+    bodies.applyWrites(batch.writes());
   }
 
   @Override

@@ -1,8 +1,10 @@
 package org.vikela.replay.handset;
 
+import org.vikela.core.message.note.MessageTables;
+
 /** Classifies the tables of a device's store. Table ids are part of the storage format. */
 public final class StateTables {
-  private static final int SEALED_NOTE_TABLE_ID = 11;
+
   private static final int CATALOG_TABLE_ID = 30;
   private static final int FIRST_CONTENT_TABLE_ID = 32;
   private static final int LAST_CONTENT_TABLE_ID = 34;
@@ -19,7 +21,7 @@ public final class StateTables {
 
   /** Returns whether many devices hold equal values in a table. */
   static boolean isReplicated(int tableId) {
-    return isFileData(tableId) || tableId == SEALED_NOTE_TABLE_ID;
+    return isFileData(tableId) || tableId == MessageTables.SEALED_NOTE.id();
   }
 
   private static boolean isFileData(int tableId) {

@@ -6,7 +6,6 @@ import org.vikela.core.identity.Identity;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.message.Messages;
-import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.routing.Routing;
 import org.vikela.core.session.Sessions;
 
@@ -21,13 +20,12 @@ public record Services(
   /** Loads every feature's state from the store. */
   static Services load(Kernel kernel, Identity identity, PolicySet policies) {
     Membership membership = new Membership(identity, kernel.getTransaction());
-    Discovery discovery = new Discovery(kernel, membership, policies.listening().apply(kernel)); Sessions sessions = new Sessions(kernel, membership, discovery);
+    Discovery discovery = new Discovery(kernel, membership, policies.listening().apply(kernel));
+    Sessions sessions = new Sessions(kernel, membership, discovery);
     Routing routing = new Routing(kernel, membership, sessions);
     Messages messages = new Messages(kernel, membership, sessions, discovery, routing);
     FileLibrary files = new FileLibrary(kernel, membership, sessions, discovery);
-    
+
     return new Services(kernel, membership, sessions, discovery, messages, files);
   }
-
-  
 }

@@ -1,8 +1,8 @@
 package org.vikela.core;
 
-import org.vikela.core.discovery.Discovery;
 import java.util.ArrayList;
 import java.util.List;
+import org.vikela.core.discovery.Discovery;
 import org.vikela.core.platform.TableMigration;
 
 /** The conversions that a host applies when it copies a format 1 store to format 2. */
@@ -21,7 +21,7 @@ public final class StoreMigrations {
     // Files.
 
     // Listening.
-migrations.add(Discovery.createMigration());
+    migrations.add(Discovery.createMigration());
 
     // Routing.
 

@@ -1,5 +1,9 @@
 package org.vikela.baselines.listening;
 
+import org.vikela.core.discovery.ListeningMode;
+import org.vikela.core.discovery.ListeningPolicy;
+import org.vikela.core.kernel.DeviceClock;
+
 /**
  * The {@code linear} baseline: the periodic mode until twice the inter-contact time that a linear
  * predictor expects, and one level lower from then until the next contact.

@@ -1,12 +1,23 @@
 package org.vikela.baselines.listening;
 
-/** The listening policies that the product's is compared with. All run under its energy governor. */
+import java.util.List;
+import org.vikela.core.discovery.Discovery;
+import org.vikela.core.discovery.ListeningPolicy;
+import org.vikela.core.discovery.PredictivePolicy;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Parameter;
+
+/**
+ * The listening policies that the product's is compared with. All run under its energy governor.
+ */
 public final class ListeningBaselines {
   private static final String PERIODIC = "periodic";
   private static final String LINEAR = "linear";
   private static final String NO_PREDICTION = "no-prediction";
 
-  /** The index in {@link PeriodicPolicy#MODES} of the mode of {@code periodic} and {@code linear}. */
+  /**
+   * The index in {@link PeriodicPolicy#MODES} of the mode of {@code periodic} and {@code linear}.
+   */
   private static final Parameter LEVEL =
       new Parameter("listening.level", 3, 0, PeriodicPolicy.MODES.size() - 1);
 
@@ -26,7 +37,9 @@ public final class ListeningBaselines {
     };
   }
 
-  /** Gives {@code policy} the device's mean contact rate at every hour, and all its other inputs. */
+  /**
+   * Gives {@code policy} the device's mean contact rate at every hour, and all its other inputs.
+   */
   private static ListeningPolicy removePrediction(ListeningPolicy policy) {
     return (conditions, energyPrice) ->
         policy.selectMode(

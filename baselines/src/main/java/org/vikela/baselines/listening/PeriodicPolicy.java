@@ -1,5 +1,12 @@
 package org.vikela.baselines.listening;
 
+import java.util.List;
+import org.vikela.core.discovery.ListeningMode;
+import org.vikela.core.discovery.ListeningPolicy;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.platform.AdvertInterval;
+import org.vikela.core.platform.ScanMode;
+
 /** The {@code periodic} baseline: one fixed mode, which only the energy governor lowers. */
 final class PeriodicPolicy implements ListeningPolicy {
   /** The fixed schedules, from the weakest. The first two cost the same among any neighbors. */
@@ -17,7 +24,9 @@ final class PeriodicPolicy implements ListeningPolicy {
     this.level = level;
   }
 
-  /** Returns the mode of {@code level}, one level lower for each doubling of {@code energyPrice}. */
+  /**
+   * Returns the mode of {@code level}, one level lower for each doubling of {@code energyPrice}.
+   */
   static ListeningMode getMode(int level, double energyPrice) {
     return MODES.get(Math.max(0, level - Math.getExponent(energyPrice)));
   }

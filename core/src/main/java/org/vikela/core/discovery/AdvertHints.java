@@ -14,7 +14,8 @@ record AdvertHints(byte invitationCount, long crowdHints) {
 
   AdvertHints {
     if (crowdHints >>> CROWD_BITS != 0) {
-      throw new IllegalArgumentException("crowdHints must fit in " + CROWD_BITS + " bits, got " + crowdHints);
+      throw new IllegalArgumentException(
+          "crowdHints must fit in " + CROWD_BITS + " bits, got " + crowdHints);
     }
   }
 

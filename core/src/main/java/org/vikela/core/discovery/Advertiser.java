@@ -1,5 +1,11 @@
 package org.vikela.core.discovery;
 
+import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.platform.AdvertInterval;
+import org.vikela.core.platform.RadioCommand;
+
 /** The device's own advert. Changes reach the radio once a step. */
 public final class Advertiser {
   /** An unchanged payload would let a listener follow the handset. */

@@ -1,5 +1,15 @@
 package org.vikela.core.discovery;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.platform.Table;
+import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldReader;
+import org.vikela.core.wire.FieldWriter;
+
 /**
  * Everything that a device has learned about its contacts. It is one row of under 600 bytes, which
  * is written with the next commit and never causes one. A lost row is learned again.
@@ -23,7 +33,9 @@ final class ContactKnowledge {
   private final FrequentPeers frequentPeers = new FrequentPeers();
   private final Runnable rowWriter = this::writeRow;
 
-  /** The number of devices in this one's village, or 0 if the roster changed since it was counted. */
+  /**
+   * The number of devices in this one's village, or 0 if the roster changed since it was counted.
+   */
   private int villageSize;
 
   ContactKnowledge(Kernel kernel, Membership membership) {
@@ -66,7 +78,9 @@ final class ContactKnowledge {
 
   FieldWriter createReport(Member peer) {
     FieldWriter report = new FieldWriter();
-    return isOfOwnVillage(peer) ? report.writeBytes(OUTSIDE_RATE_TAG, outsideRate.encodeState()) : report;
+    return isOfOwnVillage(peer)
+        ? report.writeBytes(OUTSIDE_RATE_TAG, outsideRate.encodeState())
+        : report;
   }
 
   void mergeReport(Member peer, FieldReader report) {

@@ -1,6 +1,5 @@
 package org.vikela.core.discovery;
 
-import org.vikela.core.discovery.numeric.Estimates;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -33,7 +32,6 @@ final class ContactPredictor {
   /** A longer step of the clock is a correction, not time spent listening. */
   private static final long MAX_ADVANCE_MICROS = Micros.DAY;
 
-  
   private final CyclicRate hours = new CyclicRate(24, Micros.HOUR, 14);
   private final CyclicRate weekdays = new CyclicRate(7, Micros.DAY, 6);
   private long nowMicros;
@@ -46,7 +44,7 @@ final class ContactPredictor {
   private double burstShare = INITIAL_BURST_SHARE;
 
   ContactPredictor(long nowMicros) {
-    
+
     this.nowMicros = nowMicros;
   }
 
@@ -111,8 +109,6 @@ final class ContactPredictor {
         + burstContacts * Micros.HOUR / durationMicros;
   }
 
-  
-
   void saveState(ByteWriter writer) {
     hours.saveState(writer);
     weekdays.saveState(writer);
@@ -131,15 +127,12 @@ final class ContactPredictor {
     meanPerHour = hours.estimateMeanRate(PRIOR_PER_HOUR, MEAN_PRIOR_HOURS);
   }
 
-  
-
   private double estimateHourlyRate(long timeMicros) {
     return hours.estimateRate(timeMicros, meanPerHour, BIN_PRIOR_HOURS);
   }
 
   private double estimateBaseRate(long timeMicros) {
-    return  estimateHourlyRate(timeMicros)
-            * weekdays.estimateRate(timeMicros, 1, WEEKDAY_PRIOR_CONTACTS)
-        ;
+    return estimateHourlyRate(timeMicros)
+        * weekdays.estimateRate(timeMicros, 1, WEEKDAY_PRIOR_CONTACTS);
   }
 }

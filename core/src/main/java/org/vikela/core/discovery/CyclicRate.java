@@ -1,6 +1,5 @@
 package org.vikela.core.discovery;
 
-import org.vikela.core.discovery.numeric.Estimates;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 

@@ -1,19 +1,20 @@
 package org.vikela.core.discovery;
 
-import org.vikela.core.platform.AdvertInterval;
 import java.util.ArrayList;
-import org.vikela.core.wire.FieldReader;
-import org.vikela.core.wire.FieldWriter;
-import org.vikela.core.kernel.Kernel;
 import java.util.List;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Parameter;
 import org.vikela.core.kernel.Policies;
+import org.vikela.core.kernel.Timers;
+import org.vikela.core.platform.AdvertInterval;
 import org.vikela.core.platform.ScanMode;
 import org.vikela.core.platform.TableMigration;
-import org.vikela.core.kernel.Timers;
+import org.vikela.core.wire.FieldReader;
+import org.vikela.core.wire.FieldWriter;
+
 /** Finds the devices in range, makes this one findable, and divides the energy budget. */
 public final class Discovery {
   private static final String ALWAYS_ON = "always-on";
@@ -71,9 +72,11 @@ public final class Discovery {
   }
 
   /** Drops what a format 1 store had learned about contacts. */
-public static TableMigration createMigration() { return TableMigration.dropTables(ContactKnowledge.TABLE); }
+  public static TableMigration createMigration() {
+    return TableMigration.dropTables(ContactKnowledge.TABLE);
+  }
 
-public Neighborhood getNeighborhood() {
+  public Neighborhood getNeighborhood() {
     return neighborhood;
   }
 
@@ -139,7 +142,8 @@ public Neighborhood getNeighborhood() {
       knowledge.advanceTime(captureRatio);
       int neighborCount = Math.max(newContacts.size(), neighborhood.getCount());
       newContacts.forEach(peer -> knowledge.recordContact(peer, neighborCount));
-      newContacts.clear(); policy.recordContact();
+      newContacts.clear();
+      policy.recordContact();
     }
     if (kernel.getClock().getMonotonicMicros() >= replanMicros) {
       updatePlan();
@@ -150,7 +154,9 @@ public Neighborhood getNeighborhood() {
 
   private void updatePlan() {
     knowledge.advanceTime(captureRatio);
-    mode = governor.planListening(policy, predictConditions(0, MAX_PLAN_MICROS), MAX_PLAN_MICROS, predictHours());
+    mode =
+        governor.planListening(
+            policy, predictConditions(0, MAX_PLAN_MICROS), MAX_PLAN_MICROS, predictHours());
     captureRatio = model.computeCaptureRatio(mode, mode);
     advertiser.setInterval(mode.advert());
     scanner.setMode(mode);

@@ -1,5 +1,10 @@
 package org.vikela.core.discovery;
 
+import java.util.List;
+import org.vikela.core.kernel.DeviceClock;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.platform.RadioProfile;
+
 /**
  * Divides the energy that is left until the next charge. It lowers the listening mode until the
  * forecast fits, sessions included. Every other use may spend what exceeds its reserve, and a less
@@ -50,7 +55,8 @@ final class EnergyGovernor {
   /** Returns the listening power that a full budget sustains beside sleep and the reserves. */
   static double getSustainableWatts(RadioProfile radio) {
     double joules = (1 - OVERRUN_SHARE - URGENT_SHARE - ROUTINE_SHARE) * radio.budget().joules();
-    return Math.max(0, joules * Micros.SECOND / radio.budget().periodMicros() - radio.cpu().sleepWatts());
+    return Math.max(
+        0, joules * Micros.SECOND / radio.budget().periodMicros() - radio.cpu().sleepWatts());
   }
 
   /**
@@ -89,7 +95,8 @@ final class EnergyGovernor {
   /** Returns the power of a busy link on the base bearer. */
   double getLinkWatts() {
     return Math.max(
-        radio.link().busyWatts(), radio.cpu().wakeJoules() * Micros.SECOND / radio.cpu().wakeMicros());
+        radio.link().busyWatts(),
+        radio.cpu().wakeJoules() * Micros.SECOND / radio.cpu().wakeMicros());
   }
 
   double getPlannedWatts() {
@@ -123,7 +130,8 @@ final class EnergyGovernor {
       ListeningPolicy.Conditions conditions = hourly.get(hour);
       wattHours +=
           (dayCount + Estimates.clamp(hourCount - dayCount * hourly.size() - hour, 0, 1))
-              * model.computeWatts(policy.selectMode(conditions, price), conditions.permanentNeighborCount());
+              * model.computeWatts(
+                  policy.selectMode(conditions, price), conditions.permanentNeighborCount());
     }
     return wattHours / hourCount;
   }
@@ -133,14 +141,16 @@ final class EnergyGovernor {
     return computeListeningJoules(listeningWatts)
         + getNoteJoules()
         + Math.min(
-            marginShare * radio.budget().joules(), radio.scan().windowWatts() * getSecondsUntilCharge());
+            marginShare * radio.budget().joules(),
+            radio.scan().windowWatts() * getSecondsUntilCharge());
   }
 
   /** Returns the cost of the current plan, followed by {@code laterWatts} until the next charge. */
   private double computeListeningJoules(double laterWatts) {
     double planSeconds = (double) (planEndMicros - clock.getMonotonicMicros()) / Micros.SECOND;
     return laterWatts * getSecondsUntilCharge()
-        + Math.max(0, plannedWatts - laterWatts) * Estimates.clamp(planSeconds, 0, getSecondsUntilCharge());
+        + Math.max(0, plannedWatts - laterWatts)
+            * Estimates.clamp(planSeconds, 0, getSecondsUntilCharge());
   }
 
   private double getUsableJoules() {
@@ -155,7 +165,9 @@ final class EnergyGovernor {
   }
 
   private void decaySessionWatts() {
-    sessionWatts *= Estimates.computeDecay(clock.getMonotonicMicros() - sessionWattsMicros, SESSION_MEMORY_MICROS);
+    sessionWatts *=
+        Estimates.computeDecay(
+            clock.getMonotonicMicros() - sessionWattsMicros, SESSION_MEMORY_MICROS);
     sessionWattsMicros = clock.getMonotonicMicros();
   }
 

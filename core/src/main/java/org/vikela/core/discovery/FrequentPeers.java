@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.vikela.core.discovery.numeric.Estimates;
 import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.wire.ByteReader;

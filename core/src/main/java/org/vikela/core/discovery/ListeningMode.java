@@ -1,5 +1,9 @@
 package org.vikela.core.discovery;
 
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.platform.AdvertInterval;
+import org.vikela.core.platform.ScanMode;
+
 /**
  * A way to find peers and to be found.
  *

@@ -20,8 +20,6 @@ public record ListeningStatus(
     List<LikelyContact> likelyContacts) {
   static final int FORECAST_HOURS = 24;
 
-  
-
   /**
    * A peer that this device has met repeatedly.
    *

@@ -1,5 +1,9 @@
 package org.vikela.core.discovery;
 
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.platform.RadioProfile;
+import org.vikela.core.platform.ScanMode;
+
 /** The power of a listening mode on one radio, and the probability that it finds a peer. */
 final class ModeModel {
   /** A probe ends this early in its wake, so that the wake also covers the timer that ends it. */
@@ -42,8 +46,10 @@ final class ModeModel {
 
   /** Returns the probability that neither device hears the other within {@code seconds}. */
   double computeMissRatio(ListeningMode first, ListeningMode second, double seconds) {
-    return computeFailureRatio(computeWindowMissRatio(first, second), seconds / getPeriodSeconds(first))
-        * computeFailureRatio(computeWindowMissRatio(second, first), seconds / getPeriodSeconds(second));
+    return computeFailureRatio(
+            computeWindowMissRatio(first, second), seconds / getPeriodSeconds(first))
+        * computeFailureRatio(
+            computeWindowMissRatio(second, first), seconds / getPeriodSeconds(second));
   }
 
   private double computeWindowMissRatio(ListeningMode scanner, ListeningMode advertiser) {
@@ -65,7 +71,8 @@ final class ModeModel {
   }
 
   private double getPeriodSeconds(ListeningMode mode) {
-    long micros = mode.isProbing() ? mode.probePeriodMicros() : getEffectiveScan(mode).getPeriodMicros();
+    long micros =
+        mode.isProbing() ? mode.probePeriodMicros() : getEffectiveScan(mode).getPeriodMicros();
     return (double) micros / Micros.SECOND;
   }
 

@@ -1,5 +1,11 @@
 package org.vikela.core.discovery;
 
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.Member;
+import org.vikela.core.platform.RadioEvent;
+
 /** An enrolled device during one contact. */
 public final class Neighbor {
   private final Member member;

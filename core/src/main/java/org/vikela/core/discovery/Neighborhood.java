@@ -1,23 +1,24 @@
 package org.vikela.core.discovery;
 
 import java.util.ArrayList;
-import java.util.function.Consumer;
-import org.vikela.core.kernel.DeviceClock;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Micros;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import org.vikela.core.platform.RadioEvent;
+
 /**
  * The enrolled devices that are probably in range. Silence is evidence of absence only while the
- * receiver is on, so a device that rarely scans keeps its neighbors longer. An advert costs constant
- * time.
+ * receiver is on, so a device that rarely scans keeps its neighbors longer. An advert costs
+ * constant time.
  */
 public final class Neighborhood {
   /** A contact ends after this much silence, if that includes the receive time below. */
@@ -109,7 +110,9 @@ public final class Neighborhood {
     recordSighting(neighbor, false);
   }
 
-  /** Returns the number of neighbors if some have been in range for a long time, and otherwise 0. */
+  /**
+   * Returns the number of neighbors if some have been in range for a long time, and otherwise 0.
+   */
   int getPermanentCount() {
     return lastSightingMicros - occupiedSinceMicros >= PERMANENT_MICROS ? getCount() : 0;
   }

@@ -1,5 +1,9 @@
 package org.vikela.core.discovery;
 
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+
 /**
  * Estimates how often a village meets other villages. Each member counts its own meetings, times
  * the size of the village, and two members that meet both take the mean of their counts. That

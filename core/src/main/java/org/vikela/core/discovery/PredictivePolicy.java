@@ -1,8 +1,20 @@
 package org.vikela.core.discovery;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.vikela.core.kernel.DeviceSettings;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Parameter;
+import org.vikela.core.platform.AdvertInterval;
+import org.vikela.core.platform.RadioProfile;
+import org.vikela.core.platform.ScanMode;
+
 /**
- * Selects the mode in which the contacts that it expects to capture are worth most, less the energy.
- * No mode is below the floor, in which a device that spends its budget on listening finds this one.
+ * Selects the mode in which the contacts that it expects to capture are worth most, less the
+ * energy. No mode is below the floor, in which a device that spends its budget on listening finds
+ * this one.
  */
 public final class PredictivePolicy implements ListeningPolicy {
   /** Multiplies the value of a contact. Raise it for delivery, lower it for energy. */
@@ -100,7 +112,8 @@ public final class PredictivePolicy implements ListeningPolicy {
   private void updateCosts(int neighborCount) {
     if (neighborCount != costedNeighborCount) {
       costedNeighborCount = neighborCount;
-      Arrays.setAll(optionWatts, index -> model.computeWatts(options.get(index).mode(), neighborCount));
+      Arrays.setAll(
+          optionWatts, index -> model.computeWatts(options.get(index).mode(), neighborCount));
     }
   }
 
@@ -109,7 +122,8 @@ public final class PredictivePolicy implements ListeningPolicy {
     for (ListeningMode visitor : modes) {
       for (ListeningMode host : modes) {
         if (model.computeWatts(host, 0) <= affordableWatts
-            && model.computeMissRatio(host, visitor, SHORTEST_VISIT_SECONDS) <= MAX_VISIT_MISS_RATIO) {
+            && model.computeMissRatio(host, visitor, SHORTEST_VISIT_SECONDS)
+                <= MAX_VISIT_MISS_RATIO) {
           return visitor;
         }
       }

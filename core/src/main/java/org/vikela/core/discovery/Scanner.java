@@ -1,5 +1,14 @@
 package org.vikela.core.discovery;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Timers;
+import org.vikela.core.platform.RadioCommand;
+import org.vikela.core.platform.RadioProfile;
+import org.vikela.core.platform.ScanMode;
+
 /** Runs the scan of the listening mode, its probes and searches, within the platform's limits. */
 public final class Scanner {
   /** Covers clock drift and the delay between a step and its commands. */
@@ -36,7 +45,9 @@ public final class Scanner {
     startsKnownMicros = getNowMicros() + limits.startWindowMicros();
   }
 
-  /** Scans at least in {@code scan}, whatever the listening mode, until it is set to {@code OFF}. */
+  /**
+   * Scans at least in {@code scan}, whatever the listening mode, until it is set to {@code OFF}.
+   */
   public void setMinimumScan(ScanMode scan) {
     minimumScan = scan;
   }
@@ -80,7 +91,8 @@ public final class Scanner {
     }
     long changeMicros = isProbing() ? activeSinceMicros + mode.probePeriodMicros() : Long.MAX_VALUE;
     timer.scheduleAt(
-        Math.min(restartMicros, nowMicros < continuousEndMicros ? continuousEndMicros : changeMicros));
+        Math.min(
+            restartMicros, nowMicros < continuousEndMicros ? continuousEndMicros : changeMicros));
   }
 
   /** The last permitted start is kept for a search. */

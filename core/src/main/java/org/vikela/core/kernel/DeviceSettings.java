@@ -17,7 +17,7 @@ public record DeviceSettings(
     int fileScale,
     Policies policies) {
   public static final DeviceSettings DEFAULT =
-      new DeviceSettings(RadioProfile.DEFAULT, 48, 48, 2_000_000_000L, 1, Policies.DEFAULT);
+      new DeviceSettings(RadioProfile.ANDROID, 48, 48, 2_000_000_000L, 1, Policies.DEFAULT);
 
   public DeviceSettings {
     requireAtLeast("copy_limit.urgent", urgentCopyLimit, 2);

@@ -22,15 +22,17 @@ final class ReachRouter implements Router {
 
   private final DeviceClock clock;
   private final Membership membership;
-  
-  private final Sessions sessions; private final BusyDestinationDetector busyDetector;
+
+  private final Sessions sessions;
+  private final BusyDestinationDetector busyDetector;
   private final ReachEstimator estimator;
   private final ReachRoute.Context routeContext;
 
   ReachRouter(Kernel kernel, Membership membership, Sessions sessions) {
     this.membership = membership;
-    clock = kernel.getClock(); this.sessions = sessions;
-    
+    clock = kernel.getClock();
+    this.sessions = sessions;
+
     busyDetector = new BusyDestinationDetector(kernel.getTransaction());
     Policies policies = kernel.getPolicies();
     estimator =
@@ -60,7 +62,8 @@ final class ReachRouter implements Router {
     return message -> {
       CarrierProfile peerProfile = CarrierProfile.read(peer, device.roster(), message);
       // The partners in a crowd say nothing about daily habits.
-      boolean inCrowd = sessions.getOpenSessions().stream().anyMatch(session -> session.getPlan().crowded());
+      boolean inCrowd =
+          sessions.getOpenSessions().stream().anyMatch(session -> session.getPlan().crowded());
       if (!inCrowd) {
         estimator.recordMeeting(device, peerProfile);
       }

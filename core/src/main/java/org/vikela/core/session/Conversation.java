@@ -31,12 +31,15 @@ public interface Conversation {
   }
 
   /**
- * Returns about how many bytes are waiting to cross the link, which decides whether Wi-Fi is worth its join. Called in every step, so it must be cheap.
- */
-default long getBacklogBytes() { return 0; }
+   * Returns about how many bytes are waiting to cross the link, which decides whether Wi-Fi is
+   * worth its join. Called in every step, so it must be cheap.
+   */
+  default long getBacklogBytes() {
+    return 0;
+  }
 
-/**
- * Ends the conversation.
+  /**
+   * Ends the conversation.
    *
    * @param acknowledged whether the peer is known to have handled every message sent to it, as it
    *     is at both ends of a session that closed because it was idle

@@ -1,5 +1,11 @@
 package org.vikela.core.session;
 
+import org.vikela.core.discovery.Discovery;
+import org.vikela.core.discovery.EnergyUse;
+import org.vikela.core.kernel.DeviceClock;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.platform.RadioProfile;
+
 /**
  * A token bucket of link time for the sessions that can wait. It fills at the lower of the device's
  * share of the channel and the rate that its spare energy sustains. Sessions that take milliseconds
@@ -60,8 +66,10 @@ final class DialPacer {
   private double computeFillRate() {
     double channelShare =
         link.sharedRateFactor() / AIRTIME_SHARE / (1 + discovery.getNeighborhood().getCount());
-    long horizonMicros = Math.min(ENERGY_HORIZON_MICROS, Micros.MINUTE + clock.getReading().microsUntilCharge());
-    return Math.min(channelShare, discovery.getSpareLinkMicros(EnergyUse.ROUTINE_NOTES) / horizonMicros);
+    long horizonMicros =
+        Math.min(ENERGY_HORIZON_MICROS, Micros.MINUTE + clock.getReading().microsUntilCharge());
+    return Math.min(
+        channelShare, discovery.getSpareLinkMicros(EnergyUse.ROUTINE_NOTES) / horizonMicros);
   }
 
   private long getMinChargeMicros() {

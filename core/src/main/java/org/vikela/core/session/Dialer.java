@@ -1,23 +1,24 @@
 package org.vikela.core.session;
 
 import java.util.ArrayList;
-import org.vikela.core.platform.Bearer;
-import org.vikela.core.discovery.Discovery;
-import org.vikela.core.discovery.EnergyUse;
-import java.util.function.IntPredicate;
-import org.vikela.core.kernel.Kernel;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.vikela.core.identity.Member;
-import org.vikela.core.kernel.Micros;
-import org.vikela.core.discovery.Neighbor;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.discovery.Discovery;
+import org.vikela.core.discovery.EnergyUse;
+import org.vikela.core.discovery.Neighbor;
+import org.vikela.core.identity.Member;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Timers;
+import org.vikela.core.platform.Bearer;
 import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.platform.RadioProfile;
-import org.vikela.core.kernel.Timers;
+
 /**
  * Decides which neighbor to dial, one at a time. An urgent request, and the first session of a
  * contact outside a crowd, are dialed at once. All other sessions wait for the {@link DialPacer}.
@@ -88,7 +89,9 @@ final class Dialer {
   }
 
   /** Requires that {@code member} is a neighbor. */
-PeerState getPeer(Member member) { return Objects.requireNonNull(peersByIndex.get(member.index())); }
+  PeerState getPeer(Member member) {
+    return Objects.requireNonNull(peersByIndex.get(member.index()));
+  }
 
   void requestSession(int memberIndex, Reopening reopening) {
     PeerState peer = peersByIndex.get(memberIndex);
@@ -110,8 +113,10 @@ PeerState getPeer(Member member) { return Objects.requireNonNull(peersByIndex.ge
         });
     selectionNeeded = true;
     inviteUnheardPeers();
-// Two devices that only probe may be in range without knowing it.
-if (reopening != Reopening.ROUTINE && discovery.getScanner().isProbing() && discovery.getSpareJoules(EnergyUse.ROUTINE_NOTES) > 0) {
+    // Two devices that only probe may be in range without knowing it.
+    if (reopening != Reopening.ROUTINE
+        && discovery.getScanner().isProbing()
+        && discovery.getSpareJoules(EnergyUse.ROUTINE_NOTES) > 0) {
       openSearchEndMicros = getNowMicros() + SEARCH_MICROS;
     }
   }
@@ -135,7 +140,8 @@ if (reopening != Reopening.ROUTINE && discovery.getScanner().isProbing() && disc
 
   void onSessionOpened(long linkId, Member member) {
     Attempt attempt = getAttempt(linkId);
-    discovery.getNeighborhood().recordSessionStart(member); PeerState peer = getPeer(member);
+    discovery.getNeighborhood().recordSessionStart(member);
+    PeerState peer = getPeer(member);
     if (attempt.peer != null && !attempt.peer.equals(peer)) {
       // Another device answered at the address of the one that was dialed.
       attempt.peer.recordFailure(getNowMicros());
@@ -215,7 +221,8 @@ if (reopening != Reopening.ROUTINE && discovery.getScanner().isProbing() && disc
       if (!peer.isDue(nowMicros)) {
         continue;
       }
-      long dialMicros = Math.max(peer.getRetryMicros(), isPaced(peer, crowded) ? pacedMicros : unpacedMicros);
+      long dialMicros =
+          Math.max(peer.getRetryMicros(), isPaced(peer, crowded) ? pacedMicros : unpacedMicros);
       if (dialMicros > nowMicros) {
         // Any other neighbor waits for its next advert, which wakes the device in any case.
         if (peer.getPriority() != Reopening.ROUTINE || isDialable(peer, dialMicros)) {
@@ -223,7 +230,8 @@ if (reopening != Reopening.ROUTINE && discovery.getScanner().isProbing() && disc
         }
       } else if (!isDialable(peer, nowMicros)) {
         searchForPeer(peer);
-      } else if ((best == null || peer.precedes(best)) && !isLinked(peer.getNeighbor().getAddress())) {
+      } else if ((best == null || peer.precedes(best))
+          && !isLinked(peer.getNeighbor().getAddress())) {
         best = peer;
       }
     }
@@ -281,7 +289,8 @@ if (reopening != Reopening.ROUTINE && discovery.getScanner().isProbing() && disc
   }
 
   private void onContactStarted(Neighbor neighbor) {
-    peersByIndex.put(neighbor.getMember().index(), new PeerState(neighbor, getNowMicros(), kernel.getRandom()));
+    peersByIndex.put(
+        neighbor.getMember().index(), new PeerState(neighbor, getNowMicros(), kernel.getRandom()));
   }
 
   private void onAdvertHeard(Neighbor neighbor) {
@@ -304,8 +313,6 @@ if (reopening != Reopening.ROUTINE && discovery.getScanner().isProbing() && disc
     }
     return count;
   }
-
-  
 
   private Attempt getAttempt(long linkId) {
     return Objects.requireNonNull(attemptsByLink.get(linkId));

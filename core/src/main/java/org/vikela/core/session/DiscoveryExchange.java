@@ -1,5 +1,12 @@
 package org.vikela.core.session;
 
+import org.vikela.core.discovery.Discovery;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldReader;
+import org.vikela.core.wire.FieldWriter;
+import org.vikela.core.wire.MalformedDataException;
+
 /** The discovery channel: one report from each end when the session opens. */
 final class DiscoveryExchange implements Conversation {
   private static final int REPORT_CODE = 1;
@@ -17,9 +24,11 @@ final class DiscoveryExchange implements Conversation {
     this.peer = peer;
     ByteWriter message = new ByteWriter().writeByte(REPORT_CODE);
     FieldWriter fields =
-        new FieldWriter(message).writeFields(CONTACTS_TAG, discovery.createReport(session.getPeer()));
+        new FieldWriter(message)
+            .writeFields(CONTACTS_TAG, discovery.createReport(session.getPeer()));
     if (!peer.getNeighbor().isHeard()) {
-      fields.writeVarint(INVITATION_COUNT_TAG, discovery.getAdvertiser().getInvitationCount() & 0xFF);
+      fields.writeVarint(
+          INVITATION_COUNT_TAG, discovery.getAdvertiser().getInvitationCount() & 0xFF);
     }
     session.send(Channel.DISCOVERY, message);
   }
@@ -35,7 +44,9 @@ final class DiscoveryExchange implements Conversation {
     reportReceived = true;
     FieldReader fields = new FieldReader(message);
     peer.setServedInvitationCount(
-        fields.hasField(INVITATION_COUNT_TAG) ? (byte) fields.getBounded(INVITATION_COUNT_TAG, 0xFF) : null);
+        fields.hasField(INVITATION_COUNT_TAG)
+            ? (byte) fields.getBounded(INVITATION_COUNT_TAG, 0xFF)
+            : null);
     discovery.mergeReport(peer.getNeighbor().getMember(), fields.getFields(CONTACTS_TAG));
   }
 }

@@ -1,5 +1,10 @@
 package org.vikela.core.session;
 
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.discovery.Neighbor;
+import org.vikela.core.kernel.Micros;
+
 /** The sessions with one neighbor during one contact, and when another is due. */
 final class PeerState {
   /** With no news, sessions repeat after the age of the contact, within these limits. */
@@ -75,7 +80,8 @@ final class PeerState {
 
   /** Returns whether the latest advert is recent enough for a dial at {@code timeMicros}. */
   boolean isDialable(long timeMicros, long addressTtlMicros) {
-    long maxAgeMicros = failureCount == 0 ? addressTtlMicros : Math.min(addressTtlMicros, RETRY_WINDOW_MICROS);
+    long maxAgeMicros =
+        failureCount == 0 ? addressTtlMicros : Math.min(addressTtlMicros, RETRY_WINDOW_MICROS);
     return neighbor.getHeardMicros() > timeMicros - maxAgeMicros;
   }
 
@@ -116,7 +122,9 @@ final class PeerState {
     sessionCompleted = true;
     turn = nowMicros;
     resyncMicros =
-        nowMicros + Math.max(MIN_RESYNC_MICROS, Math.min(MAX_RESYNC_MICROS, nowMicros - contactStartMicros));
+        nowMicros
+            + Math.max(
+                MIN_RESYNC_MICROS, Math.min(MAX_RESYNC_MICROS, nowMicros - contactStartMicros));
     clearFailures();
   }
 
@@ -131,7 +139,9 @@ final class PeerState {
   void recordFailure(long nowMicros) {
     if (++failureCount > IMMEDIATE_RETRY_COUNT) {
       backoffMicros =
-          Math.max(FIRST_BACKOFF_MICROS, Math.min(MAX_BACKOFF_MICROS, backoffMicros + backoffMicros / 2));
+          Math.max(
+              FIRST_BACKOFF_MICROS,
+              Math.min(MAX_BACKOFF_MICROS, backoffMicros + backoffMicros / 2));
       turn = nowMicros;
     }
     retryMicros = nowMicros + backoffMicros;

@@ -1,10 +1,10 @@
 package org.vikela.core.session;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.platform.Frame;
 import org.vikela.core.wire.ByteReader;
@@ -25,7 +25,7 @@ public final class Session {
   private final FramePacker packer;
   private final Map<Channel, Conversation> conversations = new EnumMap<>(Channel.class);
   private @Nullable SessionPlan plan;
-private long sentCount;
+  private long sentCount;
   private long receivedCount;
   private long acknowledgedCount;
 
@@ -51,9 +51,11 @@ private long sentCount;
     return handshake.peerIncarnation();
   }
 
-  public SessionPlan getPlan() { return Objects.requireNonNull(plan); }
+  public SessionPlan getPlan() {
+    return Objects.requireNonNull(plan);
+  }
 
-public boolean isInitiator() {
+  public boolean isInitiator() {
     return link.isInitiator();
   }
 
@@ -108,14 +110,25 @@ public boolean isInitiator() {
     return handshake.keys().peerRosterVersion();
   }
 
-  long getLinkId() { return link.getId(); }
+  long getLinkId() {
+    return link.getId();
+  }
 
-long getBacklogBytes() { long bytes = 0; for (Conversation conversation : conversations.values()) { bytes += conversation.getBacklogBytes(); } return bytes; }
+  long getBacklogBytes() {
+    long bytes = 0;
+    for (Conversation conversation : conversations.values()) {
+      bytes += conversation.getBacklogBytes();
+    }
+    return bytes;
+  }
 
-/** Returns whether both ends have said all that they had to. */
-boolean isComplete() { return peerIdle && isAcknowledged(); }
+  /** Returns whether both ends have said all that they had to. */
+  boolean isComplete() {
+    return peerIdle && isAcknowledged();
+  }
 
-void open(SessionPlan sessionPlan, Map<Channel, Protocol> protocols) { plan = sessionPlan;
+  void open(SessionPlan sessionPlan, Map<Channel, Protocol> protocols) {
+    plan = sessionPlan;
     protocols.forEach((channel, protocol) -> conversations.put(channel, protocol.open(this)));
   }
 

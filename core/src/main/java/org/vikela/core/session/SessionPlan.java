@@ -1,5 +1,7 @@
 package org.vikela.core.session;
 
+import org.vikela.core.discovery.EnergyUse;
+
 /**
  * What one end may do in a session. It is fixed when the session opens.
  *

@@ -3,19 +3,20 @@ package org.vikela.core.session;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.function.Consumer;
-import org.vikela.core.discovery.Discovery;
 import java.util.EnumMap;
-import java.util.function.IntPredicate;
-import org.vikela.core.kernel.Kernel;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.discovery.Discovery;
+import org.vikela.core.discovery.Neighborhood;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
-import org.vikela.core.discovery.Neighborhood;
-import org.jspecify.annotations.Nullable;
+import org.vikela.core.kernel.Kernel;
 import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.platform.RadioProfile;
+
 /** Turns neighbors into links and links into sessions, at most one for each peer. */
 public final class Sessions {
   private final Discovery discovery;
@@ -43,7 +44,9 @@ public final class Sessions {
     policy = session -> kernel.getRandom().nextInt(channelCount);
     wifiGroup = wifi == null ? null : new WifiGroup(kernel, wifi, discovery, () -> policy);
     register(Channel.ROSTER, session -> new RosterSync(membership, session));
-    register(Channel.DISCOVERY, session -> new DiscoveryExchange(discovery, session, dialer.getPeer(session.getPeer())));
+    register(
+        Channel.DISCOVERY,
+        session -> new DiscoveryExchange(discovery, session, dialer.getPeer(session.getPeer())));
     if (wifiGroup != null) {
       register(Channel.BEARER, wifiGroup);
     }
@@ -111,7 +114,9 @@ public final class Sessions {
     }
   }
 
-  /** Submits the frames, closes, dial and listening mode of this step. Only the device calls this. */
+  /**
+   * Submits the frames, closes, dial and listening mode of this step. Only the device calls this.
+   */
   public void flush() {
     if (wifiGroup != null) {
       wifiGroup.offerGroup();

@@ -1,5 +1,18 @@
 package org.vikela.core.session;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.vikela.core.discovery.Discovery;
+import org.vikela.core.discovery.EnergyUse;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.platform.Bearer;
+import org.vikela.core.platform.RadioCommand;
+import org.vikela.core.platform.RadioProfile;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+
 /**
  * Moves a session to Wi-Fi when its backlog exceeds what the base bearer carries during the join.
  * The end that sees the backlog creates a group and offers it; the session keeps sending meanwhile.
@@ -32,7 +45,8 @@ final class WifiGroup implements Protocol {
   private Role role = Role.NONE;
   private int channel = SessionPolicy.NO_CHANNEL;
 
-  WifiGroup(Kernel kernel, RadioProfile.Wifi wifi, Discovery discovery, Supplier<SessionPolicy> policy) {
+  WifiGroup(
+      Kernel kernel, RadioProfile.Wifi wifi, Discovery discovery, Supplier<SessionPolicy> policy) {
     this.kernel = kernel;
     this.wifi = wifi;
     this.discovery = discovery;

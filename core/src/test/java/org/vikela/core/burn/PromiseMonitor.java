@@ -66,7 +66,8 @@ final class PromiseMonitor implements NetworkObserver {
             inboxes.checkInbox(device, services.messages());
             outboxes.checkOutbox(device, services.messages());
             files.checkContent(device, services.files());
-            if (services.crowd().findHeader() != null) {
+            if (services.sessions().getOpenSessions().stream()
+                .anyMatch(session -> session.getPlan().crowded())) {
               world.countEvent("commit in a crowd");
             }
             return services;

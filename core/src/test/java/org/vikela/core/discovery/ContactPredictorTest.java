@@ -10,8 +10,7 @@ import org.vikela.core.kernel.Micros;
 class ContactPredictorTest {
   private static final long END_MICROS = 28 * Micros.DAY;
 
-  private final ContactPredictor predictor =
-      new ContactPredictor(new ContactPredictor.Terms(true, true), 0);
+  private final ContactPredictor predictor = new ContactPredictor(0);
 
   @Test
   void profileFollowsAChangedHabit() {
@@ -47,18 +46,6 @@ class ContactPredictorTest {
     runHours(hour -> hour == 10 ? 400 : hour % 24 == 16 ? 1 : 0, hour -> 1);
 
     assertThat(predictHour(10)).isLessThan(predictHour(16));
-  }
-
-  @Test
-  void linearPredictorLearnsAlternatingGaps() {
-    LinearGapPredictor linear = new LinearGapPredictor();
-
-    for (int count = 0; count < 500; count++) {
-      linear.recordGap(5 * Micros.HOUR);
-      linear.recordGap(Micros.HOUR);
-    }
-
-    assertThat(linear.predictGapMicros()).isCloseTo(5 * Micros.HOUR, within(10 * Micros.MINUTE));
   }
 
   private void runHours(IntToDoubleFunction contactCounts, IntToDoubleFunction captureRatios) {

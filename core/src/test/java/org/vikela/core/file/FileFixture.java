@@ -76,7 +76,7 @@ final class FileFixture implements NetworkObserver {
   static DeviceSettings createSettings(
       long cacheBytes, String caching, Map<String, Double> overrides) {
     Policies policies = new Policies(Policies.OWN, Policies.OWN, caching, Policies.OWN, overrides);
-    return new DeviceSettings(RadioProfile.DEFAULT, 32, 16, cacheBytes, FILE_SCALE, policies);
+    return new DeviceSettings(RadioProfile.ANDROID, 32, 16, cacheBytes, FILE_SCALE, policies);
   }
 
   static FileInfo getInfo(TestDevice device, TestFile file) {

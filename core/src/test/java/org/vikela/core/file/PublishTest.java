@@ -70,7 +70,7 @@ class PublishTest {
         new FileFixture(
             2,
             new DeviceSettings(
-                RadioProfile.DEFAULT, 2, 2, 1_000_000_000, fileScale, Policies.DEFAULT));
+                RadioProfile.ANDROID, 2, 2, 1_000_000_000, fileScale, Policies.DEFAULT));
     TestFile file =
         scaled.publishFile(
             scaled.getDevice(0),

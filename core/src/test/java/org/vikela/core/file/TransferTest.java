@@ -20,7 +20,6 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Policies;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
-import org.vikela.core.platform.RadioProfile;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
@@ -112,7 +111,7 @@ class TransferTest {
 
     double capacityBytes =
         (double) (network.getNowMicros() - startMicros)
-            * RadioProfile.DEFAULT.link().bytesPerSecond()
+            * network.getRadio().getBaseBytesPerSecond()
             / Micros.SECOND;
     assertThat(fixture.payloadBytes).isEqualTo(100_000_000);
     assertThat(fixture.payloadBytes / capacityBytes).isGreaterThan(0.9);

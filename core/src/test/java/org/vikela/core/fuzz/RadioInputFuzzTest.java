@@ -46,20 +46,14 @@ class RadioInputFuzzTest {
   }
 
   @FuzzTest
-  void survivesBeaconsAndBroadcasts(FuzzedDataProvider data) {
+  void survivesAlteredAdverts(FuzzedDataProvider data) {
     FuzzFixture fixture = new FuzzFixture(Policies.OWN);
-    byte[] broadcast = data.consumeBytes(data.consumeInt(0, Byte.MAX_VALUE));
-    long senderMicros = data.consumeLong();
+
     MessageEdits edits = new MessageEdits(data);
-    byte[] beacon = fixture.network.getRadio().getBeacon(fixture.hostile);
+    byte[] advert = fixture.network.getRadio().getAdverts().getAdvert(fixture.hostile).payload();
     int address = fixture.hostile.getIndex();
     for (int index = 0; index < 8; index++) {
-      long nowMicros = fixture.victim.getMonotonicMicros();
-      fixture.victim.deliverEvent(
-          new RadioEvent.BeaconHeard(
-              address, edits.editFrame(beacon), senderMicros * index, nowMicros));
-      fixture.victim.deliverEvent(
-          new RadioEvent.BroadcastReceived(address, edits.editMessage(broadcast)));
+      fixture.victim.deliverEvent(new RadioEvent.AdvertHeard(address, edits.editFrame(advert)));
       fixture.network.runFor(index * Micros.HOUR);
     }
     fixture.assertVictimUnharmed();

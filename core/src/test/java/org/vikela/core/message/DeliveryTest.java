@@ -107,7 +107,7 @@ class DeliveryTest extends NoteFixture {
   }
 
   @Test
-  void urgentNoteReopensSessionWithPeerWhoseBeaconsAreLost() {
+  void urgentNoteReopensSessionWithPeerWhoseAdvertsAreLost() {
     startOneSidedContact();
     TestApp.sendNote(sender, destination, "urgent", Priority.URGENT);
     network.runFor(10 * Micros.SECOND);
@@ -115,7 +115,7 @@ class DeliveryTest extends NoteFixture {
   }
 
   @Test
-  void routineNoteInvitesPeerWhoseBeaconsAreLostOnce() {
+  void routineNoteInvitesPeerWhoseAdvertsAreLostOnce() {
     startOneSidedContact();
     sendNote("routine");
     network.runFor(30 * Micros.SECOND);
@@ -150,7 +150,8 @@ class DeliveryTest extends NoteFixture {
   private void startOneSidedContact() {
     network
         .getRadio()
-        .setBeaconFilter((source, payload) -> source.equals(sender) ? payload : new byte[0]);
+        .getAdverts()
+        .setFilter((source, payload) -> source.equals(sender) ? payload : new byte[0]);
     network.getRadio().startContact(sender, destination);
     network.runFor(3 * Micros.MINUTE);
   }

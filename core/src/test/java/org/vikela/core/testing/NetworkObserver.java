@@ -1,6 +1,7 @@
 package org.vikela.core.testing;
 
 import org.vikela.core.platform.Frame;
+import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.WriteBatch;
 
 /** Watches a {@link TestNetwork}. */
@@ -13,4 +14,6 @@ public interface NetworkObserver {
 
   /** A step has ended without a crash, and {@link TestDevice#read} may be called. */
   default void onStepCompleted(TestDevice device) {}
+
+  default void onRadioCommand(TestDevice device, RadioCommand command) {}
 }

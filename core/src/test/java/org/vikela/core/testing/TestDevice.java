@@ -37,7 +37,7 @@ public final class TestDevice {
   private @Nullable Device device;
   private long clockOriginMicros;
   private long wallOffsetMillis = WALL_EPOCH_MILLIS;
-  private double remainingJoules = RadioProfile.DEFAULT.budget().joules();
+  private double remainingJoules = RadioProfile.ANDROID.budget().joules();
   private long timerMicros = Long.MAX_VALUE;
   private long timerSerial;
   private boolean paused;

@@ -1,8 +1,10 @@
 package org.vikela.core.testing;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.platform.Bearer;
 import org.vikela.core.platform.Frame;
 import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.RadioEvent;
@@ -10,12 +12,17 @@ import org.vikela.core.platform.RadioProfile;
 
 /** A reliable, ordered link that delivers frame by frame and loses whatever a cut interrupts. */
 final class TestLink {
+  static final long WIFI_BYTES_PER_SECOND =
+      Objects.requireNonNull(RadioProfile.ANDROID.wifi()).bytesPerSecond();
+
   private final long id;
   private final List<TestDevice> ends;
   private final TestNetwork network;
   private final EventQueue queue;
   private final long[] busyUntilMicros = new long[2];
   private final boolean[] open = {true, true};
+  private Bearer bearer = Bearer.BASE;
+  private boolean inRange = true;
 
   TestLink(long id, TestDevice initiator, TestDevice responder, TestNetwork network) {
     this.id = id;
@@ -30,13 +37,30 @@ final class TestLink {
     return ends.contains(device);
   }
 
+  TestDevice getOtherEnd(TestDevice device) {
+    return ends.get(1 - ends.indexOf(device));
+  }
+
+  void setBearer(Bearer next) {
+    bearer = next;
+    ends.forEach(this::reportBearer);
+  }
+
+  void reportBearer(TestDevice end) {
+    scheduleEvent(ends.indexOf(end), 0, new RadioEvent.BearerChanged(id, bearer));
+  }
+
+  void loseRange() {
+    inRange = false;
+    queue.scheduleAfter(RadioProfile.ANDROID.link().lossTimeoutMicros(), () -> cut(null));
+  }
+
   void sendFrames(TestDevice sender, RadioCommand.Send send) {
     int side = ends.indexOf(sender);
     for (Frame frame : send.frames()) {
       network.notifyObservers(observer -> observer.onFrameSent(sender, ends.get(1 - side), frame));
       byte[] bytes = network.getRadio().getFrameFilter().filterFrame(sender, frame.bytes());
-      long airMicros =
-          1 + frame.getAirBytes() * Micros.SECOND / RadioProfile.DEFAULT.link().bytesPerSecond();
+      long airMicros = 1 + frame.getAirBytes() * Micros.SECOND / getBytesPerSecond();
       busyUntilMicros[side] = queue.getNowMicros() + getBacklogMicros(side) + airMicros;
       queue.scheduleAfter(
           getBacklogMicros(side) + TestRadio.LATENCY_MICROS, () -> deliverFrame(1 - side, bytes));
@@ -65,7 +89,16 @@ final class TestLink {
     queue.scheduleAfter(0, () -> network.getRadio().removeLink(id));
   }
 
+  private long getBytesPerSecond() {
+    return bearer == Bearer.WIFI
+        ? WIFI_BYTES_PER_SECOND
+        : network.getRadio().getBaseBytesPerSecond();
+  }
+
   private void deliverFrame(int side, byte[] frame) {
+    if (!inRange) {
+      return;
+    }
     if (open[side] && network.getRadio().countFrameAndCheckCut()) {
       cut(null);
     } else if (open[side]) {

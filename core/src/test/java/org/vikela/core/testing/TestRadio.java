@@ -6,29 +6,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import org.jspecify.annotations.Nullable;
-import org.vikela.core.kernel.Micros;
-import org.vikela.core.platform.Frame;
+import java.util.function.BooleanSupplier;
 import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.platform.RadioProfile;
+import org.vikela.core.platform.ScanMode;
 
-/** Range, beacons, links and broadcasts. Radios always listen: wake schedules are only recorded. */
+/** Range, dials and links. No dial fails by chance, and a device has any number of links. */
 public final class TestRadio {
-  static final long LATENCY_MICROS = RadioProfile.DEFAULT.channel().latencyMicros();
-
-  private static final long BEACON_INTERVAL_MICROS = 20 * Micros.SECOND;
+  static final long LATENCY_MICROS = RadioProfile.ANDROID.link().latencyMicros();
 
   private final TestNetwork network;
   private final EventQueue queue;
   private final SplittableRandom random;
   private final Map<Long, TestLink> links = new LinkedHashMap<>();
   private final Map<Set<TestDevice>, Long> contactIds = new HashMap<>();
-  private final Map<TestDevice, byte[]> beacons = new HashMap<>();
-  private final Map<TestDevice, RadioCommand.SetSchedule> schedules = new HashMap<>();
+  private final TestAdverts adverts;
+  private final TestGroups groups;
   private FrameFilter frameFilter = (sender, frame) -> frame;
-  private FrameFilter beaconFilter = frameFilter;
-  private FrameFilter broadcastFilter = frameFilter;
+  private long baseBytesPerSecond = TestLink.WIFI_BYTES_PER_SECOND;
   private long nextId;
   private int framesUntilCut = -1;
 
@@ -36,15 +32,20 @@ public final class TestRadio {
     this.network = network;
     this.queue = queue;
     this.random = random;
+    adverts = new TestAdverts(network);
+    groups = new TestGroups(queue);
   }
 
-  /** Puts two devices in range: each hears the other's beacon every 20 s, and may connect. */
+  /** Puts two devices in range: each hears the other's advert, and may connect. */
   public void startContact(TestDevice first, TestDevice second) {
     long contactId = nextId++;
     if (contactIds.putIfAbsent(Set.of(first, second), contactId) == null) {
-      queue.scheduleAfter(0, () -> repeatBeacon(first, second, contactId));
+      BooleanSupplier inContact =
+          () -> contactIds.getOrDefault(Set.of(first, second), -1L) == contactId;
+      queue.scheduleAfter(0, () -> adverts.repeatAdvert(first, second, inContact));
       queue.scheduleAfter(
-          random.nextLong(BEACON_INTERVAL_MICROS), () -> repeatBeacon(second, first, contactId));
+          random.nextLong(ScanMode.LOW_POWER.getPeriodMicros()),
+          () -> adverts.repeatAdvert(second, first, inContact));
     }
   }
 
@@ -67,7 +68,15 @@ public final class TestRadio {
         .forEach(link -> link.cut(null));
   }
 
-  /** Opens a link with no beacon or set-up time, unless the two have one. */
+  /** Takes two devices out of range. Their link loses all frames until its loss timeout ends it. */
+  public void endContactSilently(TestDevice first, TestDevice second) {
+    contactIds.remove(Set.of(first, second));
+    links.values().stream()
+        .filter(link -> link.hasEnd(first) && link.hasEnd(second))
+        .forEach(TestLink::loseRange);
+  }
+
+  /** Opens a link with no advert or dial, unless the two have one. */
   public void openLink(TestDevice initiator, TestDevice responder) {
     if (!isLinked(initiator, responder)) {
       long linkId = nextId++;
@@ -88,24 +97,25 @@ public final class TestRadio {
     return links.size();
   }
 
-  public RadioCommand.@Nullable SetSchedule findSchedule(TestDevice device) {
-    return schedules.get(device);
+  public TestAdverts getAdverts() {
+    return adverts;
+  }
+
+  public TestGroups getGroups() {
+    return groups;
+  }
+
+  /** Sets the rate of links outside a Wi-Fi group, which by default equals that inside one. */
+  public void setBaseBytesPerSecond(long bytesPerSecond) {
+    baseBytesPerSecond = bytesPerSecond;
   }
 
   public void setFrameFilter(FrameFilter frameFilter) {
     this.frameFilter = frameFilter;
   }
 
-  public void setBeaconFilter(FrameFilter beaconFilter) {
-    this.beaconFilter = beaconFilter;
-  }
-
-  public void setBroadcastFilter(FrameFilter broadcastFilter) {
-    this.broadcastFilter = broadcastFilter;
-  }
-
-  public byte[] getBeacon(TestDevice device) {
-    return beacons.getOrDefault(device, new byte[0]);
+  public long getBaseBytesPerSecond() {
+    return baseBytesPerSecond;
   }
 
   FrameFilter getFrameFilter() {
@@ -122,45 +132,34 @@ public final class TestRadio {
 
   void resetRadio(TestDevice device) {
     links.values().stream().filter(link -> link.hasEnd(device)).forEach(link -> link.cut(device));
+    adverts.setAdvert(device, RadioCommand.SetAdvert.OFF);
+    adverts.setScan(device, ScanMode.OFF);
+    groups.leaveGroup(device);
   }
 
   void executeCommand(TestDevice device, RadioCommand command) {
+    network.notifyObservers(observer -> observer.onRadioCommand(device, command));
     if (command instanceof RadioCommand.Send send && links.containsKey(send.linkId())) {
       links.get(send.linkId()).sendFrames(device, send);
     } else if (command instanceof RadioCommand.Close close && links.containsKey(close.linkId())) {
       links.get(close.linkId()).closeGracefully(device);
     } else if (command instanceof RadioCommand.Connect connect) {
       queue.scheduleAfter(
-          RadioProfile.DEFAULT.link().setupMicros(), () -> finishSetup(device, connect.address()));
-    } else if (command instanceof RadioCommand.SetBeacon beacon) {
-      beacons.put(device, beacon.payload());
-    } else if (command instanceof RadioCommand.SetSchedule schedule) {
-      schedules.put(device, schedule);
-    } else if (command instanceof RadioCommand.Broadcast broadcast) {
-      long airBytes = broadcast.frames().stream().mapToLong(Frame::getAirBytes).sum();
-      queue.scheduleAfter(
-          LATENCY_MICROS
-              + airBytes * Micros.SECOND / RadioProfile.DEFAULT.channel().broadcastBytesPerSecond(),
-          () -> finishBroadcast(device, broadcast.frames()));
+          RadioProfile.ANDROID.link().dial().micros(),
+          () -> finishSetup(device, connect.address()));
+    } else if (command instanceof RadioCommand.SetAdvert advert) {
+      adverts.setAdvert(device, advert);
+    } else if (command instanceof RadioCommand.SetScan scan) {
+      adverts.setScan(device, scan.mode());
+    } else if (command instanceof RadioCommand.CreateGroup) {
+      groups.createGroup(device);
+    } else if (command instanceof RadioCommand.JoinGroup join && links.containsKey(join.linkId())) {
+      groups.joinGroup(device, links.get(join.linkId()));
+    } else if (command instanceof RadioCommand.LeaveGroup) {
+      groups.leaveGroup(device);
     } else if (command instanceof RadioCommand.Reset) {
       resetRadio(device);
     }
-  }
-
-  private void repeatBeacon(TestDevice sender, TestDevice receiver, long contactId) {
-    if (contactIds.getOrDefault(Set.of(sender, receiver), -1L) != contactId) {
-      return;
-    }
-    byte[] payload = beacons.get(sender);
-    if (payload != null && sender.isRunning()) {
-      receiver.deliverEvent(
-          new RadioEvent.BeaconHeard(
-              sender.getIndex(),
-              beaconFilter.filterFrame(sender, payload),
-              sender.getMonotonicMicros(),
-              receiver.getMonotonicMicros()));
-    }
-    queue.scheduleAfter(BEACON_INTERVAL_MICROS, () -> repeatBeacon(sender, receiver, contactId));
   }
 
   private void finishSetup(TestDevice initiator, int address) {
@@ -172,21 +171,7 @@ public final class TestRadio {
     }
   }
 
-  private void finishBroadcast(TestDevice sender, List<Frame> frames) {
-    List<byte[]> sent =
-        frames.stream().map(frame -> broadcastFilter.filterFrame(sender, frame.bytes())).toList();
-    double lossRatio = RadioProfile.DEFAULT.channel().broadcastLoss();
-    for (TestDevice receiver : network.getDevices()) {
-      if (isReachable(sender, receiver)) {
-        List<byte[]> received =
-            sent.stream().filter(frame -> random.nextDouble() >= lossRatio).toList();
-        receiver.deliverEvent(new RadioEvent.BroadcastReceived(sender.getIndex(), received));
-      }
-    }
-    sender.deliverEvent(new RadioEvent.BroadcastCompleted());
-  }
-
-  private boolean isReachable(TestDevice first, TestDevice second) {
+  boolean isReachable(TestDevice first, TestDevice second) {
     return !first.equals(second)
         && first.isRunning()
         && second.isRunning()

@@ -21,6 +21,6 @@ public final class TestSettings {
     // A test network has too few senders for cursor reports at the default threshold.
     Map<String, Double> overrides = Map.of(CursorPublisher.MIN_SENDERS.key(), 1.0);
     Policies policies = new Policies(routing, Policies.OWN, Policies.OWN, Policies.OWN, overrides);
-    return new DeviceSettings(RadioProfile.DEFAULT, copyLimit, copyLimit, cacheBytes, 1, policies);
+    return new DeviceSettings(RadioProfile.ANDROID, copyLimit, copyLimit, cacheBytes, 1, policies);
   }
 }

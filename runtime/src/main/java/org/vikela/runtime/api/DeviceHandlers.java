@@ -112,7 +112,7 @@ final class DeviceHandlers {
   private static void putContacts(ObjectNode json, Sessions sessions, ListeningStatus listening) {
     json.putObject("radio")
         .put("listening_policy", listening.policy())
-        .put("synchronization", Json.formatEnum(listening.synchronization()))
+        .put("advert_interval_s", (double) listening.mode().advert().getMeanMicros() / Micros.SECOND).put("scan_mode", Json.formatEnum(listening.mode().scan()))
         .put("listening_w", listening.listeningWatts())
         .put("link_count", sessions.getLinkCount());
     ArrayNode neighbors = json.putArray("neighbors");

@@ -3,7 +3,6 @@ package org.vikela.core.file.transfer;
 import java.util.function.IntPredicate;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.file.local.LocalFiles;
-import org.vikela.core.kernel.Micros;
 import org.vikela.core.session.Conversation;
 import org.vikela.core.session.Protocol;
 import org.vikela.core.session.Reopening;
@@ -12,10 +11,6 @@ import org.vikela.core.session.Sessions;
 
 /** Opens the file conversation of each session, and asks for new sessions when there is news. */
 public final class FileProtocol implements Protocol {
-  /** With more neighbors than this, news waits for their next beacons. */
-  private static final int MAX_NOTIFIED_NEIGHBORS = 8;
-
-  private static final long NEIGHBOR_WINDOW_MICROS = 2 * Micros.MINUTE;
 
   private final LocalFiles files;
   private final Sessions sessions;
@@ -35,10 +30,7 @@ public final class FileProtocol implements Protocol {
   /** Tells the neighbors in range that the app has published, withdrawn or requested a title. */
   public void announceChange() {
     appChangeCount++;
-    int neighborCount = sessions.getNeighborhood().countHeardWithin(NEIGHBOR_WINDOW_MICROS);
-    sessions.reopen(
-        index -> true,
-        neighborCount <= MAX_NOTIFIED_NEIGHBORS ? Reopening.PREFERRED : Reopening.ROUTINE);
+    sessions.reopen(index -> true, Reopening.PREFERRED);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package org.vikela.core.message.exchange;
 
-import org.vikela.core.session.Sessions;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
@@ -10,6 +9,7 @@ import org.vikela.core.message.relay.NoteIntake;
 import org.vikela.core.message.relay.Relay;
 import org.vikela.core.routing.Routing;
 import org.vikela.core.session.Session;
+import org.vikela.core.session.Sessions;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 

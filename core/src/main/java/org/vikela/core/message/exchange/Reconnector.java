@@ -13,15 +13,9 @@ import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.session.Reopening;
 import org.vikela.core.session.Sessions;
 
-/**
- * Reopens sessions with neighbors that are still in range when something new arrives for them. It
- * is not used in a crowd, whose policy chooses the partners.
- */
+/** Reopens sessions with neighbors that are still in range when something new arrives for them. */
 final class Reconnector {
   private static final long RECENT_MICROS = 10 * Micros.MINUTE;
-
-  /** With more neighbors than this, only the destination of an urgent note is worth a session. */
-  private static final int MAX_GROUP_SIZE = 12;
 
   private static final int MAX_RECENT_IDS = 8_192;
 
@@ -73,16 +67,13 @@ final class Reconnector {
   private void reopenSessions() {
     sessions.getOpenSessions().forEach(session -> sources.add(session.getPeer().index()));
     IntPredicate uninformed = index -> !sources.contains(index);
-    if (sessions.getNeighborhood().countHeardWithin(RECENT_MICROS) > MAX_GROUP_SIZE) {
-      sessions.reopen(
-          uninformed.and(index -> targets.getOrDefault(index, false)), Reopening.PREFERRED);
-    } else {
-      sessions.reopen(
-          uninformed.and(index -> carriersNeeded || targets.containsKey(index)),
-          Reopening.PREFERRED);
-      sessions.reopen(
-          uninformed, targets.containsValue(true) ? Reopening.PREFERRED : Reopening.ROUTINE);
-    }
+    targets.forEach(
+        (index, urgent) -> {
+          if (uninformed.test(index)) {
+            sessions.reopen(index, urgent ? Reopening.URGENT : Reopening.PREFERRED);
+          }
+        });
+    sessions.reopen(uninformed, carriersNeeded ? Reopening.PREFERRED : Reopening.ROUTINE);
     targets.clear();
     sources.clear();
     carriersNeeded = false;

@@ -1,0 +1,5 @@
+/** Listening policies for comparison. */
+@NullMarked
+package org.vikela.baselines.listening;
+
+import org.jspecify.annotations.NullMarked;

@@ -358,7 +358,8 @@ components:
           type: object
           properties:
             listening_policy: {type: string}
-            synchronization: {enum: [unsynchronized, converging, synchronized]}
+            advert_interval_s: {type: number}
+            scan_mode: {enum: ["off", low_power, balanced, continuous], description: "While off, the device scans for a second at intervals"}
             listening_w: {type: number}
             link_count: {type: integer}
         neighbors: {type: array, items: {$ref: "#/components/schemas/Member"}, description: Heard in the last five minutes}

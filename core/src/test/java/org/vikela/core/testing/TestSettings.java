@@ -13,6 +13,8 @@ public final class TestSettings {
 
   private TestSettings() {}
 
+public static DeviceSettings create(RadioProfile radio) { DeviceSettings defaults = DeviceSettings.DEFAULT; return new DeviceSettings(radio, defaults.urgentCopyLimit(), defaults.routineCopyLimit(), defaults.cacheBytes(), 1, defaults.policies()); }
+
   public static DeviceSettings create(String routing, int copyLimit) {
     return create(routing, copyLimit, DeviceSettings.DEFAULT.cacheBytes());
   }

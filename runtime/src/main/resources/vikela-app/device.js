@@ -16,15 +16,24 @@ function describeContact(contact) {
   return [contact.name, `in about ${time} · ${formatPercent(contact.probability)}`];
 }
 
-export function refreshDevice({ battery, storage, queues, neighbors, predicted_contacts: contacts }) {
+function describeBattery(battery) {
+  const title = 'Battery for the radio';
+  if (!battery.limited) {
+    return { title, value: 'No limit', hint: 'This device listens all the time.' };
+  }
   const charge = battery.remaining_j / battery.budget_j;
+  const nextCharge = `the next charge, in ${formatDuration(battery.until_charge_s)}`;
+  return {
+    title,
+    value: formatPercent(charge),
+    fraction: Number(charge.toFixed(2)),
+    hint: charge > 0 ? `Planned to last until ${nextCharge}.` : `The radio is off until ${nextCharge}.`,
+  };
+}
+
+export function refreshDevice({ battery, storage, queues, neighbors, predicted_contacts: contacts }) {
   renderList('device-cards', [
-    {
-      title: 'Battery for the radio',
-      value: formatPercent(charge),
-      fraction: Number(charge.toFixed(2)),
-      hint: `Planned to last until the next charge, in ${formatDuration(battery.until_charge_s)}.`,
-    },
+    describeBattery(battery),
     {
       title: 'Library storage',
       value: `${formatBytes(storage.cache_used_bytes)} of ${formatBytes(storage.cache_bytes)}`,

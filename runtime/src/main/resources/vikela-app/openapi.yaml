@@ -328,6 +328,7 @@ components:
         battery:
           type: object
           properties:
+            limited: {type: boolean, description: False on a node with no energy budget.}
             remaining_j: {type: number}
             budget_j: {type: number}
             until_charge_s: {type: integer}

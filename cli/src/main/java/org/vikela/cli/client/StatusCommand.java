@@ -47,11 +47,13 @@ public final class StatusCommand extends ClientCommand {
                         status.path("revoked").asBoolean() ? ", REVOKED" : "")),
             List.of(
                 "Battery",
-                "%s of %s J for the radio, next charge in %s"
-                    .formatted(
-                        battery.path("remaining_j").asLong(),
-                        battery.path("budget_j").asLong(),
-                        Terminal.formatSeconds(battery.path("until_charge_s")))),
+                !battery.path("limited").asBoolean()
+                    ? "no limit"
+                    : "%s of %s J for the radio, next charge in %s"
+                        .formatted(
+                            battery.path("remaining_j").asLong(),
+                            battery.path("budget_j").asLong(),
+                            Terminal.formatSeconds(battery.path("until_charge_s")))),
             List.of(
                 "Storage",
                 "%s free; files use %s of %s"

@@ -116,14 +116,11 @@ public final class NodeCommand implements Callable<Integer> {
     DeviceSettings defaults = DeviceSettings.DEFAULT;
     DeviceSettings device =
         new DeviceSettings(
-
             budgetJoules == null
                 ? RadioProfile.LAN
                 : LanRadio.createBatteryProfile(budgetJoules.doubleValue()),
-            
             copyLimit,
             copyLimit,
-
             cacheBytes,
             1,
             new Policies(

@@ -14,6 +14,7 @@ import org.vikela.core.identity.RosterFile;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.QueueStatistics;
+import org.vikela.core.platform.RadioProfile;
 import org.vikela.core.platform.Reading;
 import org.vikela.core.session.Sessions;
 import org.vikela.core.wire.MalformedDataException;
@@ -77,6 +78,8 @@ final class DeviceHandlers {
             .put("roster_version", membership.getVersion());
     Reading reading = kernel.getClock().getReading();
     json.putObject("battery")
+        .put(
+            "limited", !kernel.getSettings().radio().budget().equals(RadioProfile.Budget.UNLIMITED))
         .put("remaining_j", reading.remainingJoules())
         .put("budget_j", kernel.getSettings().radio().budget().joules())
         .put("until_charge_s", reading.microsUntilCharge() / Micros.SECOND);
@@ -112,14 +115,16 @@ final class DeviceHandlers {
   private static void putContacts(ObjectNode json, Sessions sessions, ListeningStatus listening) {
     json.putObject("radio")
         .put("listening_policy", listening.policy())
-        .put("advert_interval_s", (double) listening.mode().advert().getMeanMicros() / Micros.SECOND).put("scan_mode", Json.formatEnum(listening.mode().scan()))
+        .put(
+            "advert_interval_s", (double) listening.mode().advert().getMeanMicros() / Micros.SECOND)
+        .put("scan_mode", Json.formatEnum(listening.mode().scan()))
         .put("listening_w", listening.listeningWatts())
         .put("link_count", sessions.getLinkCount());
     ArrayNode neighbors = json.putArray("neighbors");
     sessions
         .getNeighborhood()
         .listHeardWithin(NEIGHBOR_WINDOW_MICROS)
-        .forEach(neighbor -> neighbors.add(RosterJson.encodeMember(neighbor.member())));
+        .forEach(neighbor -> neighbors.add(RosterJson.encodeMember(neighbor.getMember())));
     ArrayNode contacts = json.putArray("predicted_contacts");
     for (ListeningStatus.LikelyContact contact : listening.likelyContacts()) {
       contacts.add(

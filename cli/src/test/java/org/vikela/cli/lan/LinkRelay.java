@@ -1,0 +1,185 @@
+package org.vikela.cli.lan;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.vikela.runtime.driver.DaemonThreads;
+
+/**
+ * The only path between two nodes. Both directions share one rate, as on a radio. Out of range,
+ * everything is dropped silently, and connections that were open stay dead.
+ */
+final class LinkRelay implements Closeable {
+  private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+  private static final long LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** Airtime is allotted in slices, and a thread that wakes this late loses none. */
+  private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private final ExecutorService threads = Executors.newCachedThreadPool(new DaemonThreads("relay"));
+  private final List<Closeable> sockets = new CopyOnWriteArrayList<>();
+  private final AtomicInteger cutCount = new AtomicInteger();
+  private final AtomicLong firstConnectionNanos = new AtomicLong();
+  private final double nanosPerByte;
+  private final int portForFirst = NodeProcess.findFreePort();
+  private final ServerSocket listenerForSecond;
+  private long airtimeEndNanos = System.nanoTime();
+  private volatile boolean inRange;
+  private volatile boolean oneWay;
+
+  /** Starts out of range. The node {@code first} gets the relay as its peer. */
+  LinkRelay(NodeProcess first, NodeProcess second, long bytesPerSecond) throws IOException {
+    nanosPerByte = 1e9 / bytesPerSecond;
+    int portForSecond = NodeProcess.findFreePort();
+    DatagramSocket udpForFirst = addSocket(new DatagramSocket(portForFirst, LOOPBACK));
+    DatagramSocket udpForSecond = addSocket(new DatagramSocket(portForSecond, LOOPBACK));
+    ServerSocket listenerForFirst = addSocket(new ServerSocket(portForFirst, 0, LOOPBACK));
+    listenerForSecond = addSocket(new ServerSocket(portForSecond, 0, LOOPBACK));
+    threads.submit(() -> forwardDatagrams(udpForFirst, udpForSecond, second.getPeerPort()));
+    threads.submit(() -> forwardDatagrams(udpForSecond, udpForFirst, first.getPeerPort()));
+    threads.submit(() -> acceptConnections(listenerForFirst, second.getPeerPort()));
+    threads.submit(() -> acceptConnections(listenerForSecond, first.getPeerPort()));
+    first.addPeer(portForFirst);
+  }
+
+  void startContact() {
+    oneWay = false;
+    inRange = true;
+  }
+
+  void endContact() {
+    inRange = false;
+    cutConnections();
+  }
+
+  /** Lets only the first node's adverts pass, until the next {@link #startContact}. */
+  void startOneWayPartition() {
+    endContact();
+    oneWay = true;
+  }
+
+  void cutConnections() {
+    cutCount.incrementAndGet();
+  }
+
+  /** Acts as a firewall in front of the first node. */
+  void refuseConnectionsFromSecond() throws IOException {
+    listenerForSecond.close();
+  }
+
+  long getFirstConnectionNanos() {
+    return firstConnectionNanos.get();
+  }
+
+  @Override
+  public void close() throws IOException {
+    threads.shutdownNow();
+    for (Closeable socket : sockets) {
+      socket.close();
+    }
+  }
+
+  private Void forwardDatagrams(DatagramSocket input, DatagramSocket output, int port)
+      throws IOException {
+    byte[] buffer = new byte[2048];
+    while (true) {
+      DatagramPacket packet = new DatagramPacket(buffer, buffer.length);
+      input.receive(packet);
+      if (inRange || (oneWay && input.getLocalPort() == portForFirst)) {
+        output.send(new DatagramPacket(buffer, packet.getLength(), LOOPBACK, port));
+      }
+    }
+  }
+
+  private Void acceptConnections(ServerSocket listener, int port) throws IOException {
+    while (true) {
+      Socket caller = listener.accept();
+      threads.submit(() -> forwardConnection(caller, port));
+    }
+  }
+
+  private Void forwardConnection(Socket caller, int port) throws Exception {
+    try (caller;
+        Socket callee = new Socket()) {
+      int initialCutCount = inRange ? cutCount.get() : -1;
+      if (initialCutCount >= 0) {
+        callee.connect(new InetSocketAddress(LOOPBACK, port));
+        firstConnectionNanos.compareAndSet(0, System.nanoTime());
+      }
+      threads.invokeAll(
+          List.<Callable<Void>>of(
+              () -> forwardBytes(caller, callee, initialCutCount),
+              () -> forwardBytes(callee, caller, initialCutCount)));
+    }
+    return null;
+  }
+
+  private Void forwardBytes(Socket source, Socket target, int initialCutCount) throws Exception {
+    ExecutorService arrivals = Executors.newSingleThreadExecutor(new DaemonThreads("relay"));
+    try {
+      target.setTcpNoDelay(true);
+      while (true) {
+        byte[] slice = new byte[(int) Math.max(256, SLICE_NANOS / nanosPerByte)];
+        int length = source.getInputStream().read(slice);
+        if (length < 0) {
+          return null;
+        }
+        if (cutCount.get() == initialCutCount) {
+          long endNanos = reserveAirtime(length);
+          scheduleArrival(
+              arrivals,
+              endNanos,
+              initialCutCount,
+              () -> target.getOutputStream().write(slice, 0, length));
+          LockSupport.parkNanos(endNanos - System.nanoTime());
+        }
+      }
+    } finally {
+      scheduleArrival(arrivals, System.nanoTime(), initialCutCount, target::shutdownOutput);
+      arrivals.shutdown();
+      arrivals.awaitTermination(1, TimeUnit.MINUTES);
+    }
+  }
+
+  private void scheduleArrival(
+      ExecutorService arrivals, long sentNanos, int initialCutCount, Arrival arrival) {
+    arrivals.submit(
+        () -> {
+          LockSupport.parkNanos(sentNanos + LATENCY_NANOS - System.nanoTime());
+          if (cutCount.get() == initialCutCount) {
+            arrival.run();
+          }
+          return null;
+        });
+  }
+
+  private synchronized long reserveAirtime(int byteCount) {
+    airtimeEndNanos =
+        Math.max(airtimeEndNanos, System.nanoTime() - SLICE_NANOS)
+            + (long) (byteCount * nanosPerByte);
+    return airtimeEndNanos;
+  }
+
+  private <T extends Closeable> T addSocket(T socket) {
+    sockets.add(socket);
+    return socket;
+  }
+
+  private interface Arrival {
+    void run() throws IOException;
+  }
+}

@@ -16,6 +16,7 @@ import org.vikela.history.CommitEvent.NoteSaved;
 import org.vikela.history.CommitEvent.NoteShown;
 import org.vikela.history.CommitEvent.OutboxState;
 import org.vikela.history.CommitEvent.TokenCause;
+import org.vikela.history.CommitEvent.TokensChanged;
 import org.vikela.scenario.FaultKind;
 
 class InboxCheckTest extends CheckFixture {
@@ -23,13 +24,14 @@ class InboxCheckTest extends CheckFixture {
   void saveTwoNotes() {
     history.saveNote(1, 1);
     history.saveNote(2, 50);
+    history.addCommit(SENDER, 60, new TokensChanged(2, 2, TokenCause.GIVEN, DESTINATION));
     history.reportOutcome(1, 73, OutboxState.EXPIRED_UNCONFIRMED);
     history.reportOutcome(2, 122, OutboxState.EXPIRED_UNCONFIRMED);
   }
 
   @Test
   void acceptsAGapAtExpiry() {
-    history.holdBackNote(2, 60);
+    history.addCommit(DESTINATION, 60, new TokensChanged(2, 1, TokenCause.RECEIVED, SENDER));
     history.addCommit(
         DESTINATION,
         73,

@@ -1,13 +1,19 @@
 package org.vikela.baselines;
 
+import java.util.List;
+import org.vikela.baselines.routing.RoutingBaselines;
 import org.vikela.core.PolicySet;
+import org.vikela.core.kernel.Parameter;
 import org.vikela.core.kernel.Policies;
 
 /** Resolves the policy names of a run. */
 public final class Baselines {
+  /** The settings of all baselines. */
+  public static final List<Parameter> PARAMETERS = RoutingBaselines.PARAMETERS;
+
   private Baselines() {}
 
   public static PolicySet selectPolicies(Policies names) {
-    return PolicySet.DEFAULT;
+    return new PolicySet(RoutingBaselines.getFactory(names.routing()), PARAMETERS);
   }
 }

@@ -58,7 +58,7 @@ public final class Device {
       PolicySet policies,
       Platform platform,
       Reading reading) {
-    PolicyCatalog.validate(settings.policies());
+    PolicyCatalog.validate(settings.policies(), policies.parameters());
     this.identity = identity;
     this.settings = settings;
     this.policies = policies;

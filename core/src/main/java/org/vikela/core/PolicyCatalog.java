@@ -16,12 +16,13 @@ import org.vikela.core.routing.Routing;
 public final class PolicyCatalog {
   private PolicyCatalog() {}
 
-  /** Returns every parameter by its key. */
-  public static Map<String, Parameter> getParameters() {
+  /** Returns every parameter of this library, and each of {@code extra}, by its key. */
+  public static Map<String, Parameter> getParameters(List<Parameter> extra) {
     Map<String, Parameter> parameters = new TreeMap<>();
     for (List<Parameter> group :
         List.of(
             Discovery.PARAMETERS,
+            extra,
             Routing.PARAMETERS,
             Messages.PARAMETERS,
             FileLibrary.PARAMETERS,
@@ -32,12 +33,12 @@ public final class PolicyCatalog {
   }
 
   /** Throws an {@link IllegalArgumentException} that names the first unknown or invalid setting. */
-  public static void validate(Policies policies) {
-    requireKnown("routing", policies.routing(), Routing.POLICY_NAMES);
+  public static void validate(Policies policies, List<Parameter> extra) {
+
     requireKnown("listening", policies.listening(), Discovery.POLICY_NAMES);
     requireKnown("caching", policies.caching(), FileLibrary.POLICY_NAMES);
     requireKnown("crowd", policies.crowd(), Crowd.POLICY_NAMES);
-    Map<String, Parameter> parameters = getParameters();
+    Map<String, Parameter> parameters = getParameters(extra);
     policies.overrides().forEach((key, value) -> requireInRange(key, value, parameters.get(key)));
   }
 

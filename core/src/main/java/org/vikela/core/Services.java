@@ -25,7 +25,7 @@ public record Services(
     Membership membership = new Membership(identity, kernel.getTransaction());
     Sessions sessions = new Sessions(kernel, membership);
     Discovery discovery = new Discovery(kernel, membership, sessions);
-    Routing routing = new Routing(kernel, membership, sessions);
+    Routing routing = new Routing(kernel, membership, sessions, policies.routing());
     Messages messages = new Messages(kernel, membership, sessions, discovery, routing);
     FileLibrary files = new FileLibrary(kernel, membership, sessions, discovery);
     Crowd crowd =

@@ -126,15 +126,19 @@ class DeviceTest {
   }
 
   @Test
-  void unknownPolicyOrParameterIsNamed() {
+  void unknownOrInvalidParameterIsNamed() {
     String own = Policies.OWN;
-    assertThatThrownBy(() -> PolicyCatalog.validate(new Policies("flood", own, own, own, Map.of())))
-        .hasMessageContainingAll("routing", "flood", "spray-and-wait");
     assertThatThrownBy(
             () ->
                 PolicyCatalog.validate(
-                    new Policies(own, own, own, own, Map.of("prophet.beta", 2.0))))
-        .hasMessageContainingAll("prophet.beta", "2.0");
+                    new Policies(own, own, own, own, Map.of("flood", 1.0)), List.of()))
+        .hasMessageContainingAll("unknown", "flood");
+    assertThatThrownBy(
+            () ->
+                PolicyCatalog.validate(
+                    new Policies(own, own, own, own, Map.of("copy_limit.routine_spend", 1.0)),
+                    List.of()))
+        .hasMessageContainingAll("copy_limit.routine_spend", "1.0");
   }
 
   private Kernel getKernel() {

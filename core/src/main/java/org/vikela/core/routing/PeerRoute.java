@@ -1,9 +1,11 @@
 package org.vikela.core.routing;
 
-/** A router's judgement of one peer during one session. Notes for the peer itself bypass it. */
+/** A router's decisions about one peer in one session. Notes for the peer itself bypass it. */
 public interface PeerRoute {
   /** Returns whether to ask the peer how many tokens of {@code note} it holds. Constant time. */
-  boolean shouldOffer(RoutedNote note);
+  default boolean shouldOffer(RoutedNote note) {
+    return chooseTokenCount(note, 0) > 0;
+  }
 
   /**
    * Returns how many tokens to give, from 0 to all. The caller lowers the answer so that a sender

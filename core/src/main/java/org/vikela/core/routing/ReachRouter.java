@@ -5,7 +5,6 @@ import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
-import org.vikela.core.kernel.Policies;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.platform.Table;
 import org.vikela.core.routing.reach.CarrierProfile;
@@ -13,8 +12,6 @@ import org.vikela.core.routing.reach.LocalDevice;
 import org.vikela.core.routing.reach.MeetingHistory;
 import org.vikela.core.routing.reach.ReachEstimator;
 import org.vikela.core.routing.split.AgePolicy;
-import org.vikela.core.session.RadioPlan;
-import org.vikela.core.session.Sessions;
 import org.vikela.core.wire.ByteWriter;
 
 /** The default router: it learns each peer's daily habits, and forwards by the resulting reach. */
@@ -23,45 +20,42 @@ final class ReachRouter implements Router {
 
   private final DeviceClock clock;
   private final Membership membership;
-  private final RadioPlan radioPlan;
+
   private final BusyDestinationDetector busyDetector;
   private final ReachEstimator estimator;
   private final ReachRoute.Context routeContext;
 
-  ReachRouter(Kernel kernel, Membership membership, Sessions sessions) {
+  ReachRouter(Kernel kernel, Membership membership) {
     this.membership = membership;
     clock = kernel.getClock();
-    radioPlan = sessions.getRadioPlan();
+
     busyDetector = new BusyDestinationDetector(kernel.getTransaction());
-    Policies policies = kernel.getPolicies();
+
     estimator =
-        new ReachEstimator(
-            new ReachEstimator.Settings(
-                policies.getValue(RoutingParameters.DISCOUNT_HOURS),
-                policies.isEnabled(RoutingParameters.TIME_OF_DAY)),
-            loadHistory(kernel.getTransaction()));
+        new ReachEstimator(ReachEstimator.Settings.DEFAULT, loadHistory(kernel.getTransaction()));
     routeContext =
         new ReachRoute.Context(
             membership,
             estimator,
             clock,
-            new AgePolicy(
-                (float) policies.getValue(RoutingParameters.RESERVE_BONUS),
-                (float) policies.getValue(RoutingParameters.DAILY_TRANSFER_COST),
-                (float) policies.getValue(RoutingParameters.MAX_TRANSFER_COST),
-                kernel.getSettings().routineCopyLimit()),
-            policies.isEnabled(RoutingParameters.REBALANCE));
+            new AgePolicy(0, 1, 1.3f, kernel.getSettings().routineCopyLimit()),
+            true);
   }
 
   @Override
-  public AdvertHandler meetPeer(Member peer, ByteWriter advert) {
+  public String getAdvertName() {
+    return "reach";
+  }
+
+  @Override
+  public AdvertHandler meetPeer(Member peer, int neighborCount, ByteWriter advert) {
     LocalDevice device = describeDevice();
     CarrierProfile ownProfile = estimator.createProfile(device, peer);
     ownProfile.write(advert);
     return message -> {
       CarrierProfile peerProfile = CarrierProfile.read(peer, device.roster(), message);
-      // A crowd overrides the radio plan, and its partners say nothing about daily habits.
-      boolean inCrowd = radioPlan.isOverridden();
+      // Partners in a gathering say nothing about daily habits.
+      boolean inCrowd = neighborCount >= 6;
       if (!inCrowd) {
         estimator.recordMeeting(device, peerProfile);
       }

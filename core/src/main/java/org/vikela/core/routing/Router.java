@@ -2,20 +2,34 @@ package org.vikela.core.routing;
 
 import java.util.function.IntUnaryOperator;
 import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.Kernel;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
 /** A forwarding policy. At the start of a session, each end sends the other one advert. */
-@FunctionalInterface
-interface Router {
-  /** Judges the peer from its advert, and learns from it. */
+public interface Router {
+  /** Creates a router when a device loads its state. */
+  @FunctionalInterface
+  interface Factory {
+    Router createRouter(Kernel kernel, Membership membership);
+  }
+
+  /** Learns from the peer's advert, and returns the route through that peer. */
   @FunctionalInterface
   interface AdvertHandler {
     PeerRoute onAdvert(ByteReader advert);
   }
 
-  /** Writes this device's advert for {@code peer}, and returns the handler of the peer's. */
-  AdvertHandler meetPeer(Member peer, ByteWriter advert);
+  /** Returns the name on the wire. Adverts are compared only if their names are equal. */
+  String getAdvertName();
+
+  /**
+   * Writes this device's advert for {@code peer}, and returns the handler of the peer's.
+   *
+   * @param neighborCount the devices that are audible now
+   */
+  AdvertHandler meetPeer(Member peer, int neighborCount, ByteWriter advert);
 
   /** Reports that a note from {@code sender} has reached this device as its destination. */
   default void onNoteReceived(int sender) {}

@@ -6,68 +6,63 @@ import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Parameter;
-import org.vikela.core.kernel.Policies;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Conversation;
 import org.vikela.core.session.Session;
 import org.vikela.core.session.Sessions;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldReader;
+import org.vikela.core.wire.FieldWriter;
 
-/** Runs the selected router's exchange at the start of each session. */
+/** Exchanges the routers' adverts at the start of each session, and keeps the resulting routes. */
 public final class Routing {
-  private static final String DIRECT = "direct";
-  private static final String SPRAY_AND_WAIT = "spray-and-wait";
-  private static final String SPRAY_AND_FOCUS = "spray-and-focus";
-  private static final String PROPHET = "prophet";
-  private static final String EPIDEMIC = "epidemic";
-
-  public static final List<String> POLICY_NAMES =
-      List.of(Policies.OWN, DIRECT, SPRAY_AND_WAIT, SPRAY_AND_FOCUS, PROPHET, EPIDEMIC);
-  public static final List<Parameter> PARAMETERS = RoutingParameters.ALL;
-
   /** The tokens of a routine note that are in use before its sender releases the others. */
-  public static final Parameter ROUTINE_SPEND = RoutingParameters.ROUTINE_SPEND;
+  public static final Parameter ROUTINE_SPEND =
+      new Parameter("copy_limit.routine_spend", 16, 2, 1 << 30);
+
+  /** Off only to compare with routers as they were published. */
+  private static final Parameter PRIORITY_INHERITANCE =
+      Parameter.createSwitch("router.priority_inheritance", true);
+
+  public static final List<Parameter> PARAMETERS = List.of(ROUTINE_SPEND, PRIORITY_INHERITANCE);
+
+  public static final Router.Factory DEFAULT_ROUTER = ReachRouter::new;
 
   /** The cost of a destination that the device has no route to. */
   public static final int MAX_REACH_COST = 1_023;
 
+  private static final PeerRoute FALLBACK_ROUTE = new PlainSplit();
+  private static final long AUDIBLE_MICROS = Micros.MINUTE;
+  private static final int ADVERT_CODE = 1;
+  private static final int NAME = 1;
+  private static final int CONTENT = 2;
+
   private final Router router;
+  private final Sessions sessions;
   private final SenderReserve reserve;
-  private final int policyIndex;
   private final Map<Session, PeerRoute> routes = new HashMap<>();
-  private final boolean copyLimitIgnored;
   private final boolean priorityInherited;
 
-  public Routing(Kernel kernel, Membership membership, Sessions sessions) {
-    Policies policies = kernel.getPolicies();
-    router =
-        switch (policies.routing()) {
-          case DIRECT -> FixedRouter.DIRECT;
-          case SPRAY_AND_WAIT -> FixedRouter.SPRAY_AND_WAIT;
-          case EPIDEMIC -> FixedRouter.EPIDEMIC;
-          case PROPHET ->
-              new ProphetRouter(kernel, membership, ProphetRouter.Rule.BETTER_CARRIERS_ONLY);
-          case SPRAY_AND_FOCUS ->
-              new ProphetRouter(kernel, membership, ProphetRouter.Rule.SPRAY_THEN_FOCUS);
-          default -> new ReachRouter(kernel, membership, sessions);
-        };
-    policyIndex = POLICY_NAMES.indexOf(policies.routing());
-    copyLimitIgnored = policies.routing().equals(EPIDEMIC);
-    priorityInherited = policies.isEnabled(RoutingParameters.PRIORITY_INHERITANCE);
+  public Routing(Kernel kernel, Membership membership, Sessions sessions, Router.Factory factory) {
+    this.sessions = sessions;
+    router = factory.createRouter(kernel, membership);
     reserve = new SenderReserve(kernel, membership.getSelf().index());
+    priorityInherited = kernel.getPolicies().isEnabled(PRIORITY_INHERITANCE);
     sessions.register(Channel.ROUTING, this::openConversation);
   }
 
   /** Returns the route through the peer; it is informed once any later channel has a message. */
   public PeerRoute getRoute(Session session) {
-    return routes.getOrDefault(session, FixedRouter.DIRECT);
+    return reserve.restrictRoute(
+        routes.getOrDefault(session, FALLBACK_ROUTE), session.getPeer().index());
   }
 
-  /** Returns whether a giver keeps the tokens that it gives, as {@code epidemic} does. */
+  /** Returns false: a simulator runs {@code epidemic} with a limit that it cannot reach. */
   public boolean isCopyLimitIgnored() {
-    return copyLimitIgnored;
+    return false;
   }
 
   /** Returns whether an urgent note makes its predecessors urgent. */
@@ -82,27 +77,30 @@ public final class Routing {
 
   /**
    * Returns this device's present cost of reaching each roster index, from 0 to {@link
-   * #MAX_REACH_COST}. Costs of different devices compare, and 32 more is worse by a factor of e.
+   * #MAX_REACH_COST}. Costs of different devices compare.
    */
   public IntUnaryOperator getReachCosts() {
     return router.getReachCosts();
   }
 
   private Conversation openConversation(Session session) {
-    ByteWriter advert = new ByteWriter().writeByte(policyIndex);
-    Router.AdvertHandler handler = router.meetPeer(session.getPeer(), advert);
+    ByteWriter content = new ByteWriter();
+    int neighborCount = sessions.getNeighborhood().countHeardWithin(AUDIBLE_MICROS);
+    Router.AdvertHandler handler = router.meetPeer(session.getPeer(), neighborCount, content);
+    ByteWriter advert = new ByteWriter().writeByte(ADVERT_CODE);
+    new FieldWriter(advert)
+        .writeString(NAME, router.getAdvertName())
+        .writeBytes(CONTENT, content.toByteArray());
     session.send(Channel.ROUTING, advert);
     return new Conversation() {
       @Override
       public void onMessage(ByteReader message) {
-        // The advert of another policy cannot be compared with this one.
-        boolean samePolicy = message.readByte() == policyIndex;
-        routes.computeIfAbsent(
-            session,
-            key ->
-                reserve.restrictRoute(
-                    samePolicy ? handler.onAdvert(message) : FixedRouter.SPRAY_AND_WAIT,
-                    session.getPeer().index()));
+        if (message.readByte() == ADVERT_CODE && !routes.containsKey(session)) {
+          FieldReader fields = new FieldReader(message);
+          if (fields.getString(NAME).equals(router.getAdvertName())) {
+            routes.put(session, handler.onAdvert(fields.getSection(CONTENT)));
+          }
+        }
       }
 
       @Override

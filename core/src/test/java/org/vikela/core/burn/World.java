@@ -18,6 +18,7 @@ import org.vikela.core.platform.StoreFullException;
 import org.vikela.core.testing.FaultyStore;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
+import org.vikela.core.testing.TestRouters;
 import org.vikela.core.testing.TestSettings;
 
 /** One run's network and random source, and the ground truth about its faults. */
@@ -28,7 +29,12 @@ final class World {
   private static final int CROWD_SEED_INTERVAL = 25;
   private static final List<Integer> COPY_LIMITS = List.of(2, 3, 3, 4, 6, 16);
   private static final List<String> ROUTERS =
-      List.of(Policies.OWN, Policies.OWN, "spray-and-wait", "spray-and-focus", "prophet");
+      List.of(
+          Policies.OWN,
+          Policies.OWN,
+          "spray-and-wait",
+          TestRouters.SPRAY_AND_CLIMB,
+          TestRouters.CLIMB);
 
   final SplittableRandom random;
   final DeviceSettings settings;

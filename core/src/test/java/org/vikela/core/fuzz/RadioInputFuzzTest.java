@@ -13,10 +13,11 @@ import org.vikela.core.kernel.Policies;
 import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.session.PlaintextFilter;
 import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestRouters;
 
 /** Replays the stored inputs; with {@code JAZZER_FUZZ=1}, fuzzes the one selected method. */
 class RadioInputFuzzTest {
-  private static final List<String> ROUTERS = List.of(Policies.OWN, "prophet");
+  private static final List<String> ROUTERS = List.of(Policies.OWN, TestRouters.CLIMB);
 
   @FuzzTest
   void survivesMessagesFromEnrolledPeer(FuzzedDataProvider data) {

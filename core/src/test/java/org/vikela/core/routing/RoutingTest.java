@@ -3,36 +3,35 @@ package org.vikela.core.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Policies;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
+import org.vikela.core.testing.TestRouters;
 import org.vikela.core.testing.TestSettings;
 
 class RoutingTest {
-  @ParameterizedTest
-  @CsvSource({"direct,16,0", "spray-and-wait,8,8", "spray-and-focus,8,8", "prophet,16,0"})
-  void baselineDividesTokensWithStranger(String routing, int expectedKept, int expectedGiven) {
-    TestNetwork network = new TestNetwork(1, 3, TestSettings.create(routing, 16));
+  @Test
+  void devicesWithDifferentRoutersFallBackToPlainSplit() {
+    TestNetwork network = new TestNetwork(1, 3, TestSettings.create(TestRouters.DIRECT, 16));
     TestDevice sender = network.getDevice(0);
     TestDevice stranger = network.getDevice(1);
-    long messageId = TestApp.sendNote(sender, network.getDevice(2), "referral");
+    stranger.setSettings(TestSettings.create(Policies.OWN, 16));
+    stranger.boot();
+    long sentId = TestApp.sendNote(sender, network.getDevice(2), "referral");
+    long receivedId = TestApp.sendNote(stranger, network.getDevice(2), "report");
 
     network.runSessions(sender, stranger);
 
-    assertThat(TestApp.getTokenCount(sender, messageId)).isEqualTo(expectedKept);
-    assertThat(TestApp.getTokenCount(stranger, messageId)).isEqualTo(expectedGiven);
+    assertThat(TestApp.getTokenCount(stranger, sentId)).isEqualTo(8);
+    assertThat(TestApp.getTokenCount(sender, receivedId)).isEqualTo(8);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {Policies.OWN, "spray-and-focus"})
-  void lastTokenMovesToTheLearnedCourierAndStaysAfterReboots(String routing) {
-    TestNetwork network = new TestNetwork(1, 4, TestSettings.create(routing, 2));
+  @Test
+  void lastTokenMovesToTheLearnedCourierAndStaysAfterReboots() {
+    TestNetwork network = new TestNetwork(1, 4, TestSettings.create(Policies.OWN, 2));
     TestDevice sender = network.getDevice(0);
     TestDevice neighbor = network.getDevice(1);
     TestDevice courier = network.getDevice(2);

@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.Device;
+import org.vikela.core.PolicySet;
 import org.vikela.core.Services;
 import org.vikela.core.identity.Identity;
 import org.vikela.core.kernel.DeviceSettings;
@@ -124,7 +125,9 @@ public final class TestDevice {
     crash();
     clockOriginMicros = random.nextLong(Micros.DAY) - (long) (queue.getNowMicros() * clockRate);
     Platform platform = new Platform(store, counter, random.split()::nextBytes);
-    device = new Device(identity, settings, platform, takeReading());
+    PolicySet policies =
+        new PolicySet(TestRouters.getFactory(settings.policies().routing()), List.of());
+    device = new Device(identity, settings, policies, platform, takeReading());
     step();
   }
 

@@ -2,6 +2,8 @@ package org.vikela.replay.settings;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.vikela.baselines.Baselines;
+import org.vikela.baselines.routing.RoutingBaselines;
 import org.vikela.core.PolicyCatalog;
 import org.vikela.core.crowd.Crowd;
 import org.vikela.core.discovery.Discovery;
@@ -10,7 +12,6 @@ import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Parameter;
 import org.vikela.core.kernel.Policies;
 import org.vikela.core.platform.RadioProfile;
-import org.vikela.core.routing.Routing;
 import org.vikela.scenario.DeviceSpec;
 import org.vikela.scenario.ScenarioException;
 import org.vikela.scenario.ScenarioHeader;
@@ -34,7 +35,7 @@ public record RunSettings(
   private static final double DEFAULT_WANDER_PPM = 2;
   private static final long DEFAULT_COMMIT_MICROS = 20_000;
   private static final int MIN_COPY_LIMIT = 2;
-  private static final int MAX_COPY_LIMIT = 1_000_000;
+  private static final int MAX_COPY_LIMIT = 1 << 30;
   private static final long MAX_CACHE_BYTES = 1L << 50;
 
   /**
@@ -45,6 +46,9 @@ public record RunSettings(
   public static RunSettings resolve(
       ScenarioHeader header, Map<String, String> overrides, long seed) {
     SettingValues values = new SettingValues(header, overrides);
+    values.applyOverrides(
+        RoutingBaselines.getForcedSettings(
+            values.readPolicyName("routing", RoutingBaselines.NAMES)));
     RadioSettings radio = new RadioSettings(values);
     DeviceSettings defaults = DeviceSettings.DEFAULT;
     DeviceSettings device =
@@ -94,7 +98,7 @@ public record RunSettings(
 
   private static Policies readPolicies(SettingValues values) {
     Map<String, Double> overrides = new HashMap<>();
-    for (Parameter parameter : PolicyCatalog.getParameters().values()) {
+    for (Parameter parameter : PolicyCatalog.getParameters(Baselines.PARAMETERS).values()) {
       double value =
           values.readNumber(
               parameter.key(), parameter.defaultValue(), parameter.minimum(), parameter.maximum());
@@ -103,7 +107,7 @@ public record RunSettings(
       }
     }
     return new Policies(
-        values.readPolicyName("routing", Routing.POLICY_NAMES),
+        values.readPolicyName("routing", RoutingBaselines.NAMES),
         values.readPolicyName("listening", Discovery.POLICY_NAMES),
         values.readPolicyName("caching", FileLibrary.POLICY_NAMES),
         values.readPolicyName("crowd", Crowd.POLICY_NAMES),

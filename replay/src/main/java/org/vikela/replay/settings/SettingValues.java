@@ -37,6 +37,11 @@ final class SettingValues {
     return given.containsKey(key);
   }
 
+  /** Sets each key of {@code forced}, whatever the user gave. */
+  void applyOverrides(Map<String, String> forced) {
+    given.putAll(forced);
+  }
+
   String readPolicyName(String key, Collection<String> names) {
     given.remove(key, OWN_POLICY_ALIAS);
     return readName(key, Policies.OWN, names);

@@ -1,9 +1,11 @@
-package org.vikela.core.routing;
+package org.vikela.baselines.routing;
 
 import java.util.function.IntUnaryOperator;
 import org.vikela.core.identity.Member;
-import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
+import org.vikela.core.routing.PeerRoute;
+import org.vikela.core.routing.RoutedNote;
+import org.vikela.core.routing.Router;
 import org.vikela.core.wire.ByteWriter;
 
 /** The baselines that compare carriers by PRoPHET's delivery predictability. */
@@ -20,14 +22,19 @@ final class ProphetRouter implements Router {
   private final Rule rule;
   private final double margin;
 
-  ProphetRouter(Kernel kernel, Membership membership, Rule rule) {
+  ProphetRouter(Kernel kernel, Rule rule) {
     this.rule = rule;
-    table = new PredictabilityTable(kernel, membership.getBaseRoster().getMembers().size());
-    margin = kernel.getPolicies().getValue(RoutingParameters.PROPHET_MARGIN);
+    table = new PredictabilityTable(kernel);
+    margin = kernel.getPolicies().getValue(RoutingBaselines.PROPHET_MARGIN);
   }
 
   @Override
-  public AdvertHandler meetPeer(Member peer, ByteWriter advert) {
+  public String getAdvertName() {
+    return "prophet";
+  }
+
+  @Override
+  public AdvertHandler meetPeer(Member peer, int neighborCount, ByteWriter advert) {
     float[] ownValues = table.publish(advert);
     return peerAdvert -> new Route(ownValues, table.recordMeeting(peer.index(), peerAdvert));
   }
@@ -47,11 +54,6 @@ final class ProphetRouter implements Router {
     }
 
     @Override
-    public boolean shouldOffer(RoutedNote note) {
-      return chooseTokenCount(note, 0) > 0;
-    }
-
-    @Override
     public int chooseTokenCount(RoutedNote note, int peerTokenCount) {
       int tokenCount = peerTokenCount > 0 ? 0 : note.getTokenCount();
       boolean closer = isCloserTo(note.getDestination());
@@ -63,8 +65,8 @@ final class ProphetRouter implements Router {
 
     @Override
     public boolean isCloserTo(int destination) {
-      return destination < ownValues.length
-          && peerValues[destination] > ownValues[destination] * margin;
+      return PredictabilityTable.getValue(peerValues, destination)
+          > PredictabilityTable.getValue(ownValues, destination) * margin;
     }
   }
 }

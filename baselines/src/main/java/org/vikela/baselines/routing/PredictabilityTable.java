@@ -1,11 +1,12 @@
-package org.vikela.core.routing;
+package org.vikela.baselines.routing;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Policies;
 import org.vikela.core.platform.Table;
-import org.vikela.core.routing.reach.Reach;
+import org.vikela.core.routing.Routing;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
@@ -24,18 +25,18 @@ final class PredictabilityTable {
   private final float transitivity;
   private final double hourlyRetention;
   private final Runnable writer = this::save;
-  private final float[] values;
+  private float[] values;
   private long agedMicros;
 
-  PredictabilityTable(Kernel kernel, int deviceCount) {
+  PredictabilityTable(Kernel kernel) {
     this.kernel = kernel;
     Policies policies = kernel.getPolicies();
-    encounterGain = (float) policies.getValue(RoutingParameters.PROPHET_ENCOUNTER);
-    transitivity = (float) policies.getValue(RoutingParameters.PROPHET_BETA);
-    hourlyRetention = policies.getValue(RoutingParameters.PROPHET_GAMMA);
+    encounterGain = (float) policies.getValue(RoutingBaselines.PROPHET_ENCOUNTER);
+    transitivity = (float) policies.getValue(RoutingBaselines.PROPHET_BETA);
+    hourlyRetention = policies.getValue(RoutingBaselines.PROPHET_GAMMA);
     agedMicros = kernel.getClock().getHabitMicros();
     byte[] row = kernel.getTransaction().get(TABLE, KEY);
-    values = decode(new ByteReader(row == null ? new byte[0] : row), deviceCount);
+    values = decode(new ByteReader(row == null ? new byte[0] : row));
   }
 
   /** Ages the table to the present, writes it and returns the values as a peer will read them. */
@@ -49,27 +50,30 @@ final class PredictabilityTable {
     }
     byte[] encoded = encode();
     advert.writeRaw(encoded);
-    return decode(new ByteReader(encoded), values.length);
+    return decode(new ByteReader(encoded));
   }
 
   /** Applies a meeting with {@code peerIndex}, and returns the peer's values. */
   float[] recordMeeting(int peerIndex, ByteReader advert) {
-    float[] peerValues = decode(advert, values.length);
-    if (peerIndex < values.length) {
-      values[peerIndex] += (MAX_PREDICTABILITY - values[peerIndex]) * encounterGain;
-      float weight = values[peerIndex] * transitivity;
-      for (int index = 0; index < values.length; index++) {
-        values[index] = Math.max(values[index], weight * peerValues[index]);
-      }
-      kernel.getTransaction().runBeforeNextCommit(writer);
+    float[] peerValues = decode(advert);
+    int length = Math.max(peerIndex + 1, peerValues.length);
+    values = length > values.length ? Arrays.copyOf(values, length) : values;
+    values[peerIndex] += (MAX_PREDICTABILITY - values[peerIndex]) * encounterGain;
+    float weight = values[peerIndex] * transitivity;
+    for (int index = 0; index < peerValues.length; index++) {
+      values[index] = Math.max(values[index], weight * peerValues[index]);
     }
+    kernel.getTransaction().runBeforeNextCommit(writer);
     return peerValues;
   }
 
+  static float getValue(float[] table, int destination) {
+    return destination < table.length ? table[destination] : 0;
+  }
+
   int computeCost(int destination) {
-    double predictability = destination < values.length ? values[destination] : 0;
-    return (int)
-        Math.min(Routing.MAX_REACH_COST, -Reach.COST_PER_LOG_UNIT * StrictMath.log(predictability));
+    double predictability = getValue(values, destination);
+    return (int) Math.min(Routing.MAX_REACH_COST, -32 * StrictMath.log(predictability));
   }
 
   private void save() {
@@ -85,9 +89,9 @@ final class PredictabilityTable {
     return buffer.array();
   }
 
-  private static float[] decode(ByteReader reader, int deviceCount) {
-    float[] decoded = new float[deviceCount];
-    for (int index = 0; index < deviceCount && reader.hasRemaining(); index++) {
+  private static float[] decode(ByteReader reader) {
+    float[] decoded = new float[reader.getRemainingBytes() / Short.BYTES];
+    for (int index = 0; index < decoded.length; index++) {
       float value = Float.intBitsToFloat((int) reader.readFixed(Short.BYTES) << Short.SIZE);
       decoded[index] = value > 0 && value <= 1 ? value : 0;
     }

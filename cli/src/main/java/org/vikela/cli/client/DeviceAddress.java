@@ -88,6 +88,12 @@ final class DeviceAddress {
   }
 
   private static DeviceClient fromCluster(Path file, String id) throws IOException {
+    return new DeviceClient(
+        () -> URI.create(readClusterDevice(file, id).path("url").asText()),
+        readClusterDevice(file, id).path("token").asText());
+  }
+
+  private static JsonNode readClusterDevice(Path file, String id) throws IOException {
     JsonNode device;
     try {
       device = Json.MAPPER.readTree(Files.readAllBytes(file)).path("devices").path(id);
@@ -97,7 +103,7 @@ final class DeviceAddress {
     if (!device.has("url")) {
       throw new IllegalArgumentException(file + " has no device '" + id + "'");
     }
-    return new DeviceClient(URI.create(device.path("url").asText()), device.path("token").asText());
+    return device;
   }
 
   private static Optional<String> findVariable(String name) {

@@ -5,19 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.vikela.node.client.DeviceClient;
 import org.vikela.node.client.InboxCursor;
 import org.vikela.node.client.InboxReader;
 import org.vikela.node.client.Retrier;
 import org.vikela.node.client.Webhook;
+import org.vikela.node.client.WebhookClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -31,8 +30,6 @@ import picocli.CommandLine.Option;
       "  vikela inbox -d devices/clinic --follow --cursor emr.cursor --webhook http://localhost:9000/in"
     })
 public final class InboxCommand extends ClientCommand {
-  private static final String AUTHORIZATION_VARIABLE = "VIKELA_WEBHOOK_AUTHORIZATION";
-
   @Option(
       names = "--after",
       paramLabel = "INDEX",
@@ -55,9 +52,9 @@ public final class InboxCommand extends ClientCommand {
       paramLabel = "URL",
       description =
           "POST each entry to URL with an Idempotency-Key, retrying until it is accepted. Needs --cursor. $"
-              + AUTHORIZATION_VARIABLE
+              + WebhookClient.AUTHORIZATION_VARIABLE
               + " sets the Authorization header.")
-  private @Nullable URI webhookUrl;
+  private @Nullable String webhookUrl;
 
   @Override
   protected int runCommand(DeviceClient client) throws IOException, InterruptedException {
@@ -68,32 +65,30 @@ public final class InboxCommand extends ClientCommand {
     ListPrinter printer = new ListPrinter(this, "entries", InboxCommand::formatEntry);
     InboxReader.Handler handler =
         follow ? entry -> printResult(entry, InboxCommand::formatEntry) : printer::printElement;
-    InboxReader reader =
-        new InboxReader(
-            client,
-            new InboxCursor(cursorFile, afterIndex),
-            webhookUrl == null ? handler : createForwarder(webhookUrl, retrier, handler));
-    if (follow) {
-      reader.followInbox(retrier);
-    } else {
-      reader.readAvailable();
-      printer.finishList("No new entries.");
+    try (WebhookClient receiver =
+        webhookUrl == null ? null : new WebhookClient(webhookUrl, System.getenv())) {
+      InboxReader reader =
+          new InboxReader(
+              client,
+              new InboxCursor(cursorFile, afterIndex),
+              receiver == null ? handler : createForwarder(receiver, retrier, handler));
+      if (follow) {
+        reader.followInbox(retrier);
+      } else {
+        reader.readAvailable();
+        printer.finishList("No new entries.");
+      }
     }
     return 0;
   }
 
   private InboxReader.Handler createForwarder(
-      URI url, Retrier retrier, InboxReader.Handler printer) {
+      WebhookClient receiver, Retrier retrier, InboxReader.Handler printer) {
     if (cursorFile == null) {
       throw new IllegalArgumentException(
           "--webhook needs --cursor FILE, or each start would forward the whole inbox");
     }
-    String authorization = System.getenv(AUTHORIZATION_VARIABLE);
-    Webhook webhook =
-        new Webhook(
-            url,
-            authorization == null ? Map.of() : Map.of("Authorization", authorization),
-            retrier);
+    Webhook webhook = new Webhook(receiver, retrier);
     return entry -> {
       webhook.postEntry(entry);
       // A forwarder's output is a log, so it holds no note's body.

@@ -25,14 +25,16 @@ final class LocalDevice {
       notices.accept("Waiting up to " + STARTUP_TIMEOUT_SECONDS + " s for the node in " + path);
       waitUntilListening(directory);
     }
-    URI url =
-        directory
-            .readUrl()
-            .orElseThrow(
-                () ->
-                    new IllegalArgumentException(
-                        "no device has run in " + path + "; start one with 'vikela node'"));
-    return new DeviceClient(url, directory.readToken());
+    DeviceClient.Locator locator =
+        () ->
+            directory
+                .readUrl()
+                .orElseThrow(
+                    () ->
+                        new IllegalArgumentException(
+                            "no device has run in " + path + "; start one with 'vikela node'"));
+    locator.findUrl();
+    return new DeviceClient(locator, directory.readToken());
   }
 
   private static void waitUntilListening(DataDirectory directory)

@@ -82,6 +82,24 @@ class NodeIT {
   }
 
   @Test
+  void followerFindsANodeThatRestartedOnAnotherPort() throws Exception {
+    String peer = " --peer 127.0.0.1:" + startNode(AMINA).peerPort();
+    Node clinic = startNode(CLINIC + peer);
+    Path log = directory.resolve("follow.log");
+    startProcess("inbox --follow" + CLINIC, log);
+    runCommand(0, "send --to clinic --urgent fever" + AMINA);
+    await().atMost(2, TimeUnit.MINUTES).until(() -> Files.readString(log).contains("fever"));
+
+    clinic.process().destroyForcibly().waitFor();
+    startNode(CLINIC + peer);
+    runCommand(0, "send --to clinic --urgent cough" + AMINA);
+
+    await()
+        .atMost(2, TimeUnit.MINUTES)
+        .untilAsserted(() -> assertThat(log).content().contains("cough").containsOnlyOnce("fever"));
+  }
+
+  @Test
   void acknowledgedNotesAreOnTheFlashOfAFrozenOrKilledNode() throws Exception {
     Node amina = startNode(AMINA);
     assertThat(runCommand(2, "send --to nobody hello" + AMINA)).contains("destination 'nobody'");

@@ -17,17 +17,30 @@ import org.vikela.runtime.http.Json;
 
 /** Calls one device's API. A refusal is an {@link ApiException}. Thread-safe. */
 public final class DeviceClient {
-  private final String baseUrl;
+  /** Finds a device's present URL, which may change when it restarts. */
+  public interface Locator {
+    URI findUrl() throws IOException;
+  }
+
+  private final Locator locator;
   private final String token;
 
   public DeviceClient(URI url, String token) {
-    HttpCall.requireHttpUrl("the device's URL", url);
-    baseUrl = url.toString().replaceFirst("/*(#.*)?$", "");
+    this(() -> url, token);
+    if (url.getHost() == null || !String.valueOf(url.getScheme()).matches("https?")) {
+      throw new IllegalArgumentException(
+          "the device's URL must have the form http[s]://HOST[:PORT][/PATH], got '" + url + "'");
+    }
+  }
+
+  /** Creates a client that asks {@code locator} before each call. */
+  public DeviceClient(Locator locator, String token) {
+    this.locator = locator;
     this.token = token;
   }
 
-  public String getBaseUrl() {
-    return baseUrl;
+  public String getBaseUrl() throws IOException {
+    return locator.findUrl().toString().replaceFirst("/*(#.*)?$", "");
   }
 
   /** Gets {@code path}, which starts with a slash and may have an encoded query. */
@@ -83,6 +96,6 @@ public final class DeviceClient {
       throws IOException {
     Map<String, String> headers = new HashMap<>(extraHeaders);
     headers.put("Authorization", "Bearer " + token);
-    return new HttpCall(method, URI.create(baseUrl + path), headers);
+    return new HttpCall(method, URI.create(getBaseUrl() + path), headers);
   }
 }

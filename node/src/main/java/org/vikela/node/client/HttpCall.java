@@ -13,7 +13,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.vikela.runtime.http.Json;
 
-/** One HTTP request. {@code HttpURLConnection} starts much sooner than {@code HttpClient}. */
+/**
+ * One request to a device. {@code HttpURLConnection} starts much sooner than {@code HttpClient}.
+ */
 final class HttpCall {
   static final long UNKNOWN_LENGTH = -1;
 
@@ -30,14 +32,6 @@ final class HttpCall {
     connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
     connection.setReadTimeout(READ_TIMEOUT_MILLIS);
     headers.forEach(connection::setRequestProperty);
-  }
-
-  /** Throws an {@link IllegalArgumentException} unless {@code url} is absolute HTTP or HTTPS. */
-  static void requireHttpUrl(String name, URI url) {
-    if (url.getHost() == null || !String.valueOf(url.getScheme()).matches("https?")) {
-      throw new IllegalArgumentException(
-          name + " must have the form http[s]://HOST[:PORT][/PATH], got '" + url + "'");
-    }
   }
 
   /** Streams {@code body}. That also stops the JDK from repeating a POST that got no answer. */

@@ -8,6 +8,9 @@ import java.util.function.Consumer;
 public record Retrier(Duration firstDelay, Consumer<String> log) {
   private static final long MAX_DELAY_MILLIS = 60_000;
 
+  /** A date in Retry-After is far ahead if this machine's clock was reset. */
+  private static final long MAX_REQUESTED_DELAY_MILLIS = 3_600_000;
+
   /** An operation that is safe to repeat. */
   interface Operation<T> {
     T run() throws IOException;
@@ -25,8 +28,11 @@ public record Retrier(Duration firstDelay, Consumer<String> log) {
         if (e instanceof ApiException refusal && !refusal.isTransient()) {
           throw new IOException(name + " failed: " + e.getMessage(), e);
         }
-        log.accept(name + " failed: " + e.getMessage() + "; retrying in " + delayMillis + " ms");
-        Thread.sleep(delayMillis);
+        long requestedMillis = e instanceof ApiException busy ? busy.getRetryDelay().toMillis() : 0;
+        long waitMillis =
+            Math.max(delayMillis, Math.min(MAX_REQUESTED_DELAY_MILLIS, requestedMillis));
+        log.accept(name + " failed: " + e.getMessage() + "; retrying in " + waitMillis + " ms");
+        Thread.sleep(waitMillis);
       }
     }
   }

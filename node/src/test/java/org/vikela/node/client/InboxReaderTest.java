@@ -8,7 +8,6 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -119,8 +118,8 @@ class InboxReaderTest {
   private InboxReader createReader(TestNode node) throws IOException {
     Webhook webhook =
         new Webhook(
-            URI.create("http://127.0.0.1:" + receiver.getAddress().getPort() + "/"),
-            Map.of(),
+            new WebhookClient(
+                "http://127.0.0.1:" + receiver.getAddress().getPort() + "/", Map.of()),
             retrier);
     return new InboxReader(
         node.client(),

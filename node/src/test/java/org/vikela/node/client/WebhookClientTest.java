@@ -1,0 +1,126 @@
+package org.vikela.node.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.hc.core5.http.HttpHost;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.node.testing.TestProgram;
+import org.vikela.runtime.http.Json;
+
+class WebhookClientTest {
+  private final List<HttpExchange> requests = new CopyOnWriteArrayList<>();
+  private volatile int firstStatus = 204;
+  private HttpServer server;
+  private String authority;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = HttpServer.create(TestProgram.FREE_PORT, 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          requests.add(exchange);
+          exchange.getResponseHeaders().set("Retry-After", "1");
+          exchange.getResponseHeaders().set("Proxy-Authenticate", "Basic realm=\"proxy\"");
+          exchange.sendResponseHeaders(requests.size() == 1 ? firstStatus : 204, -1);
+          exchange.close();
+        });
+    server.start();
+    authority = "127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.stop(0);
+  }
+
+  @Test
+  void sendsTheCredentialsOfTheUrlAndNeverPrintsThem() {
+    firstStatus = 401;
+
+    assertThatThrownBy(() -> postEntry("http://nurse:se%40cret@" + authority, Map.of()))
+        .hasMessage(authority + " answered with HTTP status 401");
+    assertThat(requests.get(0).getRequestHeaders().getFirst("Authorization"))
+        .isEqualTo("Basic bnVyc2U6c2VAY3JldA==");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ftp://a:secret@localhost",
+        "http://a:secret word@localhost",
+        "a:secret@localhost",
+        "http://a:b@secret@localhost"
+      })
+  void invalidUrlIsNotPrinted(String url) {
+    assertThatThrownBy(() -> new WebhookClient(url, Map.of()))
+        .hasMessageContaining("must have the form")
+        .hasMessageNotContaining("secret")
+        .hasNoCause();
+  }
+
+  @Test
+  void reachesAHostWithAnUnderscoreThroughAnAuthenticatingProxy() throws IOException {
+    firstStatus = 407;
+
+    postEntry(
+        "http://nurse:se%40cret@emr_api:9000/in", Map.of("HTTP_PROXY", "http://a:b@" + authority));
+
+    HttpExchange accepted = requests.get(1);
+    assertThat(accepted.getRequestURI()).hasToString("http://emr_api:9000/in");
+    assertThat(accepted.getRequestHeaders().getFirst("Proxy-Authorization"))
+        .isEqualTo("Basic YTpi");
+    assertThat(accepted.getRequestHeaders().getFirst("Authorization"))
+        .isEqualTo("Basic bnVyc2U6c2VAY3JldA==");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "*,false",
+    "example.org,false",
+    ".EXAMPLE.org,false",
+    "'a, emr.example.org',false",
+    "ample.org,true"
+  })
+  void skipsTheProxyForExcludedDomains(String exclusions, boolean proxied) {
+    Map<String, String> environment = Map.of("https_proxy", authority, "no_proxy", exclusions);
+
+    assertThat(
+            WebhookClient.findProxy(new HttpHost("https", "emr.example.org"), environment)
+                .isPresent())
+        .isEqualTo(proxied);
+  }
+
+  @Test
+  void waitsAsLongAsRetryAfterAsks() throws Exception {
+    firstStatus = 429;
+    List<String> log = new ArrayList<>();
+
+    new Retrier(Duration.ofMillis(1), log::add)
+        .runUntilSuccess("posting", () -> postEntry("http://" + authority, Map.of()));
+
+    assertThat(log).singleElement().asString().endsWith("retrying in 1000 ms");
+  }
+
+  private static Void postEntry(String url, Map<String, String> environment) throws IOException {
+    try (WebhookClient client = new WebhookClient(url, environment)) {
+      client.postJson(Json.createObject(), "key");
+    }
+    return null;
+  }
+}

@@ -1,14 +1,25 @@
 package org.vikela.baselines;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.vikela.baselines.listening.ListeningBaselines;
+import org.vikela.baselines.routing.RoutingBaselines;
 import org.vikela.core.PolicySet;
+import org.vikela.core.kernel.Parameter;
 import org.vikela.core.kernel.Policies;
 
 /** Resolves the policy names of a run. */
 public final class Baselines {
+  /** The settings of all baselines. */
+  public static final List<Parameter> PARAMETERS =
+      Stream.of(RoutingBaselines.PARAMETERS, ListeningBaselines.PARAMETERS)
+          .flatMap(List::stream)
+          .toList();
+
   private Baselines() {}
 
   public static PolicySet selectPolicies(Policies names) {
-    return new PolicySet(ListeningBaselines::createPolicy);
+    return new PolicySet(
+        RoutingBaselines.getFactory(names.routing()), ListeningBaselines::createPolicy, PARAMETERS);
   }
 }

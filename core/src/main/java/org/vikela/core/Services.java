@@ -22,7 +22,7 @@ public record Services(
     Membership membership = new Membership(identity, kernel.getTransaction());
     Discovery discovery = new Discovery(kernel, membership, policies.listening().apply(kernel));
     Sessions sessions = new Sessions(kernel, membership, discovery);
-    Routing routing = new Routing(kernel, membership, sessions);
+    Routing routing = new Routing(kernel, membership, sessions, policies.routing());
     Messages messages = new Messages(kernel, membership, sessions, discovery, routing);
     FileLibrary files = new FileLibrary(kernel, membership, sessions, discovery);
 

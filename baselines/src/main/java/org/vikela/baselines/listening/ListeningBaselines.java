@@ -1,6 +1,7 @@
 package org.vikela.baselines.listening;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.discovery.ListeningPolicy;
 import org.vikela.core.discovery.PredictivePolicy;
@@ -21,7 +22,9 @@ public final class ListeningBaselines {
   private static final Parameter LEVEL =
       new Parameter("listening.level", 3, 0, PeriodicPolicy.MODES.size() - 1);
 
-  public static final List<String> POLICY_NAMES = List.of(PERIODIC, LINEAR, NO_PREDICTION);
+  public static final List<String> NAMES =
+      Stream.concat(Discovery.POLICY_NAMES.stream(), Stream.of(PERIODIC, LINEAR, NO_PREDICTION))
+          .toList();
   public static final List<Parameter> PARAMETERS = List.of(LEVEL);
 
   private ListeningBaselines() {}

@@ -66,9 +66,14 @@ public final class Discovery {
 
   /** Returns the policy of {@link #POLICY_NAMES} that the {@code listening} setting names. */
   public static ListeningPolicy createPolicy(Kernel kernel) {
-    return kernel.getPolicies().listening().equals(ALWAYS_ON)
-        ? (conditions, energyPrice) -> ALWAYS_ON_MODE
-        : new PredictivePolicy(kernel.getSettings());
+    String name = kernel.getPolicies().listening();
+    return switch (name) {
+      case Policies.OWN -> new PredictivePolicy(kernel.getSettings());
+      case ALWAYS_ON -> (conditions, energyPrice) -> ALWAYS_ON_MODE;
+      default ->
+          throw new IllegalArgumentException(
+              "listening must be one of " + POLICY_NAMES + ", got '" + name + "'");
+    };
   }
 
   /** Drops what a format 1 store had learned about contacts. */

@@ -1,20 +1,22 @@
 package org.vikela.core.session;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.vikela.core.kernel.Micros;
-import org.vikela.core.testing.NetworkObserver;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.platform.RadioProfile;
 import org.vikela.core.platform.ScanMode;
-import org.junit.jupiter.api.Test;
+import org.vikela.core.testing.NetworkObserver;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
 import org.vikela.core.testing.TestSettings;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class DialingTest {
   private final List<TestDevice> dialers = new ArrayList<>();
 
@@ -31,7 +33,10 @@ class DialingTest {
   @Test
   void deviceDialsOneNeighborAtATime() {
     TestNetwork network = createNetwork(5, RadioProfile.ANDROID);
-    network.getDevices().subList(1, 5).forEach(peer -> deliverAdvert(network, peer, network.getDevice(0)));
+    network
+        .getDevices()
+        .subList(1, 5)
+        .forEach(peer -> deliverAdvert(network, peer, network.getDevice(0)));
     assertThat(dialers).hasSize(1);
   }
 
@@ -59,7 +64,8 @@ class DialingTest {
     TestNetwork network = createPermanentPair();
     for (Priority priority : Priority.values()) {
       network.runFor(7 * Micros.MINUTE);
-      assertThat(network.getDevices()).allMatch(device -> network.getRadio().getAdverts().getScan(device) == ScanMode.OFF);
+      assertThat(network.getDevices())
+          .allMatch(device -> network.getRadio().getAdverts().getScan(device) == ScanMode.OFF);
       TestApp.sendNote(network.getDevice(0), network.getDevice(1), priority.name(), priority);
       network.runFor(6 * Micros.SECOND);
       assertThat(TestApp.readTexts(network.getDevice(1))).endsWith(priority.name());
@@ -87,7 +93,10 @@ class DialingTest {
     TestNetwork network = createNetwork(20, RadioProfile.LAN);
     TestDevice hub = network.getDevice(0);
     List<TestDevice> leaves = network.getDevices().subList(1, 20);
-    network.getRadio().getAdverts().setFilter((sender, payload) -> sender.equals(hub) ? payload : new byte[0]);
+    network
+        .getRadio()
+        .getAdverts()
+        .setFilter((sender, payload) -> sender.equals(hub) ? payload : new byte[0]);
     leaves.forEach(leaf -> network.getRadio().startContact(hub, leaf));
     network.runFor(5 * Micros.HOUR);
     for (TestDevice leaf : leaves) {
@@ -104,8 +113,14 @@ class DialingTest {
   void among400NeighborsDialsAreMinutesApartAndDestinationsGoFirst() {
     TestNetwork network = createNetwork(401, RadioProfile.ANDROID);
     TestDevice device = network.getDevice(0);
-    network.getRadio().getAdverts().setFilter((sender, payload) -> sender.equals(device) ? new byte[0] : payload);
-    network.getDevices().subList(1, 400).forEach(peer -> network.getRadio().startContact(peer, device));
+    network
+        .getRadio()
+        .getAdverts()
+        .setFilter((sender, payload) -> sender.equals(device) ? new byte[0] : payload);
+    network
+        .getDevices()
+        .subList(1, 400)
+        .forEach(peer -> network.getRadio().startContact(peer, device));
     network.runFor(5 * Micros.MINUTE);
     dialers.clear();
     network.runFor(Micros.HOUR);
@@ -152,6 +167,7 @@ class DialingTest {
 
   private static void deliverAdvert(TestNetwork network, TestDevice sender, TestDevice receiver) {
     receiver.deliverEvent(
-        new RadioEvent.AdvertHeard(sender.getIndex(), network.getRadio().getAdverts().getAdvert(sender).payload()));
+        new RadioEvent.AdvertHeard(
+            sender.getIndex(), network.getRadio().getAdverts().getAdvert(sender).payload()));
   }
 }

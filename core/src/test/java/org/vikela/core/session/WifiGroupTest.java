@@ -1,15 +1,17 @@
 package org.vikela.core.session;
 
-import org.vikela.core.wire.ByteReader;
-import org.vikela.core.wire.ByteWriter;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.vikela.core.Services;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.platform.RadioProfile;
-import org.vikela.core.Services;
-import org.junit.jupiter.api.Test;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestGroups;
 import org.vikela.core.testing.TestNetwork;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+
 class WifiGroupTest {
   private static final int BATCH_BYTES = 50_000;
 
@@ -85,7 +87,8 @@ class WifiGroupTest {
     setBacklog(first, 30);
     second.setRemainingJoules(100);
     network.getRadio().openLink(first, second);
-    network.runUntil(() -> groups.getWifiLinkCount() > 0 || receivedBatchCount == 30, Micros.MINUTE);
+    network.runUntil(
+        () -> groups.getWifiLinkCount() > 0 || receivedBatchCount == 30, Micros.MINUTE);
     assertThat(groups.getWifiLinkCount()).isZero();
   }
 
@@ -97,7 +100,9 @@ class WifiGroupTest {
 
   /** Replaces the file channel of {@code device} with one that sends batches in each session. */
   private void setBacklog(TestDevice device, int batchCount) {
-    device.read(Services::sessions).register(Channel.FILE, session -> new BulkSender(session, batchCount));
+    device
+        .read(Services::sessions)
+        .register(Channel.FILE, session -> new BulkSender(session, batchCount));
   }
 
   private final class BulkSender implements Conversation {

@@ -26,6 +26,9 @@ final class Population {
   /** Workers who use the first village's facilities but live out of its range. */
   final List<Integer> hamletWorkers = new ArrayList<>();
 
+  /** The phones of each clinic, the one that notes are addressed to first. */
+  final List<List<Integer>> clinicPhones = new ArrayList<>();
+
   private final Sampler sampler;
 
   Population(long seed) {
@@ -39,6 +42,7 @@ final class Population {
     for (int index = 0; index < recipe.getInt(Parameter.HAMLET_SIZE, 0); index++) {
       population.hamletWorkers.add(population.addDevice("hamlet", "worker"));
     }
+    population.addClinicPhones(recipe.getInt(Parameter.CLINIC_PHONES, 1));
     return population;
   }
 
@@ -87,6 +91,16 @@ final class Population {
       int supervisor = addDevice(name, "supervisor");
       villages.add(
           new Village(name, post, supervisor, clinic, courier, hospital, new ArrayList<>()));
+    }
+  }
+
+  private void addClinicPhones(int phoneCount) {
+    for (List<Village> catchment : groupVillages(VILLAGES_PER_CLINIC)) {
+      List<Integer> phones = new ArrayList<>(List.of(catchment.get(0).clinic()));
+      while (phones.size() < phoneCount) {
+        phones.add(addDevice(catchment.get(0).name(), "nurse"));
+      }
+      clinicPhones.add(phones);
     }
   }
 

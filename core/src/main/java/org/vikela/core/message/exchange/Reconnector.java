@@ -2,6 +2,7 @@ package org.vikela.core.message.exchange;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -9,6 +10,7 @@ import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Timers;
 import org.vikela.core.message.buffer.Copy;
+import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.session.Reopening;
 import org.vikela.core.session.Sessions;
@@ -54,6 +56,16 @@ final class Reconnector {
     carriersNeeded |= copy.isUrgent() || sourceIndex == Rumor.NO_PEER;
     sources.add(sourceIndex);
     addTarget(copy.getDestination(), copy.isUrgent());
+  }
+
+  /** A destination that comes into range goes before the other neighbors. */
+  void onContactStarted(int deviceIndex, CopyBuffer buffer) {
+    List<Copy> copies = buffer.getCopies(deviceIndex);
+    if (!copies.isEmpty()) {
+      sessions.reopen(
+          deviceIndex,
+          copies.stream().anyMatch(Copy::isUrgent) ? Reopening.URGENT : Reopening.PREFERRED);
+    }
   }
 
   void addTarget(int deviceIndex, boolean urgent) {

@@ -100,20 +100,19 @@ public sealed interface HistoryRecord {
   record DeviceTotals(
       int device,
       long timeMicros,
-      long exhaustedMicros,
+      long exhaustedMicros, long notScanningMicros,
       double discoveryJoules,
       double transferJoules,
       long controlBytes,
       long peakStateBytes)
       implements DeviceRecord {}
 
-  /** The channel time of a gathering of the scenario. */
+  /** What the attendees of a gathering transmitted on all channels. Adverts are control. */
   record GatheringEnded(
       String place,
       long startMicros,
       long endMicros,
       int deviceCount,
-      long controlAirMicros,
-      long payloadAirMicros)
+      long controlAirMicros, long payloadAirMicros, long controlBytes, long payloadBytes)
       implements HistoryRecord {}
 }

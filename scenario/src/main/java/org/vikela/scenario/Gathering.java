@@ -1,5 +1,6 @@
 package org.vikela.scenario;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -7,7 +8,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A maximal interval in which a place is occupied. Devices present at one instant are all in range.
+ * A maximal interval in which a place is occupied. Devices present at one instant are in range,
+ * unless both have a position and are too far apart.
  *
  * @param attendances sorted by start time, then device; those of one device are disjoint
  */
@@ -49,7 +51,8 @@ public record Gathering(
     return gatherings;
   }
 
-  private static List<Attendance> mergeByDevice(List<Attendance> rows) {
+  /** Merges a device's rows that overlap or touch. A new position applies from its row's start. */
+private static List<Attendance> mergeByDevice(List<Attendance> rows) {
     List<Attendance> merged = new ArrayList<>();
     Map<Integer, Integer> lastIndexByDevice = new HashMap<>();
     for (Attendance row : rows) {
@@ -57,12 +60,19 @@ public record Gathering(
       if (lastIndex == null || merged.get(lastIndex).endMicros() < row.startMicros()) {
         lastIndexByDevice.put(row.device(), merged.size());
         merged.add(row);
-      } else if (merged.get(lastIndex).endMicros() < row.endMicros()) {
-        long startMicros = merged.get(lastIndex).startMicros();
-        merged.set(
-            lastIndex, new Attendance(startMicros, row.endMicros(), row.device(), row.place()));
+        continue;
+      }
+      Attendance last = merged.get(lastIndex);
+      long endMicros = Math.max(last.endMicros(), row.endMicros());
+      if (Objects.equals(last.position(), row.position())) {
+        merged.set(lastIndex, last.withInterval(last.startMicros(), endMicros));
+      } else {
+        merged.set(lastIndex, last.withInterval(last.startMicros(), row.startMicros()));
+        lastIndexByDevice.put(row.device(), merged.size());
+        merged.add(row.withInterval(row.startMicros(), endMicros));
       }
     }
+    merged.removeIf(row -> row.startMicros() == row.endMicros());
     return merged;
   }
 }

@@ -1,5 +1,8 @@
 package org.vikela.analysis.figure;
 
+import java.util.HashSet;
+import org.vikela.scenario.Scenario;
+import java.util.Set;
 import static org.vikela.history.HistoryRecord.NEVER;
 
 import java.util.ArrayList;
@@ -49,7 +52,19 @@ final class GatheringFigures {
     }
   }
 
-  List<GatheringResult> collectResults() {
+  List<GatheringResult> collectResults(Scenario scenario, Map<Integer, RequestResult> results) {
+    long[] completedBytes = new long[gatherings.size()];
+    Set<Map.Entry<Integer, String>> countedCopies = new HashSet<>();
+    for (FileRequest row : scenario.requests()) {
+      long completedMicros = Objects.requireNonNull(results.get(row.rowIndex())).completedMicros();
+      for (Presence presence : listPresence(row.device())) {
+        if (Math.max(row.timeMicros(), presence.startMicros()) < completedMicros
+            && completedMicros <= presence.endMicros()
+            && countedCopies.add(Map.entry(row.device(), row.fileId()))) {
+          completedBytes[presence.gatheringIndex()] += scenario.fileSizes().getOrDefault(row.fileId(), 0L);
+        }
+      }
+    }
     long[] requestedBytes = new long[gatherings.size()];
     presenceByDevice.forEach(
         (device, intervals) ->
@@ -64,7 +79,7 @@ final class GatheringFigures {
                                 requestedBytes[presence.gatheringIndex()] += byteCount)));
     Stream<GatheringResult> received =
         IntStream.range(0, gatherings.size())
-            .mapToObj(index -> createResult(gatherings.get(index), requestedBytes[index]));
+            .mapToObj(index -> createResult(gatherings.get(index), requestedBytes[index], completedBytes[index]));
     Stream<GatheringResult> airtime =
         checked.getHistory().getGatherings().stream().map(GatheringFigures::createResult);
     return GatheringResult.mergeParts(Stream.concat(received, airtime));
@@ -141,7 +156,7 @@ final class GatheringFigures {
     return presenceByDevice.getOrDefault(device, List.of());
   }
 
-  private static GatheringResult createResult(Gathering gathering, long requestedBytes) {
+  private static GatheringResult createResult(Gathering gathering, long requestedBytes, long completedBytes) {
     int deviceCount =
         (int) gathering.attendances().stream().mapToInt(Attendance::device).distinct().count();
     return new GatheringResult(
@@ -149,9 +164,7 @@ final class GatheringFigures {
         gathering.startMicros(),
         gathering.endMicros(),
         deviceCount,
-        0,
-        0,
-        requestedBytes);
+        0, 0, 0, 0, requestedBytes, completedBytes);
   }
 
   private static GatheringResult createResult(GatheringEnded ended) {
@@ -161,7 +174,6 @@ final class GatheringFigures {
         ended.endMicros(),
         ended.deviceCount(),
         ended.controlAirMicros(),
-        ended.payloadAirMicros(),
-        0);
+        ended.payloadAirMicros(), ended.controlBytes(), ended.payloadBytes(), 0, 0);
   }
 }

@@ -6,7 +6,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** One machine measures a gathering's airtime, and each adds its devices' received bytes. */
+/**
+ * One machine measures a gathering's traffic, and each adds its devices' received bytes.
+ *
+ * @param requestedBytes distinct bytes received for open requests, partial files included
+ * @param completedBytes the sizes of the requested files that were completed
+ */
 public record GatheringResult(
     String place,
     long startMicros,
@@ -14,7 +19,7 @@ public record GatheringResult(
     int deviceCount,
     long controlAirMicros,
     long payloadAirMicros,
-    long requestedBytes) {
+    long controlBytes, long payloadBytes, long requestedBytes, long completedBytes) {
   /** Sums the parts of each gathering, and sorts the sums by start time, then place. */
   public static List<GatheringResult> mergeParts(Stream<GatheringResult> parts) {
     Map<GatheringResult, GatheringResult> sums =
@@ -33,6 +38,11 @@ public record GatheringResult(
     return (double) payloadAirMicros / (double) (endMicros - startMicros);
   }
 
+  /** Returns control's share of all transmitted bytes, or 0 if there were none. */
+  public double computeControlByteShare() {
+    return (double) controlBytes / (double) Math.max(1, controlBytes + payloadBytes);
+  }
+
   private GatheringResult addPart(GatheringResult other) {
     return new GatheringResult(
         place,
@@ -41,6 +51,6 @@ public record GatheringResult(
         Math.max(deviceCount, other.deviceCount),
         controlAirMicros + other.controlAirMicros,
         payloadAirMicros + other.payloadAirMicros,
-        requestedBytes + other.requestedBytes);
+        controlBytes + other.controlBytes, payloadBytes + other.payloadBytes, requestedBytes + other.requestedBytes, completedBytes + other.completedBytes);
   }
 }

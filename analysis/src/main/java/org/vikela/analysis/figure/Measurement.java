@@ -86,7 +86,7 @@ public final class Measurement {
     return new HostFigures(
         tally.toSnapshot(),
         TitleDemand.collectDemand(history, scenario, requests),
-        gatherings.collectResults(),
+        gatherings.collectResults(scenario, requests),
         wallSeconds);
   }
 

@@ -60,7 +60,7 @@ public final class DeviceRecords {
   public DeviceTotals getTotals() {
     return streamRecords(DeviceTotals.class)
         .max(Comparator.comparingLong(DeviceTotals::timeMicros))
-        .orElseGet(() -> new DeviceTotals(device, 0, 0, 0, 0, 0, 0));
+        .orElseGet(() -> new DeviceTotals(device, 0, 0, 0, 0, 0, 0, 0));
   }
 
   private static boolean isSameCommit(Commit first, Commit second) {

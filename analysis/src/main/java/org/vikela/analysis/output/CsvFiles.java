@@ -68,7 +68,7 @@ public final class CsvFiles {
   public void writeDevices(Collection<DeviceResult> devices) {
     writeTable(
         "device_results.csv",
-        "device_id,max_period_energy_j,exhausted_s,discovery_j,transfer_j,control_bytes,peak_state_bytes",
+        "device_id,max_period_energy_j,exhausted_s,discovery_j,transfer_j,control_bytes,peak_state_bytes,not_scanning_s",
         devices,
         device ->
             List.of(
@@ -78,13 +78,14 @@ public final class CsvFiles {
                 formatJoules(device.totals().discoveryJoules()),
                 formatJoules(device.totals().transferJoules()),
                 Long.toString(device.totals().controlBytes()),
-                Long.toString(device.totals().peakStateBytes())));
+                Long.toString(device.totals().peakStateBytes()), formatTime(device.totals().notScanningMicros())));
   }
 
   public void writeGatherings(List<GatheringResult> gatherings) {
     writeTable(
         "gathering_results.csv",
-        "place,start_s,end_s,device_count,control_airtime_s,payload_airtime_s,requested_bytes_received",
+        "place,start_s,end_s,device_count,control_airtime_s,payload_airtime_s,requested_bytes_received,"
++ "requested_bytes_completed,control_bytes,payload_bytes",
         gatherings,
         gathering ->
             List.of(
@@ -94,7 +95,7 @@ public final class CsvFiles {
                 Integer.toString(gathering.deviceCount()),
                 formatTime(gathering.controlAirMicros()),
                 formatTime(gathering.payloadAirMicros()),
-                Long.toString(gathering.requestedBytes())));
+                Long.toString(gathering.requestedBytes()), Long.toString(gathering.completedBytes()), Long.toString(gathering.controlBytes()), Long.toString(gathering.payloadBytes())));
   }
 
   public void writeLateNotes(List<LateNote> lateNotes, RunHistory history) {

@@ -14,6 +14,9 @@ public final class Digest {
       "{mode:text} {scenario:text}, seed {seed:text}: {device_count:count} devices, {duration_s:days}, "
           + "file scale {file_scale:text}";
 
+  /** The verdict on dead radios, which fails {@code check} although it violates no promise. */
+  public static final String EXHAUSTION_RULE = "Every radio works until its next charge";
+
   private static final int MAX_EXAMPLES_PER_RULE = 5;
   private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}&&[^\\n]]");
 
@@ -48,9 +51,9 @@ public final class Digest {
       after {replication_checkpoint_s:days}
       Requests       {unmet_request_count:count} of {request_count:count} unmet; less popular half \
       {unpopular_unmet_request_count:count} of {unpopular_request_count:count}
-      Gatherings     control airtime at most {gathering_control_share_max:percent}; urgent in 120 s \
+      Gatherings     control at most {gathering_control_byte_share_max:percent} of bytes; urgent in 120 s \
       {gathering_handover_120s_share:percent} of {gathering_handover_count:count}
-                     {gathering_requested_bytes:gigabytes} requested and received; top title met \
+                     {gathering_completed_bytes:gigabytes} of requested files completed; top title met \
       {gathering_top_title_met_share:percent} of {gathering_top_title_request_count:count}
       Device p50/p99 state {per_device/peak_state_bytes/p50:megabytes} / \
       {per_device/peak_state_bytes/p99:megabytes}; \
@@ -125,8 +128,13 @@ public final class Digest {
             .forEach(example -> text.append("    ").append(example.asText()).append('\n'));
       }
     }
+    long exhaustedCount = summary.path("exhausted_radio_count").asLong();
+    if (listsAllRules || exhaustedCount > 0) {
+      text.append(EXHAUSTION_RULE).append(": ").append(exhaustedCount).append(" exhausted\n");
+    }
     listCaveats(summary).forEach(caveat -> text.append(caveat).append('\n'));
-    String result = summary.path("history_complete").asBoolean() ? "PASSED" : "INCOMPLETE";
+    String energyResult = exhaustedCount > 0 ? "EXHAUSTED" : "PASSED";
+    String result = summary.path("history_complete").asBoolean() ? energyResult : "INCOMPLETE";
     text.append(summary.path("violation_count").asLong() > 0 ? "FAILED" : result);
     text.append(FigureTemplate.fillTemplate(": {violation_count:count} violations", summary));
     return CONTROL_CHARACTER.matcher(text).replaceAll("?");

@@ -1,5 +1,6 @@
 package org.vikela.cli.scenario;
 
+import java.util.Objects;
 import java.util.Locale;
 import java.util.Map;
 import org.vikela.core.platform.RadioProfile;
@@ -27,8 +28,9 @@ final class BoundCommand implements Runnable {
   public void run() {
     Scenario scenario = parameter.loadScenario();
     RadioProfile radio = RunSettings.resolve(scenario.header(), Map.of(), 0).radio();
-    long bytesPerSecond = radio.link().bytesPerSecond();
-    double bytesPerCharge = radio.budget().joules() / radio.power().receiveWatts() * bytesPerSecond;
+    RadioProfile.Wifi wifi = Objects.requireNonNull(radio.wifi());
+long bytesPerSecond = wifi.bytesPerSecond();
+    double bytesPerCharge = radio.budget().joules() / wifi.receiveWatts() * bytesPerSecond;
     RequestBound bound =
         new RequestBound(
             scenario,

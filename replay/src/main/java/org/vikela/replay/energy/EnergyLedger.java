@@ -1,40 +1,42 @@
 package org.vikela.replay.energy;
 
 import java.util.function.Consumer;
-import org.vikela.core.platform.RadioProfile;
-import org.vikela.history.HistoryRecord;
-import org.vikela.replay.settings.RunSettings;
 import org.vikela.replay.state.DeviceState;
+import org.vikela.history.HistoryRecord;
 import org.vikela.replay.state.LedgerState;
-import org.vikela.replay.time.SleepGaps;
-import org.vikela.replay.time.WakeSchedule;
-import org.vikela.scenario.Micros;
-
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.platform.RadioProfile;
+import org.vikela.replay.settings.RunSettings;
 /**
- * Integrates a radio's power. The schedule's windows, wakes and beacons are discovery energy;
- * whatever links and broadcasts add to that is transfer energy; sleep is neither.
+ * Integrates a radio's power. Dials, links, groups and their wakes are transfer energy; adverts,
+ * scans and all other wakes are discovery energy; sleep is neither.
  */
 public final class EnergyLedger {
+  /** A longer interval with no advert and no scan counts as exhaustion. */
+  private static final long SILENCE_LIMIT_MICROS = 600 * Micros.PER_SECOND;
+
   private final int device;
   private final RunSettings settings;
-  private final RadioProfile.Power power;
+  private final RadioProfile profile;
   private final Consumer<HistoryRecord> history;
   private ChargePeriod period;
+  private RadioLoad load = RadioLoad.UNPOWERED;
   private long timeMicros;
   private double spentJoules;
   private double discoveryJoules;
   private double transferJoules;
   private long exhaustedMicros;
   private long silentMicros;
-  private boolean awake;
+  private long notScanningMicros;
+  private LedgerState.Wake wake;
   private long controlBytes;
-  private long beaconCount;
+  private double advertCount;
 
   public EnergyLedger(DeviceState state, RunSettings settings, Consumer<HistoryRecord> history) {
     this.settings = settings;
     this.history = history;
     device = state.device();
-    power = settings.radio().power();
+    profile = settings.radio();
     timeMicros = state.timeMicros();
     period = ChargePeriod.findPeriod(settings, device, timeMicros);
     LedgerState ledger = state.ledger();
@@ -43,7 +45,8 @@ public final class EnergyLedger {
     transferJoules = ledger.transferJoules();
     exhaustedMicros = ledger.exhaustedMicros();
     silentMicros = ledger.silentMicros();
-    awake = ledger.awake();
+    notScanningMicros = ledger.notScanningMicros();
+    wake = ledger.wake();
     controlBytes = ledger.controlBytes();
   }
 
@@ -64,20 +67,27 @@ public final class EnergyLedger {
     return period.endMicros();
   }
 
-  /** Returns the beacons that this instance has charged for. */
-  public long getBeaconCount() {
-    return beaconCount;
+  /** Returns the adverts that this instance has charged for. */
+  public double getAdvertCount() {
+    return advertCount;
   }
 
-  /** Charges for the time until {@code endMicros}, during which the mode and schedule are fixed. */
-  public void settleUntil(long endMicros, RadioMode mode, WakeSchedule schedule) {
+  /** Returns the power of the current load with the processor awake. */
+  public double getMaxWatts() {
+    return profile.cpu().sleepWatts() + getDiscoveryWatts() + Math.max(load.linkWatts(), getCpuWatts());
+  }
+
+  /** Replaces the load from the time up to which the ledger is settled. */
+  public void setLoad(RadioLoad nextLoad) {
+    load = nextLoad;
+  }
+
+  /** Charges for the current load until {@code endMicros}. */
+  public void settleUntil(long endMicros) {
     while (timeMicros < endMicros) {
       long segmentEndMicros = Math.min(endMicros, period.endMicros());
-      if (mode == RadioMode.OFF) {
-        settleOffTime(segmentEndMicros - timeMicros);
-      } else {
-        settleOnTime(segmentEndMicros, mode, schedule);
-      }
+      countDowntime(segmentEndMicros - timeMicros);
+      chargeLoad(segmentEndMicros);
       timeMicros = segmentEndMicros;
       if (timeMicros == period.endMicros()) {
         recordPeriod();
@@ -87,19 +97,35 @@ public final class EnergyLedger {
     }
   }
 
+  /**
+   * Wakes the processor at {@code wakeMicros}, unless the previous wake covers that time. It may be
+   * ahead of the ledger, so the unsettled part of the previous wake is prepended to the new one.
+   */
+  public void wakeProcessor(long wakeMicros, boolean transfer) {
+    if (wakeMicros >= wake.endMicros()) {
+      wake =
+          new LedgerState.Wake(
+              wakeMicros - wake.getOverlapMicros(timeMicros, wakeMicros),
+              wakeMicros + profile.cpu().wakeMicros(),
+              wake.holdMicros(),
+              transfer || load.linkWatts() > 0);
+    }
+  }
+
+  /** Extends the current wake until {@code holdMicros}; 0 cancels the previous extension. */
+  public void holdProcessor(long holdMicros) {
+    wake = new LedgerState.Wake(wake.startMicros(), wake.endMicros(), holdMicros, wake.transfer());
+  }
+
+  /** Charges for one whole wake that has already ended. */
+  public void chargePastWake() {
+    if (!load.busy()) {
+      discoveryJoules += spendJoules(computeWakeJoules(profile.cpu().wakeMicros()));
+    }
+  }
+
   public void chargeTransfer(double joules) {
     transferJoules += spendJoules(joules);
-  }
-
-  public void chargeDiscovery(double joules) {
-    discoveryJoules += spendJoules(joules);
-  }
-
-  /**
-   * Returns what {@code durationMicros} at {@code watts} adds to an awake radio in {@code mode}.
-   */
-  public double computeExtraJoules(double watts, double durationMicros, RadioMode mode) {
-    return Math.max(0, watts - getAwakeWatts(mode)) * durationMicros / Micros.PER_SECOND;
   }
 
   public void addControlBytes(long byteCount) {
@@ -114,6 +140,7 @@ public final class EnergyLedger {
             device,
             timeMicros,
             exhaustedMicros + getLongSilenceMicros(),
+            notScanningMicros,
             discoveryJoules,
             transferJoules,
             controlBytes,
@@ -122,67 +149,51 @@ public final class EnergyLedger {
 
   public LedgerState exportState() {
     return new LedgerState(
-        spentJoules,
-        discoveryJoules,
-        transferJoules,
-        exhaustedMicros,
-        silentMicros,
-        awake,
-        controlBytes);
+        spentJoules, discoveryJoules, transferJoules, exhaustedMicros, silentMicros, notScanningMicros, wake, controlBytes);
   }
 
-  private void settleOffTime(long durationMicros) {
-    endSilence();
-    awake = false;
-    if (isEmpty()) {
-      exhaustedMicros += durationMicros;
+  private void countDowntime(long durationMicros) {
+    if (load.powered() && (isEmpty() || load.scanDutyCycle() == 0)) {
+      notScanningMicros += durationMicros;
     }
-    spendJoules(power.sleepWatts() * Micros.toSeconds(durationMicros));
-  }
-
-  private void settleOnTime(long endMicros, RadioMode mode, WakeSchedule schedule) {
-    SleepGaps gaps = schedule.measureSleep(timeMicros, endMicros);
-    long sentCount = schedule.countBeacons(timeMicros, endMicros);
-    beaconCount += sentCount;
-    double beaconMicros = (double) sentCount * settings.radio().channel().beaconMicros();
-    double windowJoules = power.listenWatts() * Micros.toSeconds(gaps.getAwakeMicros());
-    chargeDiscovery(windowJoules + computeExtraJoules(power.transmitWatts(), beaconMicros, mode));
-    long durationMicros = endMicros - timeMicros;
-    if (mode.isAlwaysListening()) {
-      double heldJoules = getAwakeWatts(mode) * Micros.toSeconds(durationMicros);
-      chargeTransfer(Math.max(0, heldJoules - windowJoules) + (awake ? 0 : power.wakeJoules()));
-      endSilence();
-      awake = true;
+    if (!isEmpty() && load.powered() && load.scanDutyCycle() == 0 && load.advertsPerSecond() == 0) {
+      silentMicros += durationMicros;
     } else {
-      long sleepMicros = Math.max(0, durationMicros - gaps.getAwakeMicros());
-      spendJoules(power.sleepWatts() * Micros.toSeconds(sleepMicros));
-      settleWakes(gaps);
+      exhaustedMicros += getLongSilenceMicros() + (isEmpty() ? durationMicros : 0);
+      silentMicros = 0;
     }
   }
 
-  private void settleWakes(SleepGaps gaps) {
-    silentMicros += gaps.getLeadingMicros();
-    awake &= gaps.getLeadingMicros() == 0;
-    if (gaps.getAwakeMicros() > 0) {
-      chargeDiscovery((gaps.getInnerCount() + (awake ? 0 : 1)) * power.wakeJoules());
-      endSilence();
-      exhaustedMicros += gaps.getLongInnerMicros();
-      silentMicros = gaps.getTrailingMicros();
-      awake = silentMicros == 0;
+  private void chargeLoad(long endMicros) {
+    long durationMicros = endMicros - timeMicros;
+    double seconds = Micros.toSeconds(durationMicros);
+    spendJoules(profile.cpu().sleepWatts() * seconds);
+    discoveryJoules += spendJoules(getDiscoveryWatts() * seconds);
+    advertCount += load.advertsPerSecond() * seconds;
+    chargeTransfer(load.linkWatts() * seconds);
+    double wakeJoules = computeWakeJoules(load.busy() ? durationMicros : wake.getOverlapMicros(timeMicros, endMicros));
+    if (wake.transfer() || load.linkWatts() > 0) {
+      chargeTransfer(wakeJoules);
+    } else {
+      discoveryJoules += spendJoules(wakeJoules);
     }
   }
 
-  private double getAwakeWatts(RadioMode mode) {
-    return mode == RadioMode.LINKED ? settings.radio().link().idleWatts() : power.listenWatts();
+  /** Returns what an awake processor adds to the links, since the greater power is charged. */
+  private double computeWakeJoules(long awakeMicros) {
+    return Math.max(0, getCpuWatts() - load.linkWatts()) * Micros.toSeconds(awakeMicros);
+  }
+
+  private double getCpuWatts() {
+    return profile.cpu().wakeJoules() / Micros.toSeconds(profile.cpu().wakeMicros());
+  }
+
+  private double getDiscoveryWatts() {
+    return load.advertsPerSecond() * profile.advert().joules() + load.scanDutyCycle() * profile.scan().windowWatts();
   }
 
   private long getLongSilenceMicros() {
-    return silentMicros > SleepGaps.SILENCE_LIMIT_MICROS ? silentMicros : 0;
-  }
-
-  private void endSilence() {
-    exhaustedMicros += getLongSilenceMicros();
-    silentMicros = 0;
+    return silentMicros > SILENCE_LIMIT_MICROS ? silentMicros : 0;
   }
 
   /** Spends {@code joules}, or what is left of the budget, and returns that amount. */

@@ -35,7 +35,7 @@ public final class EncounterRun {
     medium = new Medium(new RadioContext(run.settings(), queue, run.history(), run.loop()));
 
     participants = new ParticipantTable(run, encounter, listener, queue, medium, steps);
-    lookaheadMicros = Math.max(0, run.settings().radio().channel().latencyMicros() - 1);
+    lookaheadMicros = Math.max(0, run.settings().radio().link().latencyMicros() - 1);
     nextCheckpointMicros = encounter.stays().get(0).startMicros() + CHECKPOINT_INTERVAL_MICROS;
     trace =
         TraceEntry.listEntries(

@@ -70,7 +70,7 @@ final class Participant {
     busyUntilMicros = process.busyUntilMicros();
     peakStateBytes = process.peakStateBytes();
     sensors = new Sensors(run, stay.device(), process.clockOriginMicros());
-    radio = medium.attachRadio(handover.state(), sensors.getClock(), this::addEvents);
+    radio = medium.attachRadio(handover.state(), this::addEvents);
   }
 
   /**
@@ -101,7 +101,7 @@ final class Participant {
   void prepareBoot(long timeMicros) {
     if (!booted) {
       sensors.restartClock(timeMicros);
-      radio.restartWithClock(sensors.getClock());
+      radio.restartRadio();
       events.clear();
     }
   }
@@ -114,6 +114,10 @@ final class Participant {
       arrived.add(events.get(arrived.size()).event());
     }
     events.subList(0, arrived.size()).clear();
+    radio.countStep();
+    if (!arrived.isEmpty() || (booted && nextTimerMicros <= timeMicros)) {
+      radio.settleLedger().wakeProcessor(timeMicros, hasLinkEvent(arrived));
+    }
     return new HandsetRequest(
         stay.device(),
         timeMicros,
@@ -136,7 +140,10 @@ final class Participant {
       booted = true;
       operations.clear();
       commands = output.commands();
-      nextTimerMicros = Math.max(timeMicros + 1, sensors.toTrueMicros(output.nextTimerMicros()));
+      if (!commands.isEmpty()) {
+        radio.settleLedger().wakeProcessor(timeMicros, false);
+      }
+      setTimer(timeMicros, output.nextTimerMicros());
       busyUntilMicros = timeMicros + output.commitCount() * commitMicros;
       peakStateBytes = Math.max(peakStateBytes, stepped.stateBytes());
     } else {
@@ -148,10 +155,7 @@ final class Participant {
     return bootedChanged || !commands.isEmpty();
   }
 
-  /** Reads what the last step's commands will touch. Other participants may be in their steps. */
-  void prefetchCommands() {
-    medium.prefetchCommands(radio, commands);
-  }
+  
 
   /** Adds the effects of the step at {@code timeMicros} on the radio to the event queue. */
   void scheduleStepActions(long timeMicros) {
@@ -193,6 +197,24 @@ final class Participant {
             new ProcessState.Backlog(List.copyOf(operations), List.copyOf(events), commands)),
         radio.exportState(),
         radio.settleLedger().exportState());
+  }
+
+  private static boolean hasLinkEvent(List<RadioEvent> arrived) {
+    for (RadioEvent event : arrived) {
+      if (!(event instanceof RadioEvent.AdvertHeard)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Replaces the timer. An unchanged timer keeps its alarm, however near that is. */
+  private void setTimer(long timeMicros, long monotonicMicros) {
+    long timerMicros = Math.max(timeMicros + 1, sensors.toTrueMicros(monotonicMicros));
+    if (timerMicros != nextTimerMicros) {
+      nextTimerMicros = timerMicros;
+      radio.chargeTimer(timeMicros, timerMicros, monotonicMicros - sensors.getClock().toMonotonicMicros(timeMicros));
+    }
   }
 
   /** Adds events that have one arrival time. */

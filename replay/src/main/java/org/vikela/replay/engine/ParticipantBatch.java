@@ -37,12 +37,7 @@ final class ParticipantBatch implements StepBatch {
     endStep(index, handset.apply(beginStep(steps.get(index))));
   }
 
-  @Override
-  public void prefetchCommands(int index) {
-    if (hasActions[index]) {
-      steps.get(index).participant().prefetchCommands();
-    }
-  }
+  
 
   @Override
   public List<HandsetRequest> takeRequests() {

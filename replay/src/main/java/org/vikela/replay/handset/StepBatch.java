@@ -13,8 +13,7 @@ public interface StepBatch {
   /** Passes one request to {@code handset}, and applies its reply. Indexes may run in parallel. */
   void runStep(int index, Function<HandsetRequest, HandsetReply> handset);
 
-  /** Reads what the commands of a finished step will need into the calling processor's cache. */
-  void prefetchCommands(int index);
+  
 
   /** Returns the requests. Call this once. */
   List<HandsetRequest> takeRequests();

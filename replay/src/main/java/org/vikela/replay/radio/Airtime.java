@@ -1,102 +1,50 @@
 package org.vikela.replay.radio;
 
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.vikela.replay.time.EventQueue;
-
-/** Shares the channel among backlogged senders, and ends each frame when it has had its airtime. */
+import java.util.List;
+/** The channels of one encounter: the BLE band, and each Wi-Fi channel that has been used. */
 final class Airtime {
   private final EventQueue queue;
-  private final List<ShareGroup> groups = new ArrayList<>();
-  private long timeMicros;
-  private boolean sharesValid = true;
-  private long frameEndMicros = EventQueue.NEVER;
-  private @Nullable ShareGroup frameEndGroup;
+  private final List<SharedChannel> channels = new ArrayList<>(1);
 
-  Airtime(EventQueue queue) {
-    this.queue = queue;
+  Airtime(RadioContext context) {
+    queue = context.queue();
+    channels.add(new SharedChannel(queue, context.profile().link().sharedRateFactor(), false));
   }
 
-  void startFlow(Flow flow) {
-    Transmitter transmitter = flow.sender.transmitter;
-    suspendTransmitter(transmitter);
-    transmitter.flows.add(flow);
-    resumeTransmitter(transmitter);
+  SharedChannel getBaseChannel() {
+    return channels.get(0);
   }
 
-  /** Removes {@code flow}, after crediting it with its airtime until now. */
-  void stopFlow(Flow flow) {
-    Transmitter transmitter = flow.sender.transmitter;
-    suspendTransmitter(transmitter);
-    transmitter.flows.remove(flow);
-    resumeTransmitter(transmitter);
-  }
-
-  void handleRangeChange(Radio radio) {
-    suspendTransmitter(radio.transmitter);
-    resumeTransmitter(radio.transmitter);
-  }
-
-  /** Integrates the current shares until now; they are computed again before time advances. */
-  void invalidateShares() {
-    long elapsedMicros = queue.getNowMicros() - timeMicros;
-    if (elapsedMicros > 0) {
-      groups.forEach(group -> group.advanceBy(elapsedMicros));
-      timeMicros += elapsedMicros;
+  SharedChannel getWifiChannel(int channel) {
+    while (channels.size() <= channel + 1) {
+      channels.add(new SharedChannel(queue, 1, true));
     }
-    sharesValid = false;
+    return channels.get(channel + 1);
+  }
+
+  void invalidateShares() {
+    channels.forEach(SharedChannel::invalidateShares);
   }
 
   /** Returns when the next frame ends, or never. Must be called before time advances. */
   long getFrameEndMicros() {
-    if (!sharesValid) {
-      sharesValid = true;
-      frameEndMicros = EventQueue.NEVER;
-      frameEndGroup = null;
-      ChannelLoad.assignShares(groups);
-      for (ShareGroup group : groups) {
-        long endMicros = timeMicros + group.computeDelayMicros();
-        if (endMicros < frameEndMicros) {
-          frameEndMicros = endMicros;
-          frameEndGroup = group;
-        }
-      }
-    }
-    return frameEndMicros;
+    return findNextChannel().getFrameEndMicros();
   }
 
   /** Ends the frame that {@link #getFrameEndMicros} announced for now. */
   void endNextFrame() {
-    Transmitter transmitter = Objects.requireNonNull(frameEndGroup).members.first();
-    suspendTransmitter(transmitter);
-    Flow finished =
-        Collections.min(transmitter.flows, Comparator.comparingDouble(Flow::getRemainingMicros));
-    transmitter.flows.remove(finished);
-    resumeTransmitter(transmitter);
-    finished.completeFrame();
+    findNextChannel().endNextFrame();
   }
 
-  private void suspendTransmitter(Transmitter transmitter) {
-    invalidateShares();
-    ShareGroup group = transmitter.leaveGroup();
-    if (group != null && group.members.isEmpty()) {
-      groups.remove(group);
-    }
-  }
-
-  private void resumeTransmitter(Transmitter transmitter) {
-    if (!transmitter.flows.isEmpty()) {
-      Range range = transmitter.radio.range;
-      ShareGroup group =
-          range.isOneVenue() ? range.presences.get(0).venue().senders : new ShareGroup();
-      if (group.members.isEmpty()) {
-        groups.add(group);
+  private SharedChannel findNextChannel() {
+    SharedChannel next = channels.get(0);
+    for (int index = 1; index < channels.size(); index++) {
+      if (channels.get(index).getFrameEndMicros() < next.getFrameEndMicros()) {
+        next = channels.get(index);
       }
-      transmitter.joinGroup(group);
     }
+    return next;
   }
 }

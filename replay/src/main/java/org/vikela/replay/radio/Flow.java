@@ -1,125 +1,186 @@
 package org.vikela.replay.radio;
 
 import java.util.ArrayDeque;
+import org.vikela.core.platform.Bearer;
 import java.util.Deque;
-import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.vikela.core.platform.Frame;
-import org.vikela.scenario.Micros;
-
-/** A queue of frame batches from one sender: one direction of a link, or a radio's broadcasts. */
-abstract class Flow {
-  /** The frames of one {@code Send} or {@code Broadcast} command; never empty. */
-  record Batch(List<Frame> frames, boolean reportCompletion) {}
-
-  final RadioContext context;
-  final Radio sender;
-  final Deque<Batch> batches = new ArrayDeque<>(1);
-
-  private final Airtime airtime;
+import java.util.List;
+import java.util.function.ObjDoubleConsumer;
+import org.vikela.core.kernel.Micros;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.vikela.core.platform.RadioCommand;
+/** The frames that one end of a link has queued, and the progress of the first one. */
+final class Flow {
+  private final RadioContext context;
+  private final LinkEnd end;
+  private final Deque<RadioCommand.Send> batches = new ArrayDeque<>(1);
   private int frameIndex;
-  private @Nullable Frame activeFrame;
-  private @Nullable Venue venue;
-  private double requiredMicros;
-  private double usefulMicros;
-  private double occupiedMicros;
 
-  Flow(RadioContext context, Airtime airtime, Radio sender) {
+  /** The channel that carries the first frame, unless the flow is idle or suspended. */
+  private @Nullable SharedChannel channel;
+
+  /** The fraction of the first frame that was sent before it was last suspended. */
+  private double sentFraction;
+
+  /** The airtime of the whole first frame on an otherwise idle channel. */
+  private double frameMicros;
+
+  /** The channel time since the frame was resumed, without and with collisions. */
+  private double usefulMicros;
+
+  private double occupiedMicros;
+  private double share;
+  private double efficiency;
+  private @Nullable ActiveGathering gathering;
+
+  /** The group's owner, if the frame travels between two clients. */
+  private @Nullable Radio relay;
+
+  Flow(RadioContext context, LinkEnd end) {
     this.context = context;
-    this.airtime = airtime;
-    this.sender = sender;
+    this.end = end;
   }
 
-  abstract long getBytesPerSecond();
+  Radio getSender() {
+    return end.radio;
+  }
 
-  /**
-   * Called for each whole or interrupted frame, with its useful airtime and that of its payload.
-   */
-  abstract void handleAirtime(double frameMicros, double payloadMicros);
-
-  /** Called for each whole frame; {@code batch} has left the queue if {@code lastInBatch}. */
-  abstract void handleFrame(Frame frame, Batch batch, boolean lastInBatch);
-
-  final boolean isIdle() {
+  boolean isIdle() {
     return batches.isEmpty();
   }
 
-  /** Returns the airtime of {@code frame} on an otherwise idle channel. */
-  final double computeAirMicros(Frame frame) {
-    return context.profile().channel().frameOverheadMicros() + toMicros(frame.getAirBytes());
-  }
-
-  final double computeAirMicros(Batch batch) {
+  /** Returns the airtime of {@code frames} on an otherwise idle channel. */
+  double computeAirMicros(List<Frame> frames) {
     double airMicros = 0;
-    for (Frame frame : batch.frames()) {
-      airMicros += computeAirMicros(frame);
+    for (Frame frame : frames) {
+      airMicros += context.profile().link().frameOverheadMicros() + toMicros(frame.getAirBytes());
     }
     return airMicros;
   }
 
-  final void enqueueBatch(Batch batch) {
+  /**
+   * Returns the share of the bearer's rate that the two radios can give this flow. On the base
+   * bearer a radio divides its rate among all of its flows, and on Wi-Fi among those that it sends.
+   */
+  double computeDemand() {
+    int flowCount =
+        end.getBearer() == Bearer.WIFI
+            ? end.radio.countWifiSends()
+            : Math.max(end.radio.countBaseFlows(), end.getPeer().radio.countBaseFlows());
+    return 1.0 / flowCount;
+  }
+
+  void setShare(double nextShare, double nextEfficiency) {
+    share = nextShare;
+    efficiency = nextEfficiency;
+  }
+
+  void advanceBy(long elapsedMicros) {
+    occupiedMicros += elapsedMicros * share;
+    usefulMicros += elapsedMicros * share * efficiency;
+  }
+
+  /** Returns the time until the first frame ends at the current share. */
+  double computeDelayMicros() {
+    return ((1 - sentFraction) * frameMicros - usefulMicros) / (share * efficiency);
+  }
+
+  void enqueueBatch(RadioCommand.Send batch) {
     batches.add(batch);
-    startFrame();
+    resumeFrame();
   }
 
-  final double getRemainingMicros() {
-    return requiredMicros - usefulMicros;
+  /** Puts the first frame on the link's current bearer, unless it is on the air. */
+  void resumeFrame() {
+    if (channel == null && !batches.isEmpty()) {
+      channel = end.radio.getChannel(end.getBearer());
+      channel.addFlow(this);
+      prepareFrame();
+    }
   }
 
-  final void addAirtime(double addedUsefulMicros, double addedOccupiedMicros) {
-    usefulMicros += addedUsefulMicros;
-    occupiedMicros += addedOccupiedMicros;
+  /** Takes the first frame off the air, and charges for its airtime so far. */
+  void suspendFrame() {
+    if (channel != null) {
+      channel.removeFlow(this);
+      channel = null;
+      sentFraction += usefulMicros / frameMicros;
+      chargeAirtime();
+    }
   }
 
-  /** Ends the active frame, which has had its airtime and has left the channel. */
-  final void completeFrame() {
-    Frame frame = settleFrame();
-    sender.ledger.addControlBytes(frame.getAirBytes() - frame.payloadBytes());
-    Batch batch = batches.element();
-    boolean lastInBatch = ++frameIndex == batch.frames().size();
-    if (lastInBatch) {
-      batches.remove();
+  /** Empties a suspended flow, passing each batch and its remaining airtime to {@code consumer}. */
+  void drainBatches(ObjDoubleConsumer<RadioCommand.Send> consumer) {
+    while (!batches.isEmpty()) {
+      double sentMicros = sentFraction * computeAirMicros(List.of(getFrame()));
+      RadioCommand.Send batch = batches.remove();
+      consumer.accept(batch, computeAirMicros(batch.frames().subList(frameIndex, batch.frames().size())) - sentMicros);
+      frameIndex = 0;
+      sentFraction = 0;
+    }
+  }
+
+  /** Ends the first frame, which has had its airtime, and starts the next at the same share. */
+  void completeFrame() {
+    chargeAirtime();
+    Frame frame = getFrame();
+    end.radio.ledger.addControlBytes(frame.getAirBytes() - frame.payloadBytes());
+    if (gathering != null) {
+      gathering.addFrame(frame);
+    }
+    sentFraction = 0;
+    RadioCommand.Send finished = null;
+    if (++frameIndex == batches.element().frames().size()) {
+      finished = batches.remove();
       frameIndex = 0;
     }
-    handleFrame(frame, batch, lastInBatch);
-    startFrame();
+    if (batches.isEmpty()) {
+      Objects.requireNonNull(channel).removeFlow(this);
+      channel = null;
+    } else {
+      prepareFrame();
+    }
+    end.handleFrame(frame, finished);
   }
 
-  /** Empties the queue. An interrupted frame is charged for, and is lost. */
-  final void discardBatches() {
-    if (activeFrame != null) {
-      airtime.stopFlow(this);
-      settleFrame();
-    }
-    batches.clear();
-    frameIndex = 0;
+  private Frame getFrame() {
+    return batches.element().frames().get(frameIndex);
   }
 
-  private void startFrame() {
-    if (activeFrame == null && !batches.isEmpty()) {
-      activeFrame = batches.element().frames().get(frameIndex);
-      venue = sender.range.findVenue();
-      requiredMicros = Math.max(1, computeAirMicros(activeFrame));
-      usefulMicros = 0;
-      occupiedMicros = 0;
-      airtime.startFlow(this);
-    }
+  private void prepareFrame() {
+    gathering = end.radio.range.findGathering();
+    relay = end.getBearer() == Bearer.WIFI ? end.radio.station.findRelay(end.getPeer().radio.station) : null;
+    frameMicros = Math.max(1, computeAirMicros(List.of(getFrame()))) * getHopCount();
   }
 
-  private Frame settleFrame() {
-    Frame frame = Objects.requireNonNull(activeFrame);
-    activeFrame = null;
-    double payloadShare = toMicros(frame.payloadBytes()) / requiredMicros;
-    sender.chargeAirtime(context.profile().power().transmitWatts(), occupiedMicros);
-    if (venue != null) {
-      venue.addAirtime(occupiedMicros * (1 - payloadShare), occupiedMicros * payloadShare);
+  private int getHopCount() {
+    return relay == null ? 1 : 2;
+  }
+
+  private void chargeAirtime() {
+    if (end.getBearer() == Bearer.WIFI) {
+      Radio receiver = end.getPeer().radio;
+      chargeHop(end.radio, relay == null ? receiver : relay);
+      if (relay != null) {
+        chargeHop(relay, receiver);
+      }
     }
-    handleAirtime(usefulMicros, usefulMicros * payloadShare);
-    return frame;
+    double payloadShare = toMicros(getFrame().payloadBytes()) * getHopCount() / frameMicros;
+    if (gathering != null) {
+      gathering.addAirtime(occupiedMicros * (1 - payloadShare), occupiedMicros * payloadShare);
+    }
+    end.getMeter().addPayloadAirtime(usefulMicros * payloadShare, context.getNowMicros());
+    usefulMicros = 0;
+    occupiedMicros = 0;
+  }
+
+  private void chargeHop(Radio sender, Radio receiver) {
+    sender.chargeWifi(context.getWifi().sendWatts(), occupiedMicros / getHopCount());
+    receiver.chargeWifi(context.getWifi().receiveWatts(), usefulMicros / getHopCount());
   }
 
   private double toMicros(int byteCount) {
-    return (double) byteCount * Micros.PER_SECOND / getBytesPerSecond();
+    return (double) byteCount * Micros.PER_SECOND / end.getBytesPerSecond();
   }
 }

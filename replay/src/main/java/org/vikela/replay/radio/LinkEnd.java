@@ -1,50 +1,73 @@
 package org.vikela.replay.radio;
 
 import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import org.vikela.core.platform.Bearer;
 import org.vikela.core.platform.Frame;
+import java.util.List;
+import org.vikela.core.kernel.Micros;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.RadioEvent;
-import org.vikela.scenario.Contact;
-import org.vikela.scenario.Micros;
-
+import org.vikela.replay.state.RadioState;
+import org.vikela.core.platform.RadioCommand.Send;
 /**
- * One radio's end of a link, and the frames that it sends. An end with no peer is an attempt that
- * fails when its set-up time has passed.
+ * One radio's end of a link. An end whose peer became unreachable stays open, and transmits to
+ * nobody, until the loss timeout.
  */
-final class LinkEnd extends Flow {
+final class LinkEnd {
   /** A batch that has been arriving for this long is delivered in parts. */
-  private static final long MAX_BATCH_DELAY_MICROS = 5 * Micros.PER_SECOND;
+  private static final long MAX_BATCH_DELAY_MICROS = Micros.PER_SECOND;
 
-  private enum Phase {
-    SETUP,
-    OPEN,
-    ENDED
-  }
-
-  final int peerAddress;
+  final Radio radio;
   final long linkId;
-
-  private Phase phase = Phase.SETUP;
+  final int peerAddress;
+  private final RadioContext context;
+  private final Flow flow;
+  private LinkMeter meter = new LinkMeter(0, false);
+  private long openStepCount = -1;
   private @Nullable LinkEnd peer;
-  private LinkMeter meter = new LinkMeter();
-  private long readyMicros;
+  private Bearer bearer = Bearer.BASE;
   private long bytesPerSecond;
-  private boolean dialed;
   private boolean closing;
   private List<byte[]> undeliveredFrames = new ArrayList<>();
   private long deliveryDeadlineMicros;
   private long lastReportMicros;
 
-  LinkEnd(RadioContext context, Airtime airtime, Radio radio, int peerAddress) {
-    super(context, airtime, radio);
+  /** Once the peer is unreachable: the end of the queued frames, and of the link. */
+  private long busyUntilMicros;
+
+  private long timeoutMicros;
+
+  private LinkEnd(RadioContext context, Radio radio, long linkId, int peerAddress) {
+    this.context = context;
+    this.radio = radio;
+    this.linkId = linkId;
     this.peerAddress = peerAddress;
-    linkId = radio.allocateLinkId();
+    flow = new Flow(context, this);
   }
 
-  boolean isOpen() {
-    return phase == Phase.OPEN;
+  static void openLink(RadioContext context, Radio initiator, Radio responder) {
+    LinkEnd first = new LinkEnd(context, initiator, initiator.allocateLinkId(), responder.address);
+    LinkEnd second = new LinkEnd(context, responder, responder.allocateLinkId(), initiator.address);
+    LinkMeter meter = new LinkMeter(context.getNowMicros(), initiator.range.sharesGathering(responder));
+    first.openEnd(second, meter, true);
+    second.openEnd(first, meter, false);
+  }
+
+  /** Resumes an end at the start of a stay. */
+  static void restoreEnd(RadioContext context, Radio radio, RadioState.LostLink state) {
+    LinkEnd end = new LinkEnd(context, radio, state.linkId(), state.peerAddress());
+    end.bearer = state.bearer();
+    end.bytesPerSecond = state.bytesPerSecond();
+    end.busyUntilMicros = state.busyUntilMicros();
+    radio.links.add(end);
+    radio.scheduleAction(state.busyUntilMicros(), radio::updateLoad);
+    end.scheduleTimeout(state.timeoutMicros());
+  }
+
+  RadioState.LostLink exportState() {
+    return new RadioState.LostLink(linkId, peerAddress, bearer, bytesPerSecond, busyUntilMicros, timeoutMicros);
   }
 
   /** Returns whether this end's device has closed the link, and so gets no more events for it. */
@@ -52,185 +75,247 @@ final class LinkEnd extends Flow {
     return closing;
   }
 
-  boolean hasPeer() {
+  boolean isConnected() {
     return peer != null;
   }
 
-  /** Returns the end of set-up. */
-  long getReadyMicros() {
-    return readyMicros;
+  /** Returns whether a step has taken this end's {@code LinkOpened}. */
+  boolean isKnownToDevice() {
+    return radio.getStepCount() > openStepCount;
   }
 
-  /** Notes that this end's device asked for the link, and so must learn of a failure. */
-  void markDialed() {
-    dialed = true;
+  /** Returns whether frames are being sent in either direction. */
+  boolean isBusy() {
+    return peer == null ? context.getNowMicros() < busyUntilMicros : countFlows() > 0;
   }
 
-  /** Starts set-up as the initiator. Without a {@code responder} the attempt will fail. */
-  void beginSetup(@Nullable LinkEnd responder) {
-    readyMicros = context.getNowMicros() + Math.max(1, context.profile().link().setupMicros());
-    peer = responder;
-    context.queue().scheduleAction(readyMicros, this::endSetup);
-    if (responder != null) {
-      Range.ActiveContact active = sender.range.contacts.get(responder.sender);
-      long contactRate = active == null ? Contact.DEFAULT_RATE : active.contact.bytesPerSecond();
-      bytesPerSecond =
-          contactRate == Contact.DEFAULT_RATE
-              ? context.profile().link().bytesPerSecond()
-              : contactRate;
-      responder.peer = this;
-      responder.meter = meter;
-      responder.readyMicros = readyMicros;
-      responder.bytesPerSecond = bytesPerSecond;
-      context.queue().scheduleAction(readyMicros, responder::endSetup);
-      responder.sender.updateMode();
+  /** Returns the number of directions that have a frame on the air. */
+  int countFlows() {
+    return (isSending() ? 1 : 0) + (peer != null && peer.isSending() ? 1 : 0);
+  }
+
+  boolean isSending() {
+    return !flow.isIdle();
+  }
+
+  Bearer getBearer() {
+    return bearer;
+  }
+
+  long getBytesPerSecond() {
+    return bytesPerSecond;
+  }
+
+  LinkEnd getPeer() {
+    return Objects.requireNonNull(peer);
+  }
+
+  LinkMeter getMeter() {
+    return meter;
+  }
+
+  void sendBatch(RadioCommand.Send batch) {
+    if (peer == null) {
+      loseBatch(batch, flow.computeAirMicros(batch.frames()));
+    } else {
+      if (flow.isIdle()) {
+        deliveryDeadlineMicros = context.getNowMicros() + MAX_BATCH_DELAY_MICROS;
+      }
+      flow.enqueueBatch(batch);
     }
-    sender.updateMode();
-  }
-
-  void sendFrames(List<Frame> frames, boolean reportCompletion) {
-    if (isIdle()) {
-      deliveryDeadlineMicros = context.getNowMicros() + MAX_BATCH_DELAY_MICROS;
-    }
-    enqueueBatch(new Batch(frames, reportCompletion));
+    updateLoads();
   }
 
   /** Ends the link once the queued frames have been sent. */
   void closeLink() {
     closing = true;
-    if (isIdle()) {
-      cutLink();
+    if (flow.isIdle()) {
+      disconnectLink();
     }
   }
 
-  /** Ends this end at once, with an event for its device only if {@code reported}. */
-  void abortLink(boolean reported) {
-    closing |= !reported;
-    cutLink();
-    if (phase == Phase.SETUP) {
-      removeEnd();
-      sender.updateMode();
+  /** Ends the link at once, with an event for the peer only. */
+  void resetLink() {
+    closing = true;
+    disconnectLink();
+  }
+
+  /** Ends this end at once, because its radio is off. The peer's end times out. */
+  void abortEnd() {
+    loseLink();
+    removeEnd(context.getArrivalMicros());
+  }
+
+  /** Follows a change of range: the link is lost, or continues at the rate that now applies. */
+  void checkRange() {
+    LinkEnd other = peer;
+    if (other != null && !radio.range.contains(other.radio)) {
+      loseLink();
+    } else if (other != null && computeRate(bearer) != bytesPerSecond) {
+      switchBearer(bearer);
+      other.switchBearer(bearer);
     }
   }
 
-  /** Separates the two ends. In set-up, an end that dialed keeps waiting until it fails. */
-  void cutLink() {
+  /** Moves the link to Wi-Fi if both ends are in one group, and otherwise to the base bearer. */
+  void updateBearer() {
     LinkEnd other = peer;
     if (other == null) {
       return;
     }
-    List<LinkEnd> ends = List.of(this, other);
-    if (isOpen()) {
-      for (LinkEnd end : ends) {
-        end.discardBatches();
-        end.deliverFrames();
-      }
-      context
-          .history()
-          .accept(
-              meter.createRecord(sender.address, peerAddress, readyMicros, context.getNowMicros()));
+    Bearer next = radio.station.sharesGroup(other.radio.station) ? Bearer.WIFI : Bearer.BASE;
+    if (next == bearer) {
+      return;
     }
-    for (LinkEnd end : ends) {
-      end.peer = null;
-      if (end.isOpen() || !end.dialed) {
-        end.removeEnd();
-      }
+    if (next == Bearer.BASE && !(radio.hasFreeLink() && other.radio.hasFreeLink())) {
+      disconnectLink();
+      return;
     }
-    ends.forEach(end -> end.sender.updateMode());
+    for (LinkEnd end : List.of(this, other)) {
+      end.switchBearer(next);
+      end.reportEvent(context.getNowMicros(), new RadioEvent.BearerChanged(end.linkId, next));
+    }
+    updateLoads();
   }
 
-  @Override
-  long getBytesPerSecond() {
-    return bytesPerSecond;
-  }
-
-  @Override
-  void handleAirtime(double frameMicros, double payloadMicros) {
-    getPeer().sender.chargeAirtime(context.profile().power().receiveWatts(), frameMicros);
-    meter.addPayloadAirtime(payloadMicros, context.getNowMicros());
-  }
-
-  @Override
-  void handleFrame(Frame frame, Batch batch, boolean lastInBatch) {
-    if (sender.settleLedger().isEmpty() || getPeer().sender.settleLedger().isEmpty()) {
-      cutLink();
+  /** Handles a whole frame; {@code finished} is its batch if it was the last one. */
+  void handleFrame(Frame frame, RadioCommand.@Nullable Send finished) {
+    if (radio.settleLedger().isEmpty() || getPeer().radio.settleLedger().isEmpty()) {
+      loseLink();
       return;
     }
     meter.addFrame(frame);
     undeliveredFrames.add(frame.bytes());
-    if (lastInBatch || context.getNowMicros() >= deliveryDeadlineMicros) {
+    if (finished != null || context.getNowMicros() >= deliveryDeadlineMicros) {
       deliverFrames();
     }
-    if (closing && isIdle()) {
-      cutLink();
-    } else if (lastInBatch && batch.reportCompletion() && !closing) {
-      reportCompletion(batch);
+    if (finished != null) {
+      reportCompletion(finished, context.getNowMicros());
+    }
+    if (flow.isIdle() && closing) {
+      disconnectLink();
+    } else if (flow.isIdle()) {
+      updateLoads();
     }
   }
 
-  /** A long batch's completion is not coalesced, so that a bulk transfer has no gaps. */
-  private void reportCompletion(Batch batch) {
-    long nowMicros = context.getNowMicros();
-    boolean coalesced = computeAirMicros(batch) < sender.getCoalescingMicros();
-    sender.deliverEvent(
-        coalesced ? sender.roundUpToReportTick(nowMicros) : nowMicros,
-        new RadioEvent.SendCompleted(linkId));
+  /** Reports {@code event} no earlier than this end's previous event. */
+  void reportEvent(long timeMicros, RadioEvent event) {
+    if (!closing) {
+      lastReportMicros = Math.max(lastReportMicros, timeMicros);
+      radio.deliverEvent(lastReportMicros, event);
+    }
   }
 
-  /** Runs for the initiator first, which opens both ends. */
-  private void endSetup() {
-    if (phase != Phase.SETUP || context.getNowMicros() < readyMicros) {
+  private void openEnd(LinkEnd other, LinkMeter sharedMeter, boolean initiator) {
+    LinkEnd stale = radio.findLinkTo(peerAddress);
+    if (stale != null && !stale.isConnected()) {
+      stale.removeEnd(context.getNowMicros());
+    }
+    peer = other;
+    meter = sharedMeter;
+    openStepCount = radio.getStepCount();
+    bytesPerSecond = computeRate(bearer);
+    radio.links.add(this);
+    reportEvent(context.getNowMicros(), new RadioEvent.LinkOpened(linkId, peerAddress, initiator));
+    radio.updateLoad();
+    if (!initiator) {
+      updateBearer();
+    }
+  }
+
+  private long computeRate(Bearer next) {
+    return radio.range.capRate(getPeer().radio, next == Bearer.WIFI ? context.getWifi().bytesPerSecond() : context.profile().link().bytesPerSecond());
+  }
+
+  private void switchBearer(Bearer next) {
+    flow.suspendFrame();
+    bearer = next;
+    bytesPerSecond = computeRate(next);
+    flow.resumeFrame();
+  }
+
+  /** Ends both ends with a disconnect message. Queued frames are dropped. */
+  private void disconnectLink() {
+    List<LinkEnd> ends = peer == null ? List.of(this) : separateEnds();
+    ends.forEach(end -> end.flow.drainBatches((batch, airMicros) -> {}));
+    ends.forEach(end -> end.removeEnd(context.getArrivalMicros()));
+  }
+
+  /** Separates the ends silently. Each keeps transmitting until its timeout. */
+  private void loseLink() {
+    if (peer == null) {
       return;
     }
-    LinkEnd responder = peer;
-    if (responder == null) {
-      removeEnd();
-    } else {
-      meter.setInGathering(sender.range.sharesVenue(responder.sender));
-      openEnd(true);
-      responder.openEnd(false);
-      responder.sender.updateMode();
+    for (LinkEnd end : separateEnds()) {
+      end.scheduleTimeout(context.getNowMicros() + context.profile().link().lossTimeoutMicros());
+      end.flow.drainBatches(end::loseBatch);
+      if (end.closing) {
+        end.removeEnd(context.getNowMicros());
+      } else if (end.radio.station.isClientThrough(end)) {
+        end.radio.station.disconnectOwner();
+      }
+      end.radio.updateLoad();
     }
-    sender.updateMode();
   }
 
-  private void openEnd(boolean initiator) {
-    phase = Phase.OPEN;
-    sender.beaconReceiver.addKnownAddress(peerAddress);
-    reportEvent(readyMicros, new RadioEvent.LinkOpened(linkId, peerAddress, initiator));
+  private List<LinkEnd> separateEnds() {
+    List<LinkEnd> ends = List.of(this, getPeer());
+    for (LinkEnd end : ends) {
+      end.flow.suspendFrame();
+      end.deliverFrames();
+    }
+    context.history().accept(meter.createRecord(radio.address, peerAddress, context.getNowMicros()));
+    ends.forEach(end -> end.peer = null);
+    return ends;
   }
 
-  private void removeEnd() {
-    long arrivalMicros = context.getArrivalMicros();
-    if (isOpen()) {
-      reportEvent(arrivalMicros, new RadioEvent.LinkClosed(linkId));
-    } else if (dialed) {
-      reportEvent(readyMicros, new RadioEvent.ConnectFailed(peerAddress));
+  /** Accounts for a batch that nobody receives. It takes no airtime from other links. */
+  private void loseBatch(RadioCommand.Send batch, double airMicros) {
+    long startMicros = Math.max(context.getNowMicros(), busyUntilMicros);
+    busyUntilMicros = Math.min(timeoutMicros, startMicros + Math.round(airMicros));
+    if (bearer == Bearer.WIFI && radio.isOn()) { radio.chargeWifi(context.getWifi().sendWatts(), (double) Math.max(0, busyUntilMicros - startMicros));
     }
-    phase = Phase.ENDED;
-    sender.links.remove(this);
+    if (busyUntilMicros < timeoutMicros) {
+      reportCompletion(batch, busyUntilMicros);
+      radio.scheduleAction(busyUntilMicros, radio::updateLoad);
+    }
+  }
+
+  private void scheduleTimeout(long timeMicros) {
+    timeoutMicros = timeMicros;
+    radio.scheduleAction(timeMicros, () -> removeEnd(timeMicros));
+  }
+
+  private void removeEnd(long reportMicros) {
+    if (radio.links.remove(this)) {
+      reportEvent(reportMicros, new RadioEvent.LinkClosed(linkId));
+      if (radio.station.isClientThrough(this)) {
+        radio.station.leaveGroup();
+      }
+      radio.updateLoad();
+    }
+  }
+
+  private void reportCompletion(RadioCommand.Send batch, long timeMicros) {
+    if (batch.reportCompletion() && !closing && radio.isOn()) {
+      radio.deliverEvent(timeMicros, new RadioEvent.SendCompleted(linkId));
+    }
   }
 
   private void deliverFrames() {
     if (!undeliveredFrames.isEmpty()) {
       LinkEnd receiver = getPeer();
-      receiver.reportEvent(
-          context.getArrivalMicros(),
-          new RadioEvent.FramesReceived(receiver.linkId, undeliveredFrames));
+      receiver.reportEvent(context.getArrivalMicros(), new RadioEvent.FramesReceived(receiver.linkId, undeliveredFrames));
       undeliveredFrames = new ArrayList<>();
       deliveryDeadlineMicros = context.getNowMicros() + MAX_BATCH_DELAY_MICROS;
     }
   }
 
-  /** Reports {@code event}, in order even if the device changes its coalescing interval. */
-  private void reportEvent(long timeMicros, RadioEvent event) {
-    if (!closing) {
-      lastReportMicros = Math.max(lastReportMicros, sender.roundUpToReportTick(timeMicros));
-      sender.deliverEvent(lastReportMicros, event);
+  private void updateLoads() {
+    radio.updateLoad();
+    if (peer != null) {
+      peer.radio.updateLoad();
     }
-  }
-
-  LinkEnd getPeer() {
-    return Objects.requireNonNull(peer);
   }
 }

@@ -5,15 +5,14 @@ import org.vikela.history.HistoryRecord;
 
 /** The traffic of a link in both directions. */
 final class LinkMeter {
-  private long controlBytes;
+  private final long openMicros;
+private final boolean inGathering;
+private long controlBytes;
   private long payloadBytes;
   private double payloadAirMicros;
   private long lastPayloadMicros;
-  private boolean inGathering;
-
-  void setInGathering(boolean value) {
-    inGathering = value;
-  }
+  
+LinkMeter(long openMicros, boolean inGathering) { this.openMicros = openMicros; this.inGathering = inGathering; }
 
   void addFrame(Frame frame) {
     payloadBytes += frame.payloadBytes();
@@ -27,7 +26,7 @@ final class LinkMeter {
     }
   }
 
-  HistoryRecord createRecord(int address, int peerAddress, long openMicros, long closeMicros) {
+  HistoryRecord createRecord(int address, int peerAddress, long closeMicros) {
     return new HistoryRecord.SessionEnded(
         Math.min(address, peerAddress),
         Math.max(address, peerAddress),

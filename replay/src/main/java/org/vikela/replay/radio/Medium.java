@@ -24,33 +24,28 @@ public final class Medium {
   private final RadioContext context;
   private final Airtime airtime;
   private final Int2ObjectMap<Radio> radios = new Int2ObjectOpenHashMap<>(2);
-  private final Map<String, Venue> venuesByPlace = new HashMap<>();
-  private final CommandInterpreter interpreter;
-  private final CommandPrefetcher prefetcher = new CommandPrefetcher();
+  private final Map<String, ActiveGathering> gatheringsByPlace = new HashMap<>();
+  private final CommandInterpreter interpreter = new CommandInterpreter(radios);
+  private final ScanQueue scanQueue;
 
   public Medium(RadioContext context) {
     this.context = context;
-    airtime = new Airtime(context.queue());
-    interpreter = new CommandInterpreter(context, airtime, radios);
+    airtime = new Airtime(context);
+    scanQueue = new ScanQueue(context);
   }
 
   /** Adds a radio, which is off until {@link Radio#setPowered}. */
-  public Radio attachRadio(
-      DeviceState state, MonotonicClock clock, Consumer<List<TimedEvent>> eventSink) {
-    Radio radio = new Radio(context, airtime, state, clock, eventSink);
+  public Radio attachRadio(DeviceState state, Consumer<List<TimedEvent>> eventSink) {
+    Radio radio = new Radio(context, airtime, scanQueue, state, eventSink);
     radios.put(radio.address, radio);
+    radio.restoreState(state.radio());
     return radio;
   }
 
   /** Removes a radio that has nobody in range. */
   public void detachRadio(Radio radio) {
-    radio.detach();
+    radio.markDetached();
     radios.remove(radio.address);
-  }
-
-  /** Changes nothing, but makes {@link #executeCommand} faster on the calling thread. */
-  public void prefetchCommands(Radio radio, List<RadioCommand> commands) {
-    prefetcher.prefetchCommands(radio, commands);
   }
 
   public void executeCommand(Radio radio, RadioCommand command) {
@@ -70,11 +65,9 @@ public final class Medium {
     Radio first = radios.get(contact.deviceA());
     Radio second = radios.get(contact.deviceB());
     if (first != null && second != null) {
-      first.range.contacts.put(second, new Range.ActiveContact(contact));
-      second.range.contacts.put(first, new Range.ActiveContact(contact));
-      airtime.handleRangeChange(first);
-      airtime.handleRangeChange(second);
-      BeaconSearch.startPair(context, first, second, contact.endMicros());
+      first.range.addContact(second, contact);
+second.range.addContact(first, contact);
+applyRangeChange(List.of(first, second));
     }
   }
 
@@ -87,9 +80,7 @@ public final class Medium {
           Math.min(
               Objects.requireNonNull(first.range.contacts.remove(second)).heardMicros,
               Objects.requireNonNull(second.range.contacts.remove(first)).heardMicros);
-      airtime.handleRangeChange(first);
-      airtime.handleRangeChange(second);
-      separateIfOutOfRange(first, second, contact.startMicros());
+      applyRangeChange(List.of(first, second));
     }
     context
         .history()
@@ -122,63 +113,56 @@ public final class Medium {
         .filter(row -> row.device() == device)
         .filter(row -> row.startMicros() <= nowMicros && nowMicros < row.endMicros())
         .forEach(
-            row ->
-                beginAttendance(new Attendance(nowMicros, row.endMicros(), device, row.place())));
+            row -> beginAttendance(row.withInterval(nowMicros, row.endMicros())));
   }
 
   /** Ends every contact and attendance of {@code radio}, which is off, before its time. */
   public void leaveRange(Radio radio) {
-    for (Radio peer : radio.range.contacts.keySet()) {
-      peer.range.contacts.remove(radio);
-      airtime.handleRangeChange(peer);
-    }
+    List<Radio> affected = List.copyOf(radio.range.listRadios());
+    radio.range.contacts.keySet().forEach(peer -> peer.range.contacts.remove(radio));
     radio.range.contacts.clear();
-    List.copyOf(radio.range.presences).forEach(presence -> presence.venue().removeAttendee(radio));
-    airtime.handleRangeChange(radio);
+    List.copyOf(radio.range.presences).forEach(presence -> presence.gathering().removeAttendee(radio));
+    applyRangeChange(affected);
   }
 
   public void beginGathering(Gathering gathering) {
-    venuesByPlace.put(gathering.place(), new Venue(context, airtime, gathering));
+    gatheringsByPlace.put(gathering.place(), new ActiveGathering(context, gathering));
   }
 
   public void endGathering(Gathering gathering) {
-    getVenue(gathering.place()).recordTotals();
+    getGathering(gathering.place()).recordTotals();
   }
 
+  /** Adds a device to a gathering, or moves it if its previous row ends now. */
   public void beginAttendance(Attendance attendance) {
     Radio radio = radios.get(attendance.device());
     if (radio != null) {
-      getVenue(attendance.place()).addAttendee(radio, attendance);
-      airtime.handleRangeChange(radio);
+      List<Radio> affected = List.copyOf(radio.range.listRadios());
+      getGathering(attendance.place()).putAttendee(radio, attendance);
+      applyRangeChange(affected);
     }
   }
 
+  /** Removes a device from a gathering, unless a later row has moved it. */
   public void endAttendance(Attendance attendance) {
     Radio radio = radios.get(attendance.device());
-    if (radio != null) {
-      Venue venue = getVenue(attendance.place());
-      venue.removeAttendee(radio);
-      airtime.handleRangeChange(radio);
-      for (Range.Presence other : venue.getPresences()) {
-        separateIfOutOfRange(
-            radio, other.radio(), Math.max(attendance.startMicros(), other.startMicros()));
-      }
+    if (radio == null) {
+      return;
+    }
+    Range.Presence presence = radio.range.findPresence(getGathering(attendance.place()));
+    if (presence != null && presence.attendance().endMicros() == attendance.endMicros()) {
+      List<Radio> affected = List.copyOf(radio.range.listRadios());
+      presence.gathering().removeAttendee(radio);
+      applyRangeChange(affected);
     }
   }
 
-  private Venue getVenue(String place) {
-    return Objects.requireNonNull(venuesByPlace.get(place));
+  private ActiveGathering getGathering(String place) {
+    return Objects.requireNonNull(gatheringsByPlace.get(place));
   }
 
-  private static void separateIfOutOfRange(Radio first, Radio second, long rangeStartMicros) {
-    if (!first.range.contains(second)) {
-      first.broadcasts.deliverSentFrames(second, rangeStartMicros);
-      second.broadcasts.deliverSentFrames(first, rangeStartMicros);
-      for (LinkEnd link : List.copyOf(first.links)) {
-        if (link.peerAddress == second.address) {
-          link.cutLink();
-        }
-      }
-    }
+  private void applyRangeChange(List<Radio> affected) {
+    airtime.invalidateShares();
+    affected.forEach(Radio::checkRange);
   }
 }

@@ -1,122 +1,149 @@
 package org.vikela.replay.radio;
 
 import java.util.ArrayList;
-import java.util.List;
+import org.vikela.core.platform.Bearer;
 import java.util.function.Consumer;
+import org.vikela.replay.state.DeviceState;
+import org.vikela.replay.energy.EnergyLedger;
+import org.vikela.replay.time.EventQueue;
+import java.util.List;
+import org.vikela.core.kernel.Micros;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.RadioEvent;
+import org.vikela.replay.energy.RadioLoad;
 import org.vikela.core.platform.RadioProfile;
-import org.vikela.core.platform.WakeCycle;
-import org.vikela.replay.energy.EnergyLedger;
-import org.vikela.replay.energy.RadioMode;
-import org.vikela.replay.state.DeviceState;
 import org.vikela.replay.state.RadioState;
+import org.vikela.core.platform.ScanMode;
 import org.vikela.replay.state.TimedEvent;
-import org.vikela.replay.time.EventQueue;
-import org.vikela.replay.time.MonotonicClock;
-import org.vikela.replay.time.WakeSchedule;
-import org.vikela.scenario.Micros;
-
-/** One device's radio during a stay: its configuration, mode and energy. */
+/** One device's radio during a stay: its parts, its power and its battery. */
 public final class Radio {
   /** The smallest step towards an empty battery, and so the precision of that instant. */
   private static final long MIN_BATTERY_CHECK_MICROS = 1_000;
 
-  private static final long BEACON_DUTY_WINDOW_MICROS = 60 * Micros.PER_SECOND;
-
   final int address;
   final EnergyLedger ledger;
-  final RadioTimeline timeline;
-  final Range range = new Range();
-  final BeaconReceiver beaconReceiver;
-  final Transmitter transmitter;
-  final BroadcastFlow broadcasts;
+  final Range range;
+  final Advertiser advertiser;
+  final Scanner scanner;
+  final Connector connector;
+  final WifiStation station;
   final List<LinkEnd> links = new ArrayList<>();
-  final List<BeaconSearch> searches = new ArrayList<>();
-
   private final RadioContext context;
+  private final Airtime airtime;
   private final Consumer<List<TimedEvent>> eventSink;
-  private RadioCommand.SetSchedule program;
   private long nextLinkId;
+  private long stepCount;
   private boolean powered;
+  private boolean on;
   private boolean detached;
   private long batteryCheckMicros = EventQueue.NEVER;
-  private double maxWatts;
-  private double beaconDuty;
-  private long beaconDutyExpiryMicros;
 
-  Radio(
-      RadioContext context,
-      Airtime airtime,
-      DeviceState state,
-      MonotonicClock clock,
-      Consumer<List<TimedEvent>> eventSink) {
+  Radio(RadioContext context, Airtime airtime, ScanQueue scanQueue, DeviceState state, Consumer<List<TimedEvent>> eventSink) {
     this.context = context;
+    this.airtime = airtime;
     this.eventSink = eventSink;
     address = state.device();
-    program = state.radio().schedule();
-    maxWatts = estimateMaxWatts();
     nextLinkId = state.radio().nextLinkId();
     ledger = new EnergyLedger(state, context.settings(), context.history());
-    timeline =
-        new RadioTimeline(
-            new RadioTimeline.Segment(
-                state.timeMicros(), RadioMode.OFF, compileSchedule(clock), state.radio().beacon()));
-    beaconReceiver = new BeaconReceiver(context, this, state.radio().reports());
-    transmitter = new Transmitter(this);
-    broadcasts = new BroadcastFlow(context, airtime, this);
+    range = new Range(this, context.settings().rangeMeters());
+    advertiser = new Advertiser(context, address, state.radio().advert());
+    scanner = new Scanner(context, scanQueue, this, state.radio().scan());
+    connector = new Connector(context, this);
+    station = new WifiStation(context, this);
   }
 
   /** Returns the ledger, settled up to now. */
   public EnergyLedger settleLedger() {
-    ledger.settleUntil(context.getNowMicros(), getMode(), timeline.getCurrent().schedule());
+    ledger.settleUntil(context.getNowMicros());
     return ledger;
   }
 
-  /** Switches the radio on or off, as faults do. Off cuts every link. */
+  /** Switches the radio on or off, as faults do. Off cuts every link and ends the group. */
   public void setPowered(boolean nextPowered) {
     powered = nextPowered;
-    updateMode();
+    updatePower();
   }
 
-  /** Clears the schedule and beacon at a boot; later schedules are on {@code clock}. */
-  public void restartWithClock(MonotonicClock clock) {
-    program = RadioState.INITIAL.schedule();
-    beaconReceiver.clearReports();
-    reconfigure(getMode(), compileSchedule(clock), RadioState.INITIAL.beacon());
+  /** Clears everything that the device has programmed, as a boot does. */
+  public void restartRadio() {
+    resetRadio();
+    scanner.clearHistory();
   }
 
-  /** Ends the stay: what is still queued or being set up fails. */
-  public void detach() {
-    abortTraffic(true);
-    detached = true;
+  /** Notes that a step has taken the events so far. Touches no other radio. */
+  public void countStep() {
+    stepCount++;
   }
 
+  /**
+   * Applies the cost of a timer that a step at {@code stepMicros} has set. Touches no other radio.
+   *
+   * @param delayMicros the time until {@code timerMicros} on the device's clock
+   */
+  public void chargeTimer(long stepMicros, long timerMicros, long delayMicros) {
+    boolean held = links.isEmpty() && delayMicros < context.profile().cpu().minTimerMicros();
+    if (held) {
+      ledger.wakeProcessor(stepMicros, false);
+    }
+    ledger.holdProcessor(held ? timerMicros : 0);
+  }
+
+  /** Returns the state at the end of a stay. Within a stay it omits the connected links. */
   public RadioState exportState() {
     return new RadioState(
-        program, timeline.getCurrent().payload(), nextLinkId, beaconReceiver.listRecentReports());
+        advertiser.exportState(),
+        scanner.exportState(),
+        nextLinkId,
+        links.stream().filter(link -> !link.isConnected()).map(LinkEnd::exportState).toList(),
+        connector.exportState(),
+        station.exportState());
   }
 
-  RadioMode getMode() {
-    return timeline.getCurrent().mode();
+  /** Resumes what was pending at the end of the previous stay. */
+  void restoreState(RadioState state) {
+    scanner.scheduleDowngrade();
+    state.lostLinks().forEach(link -> LinkEnd.restoreEnd(context, this, link));
+    if (state.dial() != null) {
+      connector.scheduleDial(state.dial());
+    }
+    if (state.group() != null) {
+      station.restoreGroup(state.group());
+    }
   }
 
-  long getRepeatFilterMicros() {
-    return program.repeatFilterMicros();
+  /** Ends the stay, and with it every scheduled action. */
+  void markDetached() {
+    detached = true;
+scanner.cancelWindow();
   }
 
-  long getCoalescingMicros() {
-    return program.coalescingMicros();
+  /** Runs {@code action} at {@code timeMicros}, unless the stay has ended. */
+  void scheduleAction(long timeMicros, Runnable action) {
+    context.queue().scheduleAction(
+        timeMicros,
+        () -> {
+          if (!detached) {
+            action.run();
+          }
+        });
   }
 
-  /** Applies the device's coalescing interval. Ticks are in true time, so devices step together. */
-  long roundUpToReportTick(long timeMicros) {
-    return timeMicros + Math.floorMod(-timeMicros, Math.max(1, program.coalescingMicros()));
+  /** Returns whether the radio has power and its battery is not empty. */
+  boolean isOn() {
+    return on;
+  }
+
+  long getStepCount() {
+    return stepCount;
   }
 
   long allocateLinkId() {
     return nextLinkId++;
+  }
+
+  SharedChannel getChannel(Bearer bearer) {
+    return bearer == Bearer.WIFI ? airtime.getWifiChannel(station.getChannel()) : airtime.getBaseChannel();
   }
 
   void deliverEvent(long timeMicros, RadioEvent event) {
@@ -130,43 +157,18 @@ public final class Radio {
     }
   }
 
-  void setSchedule(RadioCommand.SetSchedule next) {
-    program = next;
-    maxWatts = estimateMaxWatts();
-    RadioTimeline.Segment current = timeline.getCurrent();
-    reconfigure(current.mode(), compileSchedule(current.schedule().getClock()), current.payload());
-  }
-
-  void setBeacon(byte[] payload) {
-    timeline.appendSegment(
-        new RadioTimeline.Segment(
-            context.getNowMicros(), getMode(), timeline.getCurrent().schedule(), payload));
-  }
-
-  /** Charges for {@code durationMicros} of transmitting or receiving at {@code watts}. */
-  void chargeAirtime(double watts, double durationMicros) {
-    chargeTransfer(ledger.computeExtraJoules(watts, durationMicros, getMode()));
+  /** Charges what {@code durationMicros} at {@code watts} add to the group's idle power. */
+  void chargeWifi(double watts, double durationMicros) {
+    chargeTransfer((watts - context.getWifi().idleWatts()) * durationMicros / Micros.PER_SECOND);
   }
 
   void chargeTransfer(double joules) {
-    ledger.chargeTransfer(joules);
+    settleLedger().chargeTransfer(joules);
     scheduleBatteryCheck();
   }
 
-  /** Returns the share of the channel that this radio's beacons take, averaged over a minute. */
-  double getBeaconDuty() {
-    long nowMicros = context.getNowMicros();
-    if (nowMicros >= beaconDutyExpiryMicros) {
-      beaconDutyExpiryMicros = nowMicros + BEACON_DUTY_WINDOW_MICROS;
-      long count = timeline.getCurrent().schedule().countBeacons(nowMicros, beaconDutyExpiryMicros);
-      beaconDuty =
-          (double) count * context.profile().channel().beaconMicros() / BEACON_DUTY_WINDOW_MICROS;
-    }
-    return getMode() == RadioMode.OFF ? 0 : beaconDuty;
-  }
-
-  /** Returns the link to {@code peerAddress} that this end has not closed, open or in set-up. */
-  @Nullable LinkEnd findLink(int peerAddress) {
+  /** Returns the link to {@code peerAddress} that this end has not closed. */
+  @Nullable LinkEnd findLinkTo(int peerAddress) {
     for (LinkEnd link : links) {
       if (link.peerAddress == peerAddress && !link.isClosing()) {
         return link;
@@ -175,103 +177,103 @@ public final class Radio {
     return null;
   }
 
-  /** Drops every link and burst; {@code reported} says whether this device gets events for them. */
-  void abortTraffic(boolean reported) {
-    broadcasts.abortBursts(reported);
-    while (!links.isEmpty()) {
-      links.get(0).abortLink(reported);
+  boolean hasFreeLink() {
+    return sumOverLinks(Bearer.BASE, link -> 1) < context.profile().link().maxLinks();
+  }
+
+  int countBaseFlows() {
+    return sumOverLinks(Bearer.BASE, LinkEnd::countFlows);
+  }
+
+  int countWifiSends() {
+    return sumOverLinks(Bearer.WIFI, link -> link.isSending() ? 1 : 0);
+  }
+
+  /** Applies a change of this radio's range to its scan, its dial and its links. */
+  void checkRange() {
+    scanner.resumeWindows();
+    connector.checkRange();
+    if (!links.isEmpty()) {
+      List.copyOf(links).forEach(LinkEnd::checkRange);
     }
   }
 
-  /** Derives the mode from the power, the battery, the links and the broadcast queue. */
-  void updateMode() {
-    RadioMode mode = selectMode();
-    RadioTimeline.Segment current = timeline.getCurrent();
-    if (mode != current.mode()) {
-      reconfigure(mode, current.schedule(), current.payload());
-      if (mode == RadioMode.OFF) {
-        abortTraffic(true);
-      }
-    }
+  void resetRadio() {
+    advertiser.setAdvert(RadioCommand.SetAdvert.OFF);
+    scanner.cancelWindow();
+    scanner.setMode(ScanMode.OFF);
+    connector.cancelDial();
+    List.copyOf(links).forEach(LinkEnd::resetLink);
+    station.leaveGroup();
+    updateLoad();
+  }
+
+  /** Settles the ledger, and gives it the power that the radio draws from now on. */
+  void updateLoad() {
+    settleLedger().setLoad(on ? computeLoad() : powered ? RadioLoad.IDLE : RadioLoad.UNPOWERED);
     scheduleBatteryCheck();
   }
 
-  private RadioMode selectMode() {
-    if (!powered || ledger.isEmpty()) {
-      return RadioMode.OFF;
-    }
+  
+
+  private RadioLoad computeLoad() {
+    RadioProfile.Link costs = context.profile().link();
+    double baseWatts = 0;
+    boolean busy = false;
     for (LinkEnd link : links) {
-      if (link.isOpen()) {
-        return RadioMode.LINKED;
+      busy |= link.isBusy();
+      if (link.getBearer() == Bearer.BASE) {
+        baseWatts = Math.max(baseWatts, link.isBusy() ? costs.busyWatts() : costs.idleWatts());
       }
     }
-    return links.isEmpty() && broadcasts.isIdle() ? RadioMode.SCHEDULED : RadioMode.LISTENING;
+    return new RadioLoad(true, advertiser.getAdvertsPerSecond(), scanner.getDutyCycle(), baseWatts + station.getIdleWatts(), busy);
   }
 
-  private void reconfigure(RadioMode mode, WakeSchedule schedule, byte[] payload) {
-    settleLedger();
-    long nowMicros = context.getNowMicros();
-    timeline.appendSegment(new RadioTimeline.Segment(nowMicros, mode, schedule, payload));
-    beaconDutyExpiryMicros = nowMicros;
-    searches.removeIf(BeaconSearch::hasEnded);
-    searches.forEach(BeaconSearch::restartSearch);
-    scheduleBatteryCheck();
-  }
-
-  private WakeSchedule compileSchedule(MonotonicClock clock) {
-    return new WakeSchedule(program.cycles(), clock, context.profile().channel().beaconMicros());
+  private void updatePower() {
+    boolean nextOn = powered && !settleLedger().isEmpty();
+    if (nextOn != on) {
+      on = nextOn;
+      advertiser.setEnabled(on);
+      if (on) {
+        scanner.resumeWindows();
+      } else {
+        scanner.cancelWindow();
+        List.copyOf(links).forEach(LinkEnd::abortEnd);
+        station.leaveGroup();
+      }
+    }
+    updateLoad();
   }
 
   /**
    * Ensures a check at the next charge, or at the earliest time that the battery could be empty. A
    * full battery therefore costs one event in several hours.
    */
-  void scheduleBatteryCheck() {
-    if (needsEarlierBatteryCheck()) {
-      long checkMicros = computeBatteryCheckMicros();
+  private void scheduleBatteryCheck() {
+    long checkMicros = computeBatteryCheckMicros();
+    if (checkMicros < batteryCheckMicros) {
       batteryCheckMicros = checkMicros;
-      context.queue().scheduleAction(checkMicros, () -> checkBattery(checkMicros));
+      scheduleAction(checkMicros, () -> checkBattery(checkMicros));
     }
-  }
-
-  boolean needsEarlierBatteryCheck() {
-    return computeBatteryCheckMicros() < batteryCheckMicros;
   }
 
   private long computeBatteryCheckMicros() {
-    long dueMicros = ledger.getNextChargeMicros();
-    if (getMode() != RadioMode.OFF || !ledger.isEmpty()) {
-      double safeMicros = ledger.getRemainingJoules() / maxWatts * Micros.PER_SECOND;
-      if (safeMicros < dueMicros - ledger.getTimeMicros() - MIN_BATTERY_CHECK_MICROS) {
-        long stepMicros = Math.max(MIN_BATTERY_CHECK_MICROS, (long) safeMicros);
-        dueMicros = ledger.getTimeMicros() + (ledger.isEmpty() ? 0 : stepMicros);
-      }
+    if (ledger.isEmpty()) {
+      return on ? ledger.getTimeMicros() : ledger.getNextChargeMicros();
     }
-    return dueMicros;
+    double safeMicros = ledger.getRemainingJoules() / ledger.getMaxWatts() * Micros.PER_SECOND;
+    long chargeMicros = ledger.getNextChargeMicros();
+    if (safeMicros >= Math.min(chargeMicros, batteryCheckMicros) - ledger.getTimeMicros()) {
+      return chargeMicros;
+    }
+    // Half of the safe time, so that the next charges for frames need no earlier check.
+    return Math.min(chargeMicros, ledger.getTimeMicros() + Math.max(MIN_BATTERY_CHECK_MICROS, (long) (safeMicros / 2)));
   }
 
   private void checkBattery(long checkMicros) {
-    if (checkMicros == batteryCheckMicros && !detached) {
+    if (checkMicros == batteryCheckMicros) {
       batteryCheckMicros = EventQueue.NEVER;
-      settleLedger();
-      updateMode();
+      updatePower();
     }
-  }
-
-  /** Bounds the power that the ledger integrates; frames are charged separately, as they end. */
-  private double estimateMaxWatts() {
-    RadioProfile.Power power = context.profile().power();
-    double beaconJoules =
-        power.transmitWatts() * Micros.toSeconds(context.profile().channel().beaconMicros());
-    double watts =
-        power.sleepWatts() + Math.max(power.listenWatts(), context.profile().link().idleWatts());
-    for (WakeCycle cycle : program.cycles()) {
-      double windowJoules = power.wakeJoules() + cycle.beacons().count() * beaconJoules;
-      watts +=
-          windowJoules
-              * Micros.PER_SECOND
-              / Math.max(cycle.intervalMicros(), MIN_BATTERY_CHECK_MICROS);
-    }
-    return watts;
   }
 }

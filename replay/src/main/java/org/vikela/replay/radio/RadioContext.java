@@ -1,5 +1,7 @@
 package org.vikela.replay.radio;
 
+import java.util.Objects;
+import org.vikela.replay.settings.RandomStream;
 import java.util.function.Consumer;
 import org.vikela.core.platform.RadioProfile;
 import org.vikela.history.HistoryRecord;
@@ -20,6 +22,14 @@ public record RadioContext(
 
   /** Returns when something that leaves the air now reaches a device. */
   long getArrivalMicros() {
-    return getNowMicros() + profile().channel().latencyMicros();
+    return getNowMicros() + profile().link().latencyMicros();
+  }
+
+  RadioProfile.Wifi getWifi() {
+    return Objects.requireNonNull(profile().wifi(), "the radio profile has no Wi-Fi groups");
+  }
+
+  double drawUniform(RandomStream stream, int device, long first, long second) {
+    return stream.drawUniform(settings.seed(), device, first, second);
   }
 }

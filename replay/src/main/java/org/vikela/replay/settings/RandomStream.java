@@ -11,9 +11,10 @@ public enum RandomStream {
   WANDER,
   BOOT_CLOCK,
   CHARGE_PHASE,
-  BEACON_LOSS,
-  BROADCAST_LOSS,
-  BEACON_TIMESTAMP;
+  ADVERT_LOSS,
+ADVERT_PHASE,
+SCAN_PHASE,
+DIAL_FAILURE;
 
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
   private static final int MANTISSA_BITS = 53;

@@ -28,10 +28,7 @@ final class SettingValues {
     given.putAll(overrides);
   }
 
-  /** Replaces the defaults of the keys in {@code defaults}. */
-  void applyDefaults(Map<String, String> defaults) {
-    defaults.forEach(given::putIfAbsent);
-  }
+  
 
   boolean isGiven(String key) {
     return given.containsKey(key);

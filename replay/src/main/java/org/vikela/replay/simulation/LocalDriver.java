@@ -50,7 +50,7 @@ final class LocalDriver implements BatchRunner {
     int stepCount = batch.getStepCount();
     if (pool.shouldShare(stepCount, stepCount * STEP_WORK_MICROS)) {
       pool.runSharedLoop(
-          stepCount, index -> batch.runStep(index, this::runStep), batch::prefetchCommands);
+          stepCount, index -> batch.runStep(index, this::runStep));
     } else {
       for (int index = 0; index < stepCount; index++) {
         batch.runStep(index, this::runStep);

@@ -59,10 +59,9 @@ final class SharedLoop {
   /**
    * Spins until every iteration has returned, and throws what one of them threw. Only the publisher
    * calls this.
-   *
-   * @param onFinished is called with each index after its iteration
+   
    */
-  void awaitIterations(IntConsumer onFinished) {
+  void awaitIterations() {
     int[] pendingIndexes = new int[count];
     Arrays.setAll(pendingIndexes, index -> index);
     int pendingCount = count;
@@ -71,7 +70,7 @@ final class SharedLoop {
         runUnstartedParts();
       }
       SpinWait.pause(Math.max(0, poll - POLLS_BEFORE_YIELDING));
-      pendingCount = removeFinished(pendingIndexes, pendingCount, onFinished);
+      pendingCount = removeFinished(pendingIndexes, pendingCount);
     }
     Throwable thrown = failure;
     if (thrown instanceof Error error) {
@@ -82,14 +81,12 @@ final class SharedLoop {
   }
 
   /** Compacts the first {@code length} of {@code indexes}, and returns how many remain. */
-  private int removeFinished(int[] indexes, int length, IntConsumer onFinished) {
+  private int removeFinished(int[] indexes, int length) {
     int remainingCount = 0;
     for (int offset = 0; offset < length; offset++) {
       if (finishedFlags.get(indexes[offset]) == 0) {
         indexes[remainingCount++] = indexes[offset];
-      } else {
-        onFinished.accept(indexes[offset]);
-      }
+      } 
     }
     return remainingCount;
   }

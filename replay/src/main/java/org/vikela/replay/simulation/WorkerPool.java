@@ -71,7 +71,7 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
   @Override
   public void runIterations(int count, int workMicros, IntConsumer body) {
     if (shouldShare(count, workMicros)) {
-      runSharedLoop(count, body, index -> {});
+      runSharedLoop(count, body);
     } else {
       SEQUENTIAL.runIterations(count, workMicros, body);
     }
@@ -86,10 +86,9 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
   }
 
   /**
-   * Runs a loop that {@link #shouldShare}, and passes each finished index to {@code onFinished} on
-   * this thread.
+   * Runs a loop that {@link #shouldShare}.
    */
-  void runSharedLoop(int count, IntConsumer body, IntConsumer onFinished) {
+  void runSharedLoop(int count, IntConsumer body) {
     SharedLoop loop = new SharedLoop(count, Math.max(1, reservedCount), body);
     boolean continuing = isLatestPublisher();
     Thread publisher = Thread.currentThread();
@@ -102,7 +101,7 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
     if (!continuing || reservedCount < MIN_DELEGATING_COUNT) {
       loop.runUnclaimedIterations(0);
     }
-    loop.awaitIterations(onFinished);
+    loop.awaitIterations();
   }
 
   /**

@@ -4,8 +4,7 @@ package org.vikela.replay.state;
  * A device's energy account and totals.
  *
  * @param spentJoules the energy spent in the current charge period
- * @param silentMicros for how long the running device has neither beaconed nor listened
- * @param awake whether the radio was awake just before the state's time
+ * @param silentMicros for how long the running device has neither advertised nor scanned
  */
 public record LedgerState(
     double spentJoules,
@@ -13,7 +12,21 @@ public record LedgerState(
     double transferJoules,
     long exhaustedMicros,
     long silentMicros,
-    boolean awake,
+    long notScanningMicros,
+    Wake wake,
     long controlBytes) {
-  public static final LedgerState INITIAL = new LedgerState(0, 0, 0, 0, 0, false, 0);
+  public static final LedgerState INITIAL = new LedgerState(0, 0, 0, 0, 0, 0, new Wake(0, 0, 0, false), 0);
+
+  /**
+   * The processor's latest wake.
+   *
+   * @param holdMicros a timer that is too near for an alarm, and keeps the processor awake
+   * @param transfer whether the wake counts as transfer energy, and not as discovery energy
+   */
+  public record Wake(long startMicros, long endMicros, long holdMicros, boolean transfer) {
+    /** Returns for how long the processor is awake between the two times. */
+    public long getOverlapMicros(long fromMicros, long toMicros) {
+      return Math.max(0, Math.min(toMicros, Math.max(endMicros, holdMicros)) - Math.max(fromMicros, startMicros));
+    }
+  }
 }

@@ -1,5 +1,7 @@
 package org.vikela.replay.engine;
 
+import org.vikela.core.platform.AdvertInterval;
+import org.vikela.core.platform.ScanMode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Optional;
@@ -7,7 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.RadioEvent;
-import org.vikela.core.platform.RadioEvent.BeaconHeard;
+import org.vikela.core.platform.RadioEvent.AdvertHeard;
 import org.vikela.core.platform.RadioEvent.LinkClosed;
 import org.vikela.core.platform.Reading;
 import org.vikela.replay.handset.HandsetReply;
@@ -22,15 +24,15 @@ class FaultTest {
   private final ScriptedRun run = new ScriptedRun(60);
 
   @BeforeEach
-  void linkABeaconingDeviceToAListener() {
+  void linkAnAdvertiserToAScanner() {
     run.addContact(0, 60, 0, 1);
-    run.addCycle(0.5, 0, 10, 0, 1);
-    run.addListening(0, 1);
-    run.addCommand(1, 0, new RadioCommand.Connect(1));
+    run.addAdvert(0, 0, AdvertInterval.MILLIS_100);
+run.addScan(0, 1, ScanMode.CONTINUOUS);
+run.addDial(3, 0, 1);
   }
 
   @Test
-  void crashCutsLinksClearsTheScheduleAndRestartsTheMonotonicClock() {
+  void crashCutsLinksClearsTheAdvertAndRestartsTheMonotonicClock() {
     run.addFault(15, 0, FaultKind.CRASH, 20, 0);
 
     run.runScenario();
@@ -40,8 +42,7 @@ class FaultTest {
     assertThat(boot.events()).isEmpty();
     assertThat(boot.reading().monotonicMicros())
         .isNotEqualTo(findRequest(0).reading().monotonicMicros() + 35_000_000);
-    assertThat(run.listEventSeconds(1, LinkClosed.class)).containsExactly(15.02);
-    assertThat(run.listEvents(1, BeaconHeard.class)).hasSize(2);
+    assertThat(run.listEventSeconds(1, LinkClosed.class)).containsExactly(20.0); assertThat(run.listEvents(1, AdvertHeard.class)).hasSize(2);
   }
 
   @Test
@@ -57,7 +58,7 @@ class FaultTest {
   }
 
   @Test
-  void pauseDelaysStepsAndKeepsTheClockAndSchedule() {
+  void pauseDelaysStepsAndKeepsTheClockAndAdvert() {
     run.addFault(15, 0, FaultKind.PAUSE, 10, 0);
     run.addFault(20, 0, FaultKind.PAUSE, 15, 0);
 
@@ -67,8 +68,7 @@ class FaultTest {
     assertThat(findRequest(35).reading().monotonicMicros())
         .isEqualTo(findRequest(0).reading().monotonicMicros() + 35_000_000);
     assertThat(run.listEventSeconds(0, LinkClosed.class)).containsExactly(35.0);
-    assertThat(run.listEventSeconds(1, BeaconHeard.class))
-        .containsExactly(0.5205, 10.5205, 40.5205, 50.5205);
+    assertThat(run.listEventSeconds(1, AdvertHeard.class)).containsExactly(1.02, 10.02, 36.02, 45.02, 54.02);
   }
 
   @Test
@@ -80,13 +80,13 @@ class FaultTest {
 
     assertThat(run.listEventSeconds(0, LinkClosed.class)).containsExactly(15.02);
     assertThat(run.listEvents(0, RadioEvent.ConnectFailed.class)).hasSize(1);
-    assertThat(run.listEvents(1, BeaconHeard.class)).hasSize(4);
+    assertThat(run.listEvents(1, AdvertHeard.class)).hasSize(5);
   }
 
   @Test
   void clockStepMovesTheWallClockOnly() {
     run.addFault(15, 0, FaultKind.CLOCK_STEP, 0, -86_400);
-    run.addListening(20, 0);
+    run.addScan(20, 0, ScanMode.OFF);
 
     run.runScenario();
 
@@ -99,8 +99,8 @@ class FaultTest {
   @Test
   void diskIsFullForTheFaultsDuration() {
     run.addFault(15, 0, FaultKind.DISK_FULL, 10, 0);
-    run.addListening(15, 0);
-    run.addListening(25, 0);
+    run.addScan(15, 0, ScanMode.OFF);
+    run.addScan(25, 0, ScanMode.OFF);
 
     run.runScenario();
 
@@ -135,7 +135,7 @@ class FaultTest {
 
     run.runScenario();
 
-    assertThat(run.listEventSeconds(1, LinkClosed.class)).containsExactly(10.02);
+    assertThat(run.listEventSeconds(1, LinkClosed.class)).containsExactly(15.0);
     assertThat(findRequest(30).reboot()).isTrue();
     assertThat(findRequest(30).operations()).hasSize(1).isEqualTo(findRequest(10).operations());
   }

@@ -1,5 +1,7 @@
 package org.vikela.replay.engine;
 
+import org.vikela.core.platform.AdvertInterval;
+import org.vikela.core.platform.ScanMode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -11,7 +13,7 @@ import org.vikela.replay.testing.ScriptedRun;
 import org.vikela.scenario.Micros;
 
 class RejoinTest {
-  /** With no attendees the devices have a contact; 30 attendees have their beacons batched. */
+  /** With no attendees the devices have a contact; 30 attendees have their reports batched. */
   @ParameterizedTest
   @ValueSource(ints = {0, 3, 30})
   void devicesHearEachOtherAgainAfterARestartWithinTheirStay(int attendeeCount) {
@@ -20,13 +22,13 @@ class RejoinTest {
       run.addContact(100, 500, 0, 1);
     }
     run.addAttendees(100, 500, 0, attendeeCount);
-    run.addCycle(310, 0, 50, 0, 1);
-    run.addListening(300, 1);
+    run.addAdvert(310, 0, AdvertInterval.MILLIS_100);
+run.addScan(300, 1, ScanMode.CONTINUOUS);
 
     run.resumeScenario(List.of(createCheckpoint(0, 50), createCheckpoint(1, 200)), 300);
 
     assertThat(run.listRequests(1).get(0).timeMicros()).isEqualTo(Micros.fromSeconds(300));
-    assertThat(run.listEvents(1, RadioEvent.BeaconHeard.class)).hasSize(4);
+    assertThat(run.listEvents(1, RadioEvent.AdvertHeard.class)).hasSize(21);
   }
 
   private static DeviceState createCheckpoint(int device, double seconds) {

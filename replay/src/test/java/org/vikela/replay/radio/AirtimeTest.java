@@ -1,146 +1,103 @@
 package org.vikela.replay.radio;
 
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.vikela.core.platform.RadioCommand;
+import org.vikela.core.platform.RadioEvent;
+import org.vikela.replay.testing.ScriptedRun;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.vikela.replay.testing.ScriptedRun.createFrames;
-
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.vikela.core.platform.RadioCommand;
-import org.vikela.core.platform.RadioEvent;
-import org.vikela.history.HistoryRecord;
-import org.vikela.replay.testing.ScriptedRun;
-import org.vikela.scenario.Micros;
-
+/** Every transfer starts at 50 s, and takes 10 s alone. */
 class AirtimeTest {
-  private static final double SEND_SECONDS = 10;
-
-  private final ScriptedRun run = new ScriptedRun(200);
+  private final ScriptedRun run = new ScriptedRun(300);
 
   @BeforeEach
   void removeFrameOverhead() {
     run.setValue("radio.frame_overhead_s", 0);
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "1,1",
-    "10,.9",
-    "20,.82",
-    "35,.755",
-    "50,.69",
-    "100,.56",
-    "200,.39",
-    "400,.18",
-    "1000,.072"
-  })
-  void curvePassesThroughItsPoints(int senderCount, double expected) {
-    assertThat(ContentionCurve.getEfficiency(senderCount)).isCloseTo(expected, within(1e-9));
+  @Test
+  void deviceDividesItsBleRateAmongLinksAndDirections() {
+    run.addAttendees(0, 300, 0, 3);
+    run.addDial(3, 1, 0);
+    run.addDial(4, 2, 0);
+    addTransfer(0, 1, 50_000);
+    addTransfer(2, 1, 25_000);
+
+    run.runScenario();
+
+    assertDuration(2, 10);
+    assertDuration(0, 15);
   }
 
   @ParameterizedTest
-  @CsvSource({"10,.9", "20,.82", "50,.69"})
-  void backloggedSendersShareTheReducedGoodput(int senderCount, double efficiency) {
-    run.addAttendees(0, 200, 0, senderCount);
-    for (int device = 0; device < senderCount; device++) {
-      sendOneSecondOfData(device, device ^ 1, 1, SEND_SECONDS);
+  @CsvSource({"8, 10", "20, 25"})
+  void devicesInMutualRangeShareEightTimesTheBleRate(int pairCount, double expectedSeconds) {
+    run.addAttendees(0, 300, 0, 2 * pairCount);
+    for (int device = 0; device < 2 * pairCount; device += 2) {
+      run.addDial(3, device, device + 1);
+      addTransfer(device, 1, 50_000);
     }
 
     run.runScenario();
 
-    IntStream.range(0, senderCount)
-        .forEach(device -> assertSendDuration(device, senderCount / efficiency));
-    long payloadAirMicros =
-        run.listRecords(HistoryRecord.GatheringEnded.class).get(0).payloadAirMicros();
-    assertThat(Micros.toSeconds(payloadAirMicros))
-        .isCloseTo(senderCount / efficiency, within(1e-3));
+    assertDuration(0, expectedSeconds);
   }
 
-  @Test
-  void sendersOutOfRangeOfEachOtherShareTheirCommonNeighbor() {
-    run.addContact(0, 100, 0, 2);
-    run.addContact(0, 100, 1, 2);
-    sendOneSecondOfData(0, 2, 1, SEND_SECONDS);
-    sendOneSecondOfData(1, 2, 1, SEND_SECONDS);
-
-    run.runScenario();
-
-    assertSendDuration(0, 2 / ContentionCurve.getEfficiency(2));
-  }
-
-  @Test
-  void sendersWithNoCommonNeighborDoNotContend() {
-    IntStream.range(0, 3).forEach(device -> run.addContact(0, 100, device, device + 1));
-    sendOneSecondOfData(0, 1, 1, SEND_SECONDS);
-    sendOneSecondOfData(3, 2, 1, SEND_SECONDS);
-
-    run.runScenario();
-
-    assertSendDuration(0, 1);
-    assertSendDuration(3, 1);
-  }
-
-  @Test
-  void senderOutsideAGatheringContendsThroughItsContact() {
-    run.addAttendees(0, 100, 0, 3);
-    run.addContact(0, 100, 2, 3);
-    sendOneSecondOfData(0, 1, 1, SEND_SECONDS);
-    sendOneSecondOfData(3, 2, 1, SEND_SECONDS);
-
-    run.runScenario();
-
-    assertSendDuration(0, 2 / ContentionCurve.getEfficiency(2));
-    assertSendDuration(3, 2 / ContentionCurve.getEfficiency(2));
-  }
-
-  @Test
-  void laterSenderSlowsAFrameInProgress() {
-    run.addContact(0, 100, 0, 1);
-    sendOneSecondOfData(0, 1, 1, SEND_SECONDS);
-    sendOneSecondOfData(1, 0, 1, SEND_SECONDS + 0.5);
-
-    run.runScenario();
-
-    assertSendDuration(0, 0.5 + 1 / ContentionCurve.getEfficiency(2));
-    assertSendDuration(1, 1 + 1 / ContentionCurve.getEfficiency(2));
-  }
-
-  @Test
-  void oneSenderDividesItsShareAmongItsLinks() {
-    run.addAttendees(0, 100, 0, 3);
-    sendOneSecondOfData(0, 1, 1, SEND_SECONDS);
-    sendOneSecondOfData(0, 2, 2, SEND_SECONDS);
-
-    run.runScenario();
-
-    assertThat(run.listEventSeconds(0, RadioEvent.SendCompleted.class)).containsExactly(12.0, 12.0);
-  }
-
+  /** Ten senders on one channel get 0.9 of its rate. */
   @ParameterizedTest
-  @CsvSource({"3", "20"})
-  void beaconsTakeAirtimeFromFrames(int attendeeCount) {
-    run.setValue("radio.beacon_s", 0.01);
-    run.addAttendees(0, 20, 0, attendeeCount);
-    run.addCycle(0, 2, 0.05, 0, 1);
-    sendOneSecondOfData(0, 1, 1, SEND_SECONDS);
+  @CsvSource({"3, 3, 10", "10, 1, 111.111", "30, 3, 111.111"})
+  void groupsShareOnlyTheirOwnChannel(int groupCount, int channelCount, double expectedSeconds) {
+    run.addAttendees(0, 300, 0, 2 * groupCount);
+    for (int index = 0; index < groupCount; index++) {
+      addWifiTransfer(2 * index, index % channelCount);
+    }
 
     run.runScenario();
 
-    assertSendDuration(0, 1 / 0.8);
+    assertDuration(0, expectedSeconds);
   }
 
-  private void sendOneSecondOfData(int sender, int receiver, long linkId, double seconds) {
-    run.addListening(0, receiver);
-    run.addCommand(1, sender, new RadioCommand.Connect(receiver));
-    run.addCommand(
-        seconds, sender, new RadioCommand.Send(linkId, createFrames(1, 2_000_000), true));
+  /** The senders are 70 m apart. Two senders get 1 - 0.1 / 9 of the rate. */
+  @ParameterizedTest
+  @CsvSource({"35, 20.225", "200, 10"})
+  void sendersShareAChannelOnlyIfSomeRadioHearsBoth(double bystanderMeters, double expectedSeconds) {
+    IntStream.range(0, 4).forEach(device -> run.addAttendeeAt(0, 300, device, device < 2 ? 0 : 70));
+    run.addAttendeeAt(0, 300, 4, bystanderMeters);
+    addWifiTransfer(0, 0);
+    addWifiTransfer(2, 0);
+
+    run.runScenario();
+
+    assertDuration(0, expectedSeconds);
   }
 
-  private void assertSendDuration(int device, double expectedSeconds) {
-    assertThat(run.listEventSeconds(device, RadioEvent.SendCompleted.class).get(0) - SEND_SECONDS)
-        .isCloseTo(expectedSeconds, within(1e-4));
+  @Test
+  void framesBetweenClientsTakeTheAirtimeTwice() {
+    run.addAttendees(0, 300, 0, 3);
+    run.addGroup(0, 0, 1, 2);
+    run.addDial(30, 1, 2);
+    addTransfer(1, 2, 2_000_000);
+
+    run.runScenario();
+
+    assertDuration(1, 20);
+  }
+
+  private void addWifiTransfer(int owner, int channel) {
+    run.addGroup(owner, channel, owner + 1);
+    addTransfer(owner, 1, 2_000_000);
+  }
+
+  private void addTransfer(int device, long linkId, int frameBytes) {
+    run.addCommand(50, device, new RadioCommand.Send(linkId, createFrames(10, frameBytes), true));
+  }
+
+  private void assertDuration(int device, double expectedSeconds) {
+    assertThat(run.listEventSeconds(device, RadioEvent.SendCompleted.class).get(0) - 50).isCloseTo(expectedSeconds, within(0.001));
   }
 }

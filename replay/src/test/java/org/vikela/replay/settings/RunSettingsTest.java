@@ -24,7 +24,7 @@ class RunSettingsTest {
 
     assertThat(settings.device()).isEqualTo(DeviceSettings.DEFAULT);
     assertThat(settings.values())
-        .containsEntry("radio.listen_mw", "150")
+        .containsEntry("radio.profile", "android").containsEntry("radio.link_setup_s", "3")
         .containsEntry("flash.commit_s", "0.02")
         .containsEntry("clock.wander_ppm", "2");
   }
@@ -32,28 +32,26 @@ class RunSettingsTest {
   @Test
   void overrideReplacesTheScenarioWhichReplacesTheProfile() {
     Map<String, String> scenarioValues =
-        Map.of("radio.profile", "wifi-direct", "radio.wake_mj", "100", "radio.link_setup_s", "3");
+        Map.of("radio.profile", "android-slow", "radio.wake_mj", "100", "radio.link_setup_s", "3");
     ScenarioHeader header = new ScenarioHeader(1, 0, List.of(), scenarioValues, Map.of());
 
     RunSettings settings = RunSettings.resolve(header, Map.of("radio.link_setup_s", "4"), 1);
 
-    assertThat(settings.radio().power())
-        .isEqualTo(new RadioProfile.Power(0.003, 0.35, 0.5, 0.9, 0.1));
-    assertThat(settings.radio().link())
-        .isEqualTo(new RadioProfile.Link(4_000_000, 0, 0.35, 8, 2_000_000));
-    assertThat(settings.radio().channel().broadcastNeedsLink()).isTrue();
+    assertThat(settings.radio().cpu().wakeJoules()).isEqualTo(0.1);
+ assertThat(settings.radio().link().dial()).isEqualTo(new RadioProfile.Dial(4_000_000, 0.2, 0.3));
+ assertThat(settings.radio().scan()).isEqualTo(RadioProfile.ANDROID_SLOW.scan());
     assertThat(RunSettings.resolve(HEADER, settings.values(), 1).radio())
         .isEqualTo(settings.radio());
   }
 
   @ParameterizedTest
   @CsvSource({
-    "radio.listen_w, 1, is an unknown setting; did you mean radio.listen_mw?",
+    "radio.sleep_w, 1, is an unknown setting; did you mean radio.sleep_mw?",
     "routing, fastest, must be one of",
     "radio.profile, lora, must be one of",
     "copy_limit.urgent, 1, must be from 2",
     "copy_limit.urgent, 2.5, must be an integer",
-    "radio.broadcast_loss, NaN, must be a number",
+    "radio.advert_loss, NaN, must be a number",
     "energy.budget_j, 1e999, must be from 0"
   })
   void invalidOverrideIsRejectedByKey(String key, String value, String expectedProblem) {

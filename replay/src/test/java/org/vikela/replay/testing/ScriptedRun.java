@@ -1,5 +1,7 @@
 package org.vikela.replay.testing;
 
+import org.vikela.core.platform.AdvertInterval;
+import org.vikela.core.platform.ScanMode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -53,11 +55,11 @@ public final class ScriptedRun {
     }
   }
 
-  private record Action(int device, long timeMicros, Function<Reading, RadioCommand> command) {}
+  private record Action(int device, long timeMicros, RadioCommand command) {}
 
   private final long durationMicros;
   private final Map<String, String> settings =
-      new HashMap<>(Map.of("clock.wander_ppm", "0", "radio.broadcast_loss", "0"));
+      new HashMap<>(Map.of("clock.wander_ppm", "0", "radio.advert_loss", "0", "radio.dial_failure", "0"));
   private final List<Contact> contacts = new ArrayList<>();
   private final List<Attendance> attendances = new ArrayList<>();
   private final List<Fault> faults = new ArrayList<>();
@@ -112,6 +114,11 @@ public final class ScriptedRun {
     }
   }
 
+  /** As {@link #addAttendees}, for one device at a position on a line. */
+  public void addAttendeeAt(double startSeconds, double endSeconds, int device, double eastMeters) {
+    attendances.add(new Attendance(Micros.fromSeconds(startSeconds), Micros.fromSeconds(endSeconds), device, "square", new Attendance.Position(eastMeters, 0)));
+  }
+
   public void addFault(
       double seconds, int device, FaultKind kind, double durationSeconds, double value) {
     faults.add(
@@ -125,40 +132,32 @@ public final class ScriptedRun {
   }
 
   public void addCommand(double seconds, int device, RadioCommand command) {
-    actions.add(new Action(device, Micros.fromSeconds(seconds), reading -> command));
+    actions.add(new Action(device, Micros.fromSeconds(seconds), command));
   }
 
-  /** Sets one endless cycle whose first window opens at {@code seconds}, with no repeat filter. */
-  public void addCycle(
-      double seconds, int device, double intervalSeconds, double listenSeconds, int beaconCount) {
-    addSchedule(
-        seconds,
-        device,
-        0,
-        nowMicros ->
-            List.of(
-                new WakeCycle(
-                    nowMicros,
-                    Long.MAX_VALUE,
-                    intervalSeconds * Micros.PER_SECOND,
-                    Micros.fromSeconds(listenSeconds),
-                    new WakeCycle.BeaconTrain(beaconCount, 0, 1_000))));
+  public void addAdvert(double seconds, int device, AdvertInterval interval) {
+    addCommand(seconds, device, new RadioCommand.SetAdvert(new byte[] {(byte) device}, interval));
   }
 
-  public void addListening(double seconds, int device) {
-    addCycle(seconds, device, 1, 1, 0);
+  public void addScan(double seconds, int device, ScanMode mode) {
+    addCommand(seconds, device, new RadioCommand.SetScan(mode));
   }
 
-  /** Sets the cycles that {@code cycles} builds from the device's monotonic time. */
-  public void addSchedule(
-      double seconds, int device, long filterMicros, Function<Long, List<WakeCycle>> cycles) {
-    actions.add(
-        new Action(
-            device,
-            Micros.fromSeconds(seconds),
-            reading ->
-                new RadioCommand.SetSchedule(
-                    cycles.apply(reading.monotonicMicros()), filterMicros)));
+  /** Dials at {@code seconds}, after scanning for 3 s; {@code peer} advertises from then on. */
+  public void addDial(double seconds, int device, int peer) {
+    addAdvert(seconds - 3, peer, AdvertInterval.MILLIS_100);
+    addScan(seconds - 3, device, ScanMode.CONTINUOUS);
+    addScan(seconds, device, ScanMode.OFF);
+    addCommand(seconds, device, new RadioCommand.Connect(peer));
+  }
+
+  /** Links {@code clients} to {@code owner} at 6 s, creates a group at 10 s and joins it at 12 s. */
+  public void addGroup(int owner, int channel, int... clients) {
+    addCommand(10, owner, new RadioCommand.CreateGroup(channel));
+    for (int client : clients) {
+      addDial(3, client, owner);
+      addCommand(12, client, new RadioCommand.JoinGroup(1));
+    }
   }
 
   public void runScenario() {
@@ -252,7 +251,7 @@ public final class ScriptedRun {
       Action action = iterator.next();
       long delayMicros = action.timeMicros() - request.timeMicros();
       if (action.device() == request.device() && delayMicros <= 0) {
-        commands.add(action.command().apply(request.reading()));
+        commands.add(action.command());
         iterator.remove();
       } else if (action.device() == request.device()) {
         nextTimerMicros =

@@ -16,7 +16,8 @@ import org.vikela.scenario.Publication;
 
 /** Converts and validates the rows of each table. */
 final class RowParser {
-  private static final long MAX_BYTES = 1L << 50;
+  private static final long MAX_METERS = 100_000_000;
+private static final long MAX_BYTES = 1L << 50;
 
   // The limits of a device, checked here so that the error names the line.
   private static final long MAX_DRIFT_PPM = 400;
@@ -72,7 +73,12 @@ final class RowParser {
         startMicros,
         getEndMicros(row, startMicros),
         getDevice(row, "device_id"),
-        row.getText("place"));
+        row.getText("place"),
+        row.hasValue("x_m") || row.hasValue("y_m") ? parsePosition(row) : null);
+  }
+
+  private static Attendance.Position parsePosition(CsvRow row) {
+    return new Attendance.Position(row.getNumber("x_m", -MAX_METERS, MAX_METERS), row.getNumber("y_m", -MAX_METERS, MAX_METERS));
   }
 
   Note parseNote(CsvRow row) {

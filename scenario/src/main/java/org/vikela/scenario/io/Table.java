@@ -15,7 +15,7 @@ import org.vikela.scenario.Spelling;
 enum Table {
   DEVICES(true, "device_id,village,role", "clock_drift_ppm,clock_offset_s,cache_bytes"),
   CONTACTS(true, "start_s,end_s,device_a,device_b", "bytes_per_s"),
-  GATHERINGS(false, "start_s,end_s,device_id,place", ""),
+  GATHERINGS(false, "start_s,end_s,device_id,place", "x_m,y_m"),
   NOTES(false, "time_s,sender,destination,size_bytes,priority,ttl_s", ""),
   FILES(false, "time_s,file_id,publisher,size_bytes", "ttl_s"),
   REQUESTS(false, "time_s,device_id,file_id,ttl_s", ""),

@@ -45,11 +45,11 @@ class ScenarioReaderTest {
   void flattensSettingsAndLocatesThem() throws IOException {
     writeFile(
         "scenario.toml",
-        "duration_s = 10\nwarmup_s = 0.5\ncache_bytes = 2e9\n[radio]\nprofile = 'ble-wifi'\n");
+        "duration_s = 10\nwarmup_s = 0.5\ncache_bytes = 2e9\n[radio]\nprofile = 'android-slow'\n");
     ScenarioHeader header = loadScenario().header();
     assertThat(header.warmupMicros()).isEqualTo(500_000);
     assertThat(header.settings())
-        .isEqualTo(Map.of("cache_bytes", "2000000000", "radio.profile", "ble-wifi"));
+        .isEqualTo(Map.of("cache_bytes", "2000000000", "radio.profile", "android-slow"));
     assertThat(header.locateSetting("radio.profile")).endsWith("scenario.toml:5");
   }
 

@@ -33,10 +33,10 @@ public record SyncPolicy(long sharingEndMicros) {
     return hasTransmission(output) || idleMicros >= sharingEndMicros - request.timeMicros();
   }
 
-  /** A wake schedule has no content; every other command reaches a peer. */
+  /** A scan has no content; every other command reaches a peer. */
   private static boolean hasTransmission(DeviceOutput output) {
     for (RadioCommand command : output.commands()) {
-      if (!(command instanceof RadioCommand.SetSchedule)) {
+      if (!(command instanceof RadioCommand.SetScan)) {
         return true;
       }
     }

@@ -86,7 +86,7 @@ final class StepLog {
             ledger.transferJoules() + missingJoules,
             ledger.exhaustedMicros(),
             ledger.silentMicros(),
-            ledger.awake(),
+            ledger.notScanningMicros(), ledger.wake(),
             ledger.controlBytes());
     return new DeviceState(
             state.device(),

@@ -6,8 +6,8 @@ import org.vikela.history.codec.ByteOutput;
 import org.vikela.history.codec.ValueCodec;
 
 /**
- * Encodes one message, for a process of the same build. A repeated byte array is a reference, so a
- * broadcast to many devices of one process crosses the network once. Thread-safe.
+ * Encodes one message, for a process of the same build. A repeated byte array is a reference, so an
+ * advert heard by many devices of one process crosses the network once. Thread-safe.
  */
 public final class RecordCodec<T> {
   private static final int MAX_RETAINED_BYTES = 1 << 20;

@@ -1,5 +1,6 @@
 package org.vikela.replay.cluster.config;
 
+import org.vikela.core.platform.ScanMode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -17,18 +18,18 @@ class SyncPolicyTest {
   private final SyncPolicy policy = new SyncPolicy(1_000);
 
   @Test
-  void everyCommandButAScheduleRequiresASync() {
-    RadioCommand schedule = new RadioCommand.SetSchedule(List.of(), 0);
-    assertThat(requiresSync(20, schedule)).isFalse();
+  void everyCommandButAScanRequiresASync() {
+    RadioCommand scan = new RadioCommand.SetScan(ScanMode.OFF);
+    assertThat(requiresSync(20, scan)).isFalse();
     assertThat(
             List.<RadioCommand>of(
-                new RadioCommand.SetBeacon(new byte[0]),
+                RadioCommand.SetAdvert.OFF,
                 new RadioCommand.Connect(1),
                 new RadioCommand.Send(1, List.of(), false),
                 new RadioCommand.Close(1),
-                new RadioCommand.Broadcast(List.of()),
+                new RadioCommand.CreateGroup(0),
                 new RadioCommand.Reset()))
-        .allMatch(command -> requiresSync(20, schedule, command));
+        .allMatch(command -> requiresSync(20, scan, command));
   }
 
   @Test

@@ -25,7 +25,7 @@ class MessageTest {
     new Random(1).nextBytes(frame);
     List<HandsetRequest> requests = new ArrayList<>();
     for (int device = 0; device < 50; device++) {
-      RadioEvent event = new RadioEvent.BroadcastReceived(7, List.of(frame));
+      RadioEvent event = new RadioEvent.FramesReceived(7, List.of(frame));
       requests.add(
           new HandsetRequest(
               device, 5, new Reading(-1, 2, 0.1, 4), false, true, List.of(), List.of(event)));

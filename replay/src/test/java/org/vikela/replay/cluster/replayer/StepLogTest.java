@@ -1,5 +1,7 @@
 package org.vikela.replay.cluster.replayer;
 
+import org.vikela.core.platform.AdvertInterval;
+import org.vikela.core.platform.ScanMode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -62,12 +64,12 @@ class StepLogTest {
         record -> {});
     log.recordReply(
         createRequest(20, 0),
-        createReply(new RadioCommand.SetSchedule(List.of(), 0)),
+        createReply(new RadioCommand.SetScan(ScanMode.OFF)),
         record -> {});
     assertThat(listRecoveredOperations()).containsExactly(operation);
 
     log.recordReply(
-        createRequest(30, 0), createReply(new RadioCommand.SetBeacon(new byte[1])), record -> {});
+        createRequest(30, 0), createReply(new RadioCommand.SetAdvert(new byte[1], AdvertInterval.MILLIS_250)), record -> {});
     assertThat(listRecoveredOperations()).isEmpty();
   }
 

@@ -7,14 +7,23 @@ import org.vikela.analysis.finding.Findings;
  *
  * @param digest text for the terminal, without a final newline
  * @param complete whether no history was missing
+ * @param exhausted whether a radio was dead or silent; only {@code check} sets this
  */
-public record RunVerdict(String digest, long violationCount, boolean complete) {
+public record RunVerdict(String digest, long violationCount, boolean complete, boolean exhausted) {
+  RunVerdict(String digest, long violationCount, boolean complete) {
+    this(digest, violationCount, complete, false);
+  }
+
   static RunVerdict of(String digest, Findings.Snapshot findings) {
     return new RunVerdict(digest, findings.countViolations(), findings.unchecked().isEmpty());
   }
 
-  /** Returns 0 if everything was checked and no rule was violated, else 1. */
+  RunVerdict withExhausted(boolean nextExhausted) {
+    return new RunVerdict(digest, violationCount, complete, nextExhausted);
+  }
+
+  /** Returns 0 if everything was checked and every verdict is good, else 1. */
   public int exitCode() {
-    return violationCount == 0 && complete ? 0 : 1;
+    return violationCount == 0 && complete && !exhausted ? 0 : 1;
   }
 }

@@ -1,5 +1,6 @@
 package org.vikela.analysis;
 
+import org.vikela.history.HistoryRecord.DeviceTotals;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.vikela.analysis.HistoryBuilder.BODY_DIGEST;
 import static org.vikela.analysis.HistoryBuilder.CARRIER;
@@ -91,6 +92,15 @@ class DurabilityCheckTest extends CheckFixture {
   void detectsAnOverspentEnergyBudget() {
     history.records.add(new EnergyPeriod(CARRIER, 0, toMicros(72), 6000, 6000));
     history.records.add(new EnergyPeriod(SENDER, 0, toMicros(10), 2000, 2001));
-    assertViolation(Rule.ENERGY, "budget: 1 violations");
+    assertViolation(Rule.ENERGY, "budget: 1 violations"); }
+
+  @Test
+  void deadRadioFailsTheCheckWithoutViolatingAPromise() {
+    history.records.add(new DeviceTotals(CARRIER, toMicros(10_000), 1, 1, 0, 0, 0, 0));
+
+    RunVerdict verdict = history.checkRun(directory);
+
+    assertThat(verdict.digest()).contains("Every radio works until its next charge: 1 exhausted").endsWith("EXHAUSTED: 0 violations");
+    assertThat(verdict.exitCode()).isOne();
   }
 }

@@ -1,5 +1,7 @@
 package org.vikela.analysis.report;
 
+import java.util.ArrayList;
+import java.util.stream.Collectors;
 import static j2html.TagCreator.div;
 import static j2html.TagCreator.each;
 import static j2html.TagCreator.h3;
@@ -34,8 +36,8 @@ record ReportTables(List<ReportedRun> runs) {
     List<DomContent> rows =
         Arrays.stream(Rule.values())
             .map(
-                rule -> renderRow(rule.getDescription(), run -> renderVerdict(run.summary(), rule)))
-            .toList();
+                rule -> renderRow(rule.getDescription(), run -> renderVerdict(run.summary(), rule))).collect(Collectors.toCollection(ArrayList::new));
+ rows.add(renderRow(Digest.EXHAUSTION_RULE, run -> renderExhaustion(run.summary())));
     return div(
         renderTable(rows),
         each(
@@ -120,6 +122,11 @@ record ReportTables(List<ReportedRun> runs) {
 
   private DomContent renderRow(String label, Function<ReportedRun, DomContent> cell) {
     return tr(td(label), each(runs, cell));
+  }
+
+  private static DomContent renderExhaustion(JsonNode summary) {
+    long exhaustedCount = summary.path("exhausted_radio_count").asLong();
+    return exhaustedCount > 0 ? td(exhaustedCount + " exhausted").withClass("failed") : renderVerdict(summary, Rule.ENERGY);
   }
 
   private static DomContent renderVerdict(JsonNode summary, Rule rule) {

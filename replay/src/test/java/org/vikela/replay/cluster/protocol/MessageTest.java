@@ -20,7 +20,7 @@ class MessageTest {
   private final RecordCodec<Message> codec = new RecordCodec<>(Message.class);
 
   @Test
-  void broadcastIsEncodedOnceForAllItsReceivers() {
+  void sharedArrayIsEncodedOnceForAllItsReceivers() {
     byte[] frame = new byte[60_000];
     new Random(1).nextBytes(frame);
     List<HandsetRequest> requests = new ArrayList<>();

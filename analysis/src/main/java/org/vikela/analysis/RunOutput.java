@@ -100,8 +100,11 @@ public final class RunOutput {
                 + " of "
                 + run.hostCount()
                 + " machines";
-    return RunVerdict.of(source + ": " + Digest.formatCheck(Summary.buildSummary(merged)), merged.findings())
- .withExhausted(merged.devices().values().stream().anyMatch(device -> device.totals().exhaustedMicros() > 0));
+    return RunVerdict.of(
+            source + ": " + Digest.formatCheck(Summary.buildSummary(merged)), merged.findings())
+        .withExhausted(
+            merged.devices().values().stream()
+                .anyMatch(device -> device.totals().exhaustedMicros() > 0));
   }
 
   private ReportedRun loadResults(String label, @Nullable Path mergedDirectory) {

@@ -1,6 +1,5 @@
 package org.vikela.analysis;
 
-import org.vikela.history.HistoryRecord.DeviceTotals;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.vikela.analysis.HistoryBuilder.BODY_DIGEST;
 import static org.vikela.analysis.HistoryBuilder.CARRIER;
@@ -21,6 +20,7 @@ import org.vikela.history.CommitEvent.FileCompleted;
 import org.vikela.history.CommitEvent.FileDropped;
 import org.vikela.history.CommitEvent.OutboxState;
 import org.vikela.history.CommitEvent.TokenCause;
+import org.vikela.history.HistoryRecord.DeviceTotals;
 import org.vikela.history.HistoryRecord.EnergyPeriod;
 import org.vikela.history.HistoryRecord.NoteSubmitted;
 import org.vikela.scenario.FaultKind;
@@ -92,7 +92,8 @@ class DurabilityCheckTest extends CheckFixture {
   void detectsAnOverspentEnergyBudget() {
     history.records.add(new EnergyPeriod(CARRIER, 0, toMicros(72), 6000, 6000));
     history.records.add(new EnergyPeriod(SENDER, 0, toMicros(10), 2000, 2001));
-    assertViolation(Rule.ENERGY, "budget: 1 violations"); }
+    assertViolation(Rule.ENERGY, "budget: 1 violations");
+  }
 
   @Test
   void deadRadioFailsTheCheckWithoutViolatingAPromise() {
@@ -100,7 +101,9 @@ class DurabilityCheckTest extends CheckFixture {
 
     RunVerdict verdict = history.checkRun(directory);
 
-    assertThat(verdict.digest()).contains("Every radio works until its next charge: 1 exhausted").endsWith("EXHAUSTED: 0 violations");
+    assertThat(verdict.digest())
+        .contains("Every radio works until its next charge: 1 exhausted")
+        .endsWith("EXHAUSTED: 0 violations");
     assertThat(verdict.exitCode()).isOne();
   }
 }

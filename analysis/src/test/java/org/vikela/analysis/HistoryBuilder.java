@@ -76,7 +76,8 @@ final class HistoryBuilder {
 
   HistoryBuilder() {
     for (int device = 0; device < DEVICE_COUNT; device++) {
-      records.add(new DeviceTotals(device, DURATION_MICROS, 0, 0, 864 * (device + 1), 10, 100, 1000));
+      records.add(
+          new DeviceTotals(device, DURATION_MICROS, 0, 0, 864 * (device + 1), 10, 100, 1000));
     }
   }
 

@@ -98,7 +98,8 @@ class RunAnalysisTest {
             Map.entry("lost_title_count", 0.0),
             Map.entry("replicated_title_share", 1.0),
             Map.entry("unmet_request_share", 0.5),
-            Map.entry("gathering_control_share_max", 0.01), Map.entry("gathering_control_byte_share_max", 0.02),
+            Map.entry("gathering_control_share_max", 0.01),
+            Map.entry("gathering_control_byte_share_max", 0.02),
             Map.entry("gathering_handover_120s_share", 1.0),
             Map.entry("gathering_top_title_met_share", 0.5))
         .forEach(
@@ -216,7 +217,8 @@ class RunAnalysisTest {
                 .map(device -> new Attendance(toMicros(210), toMicros(212), device, "market"))
                 .toList());
     history.records.add(
-        new GatheringEnded("market", toMicros(210), toMicros(212), 3, toMicros(0.02), toMicros(1), 20, 980));
+        new GatheringEnded(
+            "market", toMicros(210), toMicros(212), 3, toMicros(0.02), toMicros(1), 20, 980));
     history.publishFile(0, 0);
     return history.createScenario(contacts, List.of(market), addNotes(), addRequests());
   }

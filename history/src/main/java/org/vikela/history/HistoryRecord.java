@@ -100,7 +100,8 @@ public sealed interface HistoryRecord {
   record DeviceTotals(
       int device,
       long timeMicros,
-      long exhaustedMicros, long notScanningMicros,
+      long exhaustedMicros,
+      long notScanningMicros,
       double discoveryJoules,
       double transferJoules,
       long controlBytes,
@@ -113,6 +114,9 @@ public sealed interface HistoryRecord {
       long startMicros,
       long endMicros,
       int deviceCount,
-      long controlAirMicros, long payloadAirMicros, long controlBytes, long payloadBytes)
+      long controlAirMicros,
+      long payloadAirMicros,
+      long controlBytes,
+      long payloadBytes)
       implements HistoryRecord {}
 }

@@ -1,12 +1,14 @@
 package org.vikela.scenario;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * A row of {@code gatherings.csv}: an interval that one device spends at a place.
  *
  * @param position null if the device is in range of every other attendee
  */
-public record Attendance(long startMicros, long endMicros, int device, String place, @Nullable Position position) {
+public record Attendance(
+    long startMicros, long endMicros, int device, String place, @Nullable Position position) {
   /** Coordinates within the place, from any origin. */
   public record Position(double eastMeters, double northMeters) {}
 

@@ -1,11 +1,11 @@
 package org.vikela.scenario;
 
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * A maximal interval in which a place is occupied. Devices present at one instant are in range,
@@ -52,7 +52,7 @@ public record Gathering(
   }
 
   /** Merges a device's rows that overlap or touch. A new position applies from its row's start. */
-private static List<Attendance> mergeByDevice(List<Attendance> rows) {
+  private static List<Attendance> mergeByDevice(List<Attendance> rows) {
     List<Attendance> merged = new ArrayList<>();
     Map<Integer, Integer> lastIndexByDevice = new HashMap<>();
     for (Attendance row : rows) {

@@ -1,18 +1,17 @@
 package org.vikela.analysis.figure;
 
-import java.util.HashSet;
-import org.vikela.scenario.Scenario;
-import java.util.Set;
 import static org.vikela.history.HistoryRecord.NEVER;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.vikela.analysis.check.CheckedHistory;
@@ -24,6 +23,7 @@ import org.vikela.scenario.Attendance;
 import org.vikela.scenario.FileRequest;
 import org.vikela.scenario.Gathering;
 import org.vikela.scenario.Micros;
+import org.vikela.scenario.Scenario;
 
 /** What the attendees of gatherings received. */
 final class GatheringFigures {
@@ -61,7 +61,8 @@ final class GatheringFigures {
         if (Math.max(row.timeMicros(), presence.startMicros()) < completedMicros
             && completedMicros <= presence.endMicros()
             && countedCopies.add(Map.entry(row.device(), row.fileId()))) {
-          completedBytes[presence.gatheringIndex()] += scenario.fileSizes().getOrDefault(row.fileId(), 0L);
+          completedBytes[presence.gatheringIndex()] +=
+              scenario.fileSizes().getOrDefault(row.fileId(), 0L);
         }
       }
     }
@@ -79,7 +80,10 @@ final class GatheringFigures {
                                 requestedBytes[presence.gatheringIndex()] += byteCount)));
     Stream<GatheringResult> received =
         IntStream.range(0, gatherings.size())
-            .mapToObj(index -> createResult(gatherings.get(index), requestedBytes[index], completedBytes[index]));
+            .mapToObj(
+                index ->
+                    createResult(
+                        gatherings.get(index), requestedBytes[index], completedBytes[index]));
     Stream<GatheringResult> airtime =
         checked.getHistory().getGatherings().stream().map(GatheringFigures::createResult);
     return GatheringResult.mergeParts(Stream.concat(received, airtime));
@@ -156,7 +160,8 @@ final class GatheringFigures {
     return presenceByDevice.getOrDefault(device, List.of());
   }
 
-  private static GatheringResult createResult(Gathering gathering, long requestedBytes, long completedBytes) {
+  private static GatheringResult createResult(
+      Gathering gathering, long requestedBytes, long completedBytes) {
     int deviceCount =
         (int) gathering.attendances().stream().mapToInt(Attendance::device).distinct().count();
     return new GatheringResult(
@@ -164,7 +169,12 @@ final class GatheringFigures {
         gathering.startMicros(),
         gathering.endMicros(),
         deviceCount,
-        0, 0, 0, 0, requestedBytes, completedBytes);
+        0,
+        0,
+        0,
+        0,
+        requestedBytes,
+        completedBytes);
   }
 
   private static GatheringResult createResult(GatheringEnded ended) {
@@ -174,6 +184,10 @@ final class GatheringFigures {
         ended.endMicros(),
         ended.deviceCount(),
         ended.controlAirMicros(),
-        ended.payloadAirMicros(), ended.controlBytes(), ended.payloadBytes(), 0, 0);
+        ended.payloadAirMicros(),
+        ended.controlBytes(),
+        ended.payloadBytes(),
+        0,
+        0);
   }
 }

@@ -19,7 +19,10 @@ public record GatheringResult(
     int deviceCount,
     long controlAirMicros,
     long payloadAirMicros,
-    long controlBytes, long payloadBytes, long requestedBytes, long completedBytes) {
+    long controlBytes,
+    long payloadBytes,
+    long requestedBytes,
+    long completedBytes) {
   /** Sums the parts of each gathering, and sorts the sums by start time, then place. */
   public static List<GatheringResult> mergeParts(Stream<GatheringResult> parts) {
     Map<GatheringResult, GatheringResult> sums =
@@ -51,6 +54,9 @@ public record GatheringResult(
         Math.max(deviceCount, other.deviceCount),
         controlAirMicros + other.controlAirMicros,
         payloadAirMicros + other.payloadAirMicros,
-        controlBytes + other.controlBytes, payloadBytes + other.payloadBytes, requestedBytes + other.requestedBytes, completedBytes + other.completedBytes);
+        controlBytes + other.controlBytes,
+        payloadBytes + other.payloadBytes,
+        requestedBytes + other.requestedBytes,
+        completedBytes + other.completedBytes);
   }
 }

@@ -78,14 +78,15 @@ public final class CsvFiles {
                 formatJoules(device.totals().discoveryJoules()),
                 formatJoules(device.totals().transferJoules()),
                 Long.toString(device.totals().controlBytes()),
-                Long.toString(device.totals().peakStateBytes()), formatTime(device.totals().notScanningMicros())));
+                Long.toString(device.totals().peakStateBytes()),
+                formatTime(device.totals().notScanningMicros())));
   }
 
   public void writeGatherings(List<GatheringResult> gatherings) {
     writeTable(
         "gathering_results.csv",
         "place,start_s,end_s,device_count,control_airtime_s,payload_airtime_s,requested_bytes_received,"
-+ "requested_bytes_completed,control_bytes,payload_bytes",
+            + "requested_bytes_completed,control_bytes,payload_bytes",
         gatherings,
         gathering ->
             List.of(
@@ -95,7 +96,10 @@ public final class CsvFiles {
                 Integer.toString(gathering.deviceCount()),
                 formatTime(gathering.controlAirMicros()),
                 formatTime(gathering.payloadAirMicros()),
-                Long.toString(gathering.requestedBytes()), Long.toString(gathering.completedBytes()), Long.toString(gathering.controlBytes()), Long.toString(gathering.payloadBytes())));
+                Long.toString(gathering.requestedBytes()),
+                Long.toString(gathering.completedBytes()),
+                Long.toString(gathering.controlBytes()),
+                Long.toString(gathering.payloadBytes())));
   }
 
   public void writeLateNotes(List<LateNote> lateNotes, RunHistory history) {

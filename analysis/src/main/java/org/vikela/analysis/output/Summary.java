@@ -104,8 +104,14 @@ public final class Summary {
     }
     putMeanPower("discovery_mw_mean", device -> device.totals().discoveryJoules());
     putMeanPower("transfer_mw_mean", device -> device.totals().transferJoules());
-    Json.putNumber(summary, "not_scanning_share", DeviceDistribution.of(merged, device -> (double) device.totals().notScanningMicros()).computeMean() / (double) merged.run().durationMicros());
- summary.put("exhausted_radio_count",
+    Json.putNumber(
+        summary,
+        "not_scanning_share",
+        DeviceDistribution.of(merged, device -> (double) device.totals().notScanningMicros())
+                .computeMean()
+            / (double) merged.run().durationMicros());
+    summary.put(
+        "exhausted_radio_count",
         streamDevices().filter(device -> device.totals().exhaustedMicros() > 0).count());
     Histogram controlBytes = tally.getHistogram(Metric.SESSION_CONTROL_BYTES, Tally.ALL);
     summary.put("session_count", controlBytes.getTotalCount());
@@ -133,9 +139,17 @@ public final class Summary {
     summary.put(
         "gathering_requested_bytes",
         gatherings.stream().mapToLong(GatheringResult::requestedBytes).sum());
-    summary.put("gathering_completed_bytes", gatherings.stream().mapToLong(GatheringResult::completedBytes).sum());
- Json.putNumber(summary, "gathering_control_byte_share_max", gatherings.stream().mapToDouble(GatheringResult::computeControlByteShare).max().orElse(Double.NaN));
- summary.put("gathering_handover_count", merged.tally().getCount(Metric.HANDOVERS));
+    summary.put(
+        "gathering_completed_bytes",
+        gatherings.stream().mapToLong(GatheringResult::completedBytes).sum());
+    Json.putNumber(
+        summary,
+        "gathering_control_byte_share_max",
+        gatherings.stream()
+            .mapToDouble(GatheringResult::computeControlByteShare)
+            .max()
+            .orElse(Double.NaN));
+    summary.put("gathering_handover_count", merged.tally().getCount(Metric.HANDOVERS));
     putShare("gathering_handover_120s_share", Metric.TIMELY_HANDOVERS, Metric.HANDOVERS);
     summary.put("gathering_request_count", merged.tally().getCount(Metric.GATHERING_REQUESTS));
     putShare(

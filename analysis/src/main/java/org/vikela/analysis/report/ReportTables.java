@@ -1,7 +1,5 @@
 package org.vikela.analysis.report;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
 import static j2html.TagCreator.div;
 import static j2html.TagCreator.each;
 import static j2html.TagCreator.h3;
@@ -19,11 +17,13 @@ import static j2html.TagCreator.ul;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import j2html.tags.DomContent;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.vikela.analysis.figure.LateCause;
 import org.vikela.analysis.finding.Rule;
@@ -36,8 +36,9 @@ record ReportTables(List<ReportedRun> runs) {
     List<DomContent> rows =
         Arrays.stream(Rule.values())
             .map(
-                rule -> renderRow(rule.getDescription(), run -> renderVerdict(run.summary(), rule))).collect(Collectors.toCollection(ArrayList::new));
- rows.add(renderRow(Digest.EXHAUSTION_RULE, run -> renderExhaustion(run.summary())));
+                rule -> renderRow(rule.getDescription(), run -> renderVerdict(run.summary(), rule)))
+            .collect(Collectors.toCollection(ArrayList::new));
+    rows.add(renderRow(Digest.EXHAUSTION_RULE, run -> renderExhaustion(run.summary())));
     return div(
         renderTable(rows),
         each(
@@ -126,7 +127,9 @@ record ReportTables(List<ReportedRun> runs) {
 
   private static DomContent renderExhaustion(JsonNode summary) {
     long exhaustedCount = summary.path("exhausted_radio_count").asLong();
-    return exhaustedCount > 0 ? td(exhaustedCount + " exhausted").withClass("failed") : renderVerdict(summary, Rule.ENERGY);
+    return exhaustedCount > 0
+        ? td(exhaustedCount + " exhausted").withClass("failed")
+        : renderVerdict(summary, Rule.ENERGY);
   }
 
   private static DomContent renderVerdict(JsonNode summary, Rule rule) {

@@ -1,8 +1,8 @@
 package org.vikela.cli.scenario;
 
-import java.util.Objects;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.vikela.core.platform.RadioProfile;
 import org.vikela.replay.settings.RunSettings;
 import org.vikela.scenario.Scenario;
@@ -29,7 +29,7 @@ final class BoundCommand implements Runnable {
     Scenario scenario = parameter.loadScenario();
     RadioProfile radio = RunSettings.resolve(scenario.header(), Map.of(), 0).radio();
     RadioProfile.Wifi wifi = Objects.requireNonNull(radio.wifi());
-long bytesPerSecond = wifi.bytesPerSecond();
+    long bytesPerSecond = wifi.bytesPerSecond();
     double bytesPerCharge = radio.budget().joules() / wifi.receiveWatts() * bytesPerSecond;
     RequestBound bound =
         new RequestBound(

@@ -1,12 +1,13 @@
 package org.vikela.replay.energy;
 
 import java.util.function.Consumer;
-import org.vikela.replay.state.DeviceState;
-import org.vikela.history.HistoryRecord;
-import org.vikela.replay.state.LedgerState;
-import org.vikela.core.kernel.Micros;
 import org.vikela.core.platform.RadioProfile;
+import org.vikela.history.HistoryRecord;
 import org.vikela.replay.settings.RunSettings;
+import org.vikela.replay.state.DeviceState;
+import org.vikela.replay.state.LedgerState;
+import org.vikela.scenario.Micros;
+
 /**
  * Integrates a radio's power. Dials, links, groups and their wakes are transfer energy; adverts,
  * scans and all other wakes are discovery energy; sleep is neither.
@@ -74,7 +75,9 @@ public final class EnergyLedger {
 
   /** Returns the power of the current load with the processor awake. */
   public double getMaxWatts() {
-    return profile.cpu().sleepWatts() + getDiscoveryWatts() + Math.max(load.linkWatts(), getCpuWatts());
+    return profile.cpu().sleepWatts()
+        + getDiscoveryWatts()
+        + Math.max(load.linkWatts(), getCpuWatts());
   }
 
   /** Replaces the load from the time up to which the ledger is settled. */
@@ -149,7 +152,14 @@ public final class EnergyLedger {
 
   public LedgerState exportState() {
     return new LedgerState(
-        spentJoules, discoveryJoules, transferJoules, exhaustedMicros, silentMicros, notScanningMicros, wake, controlBytes);
+        spentJoules,
+        discoveryJoules,
+        transferJoules,
+        exhaustedMicros,
+        silentMicros,
+        notScanningMicros,
+        wake,
+        controlBytes);
   }
 
   private void countDowntime(long durationMicros) {
@@ -171,7 +181,9 @@ public final class EnergyLedger {
     discoveryJoules += spendJoules(getDiscoveryWatts() * seconds);
     advertCount += load.advertsPerSecond() * seconds;
     chargeTransfer(load.linkWatts() * seconds);
-    double wakeJoules = computeWakeJoules(load.busy() ? durationMicros : wake.getOverlapMicros(timeMicros, endMicros));
+    double wakeJoules =
+        computeWakeJoules(
+            load.busy() ? durationMicros : wake.getOverlapMicros(timeMicros, endMicros));
     if (wake.transfer() || load.linkWatts() > 0) {
       chargeTransfer(wakeJoules);
     } else {
@@ -189,7 +201,8 @@ public final class EnergyLedger {
   }
 
   private double getDiscoveryWatts() {
-    return load.advertsPerSecond() * profile.advert().joules() + load.scanDutyCycle() * profile.scan().windowWatts();
+    return load.advertsPerSecond() * profile.advert().joules()
+        + load.scanDutyCycle() * profile.scan().windowWatts();
   }
 
   private long getLongSilenceMicros() {

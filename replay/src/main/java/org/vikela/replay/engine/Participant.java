@@ -155,8 +155,6 @@ final class Participant {
     return bootedChanged || !commands.isEmpty();
   }
 
-  
-
   /** Adds the effects of the step at {@code timeMicros} on the radio to the event queue. */
   void scheduleStepActions(long timeMicros) {
     if (bootedChanged) {
@@ -213,7 +211,10 @@ final class Participant {
     long timerMicros = Math.max(timeMicros + 1, sensors.toTrueMicros(monotonicMicros));
     if (timerMicros != nextTimerMicros) {
       nextTimerMicros = timerMicros;
-      radio.chargeTimer(timeMicros, timerMicros, monotonicMicros - sensors.getClock().toMonotonicMicros(timeMicros));
+      radio.chargeTimer(
+          timeMicros,
+          timerMicros,
+          monotonicMicros - sensors.getClock().toMonotonicMicros(timeMicros));
     }
   }
 

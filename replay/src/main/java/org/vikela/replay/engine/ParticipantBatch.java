@@ -37,8 +37,6 @@ final class ParticipantBatch implements StepBatch {
     endStep(index, handset.apply(beginStep(steps.get(index))));
   }
 
-  
-
   @Override
   public List<HandsetRequest> takeRequests() {
     return loop.mapItems(steps, steps.size() * REQUEST_WORK_MICROS, ParticipantBatch::beginStep);

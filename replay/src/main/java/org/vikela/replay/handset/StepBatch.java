@@ -13,8 +13,6 @@ public interface StepBatch {
   /** Passes one request to {@code handset}, and applies its reply. Indexes may run in parallel. */
   void runStep(int index, Function<HandsetRequest, HandsetReply> handset);
 
-  
-
   /** Returns the requests. Call this once. */
   List<HandsetRequest> takeRequests();
 

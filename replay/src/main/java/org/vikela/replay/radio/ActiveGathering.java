@@ -1,11 +1,12 @@
 package org.vikela.replay.radio;
 
 import java.util.ArrayList;
-import org.vikela.scenario.Attendance;
-import org.vikela.core.platform.Frame;
-import org.vikela.scenario.Gathering;
-import org.vikela.history.HistoryRecord;
 import java.util.List;
+import org.vikela.core.platform.Frame;
+import org.vikela.history.HistoryRecord;
+import org.vikela.scenario.Attendance;
+import org.vikela.scenario.Gathering;
+
 /** A gathering in progress: who is present and where, and what they have transmitted. */
 final class ActiveGathering {
   /** A legacy advert of 47 bytes at 1 Mbit/s. */
@@ -51,7 +52,11 @@ final class ActiveGathering {
     }
     radios.add(radio);
     attendances.add(attendance);
-    radio.range.addPresence(new Range.Presence(this, attendance, previous == null ? attendance.startMicros() : previous.startMicros()));
+    radio.range.addPresence(
+        new Range.Presence(
+            this,
+            attendance,
+            previous == null ? attendance.startMicros() : previous.startMicros()));
     advertCount -= radio.settleLedger().getAdvertCount();
   }
 
@@ -74,15 +79,21 @@ final class ActiveGathering {
   }
 
   void recordTotals() {
-    context.history().accept(
-        new HistoryRecord.GatheringEnded(
-            gathering.place(),
-            gathering.startMicros(),
-            gathering.endMicros(),
-            (int) gathering.attendances().stream().mapToInt(Attendance::device).distinct().count(),
-            Math.round(controlAirMicros + advertCount * ADVERT_AIR_MICROS),
-            Math.round(payloadAirMicros),
-            controlBytes + Math.round(advertCount * Frame.MAX_ADVERT_BYTES),
-            payloadBytes));
+    context
+        .history()
+        .accept(
+            new HistoryRecord.GatheringEnded(
+                gathering.place(),
+                gathering.startMicros(),
+                gathering.endMicros(),
+                (int)
+                    gathering.attendances().stream()
+                        .mapToInt(Attendance::device)
+                        .distinct()
+                        .count(),
+                Math.round(controlAirMicros + advertCount * ADVERT_AIR_MICROS),
+                Math.round(payloadAirMicros),
+                controlBytes + Math.round(advertCount * Frame.MAX_ADVERT_BYTES),
+                payloadBytes));
   }
 }

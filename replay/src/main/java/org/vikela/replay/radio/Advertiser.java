@@ -2,8 +2,9 @@ package org.vikela.replay.radio;
 
 import org.vikela.core.platform.AdvertInterval;
 import org.vikela.core.platform.RadioCommand;
-import org.vikela.replay.state.RadioState;
 import org.vikela.replay.settings.RandomStream;
+import org.vikela.replay.state.RadioState;
+
 /** A radio's adverts, in closed form: they cause no events, and scanners compute their times. */
 final class Advertiser {
   private final RadioContext context;

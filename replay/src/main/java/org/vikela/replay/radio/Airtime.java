@@ -1,8 +1,9 @@
 package org.vikela.replay.radio;
 
 import java.util.ArrayList;
-import org.vikela.replay.time.EventQueue;
 import java.util.List;
+import org.vikela.replay.time.EventQueue;
+
 /** The channels of one encounter: the BLE band, and each Wi-Fi channel that has been used. */
 final class Airtime {
   private final EventQueue queue;

@@ -1,10 +1,11 @@
 package org.vikela.replay.radio;
 
-import java.util.function.Consumer;
-import org.vikela.core.platform.Frame;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
+import java.util.function.Consumer;
+import org.vikela.core.platform.Frame;
 import org.vikela.core.platform.RadioCommand;
+
 /** Applies devices' commands to their radios. A command past a limit of the radio fails the run. */
 final class CommandInterpreter {
   private final Int2ObjectMap<Radio> radios;
@@ -56,7 +57,8 @@ final class CommandInterpreter {
     for (Frame frame : frames) {
       if (frame.getAirBytes() > Frame.MAX_UNICAST_BYTES) {
         throw new IllegalStateException(
-            "device %d queued a frame of %d bytes, over the limit of %d".formatted(radio.address, frame.getAirBytes(), Frame.MAX_UNICAST_BYTES));
+            "device %d queued a frame of %d bytes, over the limit of %d"
+                .formatted(radio.address, frame.getAirBytes(), Frame.MAX_UNICAST_BYTES));
       }
     }
   }

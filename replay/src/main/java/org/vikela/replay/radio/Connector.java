@@ -3,8 +3,9 @@ package org.vikela.replay.radio;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.platform.RadioProfile;
-import org.vikela.replay.state.RadioState;
 import org.vikela.replay.settings.RandomStream;
+import org.vikela.replay.state.RadioState;
+
 /** A radio's one pending dial. The outcome is decided when the dial time has passed. */
 final class Connector {
   private final RadioContext context;
@@ -32,18 +33,25 @@ final class Connector {
       // The peer's dial crossed this one, and its LinkOpened is the outcome of both.
       return;
     }
-    if (dial != null || existing != null || !radio.hasFreeLink() || !radio.scanner.canDial(address)) {
+    if (dial != null
+        || existing != null
+        || !radio.hasFreeLink()
+        || !radio.scanner.canDial(address)) {
       radio.deliverEvent(context.getArrivalMicros(), new RadioEvent.ConnectFailed(address));
       return;
     }
     if (radio.isOn()) {
       radio.chargeTransfer(costs.joules());
-      boolean lost = context.drawUniform(RandomStream.DIAL_FAILURE, radio.address, address, context.getNowMicros()) < costs.failureProbability();
+      boolean lost =
+          context.drawUniform(
+                  RandomStream.DIAL_FAILURE, radio.address, address, context.getNowMicros())
+              < costs.failureProbability();
       if (!lost && peer != null && radio.range.contains(peer) && peer.advertiser.isAdvertising()) {
         target = peer;
       }
     }
-    scheduleDial(new RadioState.Dial(address, context.getNowMicros() + Math.max(1, costs.micros())));
+    scheduleDial(
+        new RadioState.Dial(address, context.getNowMicros() + Math.max(1, costs.micros())));
   }
 
   void scheduleDial(RadioState.Dial next) {
@@ -73,9 +81,15 @@ final class Connector {
   private void finishDial(int address) {
     Radio peer = target;
     cancelDial();
-    if (peer == null || !radio.isOn() || !peer.isOn() || !radio.hasFreeLink() || !peer.hasFreeLink()) {
+    if (peer == null
+        || !radio.isOn()
+        || !peer.isOn()
+        || !radio.hasFreeLink()
+        || !peer.hasFreeLink()) {
       // An instant dial fails after the latency, so that a retry loop advances the time.
-      radio.deliverEvent(costs.micros() > 0 ? context.getNowMicros() : context.getArrivalMicros(), new RadioEvent.ConnectFailed(address));
+      radio.deliverEvent(
+          costs.micros() > 0 ? context.getNowMicros() : context.getArrivalMicros(),
+          new RadioEvent.ConnectFailed(address));
       return;
     }
     RadioState.Dial crossed = peer.connector.dial;

@@ -1,15 +1,16 @@
 package org.vikela.replay.radio;
 
 import java.util.ArrayDeque;
-import org.vikela.core.platform.Bearer;
 import java.util.Deque;
-import org.vikela.core.platform.Frame;
 import java.util.List;
-import java.util.function.ObjDoubleConsumer;
-import org.vikela.core.kernel.Micros;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import java.util.function.ObjDoubleConsumer;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.platform.Bearer;
+import org.vikela.core.platform.Frame;
 import org.vikela.core.platform.RadioCommand;
+import org.vikela.scenario.Micros;
+
 /** The frames that one end of a link has queued, and the progress of the first one. */
 final class Flow {
   private final RadioContext context;
@@ -115,7 +116,9 @@ final class Flow {
     while (!batches.isEmpty()) {
       double sentMicros = sentFraction * computeAirMicros(List.of(getFrame()));
       RadioCommand.Send batch = batches.remove();
-      consumer.accept(batch, computeAirMicros(batch.frames().subList(frameIndex, batch.frames().size())) - sentMicros);
+      consumer.accept(
+          batch,
+          computeAirMicros(batch.frames().subList(frameIndex, batch.frames().size())) - sentMicros);
       frameIndex = 0;
       sentFraction = 0;
     }
@@ -150,7 +153,10 @@ final class Flow {
 
   private void prepareFrame() {
     gathering = end.radio.range.findGathering();
-    relay = end.getBearer() == Bearer.WIFI ? end.radio.station.findRelay(end.getPeer().radio.station) : null;
+    relay =
+        end.getBearer() == Bearer.WIFI
+            ? end.radio.station.findRelay(end.getPeer().radio.station)
+            : null;
     frameMicros = Math.max(1, computeAirMicros(List.of(getFrame()))) * getHopCount();
   }
 

@@ -1,16 +1,16 @@
 package org.vikela.replay.radio;
 
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.platform.Bearer;
 import org.vikela.core.platform.Frame;
-import java.util.List;
-import org.vikela.core.kernel.Micros;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.RadioEvent;
 import org.vikela.replay.state.RadioState;
-import org.vikela.core.platform.RadioCommand.Send;
+import org.vikela.scenario.Micros;
+
 /**
  * One radio's end of a link. An end whose peer became unreachable stays open, and transmits to
  * nobody, until the loss timeout.
@@ -50,7 +50,8 @@ final class LinkEnd {
   static void openLink(RadioContext context, Radio initiator, Radio responder) {
     LinkEnd first = new LinkEnd(context, initiator, initiator.allocateLinkId(), responder.address);
     LinkEnd second = new LinkEnd(context, responder, responder.allocateLinkId(), initiator.address);
-    LinkMeter meter = new LinkMeter(context.getNowMicros(), initiator.range.sharesGathering(responder));
+    LinkMeter meter =
+        new LinkMeter(context.getNowMicros(), initiator.range.sharesGathering(responder));
     first.openEnd(second, meter, true);
     second.openEnd(first, meter, false);
   }
@@ -67,7 +68,8 @@ final class LinkEnd {
   }
 
   RadioState.LostLink exportState() {
-    return new RadioState.LostLink(linkId, peerAddress, bearer, bytesPerSecond, busyUntilMicros, timeoutMicros);
+    return new RadioState.LostLink(
+        linkId, peerAddress, bearer, bytesPerSecond, busyUntilMicros, timeoutMicros);
   }
 
   /** Returns whether this end's device has closed the link, and so gets no more events for it. */
@@ -225,7 +227,11 @@ final class LinkEnd {
   }
 
   private long computeRate(Bearer next) {
-    return radio.range.capRate(getPeer().radio, next == Bearer.WIFI ? context.getWifi().bytesPerSecond() : context.profile().link().bytesPerSecond());
+    return radio.range.capRate(
+        getPeer().radio,
+        next == Bearer.WIFI
+            ? context.getWifi().bytesPerSecond()
+            : context.profile().link().bytesPerSecond());
   }
 
   private void switchBearer(Bearer next) {
@@ -265,7 +271,9 @@ final class LinkEnd {
       end.flow.suspendFrame();
       end.deliverFrames();
     }
-    context.history().accept(meter.createRecord(radio.address, peerAddress, context.getNowMicros()));
+    context
+        .history()
+        .accept(meter.createRecord(radio.address, peerAddress, context.getNowMicros()));
     ends.forEach(end -> end.peer = null);
     return ends;
   }
@@ -274,7 +282,9 @@ final class LinkEnd {
   private void loseBatch(RadioCommand.Send batch, double airMicros) {
     long startMicros = Math.max(context.getNowMicros(), busyUntilMicros);
     busyUntilMicros = Math.min(timeoutMicros, startMicros + Math.round(airMicros));
-    if (bearer == Bearer.WIFI && radio.isOn()) { radio.chargeWifi(context.getWifi().sendWatts(), (double) Math.max(0, busyUntilMicros - startMicros));
+    if (bearer == Bearer.WIFI && radio.isOn()) {
+      radio.chargeWifi(
+          context.getWifi().sendWatts(), (double) Math.max(0, busyUntilMicros - startMicros));
     }
     if (busyUntilMicros < timeoutMicros) {
       reportCompletion(batch, busyUntilMicros);
@@ -306,7 +316,9 @@ final class LinkEnd {
   private void deliverFrames() {
     if (!undeliveredFrames.isEmpty()) {
       LinkEnd receiver = getPeer();
-      receiver.reportEvent(context.getArrivalMicros(), new RadioEvent.FramesReceived(receiver.linkId, undeliveredFrames));
+      receiver.reportEvent(
+          context.getArrivalMicros(),
+          new RadioEvent.FramesReceived(receiver.linkId, undeliveredFrames));
       undeliveredFrames = new ArrayList<>();
       deliveryDeadlineMicros = context.getNowMicros() + MAX_BATCH_DELAY_MICROS;
     }

@@ -6,13 +6,16 @@ import org.vikela.history.HistoryRecord;
 /** The traffic of a link in both directions. */
 final class LinkMeter {
   private final long openMicros;
-private final boolean inGathering;
-private long controlBytes;
+  private final boolean inGathering;
+  private long controlBytes;
   private long payloadBytes;
   private double payloadAirMicros;
   private long lastPayloadMicros;
-  
-LinkMeter(long openMicros, boolean inGathering) { this.openMicros = openMicros; this.inGathering = inGathering; }
+
+  LinkMeter(long openMicros, boolean inGathering) {
+    this.openMicros = openMicros;
+    this.inGathering = inGathering;
+  }
 
   void addFrame(Frame frame) {
     payloadBytes += frame.payloadBytes();

@@ -11,7 +11,6 @@ import org.vikela.core.platform.RadioCommand;
 import org.vikela.history.HistoryRecord;
 import org.vikela.replay.state.DeviceState;
 import org.vikela.replay.state.TimedEvent;
-import org.vikela.replay.time.MonotonicClock;
 import org.vikela.scenario.Attendance;
 import org.vikela.scenario.Contact;
 import org.vikela.scenario.Gathering;
@@ -66,8 +65,8 @@ public final class Medium {
     Radio second = radios.get(contact.deviceB());
     if (first != null && second != null) {
       first.range.addContact(second, contact);
-second.range.addContact(first, contact);
-applyRangeChange(List.of(first, second));
+      second.range.addContact(first, contact);
+      applyRangeChange(List.of(first, second));
     }
   }
 
@@ -112,8 +111,7 @@ applyRangeChange(List.of(first, second));
         .flatMap(gathering -> gathering.attendances().stream())
         .filter(row -> row.device() == device)
         .filter(row -> row.startMicros() <= nowMicros && nowMicros < row.endMicros())
-        .forEach(
-            row -> beginAttendance(row.withInterval(nowMicros, row.endMicros())));
+        .forEach(row -> beginAttendance(row.withInterval(nowMicros, row.endMicros())));
   }
 
   /** Ends every contact and attendance of {@code radio}, which is off, before its time. */
@@ -121,7 +119,8 @@ applyRangeChange(List.of(first, second));
     List<Radio> affected = List.copyOf(radio.range.listRadios());
     radio.range.contacts.keySet().forEach(peer -> peer.range.contacts.remove(radio));
     radio.range.contacts.clear();
-    List.copyOf(radio.range.presences).forEach(presence -> presence.gathering().removeAttendee(radio));
+    List.copyOf(radio.range.presences)
+        .forEach(presence -> presence.gathering().removeAttendee(radio));
     applyRangeChange(affected);
   }
 

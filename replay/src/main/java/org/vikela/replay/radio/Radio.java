@@ -1,21 +1,23 @@
 package org.vikela.replay.radio;
 
 import java.util.ArrayList;
-import org.vikela.core.platform.Bearer;
-import java.util.function.Consumer;
-import org.vikela.replay.state.DeviceState;
-import org.vikela.replay.energy.EnergyLedger;
-import org.vikela.replay.time.EventQueue;
 import java.util.List;
-import org.vikela.core.kernel.Micros;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.platform.Bearer;
 import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.RadioEvent;
-import org.vikela.replay.energy.RadioLoad;
 import org.vikela.core.platform.RadioProfile;
-import org.vikela.replay.state.RadioState;
 import org.vikela.core.platform.ScanMode;
+import org.vikela.replay.energy.EnergyLedger;
+import org.vikela.replay.energy.RadioLoad;
+import org.vikela.replay.state.DeviceState;
+import org.vikela.replay.state.RadioState;
 import org.vikela.replay.state.TimedEvent;
+import org.vikela.replay.time.EventQueue;
+import org.vikela.scenario.Micros;
+
 /** One device's radio during a stay: its parts, its power and its battery. */
 public final class Radio {
   /** The smallest step towards an empty battery, and so the precision of that instant. */
@@ -39,7 +41,12 @@ public final class Radio {
   private boolean detached;
   private long batteryCheckMicros = EventQueue.NEVER;
 
-  Radio(RadioContext context, Airtime airtime, ScanQueue scanQueue, DeviceState state, Consumer<List<TimedEvent>> eventSink) {
+  Radio(
+      RadioContext context,
+      Airtime airtime,
+      ScanQueue scanQueue,
+      DeviceState state,
+      Consumer<List<TimedEvent>> eventSink) {
     this.context = context;
     this.airtime = airtime;
     this.eventSink = eventSink;
@@ -115,18 +122,20 @@ public final class Radio {
   /** Ends the stay, and with it every scheduled action. */
   void markDetached() {
     detached = true;
-scanner.cancelWindow();
+    scanner.cancelWindow();
   }
 
   /** Runs {@code action} at {@code timeMicros}, unless the stay has ended. */
   void scheduleAction(long timeMicros, Runnable action) {
-    context.queue().scheduleAction(
-        timeMicros,
-        () -> {
-          if (!detached) {
-            action.run();
-          }
-        });
+    context
+        .queue()
+        .scheduleAction(
+            timeMicros,
+            () -> {
+              if (!detached) {
+                action.run();
+              }
+            });
   }
 
   /** Returns whether the radio has power and its battery is not empty. */
@@ -143,7 +152,9 @@ scanner.cancelWindow();
   }
 
   SharedChannel getChannel(Bearer bearer) {
-    return bearer == Bearer.WIFI ? airtime.getWifiChannel(station.getChannel()) : airtime.getBaseChannel();
+    return bearer == Bearer.WIFI
+        ? airtime.getWifiChannel(station.getChannel())
+        : airtime.getBaseChannel();
   }
 
   void deliverEvent(long timeMicros, RadioEvent event) {
@@ -214,7 +225,13 @@ scanner.cancelWindow();
     scheduleBatteryCheck();
   }
 
-  
+  private int sumOverLinks(Bearer bearer, ToIntFunction<LinkEnd> term) {
+    int sum = 0;
+    for (LinkEnd link : links) {
+      sum += link.getBearer() == bearer ? term.applyAsInt(link) : 0;
+    }
+    return sum;
+  }
 
   private RadioLoad computeLoad() {
     RadioProfile.Link costs = context.profile().link();
@@ -226,7 +243,12 @@ scanner.cancelWindow();
         baseWatts = Math.max(baseWatts, link.isBusy() ? costs.busyWatts() : costs.idleWatts());
       }
     }
-    return new RadioLoad(true, advertiser.getAdvertsPerSecond(), scanner.getDutyCycle(), baseWatts + station.getIdleWatts(), busy);
+    return new RadioLoad(
+        true,
+        advertiser.getAdvertsPerSecond(),
+        scanner.getDutyCycle(),
+        baseWatts + station.getIdleWatts(),
+        busy);
   }
 
   private void updatePower() {
@@ -267,7 +289,9 @@ scanner.cancelWindow();
       return chargeMicros;
     }
     // Half of the safe time, so that the next charges for frames need no earlier check.
-    return Math.min(chargeMicros, ledger.getTimeMicros() + Math.max(MIN_BATTERY_CHECK_MICROS, (long) (safeMicros / 2)));
+    return Math.min(
+        chargeMicros,
+        ledger.getTimeMicros() + Math.max(MIN_BATTERY_CHECK_MICROS, (long) (safeMicros / 2)));
   }
 
   private void checkBattery(long checkMicros) {

@@ -1,10 +1,10 @@
 package org.vikela.replay.radio;
 
 import java.util.Objects;
-import org.vikela.replay.settings.RandomStream;
 import java.util.function.Consumer;
 import org.vikela.core.platform.RadioProfile;
 import org.vikela.history.HistoryRecord;
+import org.vikela.replay.settings.RandomStream;
 import org.vikela.replay.settings.RunSettings;
 import org.vikela.replay.time.EventQueue;
 import org.vikela.replay.time.ParallelLoop;

@@ -1,16 +1,17 @@
 package org.vikela.replay.radio;
 
 import java.util.ArrayList;
-import org.vikela.scenario.Attendance;
-import org.vikela.scenario.Contact;
-import org.vikela.replay.time.EventQueue;
-import org.vikela.history.HistoryRecord;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.vikela.history.HistoryRecord;
+import org.vikela.replay.time.EventQueue;
+import org.vikela.scenario.Attendance;
+import org.vikela.scenario.Contact;
+
 /** The contacts and gatherings that a radio is in now. Iteration is in order of entry. */
 final class Range {
   /** A pairwise contact that has begun, and when this radio first heard the peer. */
@@ -48,7 +49,10 @@ final class Range {
   }
 
   @Nullable Presence findPresence(ActiveGathering gathering) {
-    return presences.stream().filter(presence -> presence.gathering() == gathering).findFirst().orElse(null);
+    return presences.stream()
+        .filter(presence -> presence.gathering() == gathering)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns the gathering that this radio's transmissions are accounted to. */
@@ -75,7 +79,8 @@ final class Range {
       return true;
     }
     ActiveContact active = contacts.get(peer);
-    return (active != null && active.contact.startMicros() <= timeMicros) || findSharedStart(peer) <= timeMicros;
+    return (active != null && active.contact.startMicros() <= timeMicros)
+        || findSharedStart(peer) <= timeMicros;
   }
 
   void markHeard(Radio peer, long timeMicros) {
@@ -85,7 +90,9 @@ final class Range {
     }
   }
 
-  /** Returns {@code bytesPerSecond}, or the rate of the contact with {@code peer} if that is less. */
+  /**
+   * Returns {@code bytesPerSecond}, or the rate of the contact with {@code peer} if that is less.
+   */
   long capRate(Radio peer, long bytesPerSecond) {
     ActiveContact active = contacts.get(peer);
     return active == null || active.contact.bytesPerSecond() == Contact.DEFAULT_RATE
@@ -93,14 +100,17 @@ final class Range {
         : Math.min(bytesPerSecond, active.contact.bytesPerSecond());
   }
 
-  /** Returns this radio and each radio in range, once. Distinct radios may call this in parallel. */
+  /**
+   * Returns this radio and each radio in range, once. Distinct radios may call this in parallel.
+   */
   List<Radio> listRadios() {
     if (contacts.isEmpty() && presences.size() == 1) {
       return presences.get(0).gathering().listRadiosNear(presences.get(0).attendance());
     }
     Set<Radio> radios = new LinkedHashSet<>(contacts.keySet());
     radios.add(radio);
-    presences.forEach(presence -> radios.addAll(presence.gathering().listRadiosNear(presence.attendance())));
+    presences.forEach(
+        presence -> radios.addAll(presence.gathering().listRadiosNear(presence.attendance())));
     return new ArrayList<>(radios);
   }
 
@@ -108,7 +118,8 @@ final class Range {
     long startMicros = EventQueue.NEVER;
     for (Presence own : presences) {
       for (Presence other : peer.range.presences) {
-        if (own.gathering() == other.gathering() && own.attendance().isInRange(other.attendance(), rangeMeters)) {
+        if (own.gathering() == other.gathering()
+            && own.attendance().isInRange(other.attendance(), rangeMeters)) {
           startMicros = Math.min(startMicros, Math.max(own.startMicros(), other.startMicros()));
         }
       }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+
 /** Resolves the scan windows that are due at one instant in parallel. */
 final class ScanQueue {
   private static final int WINDOW_WORK_MICROS = 10;
@@ -26,7 +27,12 @@ final class ScanQueue {
   private void resolveWindows(long dueMicros, List<Scanner> scanners) {
     scannersByTime.remove(dueMicros);
     scanners.removeIf(scanner -> !scanner.takeDueWindow());
-    context.loop().runIterations(scanners.size(), scanners.size() * WINDOW_WORK_MICROS, index -> scanners.get(index).resolveWindow());
+    context
+        .loop()
+        .runIterations(
+            scanners.size(),
+            scanners.size() * WINDOW_WORK_MICROS,
+            index -> scanners.get(index).resolveWindow());
     scanners.forEach(Scanner::scheduleNextWindow);
   }
 }

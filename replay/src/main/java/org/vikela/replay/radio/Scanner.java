@@ -1,18 +1,19 @@
 package org.vikela.replay.radio;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import org.vikela.replay.time.EventQueue;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.platform.RadioProfile;
-import org.vikela.replay.state.RadioState;
-import org.vikela.replay.settings.RandomStream;
 import org.vikela.core.platform.ScanMode;
+import org.vikela.replay.settings.RandomStream;
+import org.vikela.replay.state.RadioState;
 import org.vikela.replay.state.TimedEvent;
+import org.vikela.replay.time.EventQueue;
+
 /**
  * A radio's scan. Each window is resolved once, after it has closed, at O(radios in range). With
  * nobody in range a scan causes no events.
@@ -64,7 +65,9 @@ final class Scanner {
   /** Returns whether {@code address} was reported recently enough to be dialled. */
   boolean canDial(int address) {
     RadioState.Report report = reports.get(address);
-    return report != null && context.getNowMicros() - report.timeMicros() <= context.profile().link().addressTtlMicros();
+    return report != null
+        && context.getNowMicros() - report.timeMicros()
+            <= context.profile().link().addressTtlMicros();
   }
 
   /** Forgets the reports and the starts, as a boot does. */
@@ -80,8 +83,8 @@ final class Scanner {
       closeMicros = Math.min(closeMicros, nowMicros);
       resolveWindow();
     }
-cancelWindow();
-startMicros.removeIf(timeMicros -> nowMicros - timeMicros >= limits.startWindowMicros());
+    cancelWindow();
+    startMicros.removeIf(timeMicros -> nowMicros - timeMicros >= limits.startWindowMicros());
     if (requested == ScanMode.OFF || startMicros.size() >= limits.maxStarts()) {
       mode = ScanMode.OFF;
     } else {
@@ -156,18 +159,23 @@ startMicros.removeIf(timeMicros -> nowMicros - timeMicros >= limits.startWindowM
       radio.settleLedger().wakeProcessor(context.getArrivalMicros(), false);
       // A window that is longer than a wake costs two if its adverts are that far apart.
       long limitMicros = lastMicros - context.profile().cpu().wakeMicros();
-      if (limitMicros > openMicros && peers.stream().anyMatch(peer -> findHeardAdvert(peer, limitMicros, survival) >= 0)) {
+      if (limitMicros > openMicros
+          && peers.stream().anyMatch(peer -> findHeardAdvert(peer, limitMicros, survival) >= 0)) {
         radio.ledger.chargePastWake();
       }
       radio.deliverEvents(events);
     }
   }
 
-  /** Returns the last advert of {@code peer} heard in the window before {@code limitMicros}, or -1. */
+  /**
+   * Returns the last advert of {@code peer} heard in the window before {@code limitMicros}, or -1.
+   */
   private long findHeardAdvert(Radio peer, long limitMicros, double survival) {
     long timeMicros = peer == radio ? -1 : peer.advertiser.findAdvertBefore(limitMicros);
     while (timeMicros >= openMicros) {
-      if (survival == 1 || context.drawUniform(RandomStream.ADVERT_LOSS, radio.address, peer.address, timeMicros) < survival) {
+      if (survival == 1
+          || context.drawUniform(RandomStream.ADVERT_LOSS, radio.address, peer.address, timeMicros)
+              < survival) {
         return radio.range.wasInRange(peer, timeMicros) ? timeMicros : -1;
       }
       timeMicros = peer.advertiser.findAdvertBefore(timeMicros);
@@ -196,7 +204,8 @@ startMicros.removeIf(timeMicros -> nowMicros - timeMicros >= limits.startWindowM
   /** A continuous scan has no phase, so all of them are resolved at the same instants. */
   private void startScan(ScanMode nextMode) {
     mode = nextMode;
-    double phase = context.drawUniform(RandomStream.SCAN_PHASE, radio.address, context.getNowMicros(), 0);
+    double phase =
+        context.drawUniform(RandomStream.SCAN_PHASE, radio.address, context.getNowMicros(), 0);
     phaseMicros = mode == ScanMode.CONTINUOUS ? 0 : (long) (phase * mode.getPeriodMicros());
     resumeWindows();
   }
@@ -205,14 +214,18 @@ startMicros.removeIf(timeMicros -> nowMicros - timeMicros >= limits.startWindowM
     if (mode == ScanMode.OFF || !radio.isOn() || radio.range.isEmpty()) {
       return;
     }
-    long windowMicros = fromMicros - Math.floorMod(fromMicros - phaseMicros, mode.getPeriodMicros());
+    long windowMicros =
+        fromMicros - Math.floorMod(fromMicros - phaseMicros, mode.getPeriodMicros());
     if (windowMicros + mode.getWindowMicros() <= fromMicros) {
       windowMicros += mode.getPeriodMicros();
     }
     openMicros = Math.max(fromMicros, windowMicros);
     closeMicros = windowMicros + mode.getWindowMicros();
     boolean batched = radio.range.listRadios().size() > MAX_UNBATCHED_RADIOS;
-    dueMicros = Math.max(context.getNowMicros(), closeMicros + (batched ? Math.floorMod(-closeMicros, BATCH_MICROS) : 0));
+    dueMicros =
+        Math.max(
+            context.getNowMicros(),
+            closeMicros + (batched ? Math.floorMod(-closeMicros, BATCH_MICROS) : 0));
     scanQueue.addScanner(this, dueMicros);
   }
 }

@@ -1,12 +1,13 @@
 package org.vikela.replay.radio;
 
 import java.util.ArrayList;
-import org.vikela.replay.time.EventQueue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.vikela.replay.time.EventQueue;
+
 /**
  * The BLE band or one Wi-Fi channel, shared as a fluid among the flows that have a frame on the
  * air. A flow occupies every radio in range of its sender, and the most occupied of those radios
@@ -64,7 +65,9 @@ final class SharedChannel {
       }
       frameEndMicros = EventQueue.NEVER;
       for (Flow flow : flows) {
-        long endMicros = timeMicros + (long) Math.max(0, Math.ceil(flow.computeDelayMicros() - TOLERANCE_MICROS));
+        long endMicros =
+            timeMicros
+                + (long) Math.max(0, Math.ceil(flow.computeDelayMicros() - TOLERANCE_MICROS));
         if (endMicros < frameEndMicros) {
           frameEndMicros = endMicros;
           nextFlow = flow;
@@ -98,11 +101,14 @@ final class SharedChannel {
       demands[index] = flows.get(index).computeDemand();
       totalDemand += demands[index];
     }
-    Map<Radio, Double> loads = totalDemand <= capacity || hasCommonNeighbor() ? null : sumLoads(demands);
+    Map<Radio, Double> loads =
+        totalDemand <= capacity || hasCommonNeighbor() ? null : sumLoads(demands);
     for (int index = 0; index < demands.length; index++) {
       Flow flow = flows.get(index);
       double load = loads == null ? totalDemand : findMaxLoad(flow.getSender(), loads);
-      flow.setShare(demands[index] * Math.min(1, capacity / load), collisions ? ContentionCurve.getEfficiency((int) Math.round(load)) : 1);
+      flow.setShare(
+          demands[index] * Math.min(1, capacity / load),
+          collisions ? ContentionCurve.getEfficiency((int) Math.round(load)) : 1);
     }
   }
 

@@ -1,13 +1,14 @@
 package org.vikela.replay.radio;
 
 import java.util.ArrayList;
-import org.vikela.core.platform.Bearer;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.platform.Bearer;
 import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.platform.RadioProfile;
 import org.vikela.replay.state.RadioState;
+
 /** A radio's membership of a Wi-Fi group, as its owner or as a client. */
 final class WifiStation {
   private final RadioContext context;
@@ -66,12 +67,15 @@ final class WifiStation {
     RadioProfile.Wifi wifi = context.getWifi();
     if (channel < 0 || channel >= wifi.channelCount()) {
       throw new IllegalStateException(
-          "device %d selected channel %d, but channelCount is %d".formatted(radio.address, channel, wifi.channelCount()));
+          "device %d selected channel %d, but channelCount is %d"
+              .formatted(radio.address, channel, wifi.channelCount()));
     }
     leaveGroup();
     if (radio.isOn()) {
       owner = this;
-      startGroup(new RadioState.Group(channel, 0, context.getNowMicros() + wifi.createMicros()), this::finishCreation);
+      startGroup(
+          new RadioState.Group(channel, 0, context.getNowMicros() + wifi.createMicros()),
+          this::finishCreation);
     }
   }
 
@@ -84,13 +88,18 @@ final class WifiStation {
     }
     WifiStation peer = link.isConnected() ? link.getPeer().radio.station : null;
     int channel = 0;
-    if (peer != null && peer.owner == peer && peer.ready && peer.clients.size() < wifi.maxClients()) {
+    if (peer != null
+        && peer.owner == peer
+        && peer.ready
+        && peer.clients.size() < wifi.maxClients()) {
       owner = peer;
       peer.clients.add(this);
       channel = peer.getChannel();
     }
     radio.chargeTransfer(wifi.joinJoules());
-    startGroup(new RadioState.Group(channel, link.linkId, context.getNowMicros() + wifi.joinMicros()), () -> finishJoin(link));
+    startGroup(
+        new RadioState.Group(channel, link.linkId, context.getNowMicros() + wifi.joinMicros()),
+        () -> finishJoin(link));
   }
 
   /** Leaves the group, which ends if this station owns it. */
@@ -145,7 +154,8 @@ final class WifiStation {
   private void finishJoin(LinkEnd link) {
     if (owner == null) {
       leaveGroup();
-      link.reportEvent(context.getNowMicros(), new RadioEvent.BearerChanged(link.linkId, Bearer.BASE));
+      link.reportEvent(
+          context.getNowMicros(), new RadioEvent.BearerChanged(link.linkId, Bearer.BASE));
     } else {
       ready = true;
       updateBearers();

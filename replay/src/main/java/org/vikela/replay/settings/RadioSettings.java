@@ -14,12 +14,18 @@ final class RadioSettings {
   private static final double MAX_DELAY_SECONDS = 600;
   private static final double MAX_PERIOD_SECONDS = 1e9;
   private static final double MIN_PERIOD_SECONDS = 60;
-  
+
   private static final long MAX_BYTES_PER_SECOND = 1_000_000_000_000L;
   private static final double DEFAULT_RANGE_METERS = 40;
   private static final double MAX_RANGE_METERS = 1e6;
   private static final Map<String, RadioProfile> PROFILES =
-      Map.of(DEFAULT_PROFILE, RadioProfile.ANDROID, "android-slow", RadioProfile.ANDROID_SLOW, "ideal", RadioProfile.IDEAL);
+      Map.of(
+          DEFAULT_PROFILE,
+          RadioProfile.ANDROID,
+          "android-slow",
+          RadioProfile.ANDROID_SLOW,
+          "ideal",
+          RadioProfile.IDEAL);
 
   private final SettingValues values;
 
@@ -30,7 +36,13 @@ final class RadioSettings {
   RadioProfile readProfile() {
     String name = values.readName("radio.profile", DEFAULT_PROFILE, PROFILES.keySet());
     RadioProfile defaults = Objects.requireNonNull(PROFILES.get(name));
-    return new RadioProfile(readAdvert(defaults.advert()), defaults.scan(), readCpu(defaults.cpu()), readLink(defaults.link()), defaults.wifi(), readBudget(defaults.budget()));
+    return new RadioProfile(
+        readAdvert(defaults.advert()),
+        defaults.scan(),
+        readCpu(defaults.cpu()),
+        readLink(defaults.link()),
+        defaults.wifi(),
+        readBudget(defaults.budget()));
   }
 
   double readRangeMeters() {
@@ -43,11 +55,18 @@ final class RadioSettings {
   }
 
   private RadioProfile.Advert readAdvert(RadioProfile.Advert defaults) {
-    return new RadioProfile.Advert(defaults.joules(), values.readNumber("radio.advert_loss", defaults.lossProbability(), 0, 1), defaults.collisionSeconds());
+    return new RadioProfile.Advert(
+        defaults.joules(),
+        values.readNumber("radio.advert_loss", defaults.lossProbability(), 0, 1),
+        defaults.collisionSeconds());
   }
 
   private RadioProfile.Cpu readCpu(RadioProfile.Cpu defaults) {
-    return new RadioProfile.Cpu(readMilli("radio.sleep_mw", defaults.sleepWatts()), readMilli("radio.wake_mj", defaults.wakeJoules()), defaults.wakeMicros(), defaults.minTimerMicros());
+    return new RadioProfile.Cpu(
+        readMilli("radio.sleep_mw", defaults.sleepWatts()),
+        readMilli("radio.wake_mj", defaults.wakeJoules()),
+        defaults.wakeMicros(),
+        defaults.minTimerMicros());
   }
 
   private RadioProfile.Link readLink(RadioProfile.Link defaults) {
@@ -60,7 +79,8 @@ final class RadioSettings {
         defaults.maxLinks(),
         defaults.idleWatts(),
         defaults.busyWatts(),
-        values.readInteger("radio.ble_bytes_per_s", defaults.bytesPerSecond(), 1, MAX_BYTES_PER_SECOND),
+        values.readInteger(
+            "radio.ble_bytes_per_s", defaults.bytesPerSecond(), 1, MAX_BYTES_PER_SECOND),
         defaults.sharedRateFactor(),
         readDelayMicros("radio.frame_overhead_s", defaults.frameOverheadMicros()),
         readDelayMicros("radio.latency_s", defaults.latencyMicros()),
@@ -77,8 +97,6 @@ final class RadioSettings {
   private double readMilli(String key, double defaultValue) {
     return values.readNumber(key, defaultValue * MILLI_PER_UNIT, 0, MAX_MILLI) / MILLI_PER_UNIT;
   }
-
-  
 
   private long readMicros(String key, long defaultMicros, double minSeconds, double maxSeconds) {
     return Micros.fromSeconds(

@@ -12,9 +12,9 @@ public enum RandomStream {
   BOOT_CLOCK,
   CHARGE_PHASE,
   ADVERT_LOSS,
-ADVERT_PHASE,
-SCAN_PHASE,
-DIAL_FAILURE;
+  ADVERT_PHASE,
+  SCAN_PHASE,
+  DIAL_FAILURE;
 
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
   private static final int MANTISSA_BITS = 53;

@@ -26,7 +26,9 @@ public record RunSettings(
     long seed,
     DeviceSettings device,
     long commitMicros,
-    double wanderPpm, double rangeMeters, Map<String, String> values) {
+    double wanderPpm,
+    double rangeMeters,
+    Map<String, String> values) {
   /** The largest error of a monotonic clock that devices are specified for. */
   private static final double MAX_CLOCK_ERROR_PPM = 400;
 
@@ -58,7 +60,13 @@ public record RunSettings(
     long commitMicros = radio.readDelayMicros("flash.commit_s", DEFAULT_COMMIT_MICROS);
     double wanderPpm = values.readNumber("clock.wander_ppm", DEFAULT_WANDER_PPM, 0, MAX_WANDER_PPM);
     header.devices().forEach(spec -> checkClockError(spec, wanderPpm));
-    return new RunSettings(seed, device, commitMicros, wanderPpm, radio.readRangeMeters(), values.getEffectiveValues());
+    return new RunSettings(
+        seed,
+        device,
+        commitMicros,
+        wanderPpm,
+        radio.readRangeMeters(),
+        values.getEffectiveValues());
   }
 
   public RadioProfile radio() {
@@ -71,7 +79,12 @@ public record RunSettings(
 
   public RunSettings withFileScale(int fileScale) {
     return new RunSettings(
-        seed, deriveDevice(device.cacheBytes(), fileScale), commitMicros, wanderPpm, rangeMeters, values);
+        seed,
+        deriveDevice(device.cacheBytes(), fileScale),
+        commitMicros,
+        wanderPpm,
+        rangeMeters,
+        values);
   }
 
   public DeviceSettings getDeviceSettings(DeviceSpec spec) {

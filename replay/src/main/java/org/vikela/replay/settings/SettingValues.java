@@ -28,8 +28,6 @@ final class SettingValues {
     given.putAll(overrides);
   }
 
-  
-
   boolean isGiven(String key) {
     return given.containsKey(key);
   }

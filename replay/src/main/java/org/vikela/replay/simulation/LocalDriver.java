@@ -49,8 +49,7 @@ final class LocalDriver implements BatchRunner {
     pool.helpLatestLoop();
     int stepCount = batch.getStepCount();
     if (pool.shouldShare(stepCount, stepCount * STEP_WORK_MICROS)) {
-      pool.runSharedLoop(
-          stepCount, index -> batch.runStep(index, this::runStep));
+      pool.runSharedLoop(stepCount, index -> batch.runStep(index, this::runStep));
     } else {
       for (int index = 0; index < stepCount; index++) {
         batch.runStep(index, this::runStep);

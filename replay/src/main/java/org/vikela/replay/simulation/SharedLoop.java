@@ -59,7 +59,6 @@ final class SharedLoop {
   /**
    * Spins until every iteration has returned, and throws what one of them threw. Only the publisher
    * calls this.
-   
    */
   void awaitIterations() {
     int[] pendingIndexes = new int[count];
@@ -86,7 +85,7 @@ final class SharedLoop {
     for (int offset = 0; offset < length; offset++) {
       if (finishedFlags.get(indexes[offset]) == 0) {
         indexes[remainingCount++] = indexes[offset];
-      } 
+      }
     }
     return remainingCount;
   }

@@ -85,9 +85,7 @@ public final class WorkerPool implements Executor, ParallelLoop, AutoCloseable {
             || (workMicros >= MIN_SHARED_WORK_MICROS && isLatestPublisher()));
   }
 
-  /**
-   * Runs a loop that {@link #shouldShare}.
-   */
+  /** Runs a loop that {@link #shouldShare}. */
   void runSharedLoop(int count, IntConsumer body) {
     SharedLoop loop = new SharedLoop(count, Math.max(1, reservedCount), body);
     boolean continuing = isLatestPublisher();

@@ -15,7 +15,8 @@ public record LedgerState(
     long notScanningMicros,
     Wake wake,
     long controlBytes) {
-  public static final LedgerState INITIAL = new LedgerState(0, 0, 0, 0, 0, 0, new Wake(0, 0, 0, false), 0);
+  public static final LedgerState INITIAL =
+      new LedgerState(0, 0, 0, 0, 0, 0, new Wake(0, 0, 0, false), 0);
 
   /**
    * The processor's latest wake.
@@ -26,7 +27,9 @@ public record LedgerState(
   public record Wake(long startMicros, long endMicros, long holdMicros, boolean transfer) {
     /** Returns for how long the processor is awake between the two times. */
     public long getOverlapMicros(long fromMicros, long toMicros) {
-      return Math.max(0, Math.min(toMicros, Math.max(endMicros, holdMicros)) - Math.max(fromMicros, startMicros));
+      return Math.max(
+          0,
+          Math.min(toMicros, Math.max(endMicros, holdMicros)) - Math.max(fromMicros, startMicros));
     }
   }
 }

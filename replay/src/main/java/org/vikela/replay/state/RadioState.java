@@ -1,10 +1,11 @@
 package org.vikela.replay.state;
 
-import org.vikela.core.platform.AdvertInterval;
-import org.vikela.core.platform.Bearer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.platform.AdvertInterval;
+import org.vikela.core.platform.Bearer;
 import org.vikela.core.platform.ScanMode;
+
 /**
  * What a device has programmed into its radio, and what the radio remembers, while nobody is in
  * range. Times are true times.
@@ -13,8 +14,14 @@ import org.vikela.core.platform.ScanMode;
  * @param group the membership of a Wi-Fi group that has no other member in range
  */
 public record RadioState(
-    Advert advert, Scan scan, long nextLinkId, List<LostLink> lostLinks, @Nullable Dial dial, @Nullable Group group) {
-  public static final RadioState INITIAL = new RadioState(Advert.OFF, Scan.OFF, 1, List.of(), null, null);
+    Advert advert,
+    Scan scan,
+    long nextLinkId,
+    List<LostLink> lostLinks,
+    @Nullable Dial dial,
+    @Nullable Group group) {
+  public static final RadioState INITIAL =
+      new RadioState(Advert.OFF, Scan.OFF, 1, List.of(), null, null);
 
   /** An advert that is first sent at {@code firstMicros}, and then once in each mean interval. */
   public record Advert(byte[] payload, AdvertInterval interval, long firstMicros) {
@@ -27,7 +34,8 @@ public record RadioState(
    * @param startMicros the recent successful starts, oldest first
    * @param reports the reports whose addresses can still be dialled
    */
-  public record Scan(ScanMode mode, long phaseMicros, List<Long> startMicros, List<Report> reports) {
+  public record Scan(
+      ScanMode mode, long phaseMicros, List<Long> startMicros, List<Report> reports) {
     public static final Scan OFF = new Scan(ScanMode.OFF, 0, List.of(), List.of());
   }
 
@@ -40,7 +48,12 @@ public record RadioState(
    * @param busyUntilMicros when the frames queued so far will have been transmitted
    */
   public record LostLink(
-      long linkId, int peerAddress, Bearer bearer, long bytesPerSecond, long busyUntilMicros, long timeoutMicros) {}
+      long linkId,
+      int peerAddress,
+      Bearer bearer,
+      long bytesPerSecond,
+      long busyUntilMicros,
+      long timeoutMicros) {}
 
   /** A dial that ends at {@code endMicros}. */
   public record Dial(int address, long endMicros) {}

@@ -1,19 +1,18 @@
 package org.vikela.replay.energy;
 
-import org.vikela.core.platform.AdvertInterval;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.vikela.core.platform.ScanMode;
-import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.vikela.core.platform.AdvertInterval;
 import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.platform.Reading;
+import org.vikela.core.platform.ScanMode;
 import org.vikela.history.HistoryRecord.EnergyPeriod;
 import org.vikela.replay.testing.ScriptedRun;
 import org.vikela.scenario.FaultKind;
@@ -25,7 +24,8 @@ class EnergyLedgerTest {
 
   @ParameterizedTest
   @CsvSource({"android, 0.00075, 0.055, 0.1", "android-slow, 0.0025, 0.185, 0.3"})
-  void advertsAndScanCostTheSameWhateverTheStays(String profile, double advertJoules, double scanWatts, double wakeJoules) {
+  void advertsAndScanCostTheSameWhateverTheStays(
+      String profile, double advertJoules, double scanWatts, double wakeJoules) {
     ScriptedRun run = new ScriptedRun(10_000);
     run.setValue("radio.profile", profile);
     run.addContact(100, 200, 0, 2);
@@ -38,7 +38,8 @@ class EnergyLedgerTest {
     run.runScenario();
 
     // The scan drops from a quarter of the time to a twentieth after 600 s.
-    double expectedJoules = 10_000 / 0.255 * advertJoules + (600 / 4.0 + 9_400 / 20.0) * scanWatts + wakeJoules;
+    double expectedJoules =
+        10_000 / 0.255 * advertJoules + (600 / 4.0 + 9_400 / 20.0) * scanWatts + wakeJoules;
     assertDiscovery(run, 0, expectedJoules);
     assertDiscovery(run, 1, expectedJoules);
   }
@@ -53,17 +54,29 @@ class EnergyLedgerTest {
     "android-slow, MILLIS_1000, LOW_POWER, 1, 22.2",
     "android-slow, MILLIS_250, LOW_POWER, 30, 48.4"
   })
-  void eachWindowThatHearsANeighborCostsAWake(String profile, AdvertInterval interval, ScanMode mode, int neighborCount, double expectedMilliwatts) {
+  void eachWindowThatHearsANeighborCostsAWake(
+      String profile,
+      AdvertInterval interval,
+      ScanMode mode,
+      int neighborCount,
+      double expectedMilliwatts) {
     ScriptedRun run = new ScriptedRun(30_000);
     run.setValue("radio.profile", profile);
     run.setValue("radio.advert_loss", profile.equals("android") ? 0.2 : 0.3);
     run.addAttendees(0, 30_000, 0, neighborCount + 1);
-    IntStream.rangeClosed(0, neighborCount).forEach(device -> run.addAdvert(0, device, interval));
-    IntStream.range(0, 50).forEach(index -> run.addScan(600 * index, 0, mode));
+    for (int seconds = 0; seconds < 30_000; seconds += 600) {
+      // Each restart renews the scan, and draws new phases for the adverts.
+      run.addScan(seconds, 0, mode);
+      for (int device = 0; device <= neighborCount; device++) {
+        run.addAdvert(seconds, device, AdvertInterval.OFF);
+        run.addAdvert(seconds, device, interval);
+      }
+    }
 
     run.runScenario();
 
-    assertThat(run.getTotals(0).discoveryJoules() / 30).isCloseTo(expectedMilliwatts, withinPercentage(3));
+    assertThat(run.getTotals(0).discoveryJoules() / 30)
+        .isCloseTo(expectedMilliwatts, withinPercentage(3));
   }
 
   @Test
@@ -81,13 +94,15 @@ class EnergyLedgerTest {
 
   @ParameterizedTest
   @CsvSource({"android, 50000, 0.2, 0.1", "android-slow, 12000, 0.3, 0.3"})
-  void linkCostsTheGreaterOfItsPowerAndTheWakes(String profile, int bytesPerSecond, double busyWatts, double wakeJoules) {
+  void linkCostsTheGreaterOfItsPowerAndTheWakes(
+      String profile, int bytesPerSecond, double busyWatts, double wakeJoules) {
     ScriptedRun run = new ScriptedRun(200);
     run.setValue("radio.profile", profile);
     run.setValue("radio.frame_overhead_s", 0);
     run.addContact(0, 200, 0, 1);
     run.addDial(3, 0, 1);
-    run.addCommand(20, 0, new RadioCommand.Send(1, ScriptedRun.createFrames(10, bytesPerSecond), false));
+    run.addCommand(
+        20, 0, new RadioCommand.Send(1, ScriptedRun.createFrames(10, bytesPerSecond), false));
     run.addCommand(56, 1, new RadioCommand.Close(1));
 
     run.runScenario();
@@ -157,7 +172,16 @@ class EnergyLedgerTest {
         .filteredOn(offsetMicros -> offsetMicros >= 0 && offsetMicros < 1_000_000_000)
         .hasSize(45)
         .allMatch(offsetMicros -> offsetMicros < 400_100_000);
-    long expectedMicros = periods.stream().mapToLong(row -> Math.max(0, Math.min(row.endMicros(), 5_000_000_000L) - row.startMicros() - 400_000_000)).sum();
+    long expectedMicros =
+        periods.stream()
+            .mapToLong(
+                row ->
+                    Math.max(
+                        0,
+                        Math.min(row.endMicros(), 5_000_000_000L)
+                            - row.startMicros()
+                            - 400_000_000))
+            .sum();
     assertThat(run.getTotals(0).exhaustedMicros()).isCloseTo(expectedMicros, within(10_000L));
     assertThat(run.getTotals(0).notScanningMicros()).isEqualTo(run.getTotals(0).exhaustedMicros());
   }
@@ -177,7 +201,8 @@ class EnergyLedgerTest {
     assertThat(run.getTotals(0).notScanningMicros()).isEqualTo(1_601_000_000);
   }
 
-  @Test void firstPeriodIsProratedAndKnownToTheDevice() {
+  @Test
+  void firstPeriodIsProratedAndKnownToTheDevice() {
     ScriptedRun run = new ScriptedRun(600_000);
 
     run.runScenario();
@@ -197,11 +222,13 @@ class EnergyLedgerTest {
   }
 
   private static void assertDiscovery(ScriptedRun run, int device, double expectedJoules) {
-    assertThat(run.getTotals(device).discoveryJoules()).isCloseTo(expectedJoules, within(TOLERANCE_JOULES));
+    assertThat(run.getTotals(device).discoveryJoules())
+        .isCloseTo(expectedJoules, within(TOLERANCE_JOULES));
   }
 
   private static void assertTransfer(ScriptedRun run, int device, double expectedJoules) {
-    assertThat(run.getTotals(device).transferJoules()).isCloseTo(expectedJoules, within(TOLERANCE_JOULES));
+    assertThat(run.getTotals(device).transferJoules())
+        .isCloseTo(expectedJoules, within(TOLERANCE_JOULES));
   }
 
   private static List<EnergyPeriod> listPeriods(ScriptedRun run, int device) {

@@ -1,17 +1,17 @@
 package org.vikela.replay.engine;
 
-import org.vikela.core.platform.AdvertInterval;
-import org.vikela.core.platform.ScanMode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.vikela.core.platform.AdvertInterval;
 import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.platform.RadioEvent.AdvertHeard;
 import org.vikela.core.platform.RadioEvent.LinkClosed;
 import org.vikela.core.platform.Reading;
+import org.vikela.core.platform.ScanMode;
 import org.vikela.replay.handset.HandsetReply;
 import org.vikela.replay.handset.HandsetRequest;
 import org.vikela.replay.handset.NumberedOperation;
@@ -27,8 +27,8 @@ class FaultTest {
   void linkAnAdvertiserToAScanner() {
     run.addContact(0, 60, 0, 1);
     run.addAdvert(0, 0, AdvertInterval.MILLIS_100);
-run.addScan(0, 1, ScanMode.CONTINUOUS);
-run.addDial(3, 0, 1);
+    run.addScan(0, 1, ScanMode.CONTINUOUS);
+    run.addDial(3, 0, 1);
   }
 
   @Test
@@ -42,7 +42,8 @@ run.addDial(3, 0, 1);
     assertThat(boot.events()).isEmpty();
     assertThat(boot.reading().monotonicMicros())
         .isNotEqualTo(findRequest(0).reading().monotonicMicros() + 35_000_000);
-    assertThat(run.listEventSeconds(1, LinkClosed.class)).containsExactly(20.0); assertThat(run.listEvents(1, AdvertHeard.class)).hasSize(2);
+    assertThat(run.listEventSeconds(1, LinkClosed.class)).containsExactly(20.0);
+    assertThat(run.listEvents(1, AdvertHeard.class)).hasSize(2);
   }
 
   @Test
@@ -68,7 +69,8 @@ run.addDial(3, 0, 1);
     assertThat(findRequest(35).reading().monotonicMicros())
         .isEqualTo(findRequest(0).reading().monotonicMicros() + 35_000_000);
     assertThat(run.listEventSeconds(0, LinkClosed.class)).containsExactly(35.0);
-    assertThat(run.listEventSeconds(1, AdvertHeard.class)).containsExactly(1.02, 10.02, 36.02, 45.02, 54.02);
+    assertThat(run.listEventSeconds(1, AdvertHeard.class))
+        .containsExactly(1.02, 10.02, 36.02, 45.02, 54.02);
   }
 
   @Test

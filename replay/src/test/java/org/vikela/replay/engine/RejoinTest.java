@@ -1,13 +1,13 @@
 package org.vikela.replay.engine;
 
-import org.vikela.core.platform.AdvertInterval;
-import org.vikela.core.platform.ScanMode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.platform.AdvertInterval;
 import org.vikela.core.platform.RadioEvent;
+import org.vikela.core.platform.ScanMode;
 import org.vikela.replay.state.DeviceState;
 import org.vikela.replay.testing.ScriptedRun;
 import org.vikela.scenario.Micros;
@@ -23,7 +23,7 @@ class RejoinTest {
     }
     run.addAttendees(100, 500, 0, attendeeCount);
     run.addAdvert(310, 0, AdvertInterval.MILLIS_100);
-run.addScan(300, 1, ScanMode.CONTINUOUS);
+    run.addScan(300, 1, ScanMode.CONTINUOUS);
 
     run.resumeScenario(List.of(createCheckpoint(0, 50), createCheckpoint(1, 200)), 300);
 

@@ -1,26 +1,34 @@
 package org.vikela.replay.radio;
 
-import org.vikela.core.platform.AdvertInterval;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.vikela.history.HistoryRecord;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.vikela.core.platform.ScanMode;
-import org.vikela.replay.testing.ScriptedRun;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.vikela.core.platform.AdvertInterval;
 import org.vikela.core.platform.RadioCommand.SetAdvert;
 import org.vikela.core.platform.RadioEvent.AdvertHeard;
+import org.vikela.core.platform.ScanMode;
+import org.vikela.history.HistoryRecord;
+import org.vikela.replay.testing.ScriptedRun;
+
 class AdvertTest {
   private final ScriptedRun run = new ScriptedRun(30_000);
 
   /** A window of 512 ms holds 512/1005 adverts at 1,000 ms, and at least two at 250 ms. */
   @ParameterizedTest
-  @CsvSource({"MILLIS_1000, 0.2, 0.408", "MILLIS_1000, 0.3, 0.357", "MILLIS_250, 0.2, 0.96", "MILLIS_250, 0.3, 0.91"})
-  void lowPowerWindowHearsANeighborWithTheComputedProbability(AdvertInterval interval, double loss, double expected) {
+  @CsvSource({
+    "MILLIS_1000, 0.2, 0.408",
+    "MILLIS_1000, 0.3, 0.357",
+    "MILLIS_250, 0.2, 0.96",
+    "MILLIS_250, 0.3, 0.91"
+  })
+  void lowPowerWindowHearsANeighborWithTheComputedProbability(
+      AdvertInterval interval, double loss, double expected) {
     run.setValue("radio.advert_loss", loss);
     run.addContact(0, 30_000, 0, 1);
     run.addAdvert(0, 0, interval);
@@ -28,7 +36,8 @@ class AdvertTest {
 
     run.runScenario();
 
-    assertThat(run.listEvents(1, AdvertHeard.class).size() / (30_000 / 10.24)).isCloseTo(expected, within(0.02));
+    assertThat(run.listEvents(1, AdvertHeard.class).size() / (30_000 / 10.24))
+        .isCloseTo(expected, within(0.02));
   }
 
   /** 59 devices send 562 adverts a second, so exp(-0.45) survive; a window holds 4.88 of each. */
@@ -42,7 +51,8 @@ class AdvertTest {
 
     double loss = 1 - Math.exp(-0.0008 * 59 / 0.105);
     double expectedMissedShare = 0.124 * Math.pow(loss, 4) + 0.876 * Math.pow(loss, 5);
-    assertThat(1 - run.listEvents(0, AdvertHeard.class).size() / 59_000.0).isCloseTo(expectedMissedShare, withinPercentage(15));
+    assertThat(1 - run.listEvents(0, AdvertHeard.class).size() / 59_000.0)
+        .isCloseTo(expectedMissedShare, withinPercentage(15));
   }
 
   @Test
@@ -56,7 +66,8 @@ class AdvertTest {
 
     assertThat(run.listEventSeconds(1, AdvertHeard.class)).containsExactly(1.02, 10.02, 13.02);
     assertThat(run.listEvents(1, AdvertHeard.class).get(2).event().payload()).containsExactly(7);
-    assertThat(run.listRecords(HistoryRecord.ContactEnded.class).get(0).heardMicros()).isEqualTo(1_020_000);
+    assertThat(run.listRecords(HistoryRecord.ContactEnded.class).get(0).heardMicros())
+        .isEqualTo(1_020_000);
   }
 
   @Test
@@ -78,7 +89,11 @@ class AdvertTest {
 
     run.runScenario();
 
-    assertThat(run.listEvents(1, AdvertHeard.class).stream().map(heard -> heard.timeMicros() % 10_240_000).distinct()).hasSize(2);
+    assertThat(
+            run.listEvents(1, AdvertHeard.class).stream()
+                .map(heard -> heard.timeMicros() % 10_240_000)
+                .distinct())
+        .hasSize(2);
   }
 
   @Test
@@ -104,11 +119,14 @@ class AdvertTest {
 
     run.runScenario();
 
-    assertThat(run.listEvents(0, AdvertHeard.class)).extracting(heard -> heard.event().address()).containsOnly(1, 3);
+    assertThat(run.listEvents(0, AdvertHeard.class))
+        .extracting(heard -> heard.event().address())
+        .containsOnly(1, 3);
   }
 
   @Test
   void advertOverTwentyFourBytesIsRejected() {
-    assertThatThrownBy(() -> new SetAdvert(new byte[25], AdvertInterval.MILLIS_100)).hasMessage("payload has 25 bytes; the limit is 24");
+    assertThatThrownBy(() -> new SetAdvert(new byte[25], AdvertInterval.MILLIS_100))
+        .hasMessage("payload has 25 bytes; the limit is 24");
   }
 }

@@ -1,16 +1,18 @@
 package org.vikela.replay.radio;
 
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.vikela.core.platform.RadioCommand;
-import org.vikela.core.platform.RadioEvent;
-import org.vikela.replay.testing.ScriptedRun;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.vikela.replay.testing.ScriptedRun.createFrames;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.vikela.core.platform.RadioCommand;
+import org.vikela.core.platform.RadioEvent;
+import org.vikela.replay.testing.ScriptedRun;
+
 /** Every transfer starts at 50 s, and takes 10 s alone. */
 class AirtimeTest {
   private final ScriptedRun run = new ScriptedRun(300);
@@ -65,7 +67,8 @@ class AirtimeTest {
   /** The senders are 70 m apart. Two senders get 1 - 0.1 / 9 of the rate. */
   @ParameterizedTest
   @CsvSource({"35, 20.225", "200, 10"})
-  void sendersShareAChannelOnlyIfSomeRadioHearsBoth(double bystanderMeters, double expectedSeconds) {
+  void sendersShareAChannelOnlyIfSomeRadioHearsBoth(
+      double bystanderMeters, double expectedSeconds) {
     IntStream.range(0, 4).forEach(device -> run.addAttendeeAt(0, 300, device, device < 2 ? 0 : 70));
     run.addAttendeeAt(0, 300, 4, bystanderMeters);
     addWifiTransfer(0, 0);
@@ -98,6 +101,7 @@ class AirtimeTest {
   }
 
   private void assertDuration(int device, double expectedSeconds) {
-    assertThat(run.listEventSeconds(device, RadioEvent.SendCompleted.class).get(0) - 50).isCloseTo(expectedSeconds, within(0.001));
+    assertThat(run.listEventSeconds(device, RadioEvent.SendCompleted.class).get(0) - 50)
+        .isCloseTo(expectedSeconds, within(0.001));
   }
 }

@@ -1,24 +1,31 @@
 package org.vikela.replay.radio;
 
-import org.vikela.core.platform.AdvertInterval;
-import org.junit.jupiter.api.BeforeEach;
-import org.vikela.scenario.Contact;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.vikela.core.platform.Frame;
-import org.vikela.history.HistoryRecord;
-import java.util.stream.IntStream;
-import org.vikela.core.platform.RadioEvent.LinkClosed;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.vikela.core.platform.RadioCommand;
-import org.vikela.core.platform.RadioEvent;
-import org.vikela.core.platform.ScanMode;
-import org.vikela.replay.testing.ScriptedRun;
-import org.vikela.core.platform.RadioCommand.Send;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 import static org.vikela.replay.testing.ScriptedRun.createFrames;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.vikela.core.platform.AdvertInterval;
+import org.vikela.core.platform.Frame;
+import org.vikela.core.platform.RadioCommand;
+import org.vikela.core.platform.RadioCommand.Connect;
+import org.vikela.core.platform.RadioCommand.Send;
+import org.vikela.core.platform.RadioEvent;
+import org.vikela.core.platform.RadioEvent.ConnectFailed;
+import org.vikela.core.platform.RadioEvent.FramesReceived;
+import org.vikela.core.platform.RadioEvent.LinkClosed;
+import org.vikela.core.platform.RadioEvent.LinkOpened;
+import org.vikela.core.platform.RadioEvent.SendCompleted;
+import org.vikela.core.platform.ScanMode;
+import org.vikela.history.HistoryRecord;
+import org.vikela.replay.testing.ScriptedRun;
+import org.vikela.scenario.Contact;
+
 class LinkTest {
   private static final long FIRST_LINK = 1;
 
@@ -40,7 +47,9 @@ class LinkTest {
     assertThat(run.listEventSeconds(0, SendCompleted.class)).containsExactly(10.8008);
     assertThat(run.listEventSeconds(1, FramesReceived.class)).containsExactly(10.8208);
     assertThat(run.listRecords(HistoryRecord.SessionEnded.class))
-        .containsExactly(new HistoryRecord.SessionEnded(0, 1, 6_000_000, 50_000_000, 0, 40_000, 800_000, 10_800_800, false));
+        .containsExactly(
+            new HistoryRecord.SessionEnded(
+                0, 1, 6_000_000, 50_000_000, 0, 40_000, 800_000, 10_800_800, false));
   }
 
   @ParameterizedTest
@@ -54,7 +63,9 @@ class LinkTest {
 
     run.runScenario();
 
-    assertThat(run.listEvents(1, FramesReceived.class)).flatExtracting(received -> received.event().frames()).containsExactly(new byte[] {0}, new byte[] {1});
+    assertThat(run.listEvents(1, FramesReceived.class))
+        .flatExtracting(received -> received.event().frames())
+        .containsExactly(new byte[] {0}, new byte[] {1});
     assertThat(run.listEventSeconds(0, SendCompleted.class)).containsExactly(50.8008, 52.5002);
     assertThat(run.listEventSeconds(0, LinkClosed.class)).containsExactly(closedSeconds);
     assertThat(run.listEventSeconds(1, LinkClosed.class)).containsExactly(closedSeconds);
@@ -66,7 +77,9 @@ class LinkTest {
 
     run.runScenario();
 
-    assertThat(run.listEvents(1, FramesReceived.class)).extracting(received -> received.event().frames().size()).containsExactly(5, 5, 2);
+    assertThat(run.listEvents(1, FramesReceived.class))
+        .extracting(received -> received.event().frames().size())
+        .containsExactly(5, 5, 2);
   }
 
   @Test
@@ -101,8 +114,12 @@ class LinkTest {
 
     run.runScenario();
 
-    assertThat(run.listEvents(0, LinkOpened.class)).extracting(ScriptedRun.Received::event).containsExactly(new LinkOpened(FIRST_LINK, 1, true));
-    assertThat(run.listEvents(1, LinkOpened.class)).extracting(ScriptedRun.Received::event).containsExactly(new LinkOpened(FIRST_LINK, 0, false));
+    assertThat(run.listEvents(0, LinkOpened.class))
+        .extracting(ScriptedRun.Received::event)
+        .containsExactly(new LinkOpened(FIRST_LINK, 1, true));
+    assertThat(run.listEvents(1, LinkOpened.class))
+        .extracting(ScriptedRun.Received::event)
+        .containsExactly(new LinkOpened(FIRST_LINK, 0, false));
     assertThat(run.listEvents(1, ConnectFailed.class)).isEmpty();
   }
 
@@ -130,7 +147,8 @@ class LinkTest {
 
     run.runScenario();
 
-    assertThat(run.listEvents(0, ConnectFailed.class)).containsExactly(new ScriptedRun.Received<>(4_020_000, new ConnectFailed(2)));
+    assertThat(run.listEvents(0, ConnectFailed.class))
+        .containsExactly(new ScriptedRun.Received<>(4_020_000, new ConnectFailed(2)));
     assertThat(run.listEventSeconds(0, LinkOpened.class)).containsExactly(6.0);
   }
 
@@ -210,7 +228,8 @@ class LinkTest {
 
   @Test
   void oversizedFrameFailsTheRun() {
-    run.addCommand(10, 0, new Send(FIRST_LINK, createFrames(1, Frame.MAX_UNICAST_BYTES + 1), false));
+    run.addCommand(
+        10, 0, new Send(FIRST_LINK, createFrames(1, Frame.MAX_UNICAST_BYTES + 1), false));
 
     assertThatThrownBy(run::runScenario).hasMessageContaining("over the limit of 2097152");
   }

@@ -1,19 +1,21 @@
 package org.vikela.replay.radio;
 
-import org.vikela.core.platform.Bearer;
-import org.junit.jupiter.api.BeforeEach;
-import org.vikela.scenario.FaultKind;
-import java.util.List;
-import org.vikela.core.kernel.Micros;
-import org.vikela.core.platform.RadioCommand;
-import org.vikela.core.platform.RadioEvent;
-import org.vikela.replay.testing.ScriptedRun;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.vikela.replay.testing.ScriptedRun.createFrames;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.vikela.core.platform.Bearer;
+import org.vikela.core.platform.RadioCommand;
+import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.platform.RadioEvent.BearerChanged;
+import org.vikela.replay.testing.ScriptedRun;
 import org.vikela.replay.testing.ScriptedRun.Received;
+import org.vikela.scenario.FaultKind;
+import org.vikela.scenario.Micros;
+
 /** Groups are created at 10 s, and joined at 12 s. */
 class WifiGroupTest {
   private final ScriptedRun run = new ScriptedRun(100);
@@ -36,7 +38,8 @@ class WifiGroupTest {
     assertThat(run.listEventSeconds(0, RadioEvent.GroupCreated.class)).containsExactly(12.0);
     assertThat(run.listEventSeconds(1, RadioEvent.FramesReceived.class)).containsExactly(20.77);
     for (int device : List.of(0, 1)) {
-      assertThat(run.listEvents(device, BearerChanged.class)).containsExactly(createChange(20, Bearer.WIFI), createChange(30, Bearer.BASE));
+      assertThat(run.listEvents(device, BearerChanged.class))
+          .containsExactly(createChange(20, Bearer.WIFI), createChange(30, Bearer.BASE));
     }
   }
 
@@ -47,7 +50,8 @@ class WifiGroupTest {
 
     run.runScenario();
 
-    assertThat(run.listEvents(1, BearerChanged.class)).containsExactly(createChange(20, Bearer.BASE));
+    assertThat(run.listEvents(1, BearerChanged.class))
+        .containsExactly(createChange(20, Bearer.BASE));
     assertThat(run.listEvents(0, BearerChanged.class)).isEmpty();
   }
 
@@ -63,8 +67,10 @@ class WifiGroupTest {
 
     run.runScenario();
 
-    assertThat(run.listEvents(7, BearerChanged.class)).containsExactly(createChange(52, Bearer.WIFI));
-    assertThat(run.listEvents(8, BearerChanged.class)).containsExactly(createChange(57, Bearer.BASE));
+    assertThat(run.listEvents(7, BearerChanged.class))
+        .containsExactly(createChange(52, Bearer.WIFI));
+    assertThat(run.listEvents(8, BearerChanged.class))
+        .containsExactly(createChange(57, Bearer.BASE));
     assertThat(run.listEvents(3, BearerChanged.class)).endsWith(createChange(70, Bearer.BASE));
     assertThat(run.listEventSeconds(4, RadioEvent.LinkClosed.class)).containsExactly(70.02);
   }
@@ -76,7 +82,8 @@ class WifiGroupTest {
 
     run.runScenario();
 
-    assertThat(run.listEvents(1, BearerChanged.class)).containsExactly(createChange(20, Bearer.WIFI));
+    assertThat(run.listEvents(1, BearerChanged.class))
+        .containsExactly(createChange(20, Bearer.WIFI));
     assertThat(run.listEventSeconds(1, RadioEvent.LinkClosed.class)).containsExactly(35.0);
   }
 
@@ -84,7 +91,8 @@ class WifiGroupTest {
   void channelOutOfRangeFailsTheRun() {
     run.addGroup(0, 3);
 
-    assertThatThrownBy(run::runScenario).hasMessageContaining("selected channel 3, but channelCount is 3");
+    assertThatThrownBy(run::runScenario)
+        .hasMessageContaining("selected channel 3, but channelCount is 3");
   }
 
   private static Received<BearerChanged> createChange(double seconds, Bearer bearer) {

@@ -24,7 +24,8 @@ class RunSettingsTest {
 
     assertThat(settings.device()).isEqualTo(DeviceSettings.DEFAULT);
     assertThat(settings.values())
-        .containsEntry("radio.profile", "android").containsEntry("radio.link_setup_s", "3")
+        .containsEntry("radio.profile", "android")
+        .containsEntry("radio.link_setup_s", "3")
         .containsEntry("flash.commit_s", "0.02")
         .containsEntry("clock.wander_ppm", "2");
   }
@@ -38,8 +39,9 @@ class RunSettingsTest {
     RunSettings settings = RunSettings.resolve(header, Map.of("radio.link_setup_s", "4"), 1);
 
     assertThat(settings.radio().cpu().wakeJoules()).isEqualTo(0.1);
- assertThat(settings.radio().link().dial()).isEqualTo(new RadioProfile.Dial(4_000_000, 0.2, 0.3));
- assertThat(settings.radio().scan()).isEqualTo(RadioProfile.ANDROID_SLOW.scan());
+    assertThat(settings.radio().link().dial())
+        .isEqualTo(new RadioProfile.Dial(4_000_000, 0.2, 0.3));
+    assertThat(settings.radio().scan()).isEqualTo(RadioProfile.ANDROID_SLOW.scan());
     assertThat(RunSettings.resolve(HEADER, settings.values(), 1).radio())
         .isEqualTo(settings.radio());
   }

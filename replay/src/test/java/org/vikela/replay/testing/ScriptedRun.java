@@ -1,7 +1,5 @@
 package org.vikela.replay.testing;
 
-import org.vikela.core.platform.AdvertInterval;
-import org.vikela.core.platform.ScanMode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -16,12 +14,12 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.vikela.core.platform.AdvertInterval;
 import org.vikela.core.platform.DeviceOutput;
 import org.vikela.core.platform.Frame;
 import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.RadioEvent;
-import org.vikela.core.platform.Reading;
-import org.vikela.core.platform.WakeCycle;
+import org.vikela.core.platform.ScanMode;
 import org.vikela.history.HistoryRecord;
 import org.vikela.replay.engine.EnginePorts;
 import org.vikela.replay.engine.Pacer;
@@ -59,7 +57,8 @@ public final class ScriptedRun {
 
   private final long durationMicros;
   private final Map<String, String> settings =
-      new HashMap<>(Map.of("clock.wander_ppm", "0", "radio.advert_loss", "0", "radio.dial_failure", "0"));
+      new HashMap<>(
+          Map.of("clock.wander_ppm", "0", "radio.advert_loss", "0", "radio.dial_failure", "0"));
   private final List<Contact> contacts = new ArrayList<>();
   private final List<Attendance> attendances = new ArrayList<>();
   private final List<Fault> faults = new ArrayList<>();
@@ -116,7 +115,13 @@ public final class ScriptedRun {
 
   /** As {@link #addAttendees}, for one device at a position on a line. */
   public void addAttendeeAt(double startSeconds, double endSeconds, int device, double eastMeters) {
-    attendances.add(new Attendance(Micros.fromSeconds(startSeconds), Micros.fromSeconds(endSeconds), device, "square", new Attendance.Position(eastMeters, 0)));
+    attendances.add(
+        new Attendance(
+            Micros.fromSeconds(startSeconds),
+            Micros.fromSeconds(endSeconds),
+            device,
+            "square",
+            new Attendance.Position(eastMeters, 0)));
   }
 
   public void addFault(
@@ -151,7 +156,9 @@ public final class ScriptedRun {
     addCommand(seconds, device, new RadioCommand.Connect(peer));
   }
 
-  /** Links {@code clients} to {@code owner} at 6 s, creates a group at 10 s and joins it at 12 s. */
+  /**
+   * Links {@code clients} to {@code owner} at 6 s, creates a group at 10 s and joins it at 12 s.
+   */
   public void addGroup(int owner, int channel, int... clients) {
     addCommand(10, owner, new RadioCommand.CreateGroup(channel));
     for (int client : clients) {

@@ -17,7 +17,7 @@ import org.vikela.scenario.Publication;
 /** Converts and validates the rows of each table. */
 final class RowParser {
   private static final long MAX_METERS = 100_000_000;
-private static final long MAX_BYTES = 1L << 50;
+  private static final long MAX_BYTES = 1L << 50;
 
   // The limits of a device, checked here so that the error names the line.
   private static final long MAX_DRIFT_PPM = 400;
@@ -78,7 +78,9 @@ private static final long MAX_BYTES = 1L << 50;
   }
 
   private static Attendance.Position parsePosition(CsvRow row) {
-    return new Attendance.Position(row.getNumber("x_m", -MAX_METERS, MAX_METERS), row.getNumber("y_m", -MAX_METERS, MAX_METERS));
+    return new Attendance.Position(
+        row.getNumber("x_m", -MAX_METERS, MAX_METERS),
+        row.getNumber("y_m", -MAX_METERS, MAX_METERS));
   }
 
   Note parseNote(CsvRow row) {

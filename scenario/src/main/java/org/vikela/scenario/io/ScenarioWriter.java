@@ -144,12 +144,14 @@ public final class ScenarioWriter {
   }
 
   private List<String> formatAttendance(Attendance row) {
-Attendance.Position position = row.position();
+    Attendance.Position position = row.position();
     return List.of(
         formatSeconds(row.startMicros()),
         formatSeconds(row.endMicros()),
         getId(row.device()),
-        row.place(), position == null ? "" : Double.toString(position.eastMeters()), position == null ? "" : Double.toString(position.northMeters()));
+        row.place(),
+        position == null ? "" : Double.toString(position.eastMeters()),
+        position == null ? "" : Double.toString(position.northMeters()));
   }
 
   private List<String> formatNote(Note row) {

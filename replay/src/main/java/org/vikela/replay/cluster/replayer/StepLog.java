@@ -86,7 +86,8 @@ final class StepLog {
             ledger.transferJoules() + missingJoules,
             ledger.exhaustedMicros(),
             ledger.silentMicros(),
-            ledger.notScanningMicros(), ledger.wake(),
+            ledger.notScanningMicros(),
+            ledger.wake(),
             ledger.controlBytes());
     return new DeviceState(
             state.device(),

@@ -1,6 +1,5 @@
 package org.vikela.replay.cluster.config;
 
-import org.vikela.core.platform.ScanMode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -8,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.vikela.core.platform.DeviceOutput;
 import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.Reading;
+import org.vikela.core.platform.ScanMode;
 import org.vikela.replay.handset.HandsetRequest;
 
 class SyncPolicyTest {

@@ -1,7 +1,5 @@
 package org.vikela.replay.cluster.replayer;
 
-import org.vikela.core.platform.AdvertInterval;
-import org.vikela.core.platform.ScanMode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -9,9 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.vikela.core.platform.AdvertInterval;
 import org.vikela.core.platform.DeviceOutput;
 import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.Reading;
+import org.vikela.core.platform.ScanMode;
 import org.vikela.history.HistoryRecord;
 import org.vikela.replay.cluster.config.SyncPolicy;
 import org.vikela.replay.energy.ChargePeriod;
@@ -63,13 +63,13 @@ class StepLogTest {
         createReply(),
         record -> {});
     log.recordReply(
-        createRequest(20, 0),
-        createReply(new RadioCommand.SetScan(ScanMode.OFF)),
-        record -> {});
+        createRequest(20, 0), createReply(new RadioCommand.SetScan(ScanMode.OFF)), record -> {});
     assertThat(listRecoveredOperations()).containsExactly(operation);
 
     log.recordReply(
-        createRequest(30, 0), createReply(new RadioCommand.SetAdvert(new byte[1], AdvertInterval.MILLIS_250)), record -> {});
+        createRequest(30, 0),
+        createReply(new RadioCommand.SetAdvert(new byte[1], AdvertInterval.MILLIS_250)),
+        record -> {});
     assertThat(listRecoveredOperations()).isEmpty();
   }
 

@@ -46,13 +46,13 @@ class EnergyLedgerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "android, MILLIS_1000, LOW_POWER, 1, 7.5",
-    "android, MILLIS_1000, LOW_POWER, 30, 13.3",
-    "android, MILLIS_250, LOW_POWER, 1, 15.1",
+    "android, MILLIS_1000, LOW_POWER, 1, 7.65",
+    "android, MILLIS_1000, LOW_POWER, 30, 13.4",
+    "android, MILLIS_250, LOW_POWER, 1, 15.2",
     "android, MILLIS_250, BALANCED, 1, 42",
     "android, MILLIS_250, BALANCED, 30, 56",
-    "android-slow, MILLIS_1000, LOW_POWER, 1, 22.2",
-    "android-slow, MILLIS_250, LOW_POWER, 30, 48.4"
+    "android-slow, MILLIS_1000, LOW_POWER, 1, 22.7",
+    "android-slow, MILLIS_250, LOW_POWER, 30, 48.9"
   })
   void eachWindowThatHearsANeighborCostsAWake(
       String profile,
@@ -65,7 +65,7 @@ class EnergyLedgerTest {
     run.setValue("radio.advert_loss", profile.equals("android") ? 0.2 : 0.3);
     run.addAttendees(0, 30_000, 0, neighborCount + 1);
     for (int seconds = 0; seconds < 30_000; seconds += 600) {
-      // Each restart renews the scan, and draws new phases for the adverts.
+      // Each restart costs a wake, renews the scan, and draws new phases for the adverts.
       run.addScan(seconds, 0, mode);
       for (int device = 0; device <= neighborCount; device++) {
         run.addAdvert(seconds, device, AdvertInterval.OFF);

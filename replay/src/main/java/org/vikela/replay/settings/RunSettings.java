@@ -1,9 +1,9 @@
 package org.vikela.replay.settings;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.vikela.core.PolicyCatalog;
-import org.vikela.core.crowd.Crowd;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.file.FileLibrary;
 import org.vikela.core.kernel.DeviceSettings;
@@ -119,7 +119,7 @@ public record RunSettings(
         values.readPolicyName("routing", Routing.POLICY_NAMES),
         values.readPolicyName("listening", Discovery.POLICY_NAMES),
         values.readPolicyName("caching", FileLibrary.POLICY_NAMES),
-        values.readPolicyName("crowd", Crowd.POLICY_NAMES),
+        values.readPolicyName("crowd", List.of(Policies.OWN, "pairwise")),
         overrides);
   }
 

@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.vikela.analysis.check.CheckedHistory;
@@ -21,6 +23,7 @@ import org.vikela.scenario.Attendance;
 import org.vikela.scenario.FileRequest;
 import org.vikela.scenario.Gathering;
 import org.vikela.scenario.Micros;
+import org.vikela.scenario.Scenario;
 
 /** What the attendees of gatherings received. */
 final class GatheringFigures {
@@ -49,7 +52,20 @@ final class GatheringFigures {
     }
   }
 
-  List<GatheringResult> collectResults() {
+  List<GatheringResult> collectResults(Scenario scenario, Map<Integer, RequestResult> results) {
+    long[] completedBytes = new long[gatherings.size()];
+    Set<Map.Entry<Integer, String>> countedCopies = new HashSet<>();
+    for (FileRequest row : scenario.requests()) {
+      long completedMicros = Objects.requireNonNull(results.get(row.rowIndex())).completedMicros();
+      for (Presence presence : listPresence(row.device())) {
+        if (Math.max(row.timeMicros(), presence.startMicros()) < completedMicros
+            && completedMicros <= presence.endMicros()
+            && countedCopies.add(Map.entry(row.device(), row.fileId()))) {
+          completedBytes[presence.gatheringIndex()] +=
+              scenario.fileSizes().getOrDefault(row.fileId(), 0L);
+        }
+      }
+    }
     long[] requestedBytes = new long[gatherings.size()];
     presenceByDevice.forEach(
         (device, intervals) ->
@@ -64,7 +80,10 @@ final class GatheringFigures {
                                 requestedBytes[presence.gatheringIndex()] += byteCount)));
     Stream<GatheringResult> received =
         IntStream.range(0, gatherings.size())
-            .mapToObj(index -> createResult(gatherings.get(index), requestedBytes[index]));
+            .mapToObj(
+                index ->
+                    createResult(
+                        gatherings.get(index), requestedBytes[index], completedBytes[index]));
     Stream<GatheringResult> airtime =
         checked.getHistory().getGatherings().stream().map(GatheringFigures::createResult);
     return GatheringResult.mergeParts(Stream.concat(received, airtime));
@@ -141,7 +160,8 @@ final class GatheringFigures {
     return presenceByDevice.getOrDefault(device, List.of());
   }
 
-  private static GatheringResult createResult(Gathering gathering, long requestedBytes) {
+  private static GatheringResult createResult(
+      Gathering gathering, long requestedBytes, long completedBytes) {
     int deviceCount =
         (int) gathering.attendances().stream().mapToInt(Attendance::device).distinct().count();
     return new GatheringResult(
@@ -151,7 +171,10 @@ final class GatheringFigures {
         deviceCount,
         0,
         0,
-        requestedBytes);
+        0,
+        0,
+        requestedBytes,
+        completedBytes);
   }
 
   private static GatheringResult createResult(GatheringEnded ended) {
@@ -162,6 +185,9 @@ final class GatheringFigures {
         ended.deviceCount(),
         ended.controlAirMicros(),
         ended.payloadAirMicros(),
+        ended.controlBytes(),
+        ended.payloadBytes(),
+        0,
         0);
   }
 }

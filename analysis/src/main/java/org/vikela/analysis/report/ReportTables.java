@@ -17,11 +17,13 @@ import static j2html.TagCreator.ul;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import j2html.tags.DomContent;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.vikela.analysis.figure.LateCause;
 import org.vikela.analysis.finding.Rule;
@@ -35,7 +37,8 @@ record ReportTables(List<ReportedRun> runs) {
         Arrays.stream(Rule.values())
             .map(
                 rule -> renderRow(rule.getDescription(), run -> renderVerdict(run.summary(), rule)))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    rows.add(renderRow(Digest.EXHAUSTION_RULE, run -> renderExhaustion(run.summary())));
     return div(
         renderTable(rows),
         each(
@@ -120,6 +123,13 @@ record ReportTables(List<ReportedRun> runs) {
 
   private DomContent renderRow(String label, Function<ReportedRun, DomContent> cell) {
     return tr(td(label), each(runs, cell));
+  }
+
+  private static DomContent renderExhaustion(JsonNode summary) {
+    long exhaustedCount = summary.path("exhausted_radio_count").asLong();
+    return exhaustedCount > 0
+        ? td(exhaustedCount + " exhausted").withClass("failed")
+        : renderVerdict(summary, Rule.ENERGY);
   }
 
   private static DomContent renderVerdict(JsonNode summary, Rule rule) {

@@ -38,13 +38,6 @@ final class ParticipantBatch implements StepBatch {
   }
 
   @Override
-  public void prefetchCommands(int index) {
-    if (hasActions[index]) {
-      steps.get(index).participant().prefetchCommands();
-    }
-  }
-
-  @Override
   public List<HandsetRequest> takeRequests() {
     return loop.mapItems(steps, steps.size() * REQUEST_WORK_MICROS, ParticipantBatch::beginStep);
   }

@@ -9,7 +9,8 @@ public record Identity(Roster roster, int index, PrivateKeys keys) {
     Member member = roster.findMember(index);
     if (member == null
         || !Arrays.equals(
-            roster.getKeys(member.version()).signingKey(), keys.getPublicKeys().signingKey())) {
+            roster.getLog().getKeys(member.version()).signingKey(),
+            keys.getPublicKeys().signingKey())) {
       throw new IllegalArgumentException(
           "the roster has no entry for this device key at index "
               + index

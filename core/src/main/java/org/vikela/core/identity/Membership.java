@@ -2,41 +2,34 @@ package org.vikela.core.identity;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.kernel.Transaction;
-import org.vikela.core.platform.Table;
-import org.vikela.core.wire.ByteReader;
-import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.MalformedDataException;
 
-/** A device's view of the programme: the shared roster, plus later entries that it has stored. */
+/** A device's view of the programme: who it is, who else is enrolled, and their group key. */
 public final class Membership {
-  private static final Table UPDATES = new Table(2, "roster_update");
-
   private final Identity identity;
-  private final Roster roster;
   private final Member self;
-  private final Transaction transaction;
-  private final Map<Integer, RosterEntry> updatesByVersion = new HashMap<>();
-  private final TreeMap<Integer, Member> updatedMembers = new TreeMap<>();
+  private final StoredRosterLog log;
+  private final Roster roster;
+  private final RosterRecovery recovery;
   private final List<Consumer<Member>> listeners = new ArrayList<>();
-  private int version;
+  private final List<Runnable> groupKeyListeners = new ArrayList<>();
+  private GroupCipher groupCipher;
 
   public Membership(Identity identity, Transaction transaction) {
     this.identity = identity;
-    this.transaction = transaction;
-    roster = identity.roster();
     self = identity.getMember();
-    version = roster.getVersion();
-    transaction
-        .getCommitted()
-        .scan(UPDATES, (key, row) -> index(RosterEntry.read(new ByteReader(row))));
+    log = new StoredRosterLog(identity.roster(), transaction);
+    roster = log.getRoster();
+    recovery = new RosterRecovery(transaction);
+    if (transaction.getLostRows().affectsAny(StoredRosterLog.ENTRIES, StoredRosterLog.STATE)) {
+      recovery.startRecovery();
+    }
+    groupCipher = new GroupCipher(log.getProgramKeys(), log.findGroupKey());
   }
 
   /** Returns the entry that this handset was enrolled with. */
@@ -44,73 +37,60 @@ public final class Membership {
     return self;
   }
 
+  /** Returns whether this handset knows that it was revoked or replaced, which is final. */
+  public boolean isWithdrawn() {
+    Member latest = findMember(self.index());
+    return latest != null && (latest.revoked() || latest.generation() > self.generation());
+  }
+
   public PrivateKeys getPrivateKeys() {
     return identity.keys();
   }
 
+  /** Returns a view that follows the entries that this device learns. */
+  public Roster getRoster() {
+    return roster;
+  }
+
   /** Returns the roster that the device started with, without later entries. */
   public Roster getBaseRoster() {
-    return roster;
+    return identity.roster();
   }
 
   /** Returns the highest version up to which this device has every entry. */
   public int getVersion() {
-    return version;
+    return log.getVersion();
   }
 
   /** Returns the latest known entry, which may be a revocation. */
   public @Nullable Member findMember(int index) {
-    Member updated = updatedMembers.isEmpty() ? null : updatedMembers.get(index);
-    return updated != null ? updated : roster.findMember(index);
+    return roster.findMember(index);
   }
 
   public @Nullable Member findMember(String deviceId) {
-    for (Member member : updatedMembers.values()) {
-      if (member.enrolment().deviceId().equals(deviceId)) {
-        return member;
-      }
-    }
     return roster.findMember(deviceId);
   }
 
   /**
-   * Returns an entry of the handset that had {@code incarnation}, or null if this device has not
-   * heard of that handset. Scans the log if the handset has been replaced.
+   * Returns the latest entry of the handset that had {@code incarnation}, or null if this device
+   * has not heard of that handset.
    */
   public @Nullable Member findHandset(int index, long incarnation) {
-    long generation = Member.getGenerationOf(incarnation);
-    Member latest = findMember(index);
-    if (latest == null || latest.generation() < generation) {
-      return null;
-    }
-    for (int candidate = latest.version(); candidate > 0; candidate--) {
-      Member member = findLoggedMember(candidate);
-      if (member != null && member.index() == index && member.generation() == generation) {
-        return member;
-      }
-    }
-    return null;
+    return roster.findHandset(index, Member.getGenerationOf(incarnation));
   }
 
-  /** Returns the latest known entry of every device, by index. Copies the whole roster. */
+  /** Returns a view of the latest known entry of every device, by index. */
   public List<Member> listMembers() {
-    List<Member> members = new ArrayList<>(roster.getMembers());
-    int baseCount = members.size();
-    updatedMembers.headMap(baseCount).forEach(members::set);
-    members.addAll(updatedMembers.tailMap(baseCount).values());
-    return members;
+    return roster.getMembers();
   }
 
   public PublicKeys getKeys(Member member) {
-    return member.version() <= roster.getVersion()
-        ? roster.getKeys(member.version())
-        : getEntry(member.version()).keys();
+    return log.getKeys(member.version());
   }
 
-  /** Returns the entry with {@code entryVersion}, which this device must have. */
-  public RosterEntry getEntry(int entryVersion) {
-    RosterEntry update = updatesByVersion.get(entryVersion);
-    return update != null ? update : roster.getEntry(entryVersion);
+  /** Returns the cipher of the newest group key; a rotation replaces it. */
+  public GroupCipher getGroupCipher() {
+    return groupCipher;
   }
 
   /**
@@ -121,52 +101,102 @@ public final class Membership {
     listeners.add(listener);
   }
 
+  /** Calls {@code listener} in the transaction that stores a newer group key. */
+  public void addGroupKeyListener(Runnable listener) {
+    groupKeyListeners.add(listener);
+  }
+
   /** Verifies and stores {@code entry}, unless it is known. */
-  public void accept(RosterEntry entry) {
-    Member member = entry.member();
-    if (member.version() <= version || updatesByVersion.containsKey(member.version())) {
-      return;
+  public void acceptEntry(RosterEntry entry) {
+    int version = entry.getMember().version();
+    if (!log.hasEntry(version)) {
+      requireSignature(entry.isSignedBy(log.getProgramKeys()), "roster entry " + version);
+      saveEntry(entry);
     }
-    if (!entry.isSignedBy(roster.getProgramKeys())) {
-      throw new MalformedDataException(
-          "roster entry " + member.version() + " is not signed by this programme");
+  }
+
+  /**
+   * Verifies and stores {@code key} if it is newer. It is ignored while a withdrawal that it
+   * excludes is unknown, because this device would pass it on to the withdrawn handset.
+   */
+  public void acceptGroupKey(GroupKey key) {
+    if (log.isNewer(key) && key.getRosterVersion() <= getVersion() && !isWithdrawn()) {
+      requireSignature(key.isSignedBy(log.getProgramKeys()), "group key " + key.getGeneration());
+      log.saveGroupKey(key);
+      groupCipher = new GroupCipher(log.getProgramKeys(), key);
+      groupKeyListeners.forEach(Runnable::run);
     }
-    byte[] key = new ByteWriter(Integer.BYTES).writeInt(member.version()).toByteArray();
-    transaction.put(UPDATES, key, entry.write(new ByteWriter()).toByteArray());
-    index(entry);
+  }
+
+  /** Stores what this device lacks of {@code newer}, which then spreads at its contacts. */
+  public void importRoster(Roster newer) {
+    importEntries(newer.getLog(), Member.MAX_VERSION);
+  }
+
+  /**
+   * Imports the next {@code maxEntryCount} entries of {@code newer}, so that a large roster can
+   * take several transactions, and returns whether the import is complete.
+   */
+  public boolean importEntries(RosterLog newer, int maxEntryCount) {
+    if (!Arrays.equals(newer.getProgramKeys().signingKey(), log.getProgramKeys().signingKey())) {
+      throw new RequestRejectedException(
+          RequestRejectedException.Reason.INVALID, "the roster belongs to another programme");
+    }
+    int lastVersion = Math.min(newer.getVersion(), getVersion() + maxEntryCount);
+    for (int version = getVersion() + 1; version <= lastVersion; version++) {
+      if (!log.hasEntry(version)) {
+        saveEntry(newer.getEntry(version));
+      }
+    }
+    GroupKey key = newer.findGroupKey();
+    if (key != null) {
+      acceptGroupKey(key);
+    }
+    if (getVersion() == newer.getVersion()) {
+      recovery.finishRecovery();
+    }
+    return lastVersion == newer.getVersion();
+  }
+
+  /** Records that the store is old or damaged, so that withdrawals may have been forgotten. */
+  public void startRecovery() {
+    recovery.startRecovery();
+  }
+
+  /** Returns whether {@link #isStandingKnown} is false for any device. */
+  public boolean isRecovering() {
+    return recovery.isRecovering();
+  }
+
+  /**
+   * Returns false if this device may have forgotten a withdrawal of {@code memberIndex}: from
+   * {@link #startRecovery} until a roster is imported, or received from another device than that.
+   */
+  public boolean isStandingKnown(int memberIndex) {
+    return recovery.isStandingKnown(memberIndex);
+  }
+
+  /** Returns whether a recovering peer may rely on this device's roster. */
+  public boolean canWitness() {
+    return recovery.canWitness();
+  }
+
+  /** Records that this device has every entry of {@code peer}, which {@link #canWitness}. */
+  public void recordWitness(Member peer) {
+    recovery.recordWitness(peer.index());
+  }
+
+  private void saveEntry(RosterEntry entry) {
+    log.saveEntry(entry);
+    Member member = entry.getMember();
     if (member.equals(findMember(member.index()))) {
       listeners.forEach(listener -> listener.accept(member));
     }
   }
 
-  /** Stores the entries of {@code newer} that this device lacks; they spread at its contacts. */
-  public void importRoster(Roster newer) {
-    if (!Arrays.equals(newer.getProgramKeys().signingKey(), roster.getProgramKeys().signingKey())) {
-      throw new RequestRejectedException(
-          RequestRejectedException.Reason.INVALID, "the roster belongs to another programme");
-    }
-    for (int next = version + 1; next <= newer.getVersion(); next++) {
-      accept(newer.getEntry(next));
-    }
-  }
-
-  private @Nullable Member findLoggedMember(int entryVersion) {
-    if (entryVersion <= roster.getVersion()) {
-      return roster.getLoggedMember(entryVersion);
-    }
-    RosterEntry update = updatesByVersion.get(entryVersion);
-    return update == null ? null : update.member();
-  }
-
-  private void index(RosterEntry entry) {
-    Member member = entry.member();
-    updatesByVersion.put(member.version(), entry);
-    Member known = findMember(member.index());
-    if (known == null || known.version() < member.version()) {
-      updatedMembers.put(member.index(), member);
-    }
-    while (updatesByVersion.containsKey(version + 1)) {
-      version++;
+  private static void requireSignature(boolean valid, String subject) {
+    if (!valid) {
+      throw new MalformedDataException(subject + " is not signed by this programme");
     }
   }
 }

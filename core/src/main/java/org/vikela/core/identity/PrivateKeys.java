@@ -3,6 +3,7 @@ package org.vikela.core.identity;
 import java.nio.charset.StandardCharsets;
 import org.bouncycastle.math.ec.rfc7748.X25519;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
+import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.MalformedDataException;
 
 /** The secret keys of a handset or of a programme, all derived from one 32-byte seed. */
@@ -12,21 +13,22 @@ public final class PrivateKeys {
   private final byte[] seed;
   private final byte[] agreementKey;
   private final byte[] signingKey;
-  private final AgreementCache agreements;
-  private final PublicKeys publicKeys =
-      new PublicKeys(new byte[PublicKeys.KEY_BYTES], new byte[PublicKeys.KEY_BYTES]);
+  private final Curves curves;
+  private final PublicKeys publicKeys;
 
   public PrivateKeys(byte[] seed) {
-    this(seed, new AgreementCache(1));
+    this(seed, Curves.DEFAULT);
   }
 
-  PrivateKeys(byte[] seed, AgreementCache agreements) {
+  public PrivateKeys(byte[] seed, Curves curves) {
     if (seed.length != SEED_BYTES) {
       throw new MalformedDataException(
           "a key seed has " + SEED_BYTES + " bytes, got " + seed.length);
     }
     this.seed = seed.clone();
-    this.agreements = agreements;
+    this.curves = curves;
+    publicKeys =
+        new PublicKeys(new byte[PublicKeys.KEY_BYTES], new byte[PublicKeys.KEY_BYTES], curves);
     agreementKey = deriveSecret("agreement");
     signingKey = deriveSecret("signing");
     X25519.generatePublicKey(agreementKey, 0, publicKeys.agreementKey(), 0);
@@ -37,7 +39,11 @@ public final class PrivateKeys {
     return publicKeys;
   }
 
-  /** Returns the X25519 private key, for HPKE. */
+  public Curves getCurves() {
+    return curves;
+  }
+
+  /** Returns the X25519 private key, for HPKE and Noise. */
   public byte[] getAgreementKey() {
     return agreementKey.clone();
   }
@@ -56,6 +62,11 @@ public final class PrivateKeys {
     return signature;
   }
 
+  /** Returns {@code content} followed by its signature. */
+  byte[] appendSignature(String purpose, ByteWriter content) {
+    return content.writeRaw(sign(purpose, content.toByteArray())).toByteArray();
+  }
+
   /** Returns the key that only this handset and {@code peer} can compute; one X25519 operation. */
   public byte[] derivePairKey(PublicKeys peer) {
     return Hashes.computeHmac(
@@ -64,10 +75,7 @@ public final class PrivateKeys {
 
   /** Returns the X25519 result of this handset's and {@code peer}'s long-term keys. */
   public byte[] getSharedSecret(PublicKeys peer) {
-    return agreements.getSecret(
-        publicKeys.agreementKey(),
-        peer.agreementKey(),
-        () -> computeAgreement(agreementKey, peer.agreementKey()));
+    return curves.computeAgreement(agreementKey, publicKeys.agreementKey(), peer.agreementKey());
   }
 
   /**

@@ -1,10 +1,5 @@
 package org.vikela.core.identity;
 
-import java.nio.ByteBuffer;
-import java.util.Collections;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
@@ -12,19 +7,14 @@ import org.vikela.core.wire.ByteWriter;
 public final class PublicKeys {
   public static final int KEY_BYTES = 32;
   public static final int SIGNATURE_BYTES = 64;
-  private static final int MAX_CACHED_SIGNATURES = 256;
 
   private final byte[] agreementKey;
   private final byte[] signingKey;
 
-  /**
-   * Digests of signed messages that verified. Devices that share a process share the roster's keys,
-   * and would each repeat the same pure computation for every catalog entry.
-   */
-  private final Set<ByteBuffer> verifiedDigests =
-      Collections.newSetFromMap(new ConcurrentHashMap<>());
+  private final Curves curves;
 
-  PublicKeys(byte[] agreementKey, byte[] signingKey) {
+  PublicKeys(byte[] agreementKey, byte[] signingKey, Curves curves) {
+    this.curves = curves;
     this.agreementKey = agreementKey;
     this.signingKey = signingKey;
   }
@@ -39,25 +29,15 @@ public final class PublicKeys {
 
   /** Returns whether {@code signature} was made over {@code data} for this {@code purpose}. */
   public boolean verify(String purpose, byte[] data, byte[] signature) {
-    if (signature.length != SIGNATURE_BYTES) {
-      return false;
-    }
-    byte[] message = bindPurpose(purpose, data);
-    ByteBuffer digest =
-        ByteBuffer.wrap(
-            Hashes.computeSha256(
-                new ByteWriter().writeRaw(signature).writeRaw(message).toByteArray()));
-    if (verifiedDigests.contains(digest)) {
-      return true;
-    }
-    if (!Ed25519.verify(signature, 0, signingKey, 0, message, 0, message.length)) {
-      return false;
-    }
-    if (verifiedDigests.size() >= MAX_CACHED_SIGNATURES) {
-      verifiedDigests.clear();
-    }
-    verifiedDigests.add(digest);
-    return true;
+    return signature.length == SIGNATURE_BYTES
+        && curves.verifySignature(signingKey, bindPurpose(purpose, data), signature);
+  }
+
+  /** Returns whether {@code signed} ends with a signature of its other bytes. */
+  boolean verifyAppendedSignature(String purpose, byte[] signed) {
+    ByteReader reader = new ByteReader(signed);
+    return verify(
+        purpose, reader.readRaw(signed.length - SIGNATURE_BYTES), reader.readRaw(SIGNATURE_BYTES));
   }
 
   static byte[] bindPurpose(String purpose, byte[] data) {
@@ -65,7 +45,7 @@ public final class PublicKeys {
   }
 
   static PublicKeys read(ByteReader reader) {
-    return new PublicKeys(reader.readRaw(KEY_BYTES), reader.readRaw(KEY_BYTES));
+    return new PublicKeys(reader.readRaw(KEY_BYTES), reader.readRaw(KEY_BYTES), Curves.DEFAULT);
   }
 
   void write(ByteWriter writer) {

@@ -48,7 +48,7 @@ final class Connection {
         }
         Handshake.Result result = handshake.onFrame(frames.get(index));
         if (result != null) {
-          session = new Session(link, result);
+          session = new Session(link, result, kernel.getClock());
           onAuthenticated.accept(session);
         }
       }

@@ -14,11 +14,16 @@ public interface Conversation {
 
   /**
    * Called at the end of a step in which the session was active and no bulk batch is on the air.
-   * Sends about a second of data at most, so that urgent messages never wait longer.
+   * Sends about {@code Session.getBatchBytes()}, which is what an urgent message may wait for.
    *
    * @return whether a batch was sent; the next call then follows its transmission
    */
   default boolean sendBulk() {
+    return false;
+  }
+
+  /** Returns whether later channels must hold their bulk data until this one has a reply. */
+  default boolean isAwaitingReply() {
     return false;
   }
 

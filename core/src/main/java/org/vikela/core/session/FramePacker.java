@@ -1,13 +1,15 @@
 package org.vikela.core.session;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.vikela.core.platform.Frame;
 import org.vikela.core.wire.ByteWriter;
 
 /** Packs one step's messages into encrypted frames, small enough that a cut loses little. */
 final class FramePacker {
-  private static final int TARGET_AIR_BYTES = 32 << 10;
+  private static final int FRAMES_PER_BATCH = 2;
+  private static final int MAX_SHARED_FRAME_BYTES = 64 << 10;
   private static final int VARINT_BITS = 7;
   private static final byte[] TAG_PLACEHOLDER = new byte[FrameCipher.TAG_BYTES];
 
@@ -17,6 +19,11 @@ final class FramePacker {
   private final FrameCipher cipher;
   private final List<Message> messages = new ArrayList<>();
 
+  /** The indexes of the {@link #messages} that must start a frame. */
+  private final BitSet frameStarts = new BitSet();
+
+  private long queuedBytes;
+
   FramePacker(Link link, FrameCipher cipher) {
     this.link = link;
     this.cipher = cipher;
@@ -24,6 +31,15 @@ final class FramePacker {
 
   void add(Channel channel, ByteWriter content, int payloadBytes, int paddingBytes) {
     messages.add(new Message(channel, content, payloadBytes, paddingBytes));
+    queuedBytes += content.size() + paddingBytes;
+  }
+
+  void endFrame() {
+    frameStarts.set(messages.size());
+  }
+
+  long getQueuedBytes() {
+    return queuedBytes;
   }
 
   boolean isEmpty() {
@@ -34,13 +50,14 @@ final class FramePacker {
    * Queues at least one frame. Each starts with {@code receivedCount} and an idle bit, which only
    * the last one may set.
    */
-  void flush(long receivedCount, boolean idle) {
+  void flush(long receivedCount, boolean idle, int batchBytes) {
+    int frameBytes = Math.min(MAX_SHARED_FRAME_BYTES, batchBytes / FRAMES_PER_BATCH);
     int start = 0;
     do {
       int end = start;
       for (int airBytes = 0; end < messages.size(); end++) {
         airBytes += messages.get(end).content().size() + messages.get(end).paddingBytes();
-        if (airBytes > TARGET_AIR_BYTES && end > start) {
+        if ((airBytes > frameBytes || frameStarts.get(end)) && end > start) {
           break;
         }
       }
@@ -50,6 +67,8 @@ final class FramePacker {
       start = end;
     } while (start < messages.size());
     messages.clear();
+    frameStarts.clear();
+    queuedBytes = 0;
   }
 
   private void enqueueFrame(long status, List<Message> batch) {

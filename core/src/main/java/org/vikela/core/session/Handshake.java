@@ -30,7 +30,8 @@ final class Handshake {
       int peerRosterVersion,
       PeerRecords.PeerRecord record,
       FrameCipher outbound,
-      FrameCipher inbound) {}
+      FrameCipher inbound,
+      long sessionId) {}
 
   /** An authenticated peer. */
   record Result(Keys keys, long peerIncarnation) {}
@@ -68,7 +69,7 @@ final class Handshake {
   private void sendHello(boolean withEntry) {
     Member self = membership.getSelf();
     byte[] nonce = context.kernel().getEntropy().nextBytes(Hello.NONCE_BYTES);
-    RosterEntry entry = withEntry ? membership.getEntry(self.version()) : null;
+    RosterEntry entry = withEntry ? membership.getRoster().getLog().getEntry(self.version()) : null;
     ownHello =
         new Hello(self.index(), self.version(), membership.getVersion(), nonce, entry).encode();
     link.enqueue(new Frame(ownHello, 0, 0));
@@ -77,7 +78,7 @@ final class Handshake {
   private void readHello(byte[] frame) {
     Hello hello = Hello.decode(frame);
     if (hello.entry() != null) {
-      membership.accept(hello.entry());
+      membership.acceptEntry(hello.entry());
     }
     Member peer = membership.findMember(hello.index());
     if ((peer == null || peer.version() < hello.entryVersion())
@@ -111,7 +112,8 @@ final class Handshake {
         hello.rosterVersion(),
         record,
         new FrameCipher(sessionKey, link.isInitiator()),
-        new FrameCipher(sessionKey, !link.isInitiator()));
+        new FrameCipher(sessionKey, !link.isInitiator()),
+        new ByteReader(Hashes.computeSha256(sessionKey)).readLong());
   }
 
   private void sendConfirmation(Keys derived) {

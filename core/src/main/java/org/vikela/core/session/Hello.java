@@ -30,12 +30,12 @@ record Hello(
         reader.readBounded(Member.MAX_VERSION),
         reader.readBounded(Member.MAX_VERSION),
         reader.readRaw(NONCE_BYTES),
-        reader.hasRemaining() ? RosterEntry.read(reader) : null);
+        reader.hasRemaining() ? RosterEntry.decode(reader.readBytes()) : null);
   }
 
   byte[] encode() {
     ByteWriter writer = new ByteWriter().writeByte(PROTOCOL_VERSION).writeVarint(index);
     writer.writeVarint(entryVersion).writeVarint(rosterVersion).writeRaw(nonce);
-    return (entry == null ? writer : entry.write(writer)).toByteArray();
+    return (entry == null ? writer : writer.writeBytes(entry.getEncoded())).toByteArray();
   }
 }

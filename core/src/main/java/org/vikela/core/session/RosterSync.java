@@ -23,9 +23,9 @@ final class RosterSync implements Conversation {
   @Override
   public void onMessage(ByteReader message) {
     for (int count = 0; count < ENTRIES_PER_MESSAGE && message.hasRemaining(); count++) {
-      RosterEntry entry = RosterEntry.read(message);
-      membership.accept(entry);
-      peerVersion = Math.max(peerVersion, entry.member().version());
+      RosterEntry entry = RosterEntry.decode(message.readBytes());
+      membership.acceptEntry(entry);
+      peerVersion = Math.max(peerVersion, entry.getMember().version());
     }
   }
 
@@ -37,7 +37,7 @@ final class RosterSync implements Conversation {
     }
     ByteWriter message = new ByteWriter();
     while (peerVersion < lastVersion) {
-      membership.getEntry(++peerVersion).write(message);
+      message.writeBytes(membership.getRoster().getLog().getEntry(++peerVersion).getEncoded());
     }
     session.send(Channel.ROSTER, message);
     return true;

@@ -4,6 +4,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.vikela.core.identity.Member;
+import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.platform.Frame;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -22,6 +23,8 @@ public final class Session {
   private final Handshake.Result handshake;
   private final FramePacker packer;
   private final Map<Channel, Conversation> conversations = new EnumMap<>(Channel.class);
+  private final BatchSizer batchSizer = new BatchSizer();
+  private final DeviceClock clock;
   private long sentCount;
   private long receivedCount;
   private long acknowledgedCount;
@@ -34,7 +37,8 @@ public final class Session {
   private boolean flushNeeded = true;
   private boolean closing;
 
-  Session(Link link, Handshake.Result handshake) {
+  Session(Link link, Handshake.Result handshake, DeviceClock clock) {
+    this.clock = clock;
     this.link = link;
     this.handshake = handshake;
     packer = new FramePacker(link, handshake.keys().outbound());
@@ -46,6 +50,16 @@ public final class Session {
 
   public long getPeerIncarnation() {
     return handshake.peerIncarnation();
+  }
+
+  /** Returns a random number that is equal at both ends. */
+  public long getId() {
+    return handshake.keys().sessionId();
+  }
+
+  /** Returns how many bytes the next bulk batch should have: what the link moves in 0.5 s. */
+  public int getBatchBytes() {
+    return batchSizer.getBatchBytes();
   }
 
   public boolean isInitiator() {
@@ -76,6 +90,11 @@ public final class Session {
     packer.add(channel, message, payloadBytes, paddingBytes);
     sentCount++;
     flushNeeded = true;
+  }
+
+  /** Starts a new frame, so that the messages sent so far do not wait for later ones. */
+  public void endFrame() {
+    packer.endFrame();
   }
 
   /** Returns how many messages have been sent, on all channels. */
@@ -124,7 +143,12 @@ public final class Session {
     }
   }
 
+  void resetLinkRate() {
+    batchSizer.resetRate();
+  }
+
   void onSendCompleted() {
+    batchSizer.recordCompletion(clock.getMonotonicMicros());
     bulkInFlight = false;
     flushNeeded = true;
   }
@@ -144,7 +168,7 @@ public final class Session {
 
   /** Queues this step's frames on the link, and returns whether they include a bulk batch. */
   boolean flush() {
-    boolean bulkSent = !closing && !bulkInFlight && anyConversation(Conversation::sendBulk);
+    boolean bulkSent = !closing && !bulkInFlight && pollBulk();
     bulkInFlight |= bulkSent;
     boolean idle = !bulkInFlight && !anyConversation(Conversation::isBusy);
     flushNeeded = false;
@@ -153,7 +177,7 @@ public final class Session {
     }
     // The closing end also reports its received count, so that both ends know the outcome.
     if (bulkSent || !packer.isEmpty() || (idle && announcedIdleCount != receivedCount)) {
-      packer.flush(receivedCount, idle);
+      packer.flush(receivedCount, idle, getBatchBytes());
       announcedIdleCount = idle ? receivedCount : -1;
     }
     return bulkSent;
@@ -163,6 +187,18 @@ public final class Session {
     closing = true;
     boolean acknowledged = isAcknowledged();
     conversations.values().forEach(conversation -> conversation.onClosed(acknowledged));
+  }
+
+  private boolean pollBulk() {
+    for (Conversation conversation : conversations.values()) {
+      if (conversation.sendBulk()) {
+        batchSizer.recordSend(packer.getQueuedBytes(), clock.getMonotonicMicros());
+        return true;
+      } else if (conversation.isAwaitingReply()) {
+        break;
+      }
+    }
+    return false;
   }
 
   private boolean anyConversation(Predicate<Conversation> predicate) {

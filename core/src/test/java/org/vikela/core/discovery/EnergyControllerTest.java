@@ -13,7 +13,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.vikela.core.discovery.schedule.RadioCosts;
 import org.vikela.core.identity.Identity;
 import org.vikela.core.identity.Membership;
-import org.vikela.core.identity.SeededProgram;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Kernel;
@@ -25,6 +24,7 @@ import org.vikela.core.platform.RadioProfile;
 import org.vikela.core.platform.Reading;
 import org.vikela.core.platform.Store;
 import org.vikela.core.testing.TestNetwork;
+import org.vikela.core.testing.TestProgram;
 
 class EnergyControllerTest {
   private static final RadioProfile RADIO = RadioProfile.DEFAULT;
@@ -109,8 +109,7 @@ class EnergyControllerTest {
   }
 
   private ListeningPolicy createOwnPolicy() {
-    Identity identity =
-        new SeededProgram(1, List.of(TestNetwork.createEnrolment(0))).getIdentity(0);
+    Identity identity = new TestProgram(1, List.of(TestNetwork.createEnrolment(0))).getIdentity(0);
     return new RendezvousPolicy(kernel, new Membership(identity, kernel.getTransaction()), energy);
   }
 

@@ -63,7 +63,7 @@ class RosterTest {
 
   @Test
   void entryOfAnotherProgrammeDoesNotVerify() {
-    RosterEntry entry = authority.getRoster().getEntry(1);
+    RosterEntry entry = authority.getRoster().getLog().getEntry(1);
 
     assertThat(entry.isSignedBy(createKeys(0).getPublicKeys())).isTrue();
     assertThat(entry.isSignedBy(createKeys(9).getPublicKeys())).isFalse();

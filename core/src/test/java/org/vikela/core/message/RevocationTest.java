@@ -7,13 +7,13 @@ import static org.vikela.core.testing.TestApp.readTexts;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.vikela.core.identity.SeededProgram;
 import org.vikela.core.message.api.UndeliverableReason;
 import org.vikela.core.platform.Frame;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
+import org.vikela.core.testing.TestProgram;
 
 class RevocationTest extends NoteFixture {
   private final TestAuthority authority = new TestAuthority(network);
@@ -66,9 +66,8 @@ class RevocationTest extends NoteFixture {
 
   @Test
   void unenrolledPeerGetsNothing() {
-    SeededProgram otherProgram =
-        new SeededProgram(
-            2, List.of(TestNetwork.createEnrolment(0), TestNetwork.createEnrolment(1)));
+    TestProgram otherProgram =
+        new TestProgram(2, List.of(TestNetwork.createEnrolment(0), TestNetwork.createEnrolment(1)));
     assertNoSessionWith(network.addDevice(otherProgram.getIdentity(1), SETTINGS, 2));
   }
 

@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Identity;
-import org.vikela.core.identity.SeededProgram;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Micros;
 
@@ -22,7 +21,7 @@ public final class TestNetwork {
   private final EventQueue queue = new EventQueue();
   private final List<TestDevice> devices = new ArrayList<>();
   private final List<NetworkObserver> observers = new ArrayList<>();
-  private final SeededProgram program;
+  private final TestProgram program;
   private final TestRadio radio;
 
   public TestNetwork(int deviceCount) {
@@ -39,7 +38,7 @@ public final class TestNetwork {
 
   public TestNetwork(long seed, List<Enrolment> enrolments, DeviceSettings settings) {
     SplittableRandom random = new SplittableRandom(seed);
-    program = new SeededProgram(seed, enrolments);
+    program = new TestProgram(seed, enrolments);
     radio = new TestRadio(this, queue, random.split());
     for (int index = 0; index < enrolments.size(); index++) {
       addDevice(program.getIdentity(index), settings, random.nextLong());
@@ -67,7 +66,7 @@ public final class TestNetwork {
     return devices;
   }
 
-  public SeededProgram getProgram() {
+  public TestProgram getProgram() {
     return program;
   }
 

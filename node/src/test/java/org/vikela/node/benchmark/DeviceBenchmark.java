@@ -2,16 +2,19 @@ package org.vikela.node.benchmark;
 
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.vikela.core.identity.Enrolment;
-import org.vikela.core.identity.SeededProgram;
+import org.vikela.core.identity.Identity;
+import org.vikela.core.identity.PrivateKeys;
+import org.vikela.core.identity.ProgramAuthority;
+import org.vikela.core.identity.Roster;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
@@ -33,13 +36,7 @@ public final class DeviceBenchmark {
   private static final int PEER_COUNT = 3;
   private static final int MEETING_COUNT = 4;
 
-  private final SeededProgram program =
-      new SeededProgram(
-          1,
-          IntStream.range(0, DEVICE_COUNT)
-              .mapToObj(
-                  index -> new Enrolment("d" + index, "Worker", "v" + index % VILLAGE_COUNT, false))
-              .toList());
+  private final Roster roster = createRoster();
   private final Random random = new Random(1);
 
   private DeviceBenchmark() {}
@@ -60,7 +57,7 @@ public final class DeviceBenchmark {
 
   private void fillStore(Path directory, CommitCounter counter, int noteCount) {
     try (SqliteStore store = SqliteStore.open(directory)) {
-      EmbeddedHandset handset = new EmbeddedHandset(program.getIdentity(0), store, counter);
+      EmbeddedHandset handset = new EmbeddedHandset(createIdentity(0), store, counter);
       for (int sentCount = 0; sentCount < noteCount; sentCount += FILL_BATCH_SIZE) {
         handset.callDevice(
             services ->
@@ -75,7 +72,7 @@ public final class DeviceBenchmark {
   private void measureDevice(Path directory, CommitCounter counter) throws IOException {
     long startNanos = System.nanoTime();
     try (SqliteStore store = SqliteStore.open(directory)) {
-      EmbeddedHandset handset = new EmbeddedHandset(program.getIdentity(0), store, counter);
+      EmbeddedHandset handset = new EmbeddedHandset(createIdentity(0), store, counter);
       handset.callDevice(services -> services.messages().getStatistics());
       System.out.printf(
           "  load in a warm JVM     %.0f ms%n", (System.nanoTime() - startNanos) / 1e6);
@@ -113,7 +110,7 @@ public final class DeviceBenchmark {
     for (int index = 0; index < PEER_COUNT; index++) {
       try (SqliteStore store = SqliteStore.open(directory.resolve("peer" + index))) {
         EmbeddedHandset peer =
-            new EmbeddedHandset(program.getIdentity(1 + index), store, new MemoryCounter());
+            new EmbeddedHandset(createIdentity(1 + index), store, new MemoryCounter());
         for (int meeting = 0; meeting < MEETING_COUNT; meeting++) {
           long heldCount = countNotes(peer);
           cpuNanos[meeting][index] =
@@ -154,5 +151,23 @@ public final class DeviceBenchmark {
     System.out.printf(
         "  %-22s p50 %.2f ms, p99 %.2f ms%n",
         name, nanos[nanos.length / 2] / 1e6, nanos[nanos.length * 99 / 100] / 1e6);
+  }
+
+  private Identity createIdentity(int index) {
+    return new Identity(roster, index, createKeys(index));
+  }
+
+  private static Roster createRoster() {
+    ProgramAuthority authority = new ProgramAuthority(createKeys(-1));
+    for (int index = 0; index < DEVICE_COUNT; index++) {
+      authority.enroll(
+          new Enrolment("d" + index, "Worker", "v" + index % VILLAGE_COUNT, false),
+          createKeys(index).getPublicKeys());
+    }
+    return authority.getRoster();
+  }
+
+  private static PrivateKeys createKeys(int index) {
+    return new PrivateKeys(ByteBuffer.allocate(PrivateKeys.SEED_BYTES).putInt(index).array());
   }
 }

@@ -6,7 +6,6 @@ import java.util.SplittableRandom;
 import org.vikela.baselines.Baselines;
 import org.vikela.core.Device;
 import org.vikela.core.identity.Enrolment;
-import org.vikela.core.identity.SeededProgram;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.Platform;
 import org.vikela.core.platform.Reading;

@@ -55,7 +55,7 @@ public final class ExampleCollector {
   private static List<Episode> sampleEpisodes(
       Recording recording, List<Objective> objectives, SplittableRandom random) {
     List<Episode> episodes = new ArrayList<>();
-    List<Member> members = recording.getRoster().getMembers();
+    List<Member> members = List.copyOf(recording.getRoster().getMembers());
     ScenarioHeader header = recording.getHeader();
     for (int index = 0; index < recording.getNotes().size(); index++) {
       Note note = recording.getNotes().get(index);

@@ -45,7 +45,7 @@ final class RouteSplits {
   RouteSplits(Recording recording, ScoreNetwork network) {
     this.network = network;
     graph = recording.getGraph();
-    members = recording.getRoster().getMembers();
+    members = List.copyOf(recording.getRoster().getMembers());
     decisions = new Decision[VARIANT_COUNT * graph.getMeetingCount()];
   }
 

@@ -8,8 +8,10 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.vikela.core.identity.Enrolment;
+import org.vikela.core.identity.PrivateKeys;
+import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.core.identity.Roster;
-import org.vikela.core.identity.SeededProgram;
+import org.vikela.scenario.DeviceSpec;
 import org.vikela.scenario.Micros;
 import org.vikela.scenario.Note;
 import org.vikela.scenario.Scenario;
@@ -28,13 +30,7 @@ public final class Recording {
 
   public Recording(Scenario scenario, SplittableRandom random) {
     header = scenario.header();
-    roster =
-        new SeededProgram(
-                0,
-                scenario.devices().stream()
-                    .map(device -> new Enrolment(device.id(), device.id(), device.village(), false))
-                    .toList())
-            .getRoster();
+    roster = createRoster(scenario);
     notes = scenario.notes().stream().sorted(Comparator.comparingLong(Note::timeMicros)).toList();
     graph = new MeetingRecorder(roster, notes, random).recordMeetings(scenario);
     predecessors = new int[notes.size()];
@@ -72,5 +68,16 @@ public final class Recording {
         .takeWhile(note -> note.timeMicros() > earliestMicros)
         .limit(MAX_CHAIN_LENGTH)
         .toList();
+  }
+
+  /** No session runs in a recording, so all devices share one key. */
+  private static Roster createRoster(Scenario scenario) {
+    PrivateKeys keys = new PrivateKeys(new byte[PrivateKeys.SEED_BYTES]);
+    ProgramAuthority authority = new ProgramAuthority(keys);
+    for (DeviceSpec device : scenario.devices()) {
+      authority.enroll(
+          new Enrolment(device.id(), device.id(), device.village(), false), keys.getPublicKeys());
+    }
+    return authority.getRoster();
   }
 }

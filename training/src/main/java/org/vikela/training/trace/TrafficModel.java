@@ -20,7 +20,7 @@ final class TrafficModel {
   private final BitSet busyDestinations = new BitSet();
 
   TrafficModel(Roster roster, List<Note> notes) {
-    members = roster.getMembers();
+    members = List.copyOf(roster.getMembers());
     Map<Integer, BitSet> foreignSenders = new HashMap<>();
     for (Note note : notes) {
       int village = members.get(note.sender()).villageIndex();

@@ -7,15 +7,15 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Member;
-import org.vikela.core.identity.SeededProgram;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.testing.TestProgram;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
 /** Three villages of two devices. The first two meet by day; the third is the hamlet. */
 class RareLinkSearchTest {
   private final List<Member> members =
-      new SeededProgram(
+      new TestProgram(
               1,
               IntStream.range(0, 6)
                   .mapToObj(

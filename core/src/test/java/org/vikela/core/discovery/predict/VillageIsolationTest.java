@@ -6,14 +6,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.identity.Member;
-import org.vikela.core.identity.SeededProgram;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.testing.TestNetwork;
+import org.vikela.core.testing.TestProgram;
 import org.vikela.core.wire.ByteReader;
 
 class VillageIsolationTest {
   private final List<Member> members =
-      new SeededProgram(1, IntStream.range(0, 4).mapToObj(TestNetwork::createEnrolment).toList())
+      new TestProgram(1, IntStream.range(0, 4).mapToObj(TestNetwork::createEnrolment).toList())
           .getRoster()
           .getMembers();
 

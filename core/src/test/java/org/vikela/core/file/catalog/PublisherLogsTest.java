@@ -10,7 +10,6 @@ import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Membership;
-import org.vikela.core.identity.SeededProgram;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Kernel;
@@ -18,6 +17,7 @@ import org.vikela.core.platform.MemoryCounter;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.platform.Platform;
 import org.vikela.core.platform.Reading;
+import org.vikela.core.testing.TestProgram;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.MalformedDataException;
 
@@ -25,8 +25,8 @@ class PublisherLogsTest {
   private static final int PUBLISHER = 0;
   private static final int WORKER = 1;
 
-  private final SeededProgram program =
-      new SeededProgram(
+  private final TestProgram program =
+      new TestProgram(
           1,
           List.of(
               new Enrolment("clinic", "Clinic", "village", true),

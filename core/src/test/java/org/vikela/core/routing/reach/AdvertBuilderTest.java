@@ -9,15 +9,14 @@ import org.junit.jupiter.api.Test;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Roster;
-import org.vikela.core.identity.SeededProgram;
+import org.vikela.core.testing.TestProgram;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
 class AdvertBuilderTest {
   @Test
   void advertKeepsOnlyTheNearestOfManyVillages() {
-    Roster roster =
-        new SeededProgram(1, List.of(new Enrolment("a", "a", "home", false))).getRoster();
+    Roster roster = new TestProgram(1, List.of(new Enrolment("a", "a", "home", false))).getRoster();
     Member self = roster.getMembers().get(0);
     int firstKey = Targets.getVillageKey(self);
     int[] keys = IntStream.range(firstKey, firstKey + 1_320).toArray();

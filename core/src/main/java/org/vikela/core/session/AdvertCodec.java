@@ -1,0 +1,84 @@
+package org.vikela.core.session;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.GroupCipher;
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
+import org.vikela.core.platform.Entropy;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+
+/**
+ * The 24 bytes that a device advertises: a format byte, then its roster index, hints and random
+ * bytes, sealed under the group key. Without the key, two adverts of a device cannot be linked.
+ */
+public final class AdvertCodec {
+  public static final int ADVERT_BYTES = 24;
+  public static final int HINT_BYTES = 7;
+
+  /** The index in an advert that is sealed under a newer group key than the listener has. */
+  public static final int UNKNOWN_INDEX = -1;
+
+  private static final byte[] FORMAT = {1};
+  private static final int INDEX_BYTES = 3;
+  private static final int RANDOM_BYTES = GroupCipher.BLOCK_BYTES - INDEX_BYTES - HINT_BYTES;
+  private static final GroupCipher.TagSizes TAG_SIZES = new GroupCipher.TagSizes(2, 5);
+
+  /**
+   * The content of an advert. It may be a replay: only a session proves who is there.
+   *
+   * @param memberIndex the sender's roster index, or {@link #UNKNOWN_INDEX}
+   * @param hints {@link #HINT_BYTES} bytes in the low bits; 0 if the index is unknown
+   * @param member the sender, or null if it is unknown, revoked or has the listener's own index
+   * @param rosterDiffers whether the two devices disagree on an enrolment or a withdrawal, which a
+   *     link settles whatever the hints say; always true if {@code member} is null
+   */
+  public record Content(
+      int memberIndex, long hints, @Nullable Member member, boolean rosterDiffers) {}
+
+  private final Membership membership;
+  private final Entropy entropy;
+
+  public AdvertCodec(Membership membership, Entropy entropy) {
+    this.membership = membership;
+    this.entropy = entropy;
+  }
+
+  /** Returns this device's advert with the low 56 bits of {@code hints}; each result differs. */
+  public byte[] sealAdvert(long hints) {
+    GroupCipher cipher = membership.getGroupCipher();
+    byte[] block =
+        new ByteWriter(GroupCipher.BLOCK_BYTES)
+            .writeFixed(membership.getSelf().index(), INDEX_BYTES)
+            .writeFixed(hints, HINT_BYTES)
+            .writeRaw(entropy.nextBytes(RANDOM_BYTES))
+            .toByteArray();
+    return new ByteWriter(ADVERT_BYTES)
+        .writeRaw(FORMAT)
+        .writeRaw(cipher.sealBlock(cipher.getGeneration(), block, FORMAT, TAG_SIZES))
+        .toByteArray();
+  }
+
+  /** Returns the content of {@code payload}, or null unless it is an advert of this programme. */
+  public @Nullable Content openAdvert(byte[] payload) {
+    if (payload.length != ADVERT_BYTES || payload[0] != FORMAT[0]) {
+      return null;
+    }
+    GroupCipher cipher = membership.getGroupCipher();
+    byte[] sealed = Arrays.copyOfRange(payload, FORMAT.length, ADVERT_BYTES);
+    int generation = cipher.findGeneration(sealed, FORMAT, TAG_SIZES);
+    if (generation == GroupCipher.FOREIGN) {
+      return null;
+    } else if (generation == GroupCipher.NEWER_GENERATION) {
+      return new Content(UNKNOWN_INDEX, 0, null, true);
+    }
+    ByteReader block = cipher.decryptBlock(generation, sealed);
+    int index = (int) block.readFixed(INDEX_BYTES);
+    long hints = block.readFixed(HINT_BYTES);
+    Member member = membership.findMember(index);
+    return member == null || member.revoked() || index == membership.getSelf().index()
+        ? new Content(index, hints, null, true)
+        : new Content(index, hints, member, generation != cipher.getGeneration());
+  }
+}

@@ -1,0 +1,50 @@
+package org.vikela.core.session;
+
+import org.vikela.core.kernel.Micros;
+
+/**
+ * Sizes bulk batches from the measured rate of a link. An urgent message waits for one batch at
+ * most, so a batch should take a fixed time, whether the link moves kilobytes or megabytes in it.
+ */
+final class BatchSizer {
+  private static final long TARGET_MICROS = Micros.SECOND / 2;
+
+  /** The target time on the slowest Bluetooth links. */
+  private static final int INITIAL_BYTES = 6 << 10;
+
+  private static final int MIN_BYTES = 2 << 10;
+  private static final int MAX_BYTES = 2 << 20;
+
+  /** A short batch may have filled a buffer only, so its rate is not extrapolated further. */
+  private static final int MAX_GROWTH_FACTOR = 4;
+
+  private int batchBytes = INITIAL_BYTES;
+  private long sentBytes;
+  private long sentMicros;
+
+  int getBatchBytes() {
+    return batchBytes;
+  }
+
+  void recordSend(long byteCount, long nowMicros) {
+    sentBytes = byteCount;
+    sentMicros = nowMicros;
+  }
+
+  void recordCompletion(long nowMicros) {
+    long elapsedMicros = Math.max(1, nowMicros - sentMicros);
+    long targetBytes = sentBytes * TARGET_MICROS / elapsedMicros;
+    if (elapsedMicros <= TARGET_MICROS) {
+      long grownBytes = Math.min(MAX_BYTES, Math.min(targetBytes, MAX_GROWTH_FACTOR * sentBytes));
+      batchBytes = (int) Math.max(batchBytes, grownBytes);
+    } else if (sentBytes > 0) {
+      batchBytes = (int) Math.min(batchBytes, Math.max(MIN_BYTES, targetBytes));
+    }
+  }
+
+  /** Discards the measurements, that of the batch in flight included, when the bearer changes. */
+  void resetRate() {
+    batchBytes = INITIAL_BYTES;
+    sentBytes = 0;
+  }
+}

@@ -12,6 +12,7 @@ import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.RequestRejectedException;
+import org.vikela.core.kernel.StaleStoreException;
 import org.vikela.core.kernel.Timers;
 import org.vikela.core.platform.DeviceOutput;
 import org.vikela.core.platform.Platform;
@@ -20,7 +21,6 @@ import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.platform.Reading;
 import org.vikela.core.platform.StoreDamagedException;
 import org.vikela.core.platform.StoreFullException;
-import org.vikela.core.session.StaleStoreException;
 
 /**
  * One handset as a deterministic state machine. It starts no thread and reads no clock; the host
@@ -83,7 +83,7 @@ public final class Device {
                 .drainOutput(timersHeldUntilMicros);
           });
     } catch (StaleStoreException e) {
-      platform.counter().write(e.getWitnessedCommitNumber());
+      platform.counter().write(e.getCounterValue());
       return step(reading, Collections.emptyList());
     } catch (StoreFullException e) {
       long retryMicros = reading.monotonicMicros() + FULL_STORE_RETRY_MICROS;

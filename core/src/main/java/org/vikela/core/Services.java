@@ -9,13 +9,16 @@ import org.vikela.core.kernel.Kernel;
 import org.vikela.core.message.Messages;
 import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.routing.Routing;
+import org.vikela.core.session.Channel;
 import org.vikela.core.session.Sessions;
+import org.vikela.core.witness.Witnesses;
 
 /** The features of a running device. An app uses them only inside {@link Device#call}. */
 public record Services(
     Kernel kernel,
     Membership membership,
     Sessions sessions,
+    Witnesses witnesses,
     Discovery discovery,
     Messages messages,
     FileLibrary files,
@@ -24,6 +27,8 @@ public record Services(
   static Services load(Kernel kernel, Identity identity, PolicySet policies) {
     Membership membership = new Membership(identity, kernel.getTransaction());
     Sessions sessions = new Sessions(kernel, membership);
+    Witnesses witnesses = new Witnesses(kernel, identity.keys());
+    sessions.register(Channel.WITNESS, witnesses);
     Discovery discovery = new Discovery(kernel, membership, sessions);
     Routing routing = new Routing(kernel, membership, sessions, policies.routing());
     Messages messages = new Messages(kernel, membership, sessions, discovery, routing);
@@ -31,7 +36,7 @@ public record Services(
     Crowd crowd =
         new Crowd(
             kernel, membership, sessions, new Crowd.Features(discovery, routing, messages, files));
-    return new Services(kernel, membership, sessions, discovery, messages, files, crowd);
+    return new Services(kernel, membership, sessions, witnesses, discovery, messages, files, crowd);
   }
 
   void dispatch(RadioEvent event) {

@@ -120,7 +120,10 @@ public final class LanNode implements AutoCloseable {
             .resolve(HexFormat.of().formatHex(identity.keys().getPublicKeys().signingKey()));
     DurableFiles.createDirectories(counterDirectory);
     resources.push(DirectoryLock.acquire(counterDirectory));
-    FileCommitCounter counter = FileCommitCounter.open(counterDirectory.resolve("counter"));
+
+    FileCommitCounter counter =
+        FileCommitCounter.open(
+            counterDirectory.resolve("counter"), settings.dataDirectory().hasRun());
     resources.push(counter);
     SqliteStore store = settings.dataDirectory().openStore();
     resources.push(store);

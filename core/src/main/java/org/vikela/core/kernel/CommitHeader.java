@@ -1,24 +1,38 @@
 package org.vikela.core.kernel;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.platform.Reading;
 import org.vikela.core.platform.StoreReader;
 import org.vikela.core.platform.Table;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldReader;
+import org.vikela.core.wire.FieldWriter;
 import org.vikela.core.wire.MalformedDataException;
 
-/** The row that every commit rewrites: its number, the incarnation and the clocks. */
-record CommitHeader(long commitNumber, long incarnation, DeviceClock.Checkpoint clocks) {
+/**
+ * The row that every commit rewrites.
+ *
+ * @param clocks null if the store is empty
+ */
+record CommitHeader(
+    long commitNumber, long incarnation, long epoch, DeviceClock.@Nullable Checkpoint clocks) {
   /** The version of the row encodings of every table in this library. */
   private static final int FORMAT_VERSION = 1;
 
-  private static final Table TABLE = new Table(1, "commit_header");
+  static final Table TABLE = new Table(1, "commit_header");
   private static final byte[] KEY = {0};
+
+  private static final int EPOCH_TAG = 1;
+  private static final int BOOT_ID_TAG = 2;
+  private static final int MONOTONIC_TAG = 3;
 
   /** Returns the stored header, or one with commit number 0 if {@code store} is empty. */
   static CommitHeader load(StoreReader store) {
     byte[] row = store.get(TABLE, KEY);
     if (row == null) {
-      return new CommitHeader(0, 0, new DeviceClock.Checkpoint(0, 0, Long.MAX_VALUE));
+      return new CommitHeader(0, 0, Epochs.NONE, null);
     }
     ByteReader reader = new ByteReader(row);
     long version = reader.readVarint();
@@ -30,15 +44,35 @@ record CommitHeader(long commitNumber, long incarnation, DeviceClock.Checkpoint 
               + FORMAT_VERSION
               + "; upgrade Vikela");
     }
+    long commitNumber = reader.readVarint();
+    long incarnation = reader.readVarint();
+    long ageMicros = reader.readVarint();
+    long habitMicros = reader.readVarint();
+    long wallMillis = reader.readLong();
+    FieldReader fields = new FieldReader(reader);
     return new CommitHeader(
-        reader.readVarint(),
-        reader.readVarint(),
-        new DeviceClock.Checkpoint(reader.readVarint(), reader.readVarint(), reader.readLong()));
+        commitNumber,
+        incarnation,
+        fields.getVarint(EPOCH_TAG, Epochs.NONE),
+        new DeviceClock.Checkpoint(
+            ageMicros,
+            habitMicros,
+            wallMillis,
+            fields.getLong(BOOT_ID_TAG, Reading.UNKNOWN_BOOT_ID),
+            fields.getLong(MONOTONIC_TAG, 0)));
   }
 
   void save(Transaction transaction) {
+    Objects.requireNonNull(clocks);
     ByteWriter row = new ByteWriter().writeVarint(FORMAT_VERSION).writeVarint(commitNumber);
     row.writeVarint(incarnation).writeVarint(clocks.ageMicros()).writeVarint(clocks.habitMicros());
-    transaction.put(TABLE, KEY, row.writeLong(clocks.wallMillis()).toByteArray());
+    FieldWriter fields =
+        new FieldWriter(row.writeLong(clocks.wallMillis())).writeVarint(EPOCH_TAG, epoch);
+    if (clocks.bootId() != Reading.UNKNOWN_BOOT_ID) {
+      fields
+          .writeLong(BOOT_ID_TAG, clocks.bootId())
+          .writeLong(MONOTONIC_TAG, clocks.monotonicMicros());
+    }
+    transaction.put(TABLE, KEY, row.toByteArray());
   }
 }

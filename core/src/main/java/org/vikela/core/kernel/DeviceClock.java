@@ -1,5 +1,6 @@
 package org.vikela.core.kernel;
 
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.platform.Reading;
 
 /** The clocks and battery as of the current step. */
@@ -7,35 +8,44 @@ public final class DeviceClock {
   /** The age clock runs 1/2000 (500 ppm) slower than the hardware clock, to cover its drift. */
   private static final long DRIFT_MARGIN_DIVISOR = 2_000;
 
-  /** A longer downtime is more probably a wall clock that was reset. */
-  private static final long MAX_DOWNTIME_MILLIS = 30 * Micros.DAY / Micros.MILLISECOND;
+  /** A wall clock that gains more than this in one step may show an uncounted suspend. */
+  private static final long MIN_WALL_JUMP_MILLIS = Micros.MINUTE / Micros.MILLISECOND;
 
-  /** The clocks at a commit, from which they resume after a reboot. */
-  record Checkpoint(long ageMicros, long habitMicros, long wallMillis) {}
+  /** The clocks at a commit, from which they resume in the next process. */
+  record Checkpoint(
+      long ageMicros, long habitMicros, long wallMillis, long bootId, long monotonicMicros) {}
 
-  private final long bootMonotonicMicros;
-  private final long bootHabitMicros;
-  private final long bootAgeMicros;
+  private final OutageLog outages;
+  private final long startMonotonicMicros;
+  private long startHabitMicros;
+  private long startAgeMicros;
   private Reading reading;
 
-  DeviceClock(Reading reading, Checkpoint committed) {
+  /** Resumes from {@code committed}, or starts at zero if that is null. */
+  DeviceClock(Reading reading, @Nullable Checkpoint committed, OutageLog outages) {
     this.reading = reading;
-    this.bootMonotonicMicros = reading.monotonicMicros();
-    this.bootAgeMicros = committed.ageMicros();
-    long downtimeMillis = reading.wallMillis() - committed.wallMillis();
-    boolean plausible = downtimeMillis >= 0 && downtimeMillis <= MAX_DOWNTIME_MILLIS;
-    bootHabitMicros =
-        committed.habitMicros() + (plausible ? downtimeMillis * Micros.MILLISECOND : 0);
+    this.outages = outages;
+    startMonotonicMicros = reading.monotonicMicros();
+    if (committed != null) {
+      resumeFrom(committed);
+    }
+    observeStamp(outages.getLastProofMicros());
   }
 
   /** Starts a step. */
   public void advance(Reading next) {
-    if (next.monotonicMicros() < reading.monotonicMicros()) {
+    long elapsedMicros = next.monotonicMicros() - reading.monotonicMicros();
+    if (elapsedMicros < 0) {
       throw new IllegalStateException(
           "monotonicMicros decreased from "
               + reading.monotonicMicros()
               + " to "
               + next.monotonicMicros());
+    }
+    long gainedMillis =
+        next.wallMillis() - reading.wallMillis() - elapsedMicros / Micros.MILLISECOND;
+    if (isPlausibleWallJump(gainedMillis)) {
+      recordOutage(getAgeMicros(), gainedMillis, false);
     }
     reading = next;
   }
@@ -49,19 +59,50 @@ public final class DeviceClock {
     return reading.monotonicMicros();
   }
 
-  /** Returns the time since the device booted. Reloading its state does not restart it. */
+  /** Returns the time since the device started. Reloading its state does not restart it. */
   public long getUptimeMicros() {
-    return reading.monotonicMicros() - bootMonotonicMicros;
+    return reading.monotonicMicros() - startMonotonicMicros;
   }
 
   /**
    * Returns the age clock, which may be stored. Its advance since any committed value is a lower
    * bound on the true time that passed: it runs slightly slow, and after a reboot it resumes from
-   * the last commit.
+   * the last commit. {@link #getAgeSince} adds what is known about such outages.
    */
   public long getAgeMicros() {
-    long uptimeMicros = getUptimeMicros();
-    return bootAgeMicros + uptimeMicros - uptimeMicros / DRIFT_MARGIN_DIVISOR;
+    return startAgeMicros + discountDrift(getUptimeMicros());
+  }
+
+  /** Returns the age clock when the device started. */
+  public long getStartAgeMicros() {
+    return startAgeMicros;
+  }
+
+  /** Returns the time since {@link #getAgeMicros} returned {@code stampMicros}. */
+  public Age getAgeSince(long stampMicros) {
+    return Age.ofExact(Math.max(0, getAgeMicros() - stampMicros))
+        .add(outages.getMissedTime(stampMicros));
+  }
+
+  /** Returns how much time the age clock has provably missed since it read {@code stampMicros}. */
+  public long getProvenOutageSeconds(long stampMicros) {
+    return outages.getProvenSeconds(stampMicros);
+  }
+
+  /** Returns whether the age clock may have stood still since it read {@code stampMicros}. */
+  public boolean hasOutageSince(long stampMicros) {
+    return outages.hasOutageSince(stampMicros);
+  }
+
+  /**
+   * Accounts for a stored value of the age clock. The clock is behind it only if its checkpoint was
+   * lost, and then moves up to it.
+   */
+  public void observeStamp(long stampMicros) {
+    if (stampMicros > getAgeMicros()) {
+      startAgeMicros += stampMicros - getAgeMicros();
+      recordOutage(stampMicros, 0, true);
+    }
   }
 
   /**
@@ -70,16 +111,74 @@ public final class DeviceClock {
    * to bridge a reboot. It never falls below a committed value.
    */
   public long getHabitMicros() {
-    return bootHabitMicros + getUptimeMicros();
+    return startHabitMicros + getUptimeMicros();
+  }
+
+  OutageLog getOutages() {
+    return outages;
+  }
+
+  /** See {@link Kernel#proveElapsedTime}. Returns whether any lower bound rose. */
+  boolean proveElapsedTime(long firstRequestMicros, long secondRequestMicros, long elapsedMicros) {
+    long nowMicros = getAgeMicros();
+    // The next proof overlaps this one by the request's round trip, which this clock undercounts.
+    long overlapMarginMicros = 2 * (nowMicros - secondRequestMicros) / DRIFT_MARGIN_DIVISOR;
+    long missedMicros = elapsedMicros - (nowMicros - firstRequestMicros) - overlapMarginMicros;
+    return outages.addProof(firstRequestMicros, secondRequestMicros, missedMicros / Micros.SECOND);
   }
 
   Checkpoint createCheckpoint() {
-    return new Checkpoint(getAgeMicros(), getHabitMicros(), reading.wallMillis());
+    return new Checkpoint(
+        getAgeMicros(),
+        getHabitMicros(),
+        reading.wallMillis(),
+        reading.bootId(),
+        reading.monotonicMicros());
   }
 
   /** Returns a monotonic time by which the age clock has reached {@code ageMicros}. */
   long toMonotonicMicros(long ageMicros) {
-    long sinceBootMicros = ageMicros - bootAgeMicros;
-    return bootMonotonicMicros + sinceBootMicros + sinceBootMicros / (DRIFT_MARGIN_DIVISOR - 1) + 1;
+    long sinceStartMicros = ageMicros - startAgeMicros;
+    return startMonotonicMicros
+        + sinceStartMicros
+        + sinceStartMicros / (DRIFT_MARGIN_DIVISOR - 1)
+        + 1;
+  }
+
+  private void resumeFrom(Checkpoint committed) {
+    boolean sameBoot =
+        reading.bootId() != Reading.UNKNOWN_BOOT_ID
+            && reading.bootId() == committed.bootId()
+            && startMonotonicMicros + Micros.SECOND >= committed.monotonicMicros();
+    long countedMicros =
+        sameBoot
+            ? Math.max(0, startMonotonicMicros - committed.monotonicMicros() - Micros.SECOND)
+            : 0;
+    startAgeMicros = committed.ageMicros() + discountDrift(countedMicros);
+    startHabitMicros = committed.habitMicros() + countedMicros;
+    long gainedMillis =
+        reading.wallMillis() - committed.wallMillis() - countedMicros / Micros.MILLISECOND;
+    if (!sameBoot || isPlausibleWallJump(gainedMillis)) {
+      boolean measured =
+          gainedMillis > -MIN_WALL_JUMP_MILLIS && gainedMillis <= Age.MAX_OUTAGE_MILLIS;
+      long outageMillis = measured ? Math.max(0, gainedMillis) : 0;
+      recordOutage(committed.ageMicros(), outageMillis, !measured);
+      startHabitMicros += outageMillis * Micros.MILLISECOND;
+    }
+  }
+
+  private void recordOutage(long startMicros, long durationMillis, boolean unmeasured) {
+    outages.addOutage(
+        startMicros, Micros.roundUpToSeconds(durationMillis * Micros.MILLISECOND), unmeasured);
+    // Stamps from before and after the outage must differ.
+    startAgeMicros++;
+  }
+
+  private static boolean isPlausibleWallJump(long gainedMillis) {
+    return gainedMillis > MIN_WALL_JUMP_MILLIS && gainedMillis <= Age.MAX_OUTAGE_MILLIS;
+  }
+
+  private static long discountDrift(long hardwareMicros) {
+    return hardwareMicros - hardwareMicros / DRIFT_MARGIN_DIVISOR;
   }
 }

@@ -3,6 +3,7 @@ package org.vikela.core.kernel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.DeviceOutput;
 import org.vikela.core.platform.Entropy;
 import org.vikela.core.platform.Platform;
@@ -13,21 +14,38 @@ import org.vikela.core.wire.ByteReader;
 
 /** The services that every feature uses, and the commit that ends each step. */
 public final class Kernel {
+  /** 2024-01-01, from which {@link #chooseCommitNumberAbove} counts wall time. */
+  private static final long WALL_ORIGIN_MILLIS = 1_704_067_200_000L;
+
+  /** No device commits this often for long, and 136 years use half of the commit numbers. */
+  private static final long MILLIS_PER_COMMIT_NUMBER = 8;
+
+  private static final long MAX_WALL_COMMIT_NUMBER = 1L << 39;
+
+  private static final long MAX_RANDOM_COMMIT_NUMBERS = 1 << 24;
+
+  private static final long SPARE_BYTES = 1L << 20;
+
   private final Platform platform;
   private final DeviceSettings settings;
   private final DeviceClock clock;
   private final Timers timers;
   private final Transaction transaction;
   private final SplittableRandom random;
+  private final Epochs epochs;
+  private final List<Runnable> ageListeners = new ArrayList<>();
   private final long incarnation;
   private final boolean fencedAtBoot;
   private List<RadioCommand> commands = new ArrayList<>();
   private long commitNumber;
+  private long committedEpoch;
   private long committedAgeMicros;
+  private long anchorRequestMicros = Long.MIN_VALUE;
   private int commitCount;
 
   /**
-   * Compares the store with the commit counter, and takes a new incarnation if the store is older.
+   * Compares the store with the commit counter, and takes a new incarnation if the store may be
+   * old.
    *
    * @param firstIncarnation the incarnation of this handset if it has never fenced itself
    */
@@ -42,11 +60,24 @@ public final class Kernel {
     random =
         new SplittableRandom(new ByteReader(platform.entropy().nextBytes(Long.BYTES)).readLong());
     CommitHeader header = CommitHeader.load(platform.store());
+    epochs = new Epochs(transaction, platform.entropy(), header);
+    committedEpoch = header.epoch();
     long counter = platform.counter().read();
+    if (counter < 0 || counter > CommitCounter.MAX_VALUE) {
+      counter = CommitCounter.LOST;
+    }
+    boolean counterLost = isCounterLost(counter, header);
     boolean fromReplacedHandset =
         header.commitNumber() > 0 && header.incarnation() < firstIncarnation;
-    fencedAtBoot = header.commitNumber() < counter || fromReplacedHandset;
+    fencedAtBoot =
+        header.commitNumber() < counter
+            || counterLost
+            || fromReplacedHandset
+            || transaction.getLostRows().hasUnknownRows();
     commitNumber = Math.max(counter, header.commitNumber());
+    if (counterLost) {
+      commitNumber = chooseCommitNumberAbove(commitNumber);
+    }
     if (fencedAtBoot) {
       // Consuming a number first keeps incarnations distinct if the fencing commit is lost too.
       commitNumber++;
@@ -63,7 +94,7 @@ public final class Kernel {
 
   /** Returns a clock whose age resumes from the last commit in {@code store}. */
   public static DeviceClock resumeClock(StoreReader store, Reading reading) {
-    return new DeviceClock(reading, CommitHeader.load(store).clocks());
+    return new DeviceClock(reading, CommitHeader.load(store).clocks(), new OutageLog(store));
   }
 
   /** Returns the number of the last commit in {@code store}, or 0 if it is empty. */
@@ -114,6 +145,81 @@ public final class Kernel {
     return fencedAtBoot;
   }
 
+  /** Returns the epoch of this load of the device's state. See {@link Epochs}. */
+  public long getEpoch() {
+    return epochs.getCurrent();
+  }
+
+  public Epochs getEpochs() {
+    return epochs;
+  }
+
+  /** Returns the epoch of the last durable commit. */
+  public long getCommittedEpoch() {
+    return committedEpoch;
+  }
+
+  /** Returns whether damage may have set the age clock back behind stored values of it. */
+  public boolean isCheckpointLost() {
+    return transaction.getLostRows().affectsAny(CommitHeader.TABLE);
+  }
+
+  /**
+   * Makes the next meeting with each peer durable. That peer can then prove the length of later
+   * outages for everything that has been stamped with the age clock so far.
+   */
+  public void requestAnchors() {
+    anchorRequestMicros = clock.getAgeMicros();
+  }
+
+  /**
+   * Returns whether {@link #requestAnchors} was called after the age clock read {@code ageMicros}.
+   */
+  public boolean isAnchorNeededAfter(long ageMicros) {
+    return anchorRequestMicros > ageMicros && hasSpareSpace();
+  }
+
+  /** Returns whether a commit that only saves soft state is likely to fit. */
+  public boolean hasSpareSpace() {
+    return transaction.getFreeBytes() >= SPARE_BYTES;
+  }
+
+  /**
+   * Records that a peer's clock advanced by {@code elapsedMicros} between its answers to two
+   * requests, and runs the age listeners if that is more than this device has counted.
+   *
+   * @param firstRequestMicros the age clock when this device sent the first request
+   */
+  public void proveElapsedTime(
+      long firstRequestMicros, long secondRequestMicros, long elapsedMicros) {
+    if (clock.proveElapsedTime(firstRequestMicros, secondRequestMicros, elapsedMicros)) {
+      if (hasSpareSpace()) {
+        transaction.requireCommit();
+      }
+      ageListeners.forEach(Runnable::run);
+    }
+  }
+
+  /** Runs {@code listener} whenever {@link DeviceClock#getProvenOutageSeconds} rises. */
+  public void addAgeListener(Runnable listener) {
+    ageListeners.add(listener);
+  }
+
+  /**
+   * Returns a commit number above {@code knownNumber} and this store's, for a device that cannot
+   * know its highest. The wall clock makes it higher than any that a lost branch chose; if the wall
+   * clock is behind, randomness makes it different.
+   */
+  public long chooseCommitNumberAbove(long knownNumber) {
+    long baseNumber = Math.max(knownNumber, commitNumber) + 1;
+    long wallNumber =
+        (clock.getReading().wallMillis() - WALL_ORIGIN_MILLIS) / MILLIS_PER_COMMIT_NUMBER;
+    long lag = baseNumber - (wallNumber > MAX_WALL_COMMIT_NUMBER ? -wallNumber : wallNumber);
+    return lag <= 0
+        ? wallNumber
+        : baseNumber + random.nextLong(Math.min(lag, MAX_RANDOM_COMMIT_NUMBERS));
+  }
+
   /** Returns the number of the last durable commit. */
   public long getCommitNumber() {
     return commitNumber;
@@ -136,10 +242,14 @@ public final class Kernel {
     if (!transaction.isCommitRequired()) {
       return false;
     }
-    new CommitHeader(commitNumber + 1, incarnation, clock.createCheckpoint()).save(transaction);
+    new CommitHeader(commitNumber + 1, incarnation, getEpoch(), clock.createCheckpoint())
+        .save(transaction);
+    clock.getOutages().save(transaction);
     platform.store().commit(transaction.drainBatch());
     commitNumber++;
     commitCount++;
+    clock.getOutages().markSaved();
+    committedEpoch = getEpoch();
     committedAgeMicros = clock.getAgeMicros();
     platform.counter().write(commitNumber);
     return true;
@@ -153,5 +263,13 @@ public final class Kernel {
     commands = new ArrayList<>();
     commitCount = 0;
     return output;
+  }
+
+  /** A crash leaves the counter one commit behind. A store of format 1 may move without it. */
+  private static boolean isCounterLost(long counter, CommitHeader header) {
+    if (header.commitNumber() > 0 && header.epoch() == Epochs.NONE) {
+      return false;
+    }
+    return counter == CommitCounter.LOST || counter < header.commitNumber() - 1;
   }
 }

@@ -9,4 +9,8 @@ public final class Micros {
   public static final long DAY = 24 * HOUR;
 
   private Micros() {}
+
+  public static long roundUpToSeconds(long micros) {
+    return Math.floorDiv(micros + SECOND - 1, SECOND);
+  }
 }

@@ -2,10 +2,17 @@ package org.vikela.core.platform;
 
 /**
  * A counter that is kept outside the data directory and never restored from a backup. A store whose
- * last commit number is lower is old or empty, and the device fences itself.
+ * last commit number is lower is old or empty, and the device fences itself. It also does so if the
+ * counter is lost or lags by more than one commit, since the store may then be of any age.
  */
 public interface CommitCounter {
-  /** Returns the highest value written, or 0 on a newly enrolled handset. Below 2^40. */
+  /** The value of a counter that is damaged, or missing although the device has run. */
+  long LOST = -1;
+
+  /** The highest valid value. */
+  long MAX_VALUE = (1L << 40) - (1L << 32);
+
+  /** Returns the highest value written, 0 on a newly enrolled handset, or {@link #LOST}. */
   long read();
 
   void write(long commitNumber);

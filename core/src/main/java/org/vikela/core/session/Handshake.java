@@ -22,7 +22,7 @@ final class Handshake {
   private static final byte[] ENTRY_REQUEST = {0};
 
   /** What every handshake of a device uses. */
-  record Context(Kernel kernel, Membership membership, PeerRecords peers, CommitProofs proofs) {}
+  record Context(Kernel kernel, Membership membership, PeerRecords peers) {}
 
   /** The claimed peer and the ciphers that only that peer can match. */
   record Keys(
@@ -118,9 +118,7 @@ final class Handshake {
 
   private void sendConfirmation(Keys derived) {
     ByteWriter confirmation = new ByteWriter().writeVarint(context.kernel().getIncarnation());
-    confirmation
-        .writeBytes(context.proofs().createProof())
-        .writeBytes(derived.record().commitProof());
+
     link.enqueue(new Frame(derived.outbound().encrypt(confirmation.toByteArray()), 0, 0));
   }
 
@@ -132,18 +130,11 @@ final class Handshake {
         || !peer.equals(membership.findMember(peer.index()))) {
       throw new MalformedDataException("incarnation " + incarnation + " does not match the roster");
     }
-    byte[] peerProof = reader.readRaw(reader.readBounded(CommitProofs.MAX_PROOF_BYTES));
-    context.proofs().checkProof(reader.readBytes());
+
     if (link.isInitiator()) {
       sendConfirmation(derived);
     }
-    context
-        .peers()
-        .save(
-            peer,
-            new PeerRecords.PeerRecord(
-                derived.record().pairKey(),
-                CommitProofs.selectLater(derived.record().commitProof(), peerProof)));
+    context.peers().save(peer, derived.record());
     return new Result(derived, incarnation);
   }
 }

@@ -9,15 +9,14 @@ import org.vikela.core.wire.ByteWriter;
 
 /**
  * What a device keeps about the handsets it has met: the pair key, so that a repeat meeting needs
- * no public-key operation, and the peer's latest commit proof. The table is direct-mapped, which
- * bounds it; a displaced record costs one key agreement.
+ * no public-key operation. The table is direct-mapped, which bounds it; a displaced record costs
+ * one key agreement.
  */
 final class PeerRecords {
   private static final Table TABLE = new Table(3, "peer");
   private static final int SLOT_COUNT = 1_024;
 
-  /** {@code commitProof} is opaque to everyone but the peer, and empty before the first session. */
-  record PeerRecord(byte[] pairKey, byte[] commitProof) {}
+  record PeerRecord(byte[] pairKey) {}
 
   private final Transaction transaction;
   private final Membership membership;
@@ -33,17 +32,16 @@ final class PeerRecords {
       ByteReader reader = new ByteReader(row);
       if (reader.readVarint() == peer.version()
           && reader.readVarint() == membership.getSelf().version()) {
-        return new PeerRecord(reader.readBytes(), reader.readBytes());
+        return new PeerRecord(reader.readBytes());
       }
     }
-    return new PeerRecord(
-        membership.getPrivateKeys().derivePairKey(membership.getKeys(peer)), new byte[0]);
+    return new PeerRecord(membership.getPrivateKeys().derivePairKey(membership.getKeys(peer)));
   }
 
   void save(Member peer, PeerRecord record) {
     ByteWriter row =
         new ByteWriter().writeVarint(peer.version()).writeVarint(membership.getSelf().version());
-    row.writeBytes(record.pairKey()).writeBytes(record.commitProof());
+    row.writeBytes(record.pairKey());
     transaction.writeDeferred(TABLE, encodeKey(peer), row.toByteArray());
   }
 

@@ -40,10 +40,7 @@ public final class Sessions {
     this.kernel = kernel;
     handshakeContext =
         new Handshake.Context(
-            kernel,
-            membership,
-            new PeerRecords(kernel.getTransaction(), membership),
-            new CommitProofs(kernel, membership.getPrivateKeys()));
+            kernel, membership, new PeerRecords(kernel.getTransaction(), membership));
     radioPlan = new RadioPlan(kernel, membership);
     neighborhood = new Neighborhood(kernel.getClock(), membership);
     dialer = new Dialer(kernel, radioPlan);

@@ -37,6 +37,7 @@ public final class TestDevice {
   private DeviceSettings settings;
   private @Nullable Device device;
   private long clockOriginMicros;
+  private long bootId;
   private long wallOffsetMillis = WALL_EPOCH_MILLIS;
   private double remainingJoules = RadioProfile.DEFAULT.budget().joules();
   private long timerMicros = Long.MAX_VALUE;
@@ -124,6 +125,15 @@ public final class TestDevice {
   public void boot() {
     crash();
     clockOriginMicros = random.nextLong(Micros.DAY) - (long) (queue.getNowMicros() * clockRate);
+    bootId = random.nextLong();
+    restartProcess();
+  }
+
+  /**
+   * Starts the device, after a crash if it is running, under the same boot id and hardware clock.
+   */
+  public void restartProcess() {
+    crash();
     Platform platform = new Platform(store, counter, random.split()::nextBytes);
     PolicySet policies =
         new PolicySet(TestRouters.getFactory(settings.policies().routing()), List.of());
@@ -221,6 +231,6 @@ public final class TestDevice {
   }
 
   private Reading takeReading() {
-    return new Reading(getMonotonicMicros(), getWallMillis(), remainingJoules, Micros.DAY);
+    return new Reading(getMonotonicMicros(), getWallMillis(), remainingJoules, Micros.DAY, bootId);
   }
 }

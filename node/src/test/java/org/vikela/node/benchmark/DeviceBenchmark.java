@@ -44,7 +44,8 @@ public final class DeviceBenchmark {
   public static void main(String[] arguments) throws IOException {
     for (String noteCount : List.of(arguments).subList(1, arguments.length)) {
       Path directory = Files.createTempDirectory(Path.of(arguments[0]), "benchmark");
-      try (FileCommitCounter counter = FileCommitCounter.open(directory.resolve("counter"))) {
+      try (FileCommitCounter counter =
+          FileCommitCounter.open(directory.resolve("counter"), false)) {
         System.out.printf("%s stored notes of %d bytes%n", noteCount, NOTE_BYTES);
         DeviceBenchmark benchmark = new DeviceBenchmark();
         benchmark.fillStore(directory, counter, Integer.parseInt(noteCount));

@@ -36,6 +36,11 @@ public record DataDirectory(Path path) {
     return Files.exists(path.resolve(DEVICE_ID_FILE));
   }
 
+  /** Returns whether a device has ever started here, even if its store is gone. */
+  public boolean hasRun() {
+    return Files.exists(path.resolve(URL_FILE));
+  }
+
   public Path getStoreDirectory() {
     return path.resolve("store");
   }

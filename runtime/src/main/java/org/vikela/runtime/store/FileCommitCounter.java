@@ -10,31 +10,33 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.vikela.core.platform.CommitCounter;
 
-/** A {@link CommitCounter} in an 8-byte file, which must be outside the data directory. */
+/** A {@link CommitCounter} in a file outside the data directory: the value, then its complement. */
 public final class FileCommitCounter implements CommitCounter, Closeable {
+  private static final int FILE_BYTES = 2 * Long.BYTES;
+
   private final FileChannel channel;
   private final boolean syncEveryWrite;
   private long value;
   private boolean syncNextWrite = true;
 
-  private FileCommitCounter(Path file, boolean syncEveryWrite) throws IOException {
+  private FileCommitCounter(Path file, boolean syncEveryWrite, long initialValue)
+      throws IOException {
     this.syncEveryWrite = syncEveryWrite;
     if (!Files.exists(file)) {
       DurableFiles.createDirectories(DurableFiles.getParent(file));
-      DurableFiles.writeAtomically(file, new byte[Long.BYTES]);
+      DurableFiles.writeAtomically(file, encodeValue(initialValue).array());
     }
-    if (Files.size(file) != Long.BYTES) {
-      throw new IllegalArgumentException(
-          "%s is not a commit counter: expected %d bytes, got %d"
-              .formatted(file, Long.BYTES, Files.size(file)));
-    }
-    value = ByteBuffer.wrap(Files.readAllBytes(file)).getLong();
-    channel = FileChannel.open(file, StandardOpenOption.WRITE);
+    value = readValue(file);
+    channel = FileChannel.open(file, StandardOpenOption.WRITE).truncate(FILE_BYTES);
   }
 
-  /** Opens or creates a counter whose every write is durable, at the cost of one fdatasync. */
-  public static FileCommitCounter open(Path file) throws IOException {
-    return new FileCommitCounter(file, true);
+  /**
+   * Opens or creates a counter whose every write is durable, at the cost of one fdatasync.
+   *
+   * @param hasRun whether the device has run before, so that a missing file is a lost counter
+   */
+  public static FileCommitCounter open(Path file, boolean hasRun) throws IOException {
+    return new FileCommitCounter(file, true, hasRun ? LOST : 0);
   }
 
   /**
@@ -45,7 +47,7 @@ public final class FileCommitCounter implements CommitCounter, Closeable {
    * commit number. See journal/storage.md.
    */
   public static FileCommitCounter openWriteBack(Path file) throws IOException {
-    return new FileCommitCounter(file, false);
+    return new FileCommitCounter(file, false, 0);
   }
 
   @Override
@@ -61,7 +63,7 @@ public final class FileCommitCounter implements CommitCounter, Closeable {
       return;
     }
     try {
-      channel.write(ByteBuffer.allocate(Long.BYTES).putLong(0, commitNumber), 0);
+      channel.write(encodeValue(commitNumber), 0);
       if (syncNextWrite || commitNumber != value + 1) {
         channel.force(false);
       }
@@ -75,5 +77,25 @@ public final class FileCommitCounter implements CommitCounter, Closeable {
   @Override
   public void close() throws IOException {
     channel.close();
+  }
+
+  private static ByteBuffer encodeValue(long value) {
+    return ByteBuffer.allocate(FILE_BYTES).putLong(0, value).putLong(Long.BYTES, ~value);
+  }
+
+  /** A counter of storage format 1 has no complement. */
+  private static long readValue(Path file) {
+    try {
+      ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
+      boolean intact =
+          content.remaining() == Long.BYTES
+              || (content.remaining() == FILE_BYTES
+                  && content.getLong(0) == ~content.getLong(Long.BYTES));
+      return intact && content.getLong(0) >= 0 && content.getLong(0) <= MAX_VALUE
+          ? content.getLong(0)
+          : LOST;
+    } catch (IOException e) {
+      return LOST;
+    }
   }
 }

@@ -1,5 +1,7 @@
 package org.vikela.core;
 
+import org.vikela.core.session.Channel;
+import org.vikela.core.witness.Witnesses;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.file.FileLibrary;
 import org.vikela.core.identity.Identity;
@@ -13,7 +15,7 @@ import org.vikela.core.session.Sessions;
 public record Services(
     Kernel kernel,
     Membership membership,
-    Sessions sessions,
+    Sessions sessions, Witnesses witnesses,
     Discovery discovery,
     Messages messages,
     FileLibrary files) {
@@ -22,10 +24,10 @@ public record Services(
     Membership membership = new Membership(identity, kernel.getTransaction());
     Discovery discovery = new Discovery(kernel, membership, policies.listening().apply(kernel));
     Sessions sessions = new Sessions(kernel, membership, discovery);
-    Routing routing = new Routing(kernel, membership, sessions, policies.routing());
+    Witnesses witnesses = new Witnesses(kernel, identity.keys()); sessions.register(Channel.WITNESS, witnesses); Routing routing = new Routing(kernel, membership, sessions, policies.routing());
     Messages messages = new Messages(kernel, membership, sessions, discovery, routing);
     FileLibrary files = new FileLibrary(kernel, membership, sessions, discovery);
 
-    return new Services(kernel, membership, sessions, discovery, messages, files);
+    return new Services(kernel, membership, sessions, witnesses, discovery, messages, files);
   }
 }

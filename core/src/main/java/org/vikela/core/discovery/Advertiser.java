@@ -20,7 +20,7 @@ public final class Advertiser {
   Advertiser(Kernel kernel, Membership membership, AdvertCodec codec) {
     this.kernel = kernel;
     this.codec = codec;
-    membership.addListener(member -> requestReseal());
+    membership.addGroupKeyListener(this::requestReseal);
   }
 
   /** Sets the 48 bits that neighbors read with {@link Neighbor#getCrowdHints}. */
@@ -52,7 +52,7 @@ public final class Advertiser {
     long nowMicros = kernel.getClock().getMonotonicMicros();
     if (nowMicros >= resealMicros) {
       resealMicros = nowMicros + RESEAL_MICROS;
-      kernel.submit(new RadioCommand.SetAdvert(codec.seal(hints.encode()), interval));
+      kernel.submit(new RadioCommand.SetAdvert(codec.sealAdvert(hints.encode()), interval));
     }
   }
 

@@ -32,7 +32,7 @@ public final class Discovery {
   private static final long MAX_PLAN_MICROS = ListeningMode.MAX_PROBE_PERIOD_MICROS + Micros.MINUTE;
 
   private final Kernel kernel;
-  private final ListeningPolicy policy;
+  private final Membership membership; private final ListeningPolicy policy;
   private final ModeModel model;
   private final EnergyGovernor governor;
   private final ContactKnowledge knowledge;
@@ -51,7 +51,7 @@ public final class Discovery {
 
   public Discovery(Kernel kernel, Membership membership, ListeningPolicy policy) {
     this.kernel = kernel;
-    this.policy = policy;
+    this.membership = membership; this.policy = policy;
     model = new ModeModel(kernel.getSettings().radio());
     governor = new EnergyGovernor(kernel.getClock(), kernel.getSettings().radio());
     knowledge = new ContactKnowledge(kernel, membership);
@@ -153,8 +153,7 @@ public final class Discovery {
     if (kernel.getClock().getMonotonicMicros() >= replanMicros) {
       updatePlan();
     }
-    advertiser.flush();
-    scanner.flush();
+    advertiser.setInterval(membership.isWithdrawn() ? AdvertInterval.OFF : mode.advert()); advertiser.flush(); if (membership.isWithdrawn()) { scanner.stopScan(); } else { scanner.flush(); }
   }
 
   private void updatePlan() {
@@ -163,7 +162,7 @@ public final class Discovery {
         governor.planListening(
             policy, predictConditions(0, MAX_PLAN_MICROS), MAX_PLAN_MICROS, predictHours());
     captureRatio = model.computeCaptureRatio(mode, mode);
-    advertiser.setInterval(mode.advert());
+    
     scanner.setMode(mode);
     replanMicros = kernel.getClock().getMonotonicMicros() + MIN_PLAN_MICROS;
     planTimer.scheduleAfter(MAX_PLAN_MICROS);

@@ -64,7 +64,9 @@ public final class Neighborhood {
     return neighborsByIndex.get(memberIndex);
   }
 
-  public int getCount() {
+  public @Nullable Neighbor findNeighborAt(int address) { return neighborsByAddress.get(address); }
+
+public int getCount() {
     removeAbsentNeighbors();
     return neighborsByIndex.size();
   }
@@ -77,24 +79,25 @@ public final class Neighborhood {
     return recent;
   }
 
-  /** Records {@code advert}, unless it is foreign or malformed. */
-  public void recordAdvert(RadioEvent.AdvertHeard advert) {
+  /**
+ * Records {@code advert} if it names a current member.
+ *
+ * @return whether it shows that the sender has another roster, which only a link can settle
+ */
+public boolean recordAdvert(RadioEvent.AdvertHeard advert) {
     removeAbsentNeighbors();
     Neighbor neighbor = neighborsByAddress.get(advert.address());
-    int previousCount = neighborsByIndex.size();
+    boolean rosterDiffers = false; int previousCount = neighborsByIndex.size();
     if (neighbor == null || !neighbor.hasPayload(advert.payload())) {
-      AdvertCodec.Content content = codec.open(advert.payload());
-      if (content == null) {
-        return;
-      }
-      neighbor = findOrAddNeighbor(content.sender());
+      AdvertCodec.Content content = codec.openAdvert(advert.payload());
+      if (content == null) { return false; } Member sender = content.member(); if (sender == null) { neighborsByAddress.remove(advert.address()); return true; } rosterDiffers = content.rosterDiffers(); neighbor = findOrAddNeighbor(sender);
       removeAddress(neighbor);
       neighbor.setAdvert(advert, AdvertHints.decode(content.hints()));
       neighborsByAddress.put(advert.address(), neighbor);
     }
     neighbor.setHeardMicros(clock.getMonotonicMicros());
     recordSighting(neighbor, neighborsByIndex.size() > previousCount);
-    notifyListeners(advertListeners, neighbor);
+    notifyListeners(advertListeners, neighbor); return rosterDiffers;
   }
 
   /** Records that a session with {@code peer} has opened; the contact lasts at least as long. */

@@ -73,7 +73,10 @@ public final class Scanner {
     return earlierReceiveMicros + (long) (dutyCycle * (getNowMicros() - activeSinceMicros));
   }
 
-  void flush() {
+  /** Turns the scan off until the next {@link #flush}. */
+void stopScan() { timer.cancel(); if (activeScan != ScanMode.OFF) { submitScan(ScanMode.OFF); } }
+
+void flush() {
     long nowMicros = getNowMicros();
     if (isProbing()
         && activeScan == ScanMode.OFF
@@ -87,7 +90,7 @@ public final class Scanner {
         timer.scheduleAt(getStartExpiryMicros());
         return;
       }
-      startScan(scan);
+      submitScan(scan);
     }
     long changeMicros = isProbing() ? activeSinceMicros + mode.probePeriodMicros() : Long.MAX_VALUE;
     timer.scheduleAt(
@@ -110,7 +113,7 @@ public final class Scanner {
     return recentStartsMicros.getFirst() + limits.startWindowMicros() + LIMIT_MARGIN_MICROS;
   }
 
-  private void startScan(ScanMode scan) {
+  private void submitScan(ScanMode scan) {
     long nowMicros = getNowMicros();
     earlierReceiveMicros = getReceiveMicros();
     activeScan = scan;

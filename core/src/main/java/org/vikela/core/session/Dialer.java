@@ -54,7 +54,7 @@ final class Dialer {
   private final Discovery discovery;
   private final RadioProfile.Link limits;
   private final DialPacer pacer;
-  private final Timers.Timer timer;
+  private final Timers.Timer timer; private final UnresolvedAddresses unresolved = new UnresolvedAddresses();
   private final Map<Integer, PeerState> peersByIndex = new LinkedHashMap<>();
   private final Map<Long, Attempt> attemptsByLink = new LinkedHashMap<>();
 
@@ -121,7 +121,10 @@ final class Dialer {
     }
   }
 
-  void onLinkOpened(RadioEvent.LinkOpened opened) {
+  void onRosterDiffers(int address) { Neighbor neighbor = discovery.getNeighborhood().findNeighborAt(address);
+if (neighbor != null) { getPeer(neighbor.getMember()).addRequest(Reopening.PREFERRED); } else if (!isLinked(address)) { unresolved.recordAdvert(address, getNowMicros()); } selectionNeeded = true; }
+
+void onLinkOpened(RadioEvent.LinkOpened opened) {
     Attempt attempt = takePendingDial(opened.address());
     if (attempt == null) {
       attempt = new Attempt(opened.address(), getNowMicros());
@@ -133,8 +136,7 @@ final class Dialer {
   void onConnectFailed(int address) {
     Attempt attempt = takePendingDial(address);
     if (attempt != null) {
-      Objects.requireNonNull(attempt.peer).recordFailure(getNowMicros());
-      settleCost(attempt, false);
+      settleCost(attempt, false); if (attempt.peer != null) { attempt.peer.recordFailure(getNowMicros()); }
     }
   }
 
@@ -236,17 +238,14 @@ final class Dialer {
       }
     }
     timer.scheduleAt(best == null ? wakeMicros : Long.MAX_VALUE);
-    if (best != null) {
-      dialPeer(best, isPaced(best, crowded));
-    }
+    boolean paced = best == null || isPaced(best, crowded); if (paced && pacedMicros <= nowMicros && unresolved.hasDueAddress()) { startDial(unresolved.takeDueAddress(nowMicros), null, true); } else if (best != null) { startDial(best.getNeighbor().getAddress(), best, paced); }
   }
 
   private static boolean isPaced(PeerState peer, boolean crowded) {
     return peer.getPriority() != Reopening.URGENT && (crowded || peer.hasCompletedSession());
   }
 
-  private void dialPeer(PeerState peer, boolean paced) {
-    Attempt attempt = new Attempt(peer.getNeighbor().getAddress(), getNowMicros());
+  private void startDial(int address, @Nullable PeerState peer, boolean paced) { Attempt attempt = new Attempt(address, getNowMicros());
     attempt.peer = peer;
     attempt.chargedMicros = paced ? pacer.chargeEstimate() : 0;
     pendingDial = attempt;

@@ -22,7 +22,7 @@ final class Handshake {
   private static final byte[] ENTRY_REQUEST = {0};
 
   /** What every handshake of a device uses. */
-  record Context(Kernel kernel, Membership membership, PeerRecords peers, CommitProofs proofs) {}
+  record Context(Kernel kernel, Membership membership, PeerRecords peers) {}
 
   /** The claimed peer and the ciphers that only that peer can match. */
   record Keys(
@@ -30,7 +30,8 @@ final class Handshake {
       int peerRosterVersion,
       PeerRecords.PeerRecord record,
       FrameCipher outbound,
-      FrameCipher inbound) {}
+      FrameCipher inbound,
+      long sessionId) {}
 
   /** An authenticated peer. */
   record Result(Keys keys, long peerIncarnation) {}
@@ -68,7 +69,7 @@ final class Handshake {
   private void sendHello(boolean withEntry) {
     Member self = membership.getSelf();
     byte[] nonce = context.kernel().getEntropy().nextBytes(Hello.NONCE_BYTES);
-    RosterEntry entry = withEntry ? membership.getEntry(self.version()) : null;
+    RosterEntry entry = withEntry ? membership.getRoster().getLog().getEntry(self.version()) : null;
     ownHello =
         new Hello(self.index(), self.version(), membership.getVersion(), nonce, entry).encode();
     link.enqueue(new Frame(ownHello, 0, 0));
@@ -77,7 +78,7 @@ final class Handshake {
   private void readHello(byte[] frame) {
     Hello hello = Hello.decode(frame);
     if (hello.entry() != null) {
-      membership.accept(hello.entry());
+      membership.acceptEntry(hello.entry());
     }
     Member peer = membership.findMember(hello.index());
     if ((peer == null || peer.version() < hello.entryVersion())
@@ -111,14 +112,13 @@ final class Handshake {
         hello.rosterVersion(),
         record,
         new FrameCipher(sessionKey, link.isInitiator()),
-        new FrameCipher(sessionKey, !link.isInitiator()));
+        new FrameCipher(sessionKey, !link.isInitiator()),
+        new ByteReader(Hashes.computeSha256(sessionKey)).readLong());
   }
 
   private void sendConfirmation(Keys derived) {
     ByteWriter confirmation = new ByteWriter().writeVarint(context.kernel().getIncarnation());
-    confirmation
-        .writeBytes(context.proofs().createProof())
-        .writeBytes(derived.record().commitProof());
+
     link.enqueue(new Frame(derived.outbound().encrypt(confirmation.toByteArray()), 0, 0));
   }
 
@@ -130,18 +130,11 @@ final class Handshake {
         || !peer.equals(membership.findMember(peer.index()))) {
       throw new MalformedDataException("incarnation " + incarnation + " does not match the roster");
     }
-    byte[] peerProof = reader.readRaw(reader.readBounded(CommitProofs.MAX_PROOF_BYTES));
-    context.proofs().checkProof(reader.readBytes());
+
     if (link.isInitiator()) {
       sendConfirmation(derived);
     }
-    context
-        .peers()
-        .save(
-            peer,
-            new PeerRecords.PeerRecord(
-                derived.record().pairKey(),
-                CommitProofs.selectLater(derived.record().commitProof(), peerProof)));
+    context.peers().save(peer, derived.record());
     return new Result(derived, incarnation);
   }
 }

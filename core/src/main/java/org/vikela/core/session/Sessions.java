@@ -23,7 +23,7 @@ public final class Sessions {
   private final Handshake.Context handshakeContext;
   private final Dialer dialer;
   private final @Nullable WifiGroup wifiGroup;
-  private final int ownIndex;
+  private final Membership membership;
   private final Map<Channel, Protocol> protocols = new EnumMap<>(Channel.class);
   private final Map<Long, Connection> connections = new LinkedHashMap<>();
   private final Map<Integer, Session> sessionsByPeer = new LinkedHashMap<>();
@@ -31,13 +31,12 @@ public final class Sessions {
 
   public Sessions(Kernel kernel, Membership membership, Discovery discovery) {
     this.discovery = discovery;
-    ownIndex = membership.getSelf().index();
+    this.membership = membership;
     handshakeContext =
         new Handshake.Context(
             kernel,
             membership,
-            new PeerRecords(kernel.getTransaction(), membership),
-            new CommitProofs(kernel, membership.getPrivateKeys()));
+            new PeerRecords(kernel.getTransaction(), membership));
     dialer = new Dialer(kernel, discovery);
     RadioProfile.Wifi wifi = kernel.getSettings().radio().wifi();
     int channelCount = wifi == null ? 1 : wifi.channelCount();
@@ -90,7 +89,7 @@ public final class Sessions {
   /** Handles a radio event. Only the device calls this. */
   public void onEvent(RadioEvent event) {
     if (event instanceof RadioEvent.AdvertHeard advert) {
-      getNeighborhood().recordAdvert(advert);
+      if (getNeighborhood().recordAdvert(advert)) { dialer.onRosterDiffers(advert.address()); }
     } else if (event instanceof RadioEvent.FramesReceived received) {
       withConnection(
           received.linkId(),
@@ -109,7 +108,7 @@ public final class Sessions {
     } else if (event instanceof RadioEvent.BearerChanged changed
         && wifiGroup != null
         && connections.containsKey(changed.linkId())) {
-      dialer.onBearerChanged(changed.linkId(), changed.bearer());
+      withConnection(changed.linkId(), Sessions::resetLinkRate); dialer.onBearerChanged(changed.linkId(), changed.bearer());
       wifiGroup.onBearerChanged(changed.linkId(), changed.bearer());
     }
   }
@@ -130,11 +129,13 @@ public final class Sessions {
     if (wifiGroup != null) {
       wifiGroup.leaveIfUnused();
     }
-    dialer.flush();
+    if (!membership.isWithdrawn()) { dialer.flush(); }
     discovery.flush();
   }
 
-  private void flushConnection(Connection connection) {
+  private static void resetLinkRate(Connection connection) { Session session = connection.getSession(); if (session != null) { session.resetLinkRate(); } }
+
+private void flushConnection(Connection connection) {
     if (!connection.flush()) {
       remove(connection);
     }
@@ -161,7 +162,7 @@ public final class Sessions {
    */
   private boolean shouldReplace(Session previous, Session next) {
     return previous.isInitiator() == next.isInitiator()
-        || next.isInitiator() == (ownIndex < next.getPeer().index());
+        || next.isInitiator() == (membership.getSelf().index() < next.getPeer().index());
   }
 
   private void onMemberChanged(Member member) {

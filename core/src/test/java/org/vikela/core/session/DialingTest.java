@@ -1,5 +1,8 @@
 package org.vikela.core.session;
 
+import org.vikela.core.identity.Member;
+import java.util.Objects;
+import org.vikela.core.testing.TestAuthority;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -89,7 +92,18 @@ class DialingTest {
   }
 
   @Test
-  void hubThatHearsNoLeafExchangesNotesWithAllOfThem() {
+  void permanentNeighborDialsWhenItHearsANewerGroupKey() {
+TestNetwork network = createNetwork(3, RadioProfile.ANDROID);
+network.getRadio().startContact(network.getDevice(0), network.getDevice(1));
+network.runFor(3 * Micros.HOUR);
+new TestAuthority(network).revokeDevice(network.getDevice(2), network.getDevice(0));
+network.runFor(20 * Micros.SECOND);
+Member member = network.getDevice(1).read(services -> Objects.requireNonNull(services.membership().findMember(2)));
+assertThat(member.revoked()).isTrue();
+}
+
+@Test
+void hubThatHearsNoLeafExchangesNotesWithAllOfThem() {
     TestNetwork network = createNetwork(20, RadioProfile.LAN);
     TestDevice hub = network.getDevice(0);
     List<TestDevice> leaves = network.getDevices().subList(1, 20);

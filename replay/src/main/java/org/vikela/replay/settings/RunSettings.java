@@ -1,5 +1,6 @@
 package org.vikela.replay.settings;
 
+import org.vikela.baselines.listening.ListeningBaselines;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -121,7 +122,7 @@ public record RunSettings(
     }
     return new Policies(
         values.readPolicyName("routing", RoutingBaselines.NAMES),
-        values.readPolicyName("listening", Discovery.POLICY_NAMES),
+        values.readPolicyName("listening", ListeningBaselines.NAMES),
         values.readPolicyName("caching", FileLibrary.POLICY_NAMES),
         values.readPolicyName("crowd", List.of(Policies.OWN, "pairwise")),
         overrides);

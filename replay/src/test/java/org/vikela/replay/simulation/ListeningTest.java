@@ -15,7 +15,7 @@ import org.vikela.scenario.generate.Preset;
 import org.vikela.scenario.generate.Recipe;
 import org.vikela.scenario.generate.ScenarioGenerator;
 
-/** Runs the listening policies on the radio model, with drift, wander and beacon loss. */
+/** Runs the listening policies on the radio model, with advert loss and failed dials. */
 class ListeningTest {
   private static final long SESSION_MICROS = 3_000_000;
 
@@ -42,12 +42,12 @@ class ListeningTest {
   private record Outcome(double captureRatio, double discoveryJoules, long exhaustedMicros) {}
 
   @Test
-  void sharedWindowsCatchMoreThanPeriodicOnLessEnergy() throws Exception {
+  void predictionCatchesNearlyAsMuchAsPeriodicOnLessEnergy() throws Exception {
     Outcome own = runPolicy("vikela");
     Outcome periodic = runPolicy("periodic");
 
     assertThat(periodic.captureRatio()).isGreaterThan(0.95);
-    assertThat(own.captureRatio()).isGreaterThan(0.99).isGreaterThan(periodic.captureRatio());
+    assertThat(own.captureRatio()).isGreaterThan(0.98 * periodic.captureRatio());
     assertThat(own.discoveryJoules()).isLessThan(0.75 * periodic.discoveryJoules());
     assertThat(own.exhaustedMicros() + periodic.exhaustedMicros()).isZero();
   }

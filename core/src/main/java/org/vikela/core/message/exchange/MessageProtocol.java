@@ -38,7 +38,7 @@ public final class MessageProtocol implements Protocol {
       Discovery discovery,
       Routing routing,
       Relay relay) {
-    reconnector = new Reconnector(kernel, sessions);
+    reconnector = new Reconnector(kernel, sessions); sessions.getNeighborhood().addContactListener(neighbor -> reconnector.onContactStarted(neighbor.getMember().index(), relay.buffer()));
     context =
         new ExchangeContext(
             kernel,

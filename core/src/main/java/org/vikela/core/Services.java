@@ -1,7 +1,5 @@
 package org.vikela.core;
 
-import org.vikela.core.session.Channel;
-import org.vikela.core.witness.Witnesses;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.file.FileLibrary;
 import org.vikela.core.identity.Identity;
@@ -9,13 +7,16 @@ import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.message.Messages;
 import org.vikela.core.routing.Routing;
+import org.vikela.core.session.Channel;
 import org.vikela.core.session.Sessions;
+import org.vikela.core.witness.Witnesses;
 
 /** The features of a running device. An app uses them only inside {@link Device#call}. */
 public record Services(
     Kernel kernel,
     Membership membership,
-    Sessions sessions, Witnesses witnesses,
+    Sessions sessions,
+    Witnesses witnesses,
     Discovery discovery,
     Messages messages,
     FileLibrary files) {
@@ -24,7 +25,9 @@ public record Services(
     Membership membership = new Membership(identity, kernel.getTransaction());
     Discovery discovery = new Discovery(kernel, membership, policies.listening().apply(kernel));
     Sessions sessions = new Sessions(kernel, membership, discovery);
-    Witnesses witnesses = new Witnesses(kernel, identity.keys()); sessions.register(Channel.WITNESS, witnesses); Routing routing = new Routing(kernel, membership, sessions, policies.routing());
+    Witnesses witnesses = new Witnesses(kernel, identity.keys());
+    sessions.register(Channel.WITNESS, witnesses);
+    Routing routing = new Routing(kernel, membership, sessions, policies.routing());
     Messages messages = new Messages(kernel, membership, sessions, discovery, routing);
     FileLibrary files = new FileLibrary(kernel, membership, sessions, discovery);
 

@@ -32,7 +32,8 @@ public final class Discovery {
   private static final long MAX_PLAN_MICROS = ListeningMode.MAX_PROBE_PERIOD_MICROS + Micros.MINUTE;
 
   private final Kernel kernel;
-  private final Membership membership; private final ListeningPolicy policy;
+  private final Membership membership;
+  private final ListeningPolicy policy;
   private final ModeModel model;
   private final EnergyGovernor governor;
   private final ContactKnowledge knowledge;
@@ -51,11 +52,12 @@ public final class Discovery {
 
   public Discovery(Kernel kernel, Membership membership, ListeningPolicy policy) {
     this.kernel = kernel;
-    this.membership = membership; this.policy = policy;
+    this.membership = membership;
+    this.policy = policy;
     model = new ModeModel(kernel.getSettings().radio());
     governor = new EnergyGovernor(kernel.getClock(), kernel.getSettings().radio());
     knowledge = new ContactKnowledge(kernel, membership);
-    AdvertCodec codec = new AdvertCodec(membership);
+    AdvertCodec codec = new AdvertCodec(membership, kernel.getEntropy());
     advertiser = new Advertiser(kernel, membership, codec);
     scanner = new Scanner(kernel);
     neighborhood = new Neighborhood(kernel.getClock(), membership, codec, scanner);
@@ -153,7 +155,13 @@ public final class Discovery {
     if (kernel.getClock().getMonotonicMicros() >= replanMicros) {
       updatePlan();
     }
-    advertiser.setInterval(membership.isWithdrawn() ? AdvertInterval.OFF : mode.advert()); advertiser.flush(); if (membership.isWithdrawn()) { scanner.stopScan(); } else { scanner.flush(); }
+    advertiser.setInterval(membership.isWithdrawn() ? AdvertInterval.OFF : mode.advert());
+    advertiser.flush();
+    if (membership.isWithdrawn()) {
+      scanner.stopScan();
+    } else {
+      scanner.flush();
+    }
   }
 
   private void updatePlan() {
@@ -162,7 +170,7 @@ public final class Discovery {
         governor.planListening(
             policy, predictConditions(0, MAX_PLAN_MICROS), MAX_PLAN_MICROS, predictHours());
     captureRatio = model.computeCaptureRatio(mode, mode);
-    
+
     scanner.setMode(mode);
     replanMicros = kernel.getClock().getMonotonicMicros() + MIN_PLAN_MICROS;
     planTimer.scheduleAfter(MAX_PLAN_MICROS);

@@ -64,9 +64,11 @@ public final class Neighborhood {
     return neighborsByIndex.get(memberIndex);
   }
 
-  public @Nullable Neighbor findNeighborAt(int address) { return neighborsByAddress.get(address); }
+  public @Nullable Neighbor findNeighborAt(int address) {
+    return neighborsByAddress.get(address);
+  }
 
-public int getCount() {
+  public int getCount() {
     removeAbsentNeighbors();
     return neighborsByIndex.size();
   }
@@ -80,24 +82,35 @@ public int getCount() {
   }
 
   /**
- * Records {@code advert} if it names a current member.
- *
- * @return whether it shows that the sender has another roster, which only a link can settle
- */
-public boolean recordAdvert(RadioEvent.AdvertHeard advert) {
+   * Records {@code advert} if it names a current member.
+   *
+   * @return whether it shows that the sender has another roster, which only a link can settle
+   */
+  public boolean recordAdvert(RadioEvent.AdvertHeard advert) {
     removeAbsentNeighbors();
     Neighbor neighbor = neighborsByAddress.get(advert.address());
-    boolean rosterDiffers = false; int previousCount = neighborsByIndex.size();
+    boolean rosterDiffers = false;
+    int previousCount = neighborsByIndex.size();
     if (neighbor == null || !neighbor.hasPayload(advert.payload())) {
       AdvertCodec.Content content = codec.openAdvert(advert.payload());
-      if (content == null) { return false; } Member sender = content.member(); if (sender == null) { neighborsByAddress.remove(advert.address()); return true; } rosterDiffers = content.rosterDiffers(); neighbor = findOrAddNeighbor(sender);
+      if (content == null) {
+        return false;
+      }
+      Member sender = content.member();
+      if (sender == null) {
+        neighborsByAddress.remove(advert.address());
+        return true;
+      }
+      rosterDiffers = content.rosterDiffers();
+      neighbor = findOrAddNeighbor(sender);
       removeAddress(neighbor);
       neighbor.setAdvert(advert, AdvertHints.decode(content.hints()));
       neighborsByAddress.put(advert.address(), neighbor);
     }
     neighbor.setHeardMicros(clock.getMonotonicMicros());
     recordSighting(neighbor, neighborsByIndex.size() > previousCount);
-    notifyListeners(advertListeners, neighbor); return rosterDiffers;
+    notifyListeners(advertListeners, neighbor);
+    return rosterDiffers;
   }
 
   /** Records that a session with {@code peer} has opened; the contact lasts at least as long. */

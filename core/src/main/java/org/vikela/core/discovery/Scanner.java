@@ -74,9 +74,14 @@ public final class Scanner {
   }
 
   /** Turns the scan off until the next {@link #flush}. */
-void stopScan() { timer.cancel(); if (activeScan != ScanMode.OFF) { submitScan(ScanMode.OFF); } }
+  void stopScan() {
+    timer.cancel();
+    if (activeScan != ScanMode.OFF) {
+      submitScan(ScanMode.OFF);
+    }
+  }
 
-void flush() {
+  void flush() {
     long nowMicros = getNowMicros();
     if (isProbing()
         && activeScan == ScanMode.OFF

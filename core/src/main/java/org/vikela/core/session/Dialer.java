@@ -54,7 +54,8 @@ final class Dialer {
   private final Discovery discovery;
   private final RadioProfile.Link limits;
   private final DialPacer pacer;
-  private final Timers.Timer timer; private final UnresolvedAddresses unresolved = new UnresolvedAddresses();
+  private final Timers.Timer timer;
+  private final UnresolvedAddresses unresolved = new UnresolvedAddresses();
   private final Map<Integer, PeerState> peersByIndex = new LinkedHashMap<>();
   private final Map<Long, Attempt> attemptsByLink = new LinkedHashMap<>();
 
@@ -121,10 +122,17 @@ final class Dialer {
     }
   }
 
-  void onRosterDiffers(int address) { Neighbor neighbor = discovery.getNeighborhood().findNeighborAt(address);
-if (neighbor != null) { getPeer(neighbor.getMember()).addRequest(Reopening.PREFERRED); } else if (!isLinked(address)) { unresolved.recordAdvert(address, getNowMicros()); } selectionNeeded = true; }
+  void onRosterDiffers(int address) {
+    Neighbor neighbor = discovery.getNeighborhood().findNeighborAt(address);
+    if (neighbor != null) {
+      getPeer(neighbor.getMember()).addRequest(Reopening.PREFERRED);
+    } else if (!isLinked(address)) {
+      unresolved.recordAdvert(address, getNowMicros());
+    }
+    selectionNeeded = true;
+  }
 
-void onLinkOpened(RadioEvent.LinkOpened opened) {
+  void onLinkOpened(RadioEvent.LinkOpened opened) {
     Attempt attempt = takePendingDial(opened.address());
     if (attempt == null) {
       attempt = new Attempt(opened.address(), getNowMicros());
@@ -136,7 +144,10 @@ void onLinkOpened(RadioEvent.LinkOpened opened) {
   void onConnectFailed(int address) {
     Attempt attempt = takePendingDial(address);
     if (attempt != null) {
-      settleCost(attempt, false); if (attempt.peer != null) { attempt.peer.recordFailure(getNowMicros()); }
+      settleCost(attempt, false);
+      if (attempt.peer != null) {
+        attempt.peer.recordFailure(getNowMicros());
+      }
     }
   }
 
@@ -238,14 +249,20 @@ void onLinkOpened(RadioEvent.LinkOpened opened) {
       }
     }
     timer.scheduleAt(best == null ? wakeMicros : Long.MAX_VALUE);
-    boolean paced = best == null || isPaced(best, crowded); if (paced && pacedMicros <= nowMicros && unresolved.hasDueAddress()) { startDial(unresolved.takeDueAddress(nowMicros), null, true); } else if (best != null) { startDial(best.getNeighbor().getAddress(), best, paced); }
+    boolean paced = best == null || isPaced(best, crowded);
+    if (paced && pacedMicros <= nowMicros && unresolved.hasDueAddress()) {
+      startDial(unresolved.takeDueAddress(nowMicros), null, true);
+    } else if (best != null) {
+      startDial(best.getNeighbor().getAddress(), best, paced);
+    }
   }
 
   private static boolean isPaced(PeerState peer, boolean crowded) {
     return peer.getPriority() != Reopening.URGENT && (crowded || peer.hasCompletedSession());
   }
 
-  private void startDial(int address, @Nullable PeerState peer, boolean paced) { Attempt attempt = new Attempt(address, getNowMicros());
+  private void startDial(int address, @Nullable PeerState peer, boolean paced) {
+    Attempt attempt = new Attempt(address, getNowMicros());
     attempt.peer = peer;
     attempt.chargedMicros = paced ? pacer.chargeEstimate() : 0;
     pendingDial = attempt;

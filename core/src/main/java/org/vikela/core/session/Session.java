@@ -58,10 +58,9 @@ public final class Session {
     return handshake.peerIncarnation();
   }
 
-
   public SessionPlan getPlan() {
     return Objects.requireNonNull(plan);
-}
+  }
 
   /** Returns a random number that is equal at both ends. */
   public long getId() {
@@ -71,7 +70,6 @@ public final class Session {
   /** Returns how many bytes the next bulk batch should have: what the link moves in 0.5 s. */
   public int getBatchBytes() {
     return batchSizer.getBatchBytes();
-
   }
 
   public boolean isInitiator() {

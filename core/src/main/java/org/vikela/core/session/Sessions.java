@@ -34,9 +34,7 @@ public final class Sessions {
     this.membership = membership;
     handshakeContext =
         new Handshake.Context(
-            kernel,
-            membership,
-            new PeerRecords(kernel.getTransaction(), membership));
+            kernel, membership, new PeerRecords(kernel.getTransaction(), membership));
     dialer = new Dialer(kernel, discovery);
     RadioProfile.Wifi wifi = kernel.getSettings().radio().wifi();
     int channelCount = wifi == null ? 1 : wifi.channelCount();
@@ -89,7 +87,9 @@ public final class Sessions {
   /** Handles a radio event. Only the device calls this. */
   public void onEvent(RadioEvent event) {
     if (event instanceof RadioEvent.AdvertHeard advert) {
-      if (getNeighborhood().recordAdvert(advert)) { dialer.onRosterDiffers(advert.address()); }
+      if (getNeighborhood().recordAdvert(advert)) {
+        dialer.onRosterDiffers(advert.address());
+      }
     } else if (event instanceof RadioEvent.FramesReceived received) {
       withConnection(
           received.linkId(),
@@ -108,7 +108,8 @@ public final class Sessions {
     } else if (event instanceof RadioEvent.BearerChanged changed
         && wifiGroup != null
         && connections.containsKey(changed.linkId())) {
-      withConnection(changed.linkId(), Sessions::resetLinkRate); dialer.onBearerChanged(changed.linkId(), changed.bearer());
+      withConnection(changed.linkId(), Sessions::resetLinkRate);
+      dialer.onBearerChanged(changed.linkId(), changed.bearer());
       wifiGroup.onBearerChanged(changed.linkId(), changed.bearer());
     }
   }
@@ -129,13 +130,20 @@ public final class Sessions {
     if (wifiGroup != null) {
       wifiGroup.leaveIfUnused();
     }
-    if (!membership.isWithdrawn()) { dialer.flush(); }
+    if (!membership.isWithdrawn()) {
+      dialer.flush();
+    }
     discovery.flush();
   }
 
-  private static void resetLinkRate(Connection connection) { Session session = connection.getSession(); if (session != null) { session.resetLinkRate(); } }
+  private static void resetLinkRate(Connection connection) {
+    Session session = connection.getSession();
+    if (session != null) {
+      session.resetLinkRate();
+    }
+  }
 
-private void flushConnection(Connection connection) {
+  private void flushConnection(Connection connection) {
     if (!connection.flush()) {
       remove(connection);
     }

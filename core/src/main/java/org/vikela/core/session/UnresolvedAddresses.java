@@ -2,12 +2,13 @@ package org.vikela.core.session;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.vikela.core.kernel.Micros;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.kernel.Micros;
+
 /**
- * The addresses of adverts that belong to the programme but name no current member: the sender has a
- * newer group key, was enrolled later or has been withdrawn. One link settles each of these.
+ * The addresses of adverts that belong to the programme but name no current member: the sender has
+ * a newer group key, was enrolled later or has been withdrawn. One link settles each of these.
  */
 final class UnresolvedAddresses {
   private static final int MAX_ADDRESSES = 64;
@@ -36,7 +37,10 @@ final class UnresolvedAddresses {
     int address = Objects.requireNonNull(dueAddress);
     dueAddress = null;
     Backoff previous = backoffsByAddress.remove(address);
-    long durationMicros = previous == null ? Micros.SECOND : Math.min(MAX_BACKOFF_MICROS, 2 * previous.durationMicros());
+    long durationMicros =
+        previous == null
+            ? Micros.SECOND
+            : Math.min(MAX_BACKOFF_MICROS, 2 * previous.durationMicros());
     backoffsByAddress.put(address, new Backoff(nowMicros + durationMicros, durationMicros));
     if (backoffsByAddress.size() > MAX_ADDRESSES) {
       backoffsByAddress.remove(backoffsByAddress.keySet().iterator().next());

@@ -1,13 +1,12 @@
 package org.vikela.core.session;
 
-import org.vikela.core.identity.Member;
-import java.util.Objects;
-import org.vikela.core.testing.TestAuthority;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.platform.RadioCommand;
@@ -16,6 +15,7 @@ import org.vikela.core.platform.RadioProfile;
 import org.vikela.core.platform.ScanMode;
 import org.vikela.core.testing.NetworkObserver;
 import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
 import org.vikela.core.testing.TestSettings;
@@ -93,17 +93,20 @@ class DialingTest {
 
   @Test
   void permanentNeighborDialsWhenItHearsANewerGroupKey() {
-TestNetwork network = createNetwork(3, RadioProfile.ANDROID);
-network.getRadio().startContact(network.getDevice(0), network.getDevice(1));
-network.runFor(3 * Micros.HOUR);
-new TestAuthority(network).revokeDevice(network.getDevice(2), network.getDevice(0));
-network.runFor(20 * Micros.SECOND);
-Member member = network.getDevice(1).read(services -> Objects.requireNonNull(services.membership().findMember(2)));
-assertThat(member.revoked()).isTrue();
-}
+    TestNetwork network = createNetwork(3, RadioProfile.ANDROID);
+    network.getRadio().startContact(network.getDevice(0), network.getDevice(1));
+    network.runFor(3 * Micros.HOUR);
+    new TestAuthority(network).revokeDevice(network.getDevice(2), network.getDevice(0));
+    network.runFor(20 * Micros.SECOND);
+    Member member =
+        network
+            .getDevice(1)
+            .read(services -> Objects.requireNonNull(services.membership().findMember(2)));
+    assertThat(member.revoked()).isTrue();
+  }
 
-@Test
-void hubThatHearsNoLeafExchangesNotesWithAllOfThem() {
+  @Test
+  void hubThatHearsNoLeafExchangesNotesWithAllOfThem() {
     TestNetwork network = createNetwork(20, RadioProfile.LAN);
     TestDevice hub = network.getDevice(0);
     List<TestDevice> leaves = network.getDevices().subList(1, 20);

@@ -1,13 +1,12 @@
 package org.vikela.replay.settings;
 
-import org.vikela.baselines.listening.ListeningBaselines;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.vikela.baselines.Baselines;
+import org.vikela.baselines.listening.ListeningBaselines;
 import org.vikela.baselines.routing.RoutingBaselines;
 import org.vikela.core.PolicyCatalog;
-import org.vikela.core.discovery.Discovery;
 import org.vikela.core.file.FileLibrary;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Parameter;

@@ -38,7 +38,11 @@ public final class MessageProtocol implements Protocol {
       Discovery discovery,
       Routing routing,
       Relay relay) {
-    reconnector = new Reconnector(kernel, sessions); sessions.getNeighborhood().addContactListener(neighbor -> reconnector.onContactStarted(neighbor.getMember().index(), relay.buffer()));
+    reconnector = new Reconnector(kernel, sessions);
+    sessions
+        .getNeighborhood()
+        .addContactListener(
+            neighbor -> reconnector.onContactStarted(neighbor.getMember().index(), relay.buffer()));
     context =
         new ExchangeContext(
             kernel,

@@ -95,6 +95,7 @@ class LanRadioTest {
     second.radio.close();
     second = new Peer(List.of(first.getSocketAddress()));
     second.executeCommand(RadioCommand.SetAdvert.OFF);
+    second.setScan(ScanMode.LOW_POWER);
 
     // Adverts are reported once a second, and the credits of one datagram last 0.4 s.
     for (int count = 0; count < 3; count++) {

@@ -71,7 +71,7 @@ class RunAnalysisTest {
         .hasContent("row_index,state,completed_s\n0,complete,759600\n1,expired,");
     assertThat(output.resolve("gathering_results.csv"))
         .content()
-        .endsWith("\nmarket,756000,763200,3,72,3600,5000\n");
+        .endsWith("\nmarket,756000,763200,3,72,3600,5000,0,20,980\n");
     assertThat(output.resolve("late_urgent_notes.csv"))
         .content()
         .endsWith(

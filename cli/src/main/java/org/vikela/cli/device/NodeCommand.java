@@ -113,7 +113,6 @@ public final class NodeCommand implements Callable<Integer> {
     if (budgetJoules != null && budgetJoules <= 0) {
       throw new IllegalArgumentException("--energy-budget must be positive, got " + budgetJoules);
     }
-    DeviceSettings defaults = DeviceSettings.DEFAULT;
     DeviceSettings device =
         new DeviceSettings(
             budgetJoules == null

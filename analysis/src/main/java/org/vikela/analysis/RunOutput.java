@@ -101,7 +101,10 @@ public final class RunOutput {
                 + run.hostCount()
                 + " machines";
     return RunVerdict.of(
-        source + ": " + Digest.formatCheck(Summary.buildSummary(merged)), merged.findings());
+            source + ": " + Digest.formatCheck(Summary.buildSummary(merged)), merged.findings())
+        .withExhausted(
+            merged.devices().values().stream()
+                .anyMatch(device -> device.totals().exhaustedMicros() > 0));
   }
 
   private ReportedRun loadResults(String label, @Nullable Path mergedDirectory) {

@@ -20,6 +20,7 @@ import org.vikela.history.CommitEvent.FileCompleted;
 import org.vikela.history.CommitEvent.FileDropped;
 import org.vikela.history.CommitEvent.OutboxState;
 import org.vikela.history.CommitEvent.TokenCause;
+import org.vikela.history.HistoryRecord.DeviceTotals;
 import org.vikela.history.HistoryRecord.EnergyPeriod;
 import org.vikela.history.HistoryRecord.NoteSubmitted;
 import org.vikela.scenario.FaultKind;
@@ -92,5 +93,17 @@ class DurabilityCheckTest extends CheckFixture {
     history.records.add(new EnergyPeriod(CARRIER, 0, toMicros(72), 6000, 6000));
     history.records.add(new EnergyPeriod(SENDER, 0, toMicros(10), 2000, 2001));
     assertViolation(Rule.ENERGY, "budget: 1 violations");
+  }
+
+  @Test
+  void deadRadioFailsTheCheckWithoutViolatingAPromise() {
+    history.records.add(new DeviceTotals(CARRIER, toMicros(10_000), 1, 1, 0, 0, 0, 0));
+
+    RunVerdict verdict = history.checkRun(directory);
+
+    assertThat(verdict.digest())
+        .contains("Every radio works until its next charge: 1 exhausted")
+        .endsWith("EXHAUSTED: 0 violations");
+    assertThat(verdict.exitCode()).isOne();
   }
 }

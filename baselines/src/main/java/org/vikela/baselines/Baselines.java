@@ -1,6 +1,8 @@
 package org.vikela.baselines;
 
 import java.util.List;
+import java.util.stream.Stream;
+import org.vikela.baselines.listening.ListeningBaselines;
 import org.vikela.baselines.routing.RoutingBaselines;
 import org.vikela.core.PolicySet;
 import org.vikela.core.kernel.Parameter;
@@ -9,11 +11,15 @@ import org.vikela.core.kernel.Policies;
 /** Resolves the policy names of a run. */
 public final class Baselines {
   /** The settings of all baselines. */
-  public static final List<Parameter> PARAMETERS = RoutingBaselines.PARAMETERS;
+  public static final List<Parameter> PARAMETERS =
+      Stream.of(RoutingBaselines.PARAMETERS, ListeningBaselines.PARAMETERS)
+          .flatMap(List::stream)
+          .toList();
 
   private Baselines() {}
 
   public static PolicySet selectPolicies(Policies names) {
-    return new PolicySet(RoutingBaselines.getFactory(names.routing()), PARAMETERS);
+    return new PolicySet(
+        RoutingBaselines.getFactory(names.routing()), ListeningBaselines::createPolicy, PARAMETERS);
   }
 }

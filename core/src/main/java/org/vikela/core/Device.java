@@ -160,7 +160,7 @@ public final class Device {
   }
 
   private Kernel runStep(Services running, List<RadioEvent> events) {
-    events.forEach(running::dispatch);
+    events.forEach(running.sessions()::onEvent);
     Timers timers = running.kernel().getTimers();
     boolean timersHeld = clock.getMonotonicMicros() < timersHeldUntilMicros;
     do {

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.crowd.Crowd;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.file.FileLibrary;
 import org.vikela.core.kernel.Parameter;
@@ -25,8 +24,7 @@ public final class PolicyCatalog {
             extra,
             Routing.PARAMETERS,
             Messages.PARAMETERS,
-            FileLibrary.PARAMETERS,
-            Crowd.PARAMETERS)) {
+            FileLibrary.PARAMETERS)) {
       group.forEach(parameter -> parameters.put(parameter.key(), parameter));
     }
     return parameters;
@@ -35,9 +33,8 @@ public final class PolicyCatalog {
   /** Throws an {@link IllegalArgumentException} that names the first unknown or invalid setting. */
   public static void validate(Policies policies, List<Parameter> extra) {
 
-    requireKnown("listening", policies.listening(), Discovery.POLICY_NAMES);
     requireKnown("caching", policies.caching(), FileLibrary.POLICY_NAMES);
-    requireKnown("crowd", policies.crowd(), Crowd.POLICY_NAMES);
+    requireKnown("crowd", policies.crowd(), List.of(Policies.OWN, "pairwise"));
     Map<String, Parameter> parameters = getParameters(extra);
     policies.overrides().forEach((key, value) -> requireInRange(key, value, parameters.get(key)));
   }

@@ -1,6 +1,10 @@
 package org.vikela.core;
 
 import java.util.List;
+import java.util.function.Function;
+import org.vikela.core.discovery.Discovery;
+import org.vikela.core.discovery.ListeningPolicy;
+import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Parameter;
 import org.vikela.core.routing.Router;
 import org.vikela.core.routing.Routing;
@@ -10,6 +14,10 @@ import org.vikela.core.routing.Routing;
  *
  * @param parameters the settings that the factories read, besides those of {@link PolicyCatalog}
  */
-public record PolicySet(Router.Factory routing, List<Parameter> parameters) {
-  public static final PolicySet DEFAULT = new PolicySet(Routing.DEFAULT_ROUTER, List.of());
+public record PolicySet(
+    Router.Factory routing,
+    Function<Kernel, ListeningPolicy> listening,
+    List<Parameter> parameters) {
+  public static final PolicySet DEFAULT =
+      new PolicySet(Routing.DEFAULT_ROUTER, Discovery::createPolicy, List.of());
 }

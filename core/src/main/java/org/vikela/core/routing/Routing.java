@@ -85,7 +85,7 @@ public final class Routing {
 
   private Conversation openConversation(Session session) {
     ByteWriter content = new ByteWriter();
-    int neighborCount = sessions.getNeighborhood().countHeardWithin(AUDIBLE_MICROS);
+    int neighborCount = sessions.getNeighborhood().listHeardWithin(AUDIBLE_MICROS).size();
     Router.AdvertHandler handler = router.meetPeer(session.getPeer(), neighborCount, content);
     ByteWriter advert = new ByteWriter().writeByte(ADVERT_CODE);
     new FieldWriter(advert)

@@ -7,6 +7,6 @@ public enum Channel {
   ROUTING,
   MESSAGE,
   DISCOVERY,
-  CROWD,
+  BEARER,
   FILE
 }

@@ -36,6 +36,14 @@ public interface Conversation {
   }
 
   /**
+   * Returns about how many bytes are waiting to cross the link, which decides whether Wi-Fi is
+   * worth its join. Called in every step, so it must be cheap.
+   */
+  default long getBacklogBytes() {
+    return 0;
+  }
+
+  /**
    * Ends the conversation.
    *
    * @param acknowledged whether the peer is known to have handled every message sent to it, as it

@@ -2,7 +2,9 @@ package org.vikela.core.session;
 
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.platform.Frame;
@@ -23,8 +25,12 @@ public final class Session {
   private final Handshake.Result handshake;
   private final FramePacker packer;
   private final Map<Channel, Conversation> conversations = new EnumMap<>(Channel.class);
+
+  private @Nullable SessionPlan plan;
+
   private final BatchSizer batchSizer = new BatchSizer();
   private final DeviceClock clock;
+
   private long sentCount;
   private long receivedCount;
   private long acknowledgedCount;
@@ -50,6 +56,10 @@ public final class Session {
 
   public long getPeerIncarnation() {
     return handshake.peerIncarnation();
+  }
+
+  public SessionPlan getPlan() {
+    return Objects.requireNonNull(plan);
   }
 
   /** Returns a random number that is equal at both ends. */
@@ -122,7 +132,25 @@ public final class Session {
     return handshake.keys().peerRosterVersion();
   }
 
-  void open(Map<Channel, Protocol> protocols) {
+  long getLinkId() {
+    return link.getId();
+  }
+
+  long getBacklogBytes() {
+    long bytes = 0;
+    for (Conversation conversation : conversations.values()) {
+      bytes += conversation.getBacklogBytes();
+    }
+    return bytes;
+  }
+
+  /** Returns whether both ends have said all that they had to. */
+  boolean isComplete() {
+    return peerIdle && isAcknowledged();
+  }
+
+  void open(SessionPlan sessionPlan, Map<Channel, Protocol> protocols) {
+    plan = sessionPlan;
     protocols.forEach((channel, protocol) -> conversations.put(channel, protocol.open(this)));
   }
 

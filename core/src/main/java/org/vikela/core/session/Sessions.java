@@ -5,110 +5,91 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.discovery.Discovery;
+import org.vikela.core.discovery.Neighborhood;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
-import org.vikela.core.kernel.Micros;
 import org.vikela.core.platform.RadioEvent;
+import org.vikela.core.platform.RadioProfile;
 
-/** Turns beacons into links and links into sessions, at most one for each peer. */
+/** Turns neighbors into links and links into sessions, at most one for each peer. */
 public final class Sessions {
-  /** A neighbor that was heard this recently is probably in range. */
-  private static final long IN_RANGE_MICROS = 90 * Micros.SECOND;
-
-  private final Kernel kernel;
+  private final Discovery discovery;
   private final Handshake.Context handshakeContext;
-  private final RadioPlan radioPlan;
-  private final Neighborhood neighborhood;
   private final Dialer dialer;
-
+  private final @Nullable WifiGroup wifiGroup;
+  private final Membership membership;
   private final Map<Channel, Protocol> protocols = new EnumMap<>(Channel.class);
   private final Map<Long, Connection> connections = new LinkedHashMap<>();
   private final Map<Integer, Session> sessionsByPeer = new LinkedHashMap<>();
+  private SessionPolicy policy;
 
-  /** Dialed at the end of the step, because a later beacon may reveal a crowd. */
-  private final List<Neighbor> dueNeighbors = new ArrayList<>();
-
-  private PartnerPolicy partnerPolicy = (neighbor, reopening) -> true;
-
-  public Sessions(Kernel kernel, Membership membership) {
-    this.kernel = kernel;
+  public Sessions(Kernel kernel, Membership membership, Discovery discovery) {
+    this.discovery = discovery;
+    this.membership = membership;
     handshakeContext =
         new Handshake.Context(
             kernel, membership, new PeerRecords(kernel.getTransaction(), membership));
-    radioPlan = new RadioPlan(kernel, membership);
-    neighborhood = new Neighborhood(kernel.getClock(), membership);
-    dialer = new Dialer(kernel, radioPlan);
+    dialer = new Dialer(kernel, discovery);
+    RadioProfile.Wifi wifi = kernel.getSettings().radio().wifi();
+    int channelCount = wifi == null ? 1 : wifi.channelCount();
+    policy = session -> kernel.getRandom().nextInt(channelCount);
+    wifiGroup = wifi == null ? null : new WifiGroup(kernel, wifi, discovery, () -> policy);
     register(Channel.ROSTER, session -> new RosterSync(membership, session));
+    register(
+        Channel.DISCOVERY,
+        session -> new DiscoveryExchange(discovery, session, dialer.getPeer(session.getPeer())));
+    if (wifiGroup != null) {
+      register(Channel.BEARER, wifiGroup);
+    }
     membership.addListener(this::onMemberChanged);
   }
 
-  public RadioPlan getRadioPlan() {
-    return radioPlan;
-  }
-
   public Neighborhood getNeighborhood() {
-    return neighborhood;
+    return discovery.getNeighborhood();
   }
 
   public void register(Channel channel, Protocol protocol) {
     protocols.put(channel, protocol);
   }
 
-  public void setPartnerPolicy(PartnerPolicy policy) {
-    partnerPolicy = policy;
+  public void setPolicy(SessionPolicy policy) {
+    this.policy = policy;
   }
 
   public Collection<Session> getOpenSessions() {
     return Collections.unmodifiableCollection(sessionsByPeer.values());
   }
 
-  /** Returns the number of links that are open or being set up. */
+  /** Returns the number of links that are open or being dialed. */
   public int getLinkCount() {
-    return connections.size() + dialer.getPendingCount();
+    return dialer.getLinkCount();
+  }
+
+  /** Asks for a session that starts after now with {@code memberIndex}, if it is a neighbor. */
+  public void reopen(int memberIndex, Reopening reopening) {
+    dialer.requestSession(memberIndex, reopening);
   }
 
   /**
-   * Connects to {@code address} whatever the partner policy says.
-   *
-   * @return false if a link to it exists or is being set up, or if no link is free
-   */
-  public boolean connect(int address) {
-    boolean possible = canConnect(address);
-    if (possible) {
-      dialer.dial(address);
-    }
-    return possible;
-  }
-
-  /**
-   * Asks for another session, recent session or not, with the devices nearby whose roster indexes
-   * {@code memberFilter} accepts. The partner policy may refuse the neighbors that were heard.
+   * Asks for a session that starts after now with each neighbor whose roster index {@code
+   * memberFilter} accepts. Nobody can go first in a whole crowd, so there the request is routine.
    */
   public void reopen(IntPredicate memberFilter, Reopening reopening) {
-    List<Integer> recentAddresses = dialer.invitePeers(memberFilter);
-    if (reopening == Reopening.AT_NEXT_BEACON) {
-      return;
-    }
-    for (Neighbor neighbor : neighborhood.listHeardWithin(IN_RANGE_MICROS)) {
-      if (memberFilter.test(neighbor.member().index())) {
-        connectIfAllowed(neighbor, true);
-      }
-    }
-    if (reopening == Reopening.AT_ONCE) {
-      recentAddresses.forEach(this::connect);
-    }
+    dialer.requestSessions(memberFilter, dialer.isCrowded() ? Reopening.ROUTINE : reopening);
   }
 
-  /** Handles a beacon or link event. Only the device calls this. */
+  /** Handles a radio event. Only the device calls this. */
   public void onEvent(RadioEvent event) {
-    if (event instanceof RadioEvent.BeaconHeard beacon) {
-      onBeacon(beacon);
+    if (event instanceof RadioEvent.AdvertHeard advert) {
+      if (getNeighborhood().recordAdvert(advert)) {
+        dialer.onRosterDiffers(advert.address());
+      }
     } else if (event instanceof RadioEvent.FramesReceived received) {
       withConnection(
           received.linkId(),
@@ -116,63 +97,80 @@ public final class Sessions {
     } else if (event instanceof RadioEvent.SendCompleted completed) {
       withConnection(completed.linkId(), Connection::onSendCompleted);
     } else if (event instanceof RadioEvent.LinkOpened opened) {
-      dialer.onLinkOpened(opened.address());
+      dialer.onLinkOpened(opened);
       connections.put(opened.linkId(), new Connection(handshakeContext, opened));
     } else if (event instanceof RadioEvent.LinkClosed closed) {
       withConnection(closed.linkId(), this::remove);
     } else if (event instanceof RadioEvent.ConnectFailed failed) {
-      dialer.onAttemptFailed(failed.address());
+      dialer.onConnectFailed(failed.address());
+    } else if (event instanceof RadioEvent.GroupCreated && wifiGroup != null) {
+      wifiGroup.onGroupCreated();
+    } else if (event instanceof RadioEvent.BearerChanged changed
+        && wifiGroup != null
+        && connections.containsKey(changed.linkId())) {
+      withConnection(changed.linkId(), Sessions::resetLinkRate);
+      dialer.onBearerChanged(changed.linkId(), changed.bearer());
+      wifiGroup.onBearerChanged(changed.linkId(), changed.bearer());
     }
   }
 
-  /** Submits the frames, closes and schedule of this step. Only the device calls this. */
+  /**
+   * Submits the frames, closes, dial and listening mode of this step. Only the device calls this.
+   */
   public void flush() {
-    dueNeighbors.forEach(neighbor -> connectIfAllowed(neighbor, false));
-    dueNeighbors.clear();
+    if (wifiGroup != null) {
+      wifiGroup.offerGroup();
+    }
     // Flushing or closing one session can give another something to send.
     boolean flushNeeded = !connections.isEmpty();
     while (flushNeeded) {
-      for (Connection connection : new ArrayList<>(connections.values())) {
-        if (!connection.flush()) {
-          remove(connection);
-        }
-      }
-      flushNeeded = anyConnection(Connection::isFlushNeeded);
+      new ArrayList<>(connections.values()).forEach(this::flushConnection);
+      flushNeeded = connections.values().stream().anyMatch(Connection::isFlushNeeded);
     }
-    radioPlan.flush();
+    if (wifiGroup != null) {
+      wifiGroup.leaveIfUnused();
+    }
+    if (!membership.isWithdrawn()) {
+      dialer.flush();
+    }
+    discovery.flush();
   }
 
-  private void onBeacon(RadioEvent.BeaconHeard beacon) {
-    Neighbor neighbor = neighborhood.recordBeacon(beacon);
-    // Whoever overrides the radio plan also chooses the partners.
-    if (neighbor == null || radioPlan.isOverridden()) {
-      return;
-    }
-    int ownIndex = handshakeContext.membership().getSelf().index();
-    if (dialer.recordBeacon(beacon.address(), neighbor.hasInvited(ownIndex))) {
-      dueNeighbors.add(neighbor);
+  private static void resetLinkRate(Connection connection) {
+    Session session = connection.getSession();
+    if (session != null) {
+      session.resetLinkRate();
     }
   }
 
-  private void connectIfAllowed(Neighbor neighbor, boolean reopening) {
-    int address = neighbor.beacon().address();
-    if (canConnect(address) && partnerPolicy.shouldConnect(neighbor, reopening)) {
-      dialer.dial(address);
+  private void flushConnection(Connection connection) {
+    if (!connection.flush()) {
+      remove(connection);
     }
-  }
-
-  private boolean canConnect(int address) {
-    return getLinkCount() < kernel.getSettings().radio().link().maxLinks()
-        && !dialer.isPending(address)
-        && !anyConnection(connection -> connection.getLink().getAddress() == address);
   }
 
   private void openSession(Session session) {
-    if (sessionsByPeer.putIfAbsent(session.getPeer().index(), session) == null) {
-      session.open(protocols);
-    } else {
+    Session previous = sessionsByPeer.get(session.getPeer().index());
+    if (previous != null && !shouldReplace(previous, session)) {
       session.close();
+      return;
     }
+    if (previous != null) {
+      withConnection(previous.getLinkId(), Connection::abort);
+      withConnection(previous.getLinkId(), this::flushConnection);
+    }
+    sessionsByPeer.put(session.getPeer().index(), session);
+    dialer.onSessionOpened(session.getLinkId(), session.getPeer());
+    session.open(policy.createPlan(session, dialer.isCrowded()), protocols);
+  }
+
+  /**
+   * A peer that dials again has lost the earlier link, of which this end may not yet know. Of two
+   * dials that crossed, both ends keep that of the lower roster index.
+   */
+  private boolean shouldReplace(Session previous, Session next) {
+    return previous.isInitiator() == next.isInitiator()
+        || next.isInitiator() == (membership.getSelf().index() < next.getPeer().index());
   }
 
   private void onMemberChanged(Member member) {
@@ -187,17 +185,13 @@ public final class Sessions {
   }
 
   private void remove(Connection connection) {
-    connections.remove(connection.getLink().getId());
+    long linkId = connection.getLink().getId();
+    connections.remove(linkId);
     Session session = connection.getSession();
     if (session != null) {
       sessionsByPeer.remove(session.getPeer().index(), session);
     }
-    int address = connection.getLink().getAddress();
-    if (session != null && !connection.isAborted() && session.isAcknowledged()) {
-      dialer.onSessionCompleted(address, session.getPeer().index());
-    } else {
-      dialer.onAttemptFailed(address);
-    }
+    dialer.onLinkClosed(linkId, session != null && !connection.isAborted() && session.isComplete());
     connection.onClosed();
   }
 
@@ -206,14 +200,5 @@ public final class Sessions {
     if (connection != null) {
       action.accept(connection);
     }
-  }
-
-  private boolean anyConnection(Predicate<Connection> predicate) {
-    for (Connection connection : connections.values()) {
-      if (predicate.test(connection)) {
-        return true;
-      }
-    }
-    return false;
   }
 }

@@ -39,7 +39,7 @@ public final class TestDevice {
   private long clockOriginMicros;
   private long bootId;
   private long wallOffsetMillis = WALL_EPOCH_MILLIS;
-  private double remainingJoules = RadioProfile.DEFAULT.budget().joules();
+  private double remainingJoules = RadioProfile.ANDROID.budget().joules();
   private long timerMicros = Long.MAX_VALUE;
   private long timerSerial;
   private boolean paused;
@@ -136,7 +136,10 @@ public final class TestDevice {
     crash();
     Platform platform = new Platform(store, counter, random.split()::nextBytes);
     PolicySet policies =
-        new PolicySet(TestRouters.getFactory(settings.policies().routing()), List.of());
+        new PolicySet(
+            TestRouters.getFactory(settings.policies().routing()),
+            PolicySet.DEFAULT.listening(),
+            List.of());
     device = new Device(identity, settings, policies, platform, takeReading());
     step();
   }

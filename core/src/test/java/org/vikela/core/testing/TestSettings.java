@@ -13,6 +13,17 @@ public final class TestSettings {
 
   private TestSettings() {}
 
+  public static DeviceSettings create(RadioProfile radio) {
+    DeviceSettings defaults = DeviceSettings.DEFAULT;
+    return new DeviceSettings(
+        radio,
+        defaults.urgentCopyLimit(),
+        defaults.routineCopyLimit(),
+        defaults.cacheBytes(),
+        1,
+        defaults.policies());
+  }
+
   public static DeviceSettings create(String routing, int copyLimit) {
     return create(routing, copyLimit, DeviceSettings.DEFAULT.cacheBytes());
   }
@@ -21,6 +32,6 @@ public final class TestSettings {
     // A test network has too few senders for cursor reports at the default threshold.
     Map<String, Double> overrides = Map.of(CursorPublisher.MIN_SENDERS.key(), 1.0);
     Policies policies = new Policies(routing, Policies.OWN, Policies.OWN, Policies.OWN, overrides);
-    return new DeviceSettings(RadioProfile.DEFAULT, copyLimit, copyLimit, cacheBytes, 1, policies);
+    return new DeviceSettings(RadioProfile.ANDROID, copyLimit, copyLimit, cacheBytes, 1, policies);
   }
 }

@@ -1,12 +1,12 @@
 package org.vikela.replay.settings;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.vikela.baselines.Baselines;
+import org.vikela.baselines.listening.ListeningBaselines;
 import org.vikela.baselines.routing.RoutingBaselines;
 import org.vikela.core.PolicyCatalog;
-import org.vikela.core.crowd.Crowd;
-import org.vikela.core.discovery.Discovery;
 import org.vikela.core.file.FileLibrary;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Parameter;
@@ -20,6 +20,7 @@ import org.vikela.scenario.ScenarioHeader;
  * Everything besides the scenario that a run's results depend on.
  *
  * @param device the settings of a device that has no {@code cache_bytes} of its own
+ * @param rangeMeters the range between two attendees of a gathering that both have a position
  * @param values the effective value of every setting by key, defaults included
  */
 public record RunSettings(
@@ -27,6 +28,7 @@ public record RunSettings(
     DeviceSettings device,
     long commitMicros,
     double wanderPpm,
+    double rangeMeters,
     Map<String, String> values) {
   /** The largest error of a monotonic clock that devices are specified for. */
   private static final double MAX_CLOCK_ERROR_PPM = 400;
@@ -62,7 +64,13 @@ public record RunSettings(
     long commitMicros = radio.readDelayMicros("flash.commit_s", DEFAULT_COMMIT_MICROS);
     double wanderPpm = values.readNumber("clock.wander_ppm", DEFAULT_WANDER_PPM, 0, MAX_WANDER_PPM);
     header.devices().forEach(spec -> checkClockError(spec, wanderPpm));
-    return new RunSettings(seed, device, commitMicros, wanderPpm, values.getEffectiveValues());
+    return new RunSettings(
+        seed,
+        device,
+        commitMicros,
+        wanderPpm,
+        radio.readRangeMeters(),
+        values.getEffectiveValues());
   }
 
   public RadioProfile radio() {
@@ -75,7 +83,12 @@ public record RunSettings(
 
   public RunSettings withFileScale(int fileScale) {
     return new RunSettings(
-        seed, deriveDevice(device.cacheBytes(), fileScale), commitMicros, wanderPpm, values);
+        seed,
+        deriveDevice(device.cacheBytes(), fileScale),
+        commitMicros,
+        wanderPpm,
+        rangeMeters,
+        values);
   }
 
   public DeviceSettings getDeviceSettings(DeviceSpec spec) {
@@ -108,9 +121,9 @@ public record RunSettings(
     }
     return new Policies(
         values.readPolicyName("routing", RoutingBaselines.NAMES),
-        values.readPolicyName("listening", Discovery.POLICY_NAMES),
+        values.readPolicyName("listening", ListeningBaselines.NAMES),
         values.readPolicyName("caching", FileLibrary.POLICY_NAMES),
-        values.readPolicyName("crowd", Crowd.POLICY_NAMES),
+        values.readPolicyName("crowd", List.of(Policies.OWN, "pairwise")),
         overrides);
   }
 

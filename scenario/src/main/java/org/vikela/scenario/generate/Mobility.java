@@ -41,6 +41,10 @@ final class Mobility {
       emitRoutine(run, false);
     }
     new TravelContacts(sampler, emitter, run).emitAmbulanceRounds(population);
+    PermanentContacts permanent = new PermanentContacts(emitter);
+    int householdPercent = recipe.getInt(Parameter.HOUSEHOLD_PERCENT, 0);
+    population.villages.forEach(village -> permanent.emitHouseholds(village, householdPercent));
+    population.clinicPhones.forEach(permanent::emitRoom);
     if (!population.hamletWorkers.isEmpty()) {
       new VillageContacts(sampler, emitter, run)
           .emitHamlet(population.hamletWorkers, population.villages.get(0));

@@ -19,6 +19,9 @@ public enum Parameter {
   MOBILITY(0, 0, "routine (habits and courier routes, the default) or waypoint (random trips)."),
   HABIT_CHANGE_DAY(0, 366, "Day, from 0, on which all habits and courier routes change."),
   HAMLET_SIZE(0, 1_000, "Extra devices in a hamlet reached only by 30-second contacts at night."),
+  HOUSEHOLD_PERCENT(
+      0, 100, "Percentage of workers who live in pairs, in range from 18:00 to 08:00."),
+  CLINIC_PHONES(1, 20, "Phones in each clinic, always in range of each other (default: 1)."),
   FAULTS(0, 10_000_000, "Number of random faults in the first three quarters of the run."),
   FAULT_KINDS(0, 0, "Comma-separated kinds of random faults (default: all)."),
   CACHE_BYTES(0, 1L << 50, "File store size of every device that publishes nothing."),

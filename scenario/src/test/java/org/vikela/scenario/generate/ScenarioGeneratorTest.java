@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.scenario.Contact;
 import org.vikela.scenario.Fault;
 import org.vikela.scenario.FaultKind;
 import org.vikela.scenario.Micros;
@@ -76,6 +77,28 @@ class ScenarioGeneratorTest {
             IntStream.range(0, 24)
                 .filter(device -> scenario.devices().get(device).cacheBytes().isEmpty()))
         .containsExactlyInAnyOrderElementsOf(publishers);
+  }
+
+  @Test
+  void clinicPhonesAreAlwaysInRangeOfEachOther() {
+    Scenario scenario = loadScenario(TINY.with(Parameter.CLINIC_PHONES, 3));
+    assertThat(scenario.contacts())
+        .filteredOn(contact -> contact.deviceB() >= 24)
+        .hasSize(3)
+        .allMatch(
+            contact ->
+                contact.startMicros() == 0
+                    && contact.endMicros() >= 7 * Micros.PER_DAY - Micros.PER_SECOND);
+  }
+
+  @Test
+  void householdsOnlyAddContactsThatLastEachNight() {
+    List<Contact> control = loadScenario(TINY).contacts();
+    List<Contact> contacts = loadScenario(TINY.with(Parameter.HOUSEHOLD_PERCENT, 100)).contacts();
+    assertThat(contacts)
+        .filteredOn(contact -> !control.contains(contact))
+        .hasSizeGreaterThan(7 * 8)
+        .allMatch(contact -> contact.endMicros() - contact.startMicros() > 5 * Micros.PER_HOUR);
   }
 
   @Test

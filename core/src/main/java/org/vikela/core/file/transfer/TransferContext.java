@@ -22,7 +22,7 @@ final class TransferContext {
     this.sessions = sessions;
     this.discovery = discovery;
     radio = files.getStore().kernel().getSettings().radio();
-    gate = new FairShareGate(files.getStore().kernel(), sessions.getNeighborhood());
+    gate = (session, interest) -> session.getPlan().allows(interest.use());
   }
 
   LocalFiles getFiles() {
@@ -52,7 +52,7 @@ final class TransferContext {
   }
 
   boolean isInCrowd() {
-    return sessions.getRadioPlan().isOverridden();
+    return sessions.getOpenSessions().stream().anyMatch(session -> session.getPlan().crowded());
   }
 
   int getSessionCount() {
@@ -62,13 +62,13 @@ final class TransferContext {
   long getSendableBytes(EnergyUse use) {
     double grantedJoules = use == EnergyUse.REQUESTED_FILES ? gate.getServingJoules() : 0;
     return getAffordableBytes(
-        Math.max(grantedJoules, discovery.getSpareJoules(use)), radio.power().transmitWatts());
+        Math.max(grantedJoules, discovery.getSpareJoules(use)), radio.link().busyWatts());
   }
 
   long getReceivableBytes(EnergyUse use) {
     double grantedJoules = use == EnergyUse.REQUESTED_FILES ? gate.getOwnRequestJoules() : 0;
     return getAffordableBytes(
-        Math.max(grantedJoules, discovery.getSpareJoules(use)), radio.power().receiveWatts());
+        Math.max(grantedJoules, discovery.getSpareJoules(use)), radio.link().busyWatts());
   }
 
   private long getAffordableBytes(double joules, double watts) {

@@ -39,11 +39,15 @@ public final class MessageProtocol implements Protocol {
       Routing routing,
       Relay relay) {
     reconnector = new Reconnector(kernel, sessions);
+    sessions
+        .getNeighborhood()
+        .addContactListener(
+            neighbor -> reconnector.onContactStarted(neighbor.getMember().index(), relay.buffer()));
     context =
         new ExchangeContext(
             kernel,
             membership,
-            sessions.getRadioPlan(),
+            sessions,
             discovery,
             routing,
             relay,

@@ -2,6 +2,7 @@ package org.vikela.core.message.exchange;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -9,19 +10,14 @@ import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Timers;
 import org.vikela.core.message.buffer.Copy;
+import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.session.Reopening;
 import org.vikela.core.session.Sessions;
 
-/**
- * Reopens sessions with neighbors that are still in range when something new arrives for them. It
- * is not used in a crowd, whose policy chooses the partners.
- */
+/** Reopens sessions with neighbors that are still in range when something new arrives for them. */
 final class Reconnector {
   private static final long RECENT_MICROS = 10 * Micros.MINUTE;
-
-  /** With more neighbors than this, only the destination of an urgent note is worth a session. */
-  private static final int MAX_GROUP_SIZE = 12;
 
   private static final int MAX_RECENT_IDS = 8_192;
 
@@ -62,6 +58,16 @@ final class Reconnector {
     addTarget(copy.getDestination(), copy.isUrgent());
   }
 
+  /** A destination that comes into range goes before the other neighbors. */
+  void onContactStarted(int deviceIndex, CopyBuffer buffer) {
+    List<Copy> copies = buffer.getCopies(deviceIndex);
+    if (!copies.isEmpty()) {
+      sessions.reopen(
+          deviceIndex,
+          copies.stream().anyMatch(Copy::isUrgent) ? Reopening.URGENT : Reopening.PREFERRED);
+    }
+  }
+
   void addTarget(int deviceIndex, boolean urgent) {
 
     targets.merge(deviceIndex, urgent, Boolean::logicalOr);
@@ -73,16 +79,13 @@ final class Reconnector {
   private void reopenSessions() {
     sessions.getOpenSessions().forEach(session -> sources.add(session.getPeer().index()));
     IntPredicate uninformed = index -> !sources.contains(index);
-    if (sessions.getNeighborhood().countHeardWithin(RECENT_MICROS) > MAX_GROUP_SIZE) {
-      sessions.reopen(
-          uninformed.and(index -> targets.getOrDefault(index, false)), Reopening.IF_HEARD);
-    } else {
-      sessions.reopen(
-          uninformed.and(index -> carriersNeeded || targets.containsKey(index)),
-          Reopening.IF_HEARD);
-      sessions.reopen(
-          uninformed, targets.containsValue(true) ? Reopening.AT_ONCE : Reopening.AT_NEXT_BEACON);
-    }
+    targets.forEach(
+        (index, urgent) -> {
+          if (uninformed.test(index)) {
+            sessions.reopen(index, urgent ? Reopening.URGENT : Reopening.PREFERRED);
+          }
+        });
+    sessions.reopen(uninformed, carriersNeeded ? Reopening.PREFERRED : Reopening.ROUTINE);
     targets.clear();
     sources.clear();
     carriersNeeded = false;

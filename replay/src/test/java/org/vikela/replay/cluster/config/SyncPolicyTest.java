@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.vikela.core.platform.DeviceOutput;
 import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.Reading;
+import org.vikela.core.platform.ScanMode;
 import org.vikela.replay.handset.HandsetRequest;
 
 class SyncPolicyTest {
@@ -17,18 +18,18 @@ class SyncPolicyTest {
   private final SyncPolicy policy = new SyncPolicy(1_000);
 
   @Test
-  void everyCommandButAScheduleRequiresASync() {
-    RadioCommand schedule = new RadioCommand.SetSchedule(List.of(), 0);
-    assertThat(requiresSync(20, schedule)).isFalse();
+  void everyCommandButAScanRequiresASync() {
+    RadioCommand scan = new RadioCommand.SetScan(ScanMode.OFF);
+    assertThat(requiresSync(20, scan)).isFalse();
     assertThat(
             List.<RadioCommand>of(
-                new RadioCommand.SetBeacon(new byte[0]),
+                RadioCommand.SetAdvert.OFF,
                 new RadioCommand.Connect(1),
                 new RadioCommand.Send(1, List.of(), false),
                 new RadioCommand.Close(1),
-                new RadioCommand.Broadcast(List.of()),
+                new RadioCommand.CreateGroup(0),
                 new RadioCommand.Reset()))
-        .allMatch(command -> requiresSync(20, schedule, command));
+        .allMatch(command -> requiresSync(20, scan, command));
   }
 
   @Test

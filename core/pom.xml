@@ -10,6 +10,10 @@
   <description>The device state machine that runs on a handset (Android API 26).</description>
   <dependencies>
     <dependency>
+      <groupId>org.signal.forks</groupId>
+      <artifactId>noise-java</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcprov-jdk18on</artifactId>
     </dependency>

@@ -26,6 +26,9 @@ public record Services(
   /** Loads every feature's state from the store. */
   static Services load(Kernel kernel, Identity identity, PolicySet policies) {
     Membership membership = new Membership(identity, kernel.getTransaction());
+    if (kernel.isFencedAtBoot()) {
+      membership.startRecovery();
+    }
     Sessions sessions = new Sessions(kernel, membership);
     Witnesses witnesses = new Witnesses(kernel, identity.keys());
     sessions.register(Channel.WITNESS, witnesses);

@@ -2,6 +2,7 @@ package org.vikela.core;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.vikela.core.platform.Table;
 import org.vikela.core.platform.TableMigration;
 
 /** The conversions that a host applies when it copies a format 1 store to format 2. */
@@ -14,6 +15,7 @@ public final class StoreMigrations {
     // Kernel, inbox and outbox.
 
     // Roster and sessions.
+    migrations.add(TableMigration.dropTables(new Table(3, "peer")));
 
     // Copies and receipts.
 

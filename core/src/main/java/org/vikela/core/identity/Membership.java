@@ -39,8 +39,15 @@ public final class Membership {
 
   /** Returns whether this handset knows that it was revoked or replaced, which is final. */
   public boolean isWithdrawn() {
-    Member latest = findMember(self.index());
-    return latest != null && (latest.revoked() || latest.generation() > self.generation());
+    return findWithdrawal(self) != null;
+  }
+
+  /** Returns the entry that proves that {@code handset} was revoked or replaced, if it was. */
+  public @Nullable RosterEntry findWithdrawal(Member handset) {
+    Member latest = findMember(handset.index());
+    return latest != null && (latest.revoked() || latest.generation() > handset.generation())
+        ? log.getEntry(latest.version())
+        : null;
   }
 
   public PrivateKeys getPrivateKeys() {

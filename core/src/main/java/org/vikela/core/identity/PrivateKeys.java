@@ -67,12 +67,6 @@ public final class PrivateKeys {
     return content.writeRaw(sign(purpose, content.toByteArray())).toByteArray();
   }
 
-  /** Returns the key that only this handset and {@code peer} can compute; one X25519 operation. */
-  public byte[] derivePairKey(PublicKeys peer) {
-    return Hashes.computeHmac(
-        "vikela pair key".getBytes(StandardCharsets.UTF_8), getSharedSecret(peer));
-  }
-
   /** Returns the X25519 result of this handset's and {@code peer}'s long-term keys. */
   public byte[] getSharedSecret(PublicKeys peer) {
     return curves.computeAgreement(agreementKey, publicKeys.agreementKey(), peer.agreementKey());

@@ -3,6 +3,7 @@ package org.vikela.core.session;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Timers;
@@ -15,17 +16,27 @@ final class Connection {
   private static final long INACTIVITY_TIMEOUT_MICROS = 30 * Micros.SECOND;
 
   private final Kernel kernel;
+  private final ProtocolErrorLog errorLog;
   private final Link link;
   private final Handshake handshake;
   private final Timers.Timer inactivityTimer;
   private @Nullable Session session;
   private boolean aborted;
 
-  Connection(Handshake.Context context, RadioEvent.LinkOpened opened) {
-    kernel = context.kernel();
+  Connection(
+      Kernel kernel,
+      Membership membership,
+      ProtocolErrorLog errorLog,
+      RadioEvent.LinkOpened opened) {
+    this.kernel = kernel;
+    this.errorLog = errorLog;
     link = new Link(opened);
-    handshake = new Handshake(context, link);
-    inactivityTimer = kernel.getTimers().createTimer(this::abort);
+    handshake = new Handshake(kernel, membership, link);
+    inactivityTimer =
+        kernel
+            .getTimers()
+            .createTimer(
+                () -> abortWithError(ProtocolError.INACTIVITY_TIMEOUT, "the link was silent"));
     inactivityTimer.scheduleAfter(INACTIVITY_TIMEOUT_MICROS);
   }
 
@@ -52,8 +63,10 @@ final class Connection {
           onAuthenticated.accept(session);
         }
       }
+    } catch (ProtocolException e) {
+      abortWithError(e.getError(), e.getMessage());
     } catch (MalformedDataException e) {
-      abort();
+      abortWithError(ProtocolError.MALFORMED_DATA, e.getMessage());
     }
   }
 
@@ -64,7 +77,7 @@ final class Connection {
     }
   }
 
-  /** Closes the link at the end of this step, and sends nothing more. */
+  /** Closes the link at the end of this step, and sends no more messages. */
   void abort() {
     aborted = true;
   }
@@ -79,9 +92,8 @@ final class Connection {
 
   /** Submits this step's frames, and returns whether the link stays open. */
   boolean flush() {
-    if (!aborted) {
-      link.flush(kernel, session != null && session.isFlushNeeded() && session.flush());
-    }
+    // A failed handshake may have queued a last frame, such as a withdrawal.
+    link.flush(kernel, !aborted && session != null && session.isFlushNeeded() && session.flush());
     boolean closing = aborted || (session != null && session.isClosing());
     if (closing) {
       kernel.submit(new RadioCommand.Close(link.getId()));
@@ -94,5 +106,12 @@ final class Connection {
     if (session != null) {
       session.onClosed();
     }
+  }
+
+  private void abortWithError(ProtocolError error, @Nullable String message) {
+    errorLog.recordError(
+        error,
+        session == null ? message : session.getPeer().enrolment().deviceId() + ": " + message);
+    abort();
   }
 }

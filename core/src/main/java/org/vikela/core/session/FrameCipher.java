@@ -18,15 +18,14 @@ import org.vikela.core.wire.MalformedDataException;
 final class FrameCipher {
   static final int TAG_BYTES = 12;
   private static final int NONCE_BYTES = 12;
-  private static final int KEY_BYTES = 16;
+  static final int KEY_BYTES = 16;
 
   private final SecretKeySpec key;
   private final Cipher cipher = Ciphers.createAesGcm();
   private long frameCount;
 
-  /** Uses the half of {@code sessionKey} that belongs to frames sent by one end. */
-  FrameCipher(byte[] sessionKey, boolean sentByInitiator) {
-    key = new SecretKeySpec(sessionKey, sentByInitiator ? 0 : KEY_BYTES, KEY_BYTES, "AES");
+  FrameCipher(byte[] key) {
+    this.key = new SecretKeySpec(key, 0, KEY_BYTES, "AES");
   }
 
   byte[] encrypt(byte[] plaintext) {
@@ -52,7 +51,8 @@ final class FrameCipher {
       cipher.doFinal(input, 0, inputLength, output);
       return output;
     } catch (AEADBadTagException e) {
-      throw new MalformedDataException("frame " + frameCount + " failed authentication");
+      throw new ProtocolException(
+          ProtocolError.AUTHENTICATION_FAILED, "frame " + frameCount + " failed authentication");
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("AES-GCM failed", e);
     }

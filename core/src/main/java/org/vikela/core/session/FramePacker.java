@@ -77,13 +77,14 @@ final class FramePacker {
     int payloadBytes = 0;
     int paddingBytes = 0;
     for (Message message : batch) {
-      capacity += 1 + countVarintBytes(message.content().size()) + message.content().size();
+      capacity += countVarintBytes(message.channel().getCode());
+      capacity += countVarintBytes(message.content().size()) + message.content().size();
       payloadBytes += message.payloadBytes();
       paddingBytes += message.paddingBytes();
     }
     ByteWriter plaintext = new ByteWriter(capacity).writeVarint(status);
     for (Message message : batch) {
-      plaintext.writeByte(message.channel().ordinal()).writeSection(message.content());
+      plaintext.writeVarint(message.channel().getCode()).writeSection(message.content());
     }
     byte[] frame = cipher.encryptInPlace(plaintext.writeRaw(TAG_PLACEHOLDER).toByteArray());
     link.enqueue(new Frame(frame, paddingBytes, payloadBytes));

@@ -2,7 +2,7 @@ package org.vikela.core.session;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.identity.Hashes;
+import org.vikela.core.identity.GroupCipher;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.RosterEntry;
@@ -10,131 +10,194 @@ import org.vikela.core.kernel.Kernel;
 import org.vikela.core.platform.Frame;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldReader;
+import org.vikela.core.wire.FieldWriter;
 import org.vikela.core.wire.MalformedDataException;
 
 /**
- * Mutual authentication of one link. Each end sends a {@link Hello}, then an encrypted confirmation
- * under a key derived from the pair key and both hellos. The responder confirms first, so the
- * initiator's third frame can already be followed by data.
+ * Mutual authentication of one link: an {@link Offer}, the responder's {@link Hello}, then the
+ * initiator's, which data may follow at once.
+ *
+ * <p>The responder names itself first, so it answers only an offer under its own newest group key.
+ * To any other it replies with its own offer, under the older of the two keys. The device with the
+ * newer key thus becomes the initiator, and can tell a withdrawn handset without naming itself.
  */
 final class Handshake {
-  /** Asks the initiator to repeat its hello with its roster entry. */
-  private static final byte[] ENTRY_REQUEST = {0};
+  static final int OFFER = 1;
+  static final int RESPONSE = 2;
+  static final int CONFIRMATION = 3;
 
-  /** What every handshake of a device uses. */
-  record Context(Kernel kernel, Membership membership, PeerRecords peers) {}
+  private static final VersionRange VERSIONS = new VersionRange(4, 4);
 
-  /** The claimed peer and the ciphers that only that peer can match. */
-  record Keys(
-      Member peer,
-      int peerRosterVersion,
-      PeerRecords.PeerRecord record,
-      FrameCipher outbound,
-      FrameCipher inbound,
-      long sessionId) {}
+  /** One under the own key, and one under the peer's older key. */
+  private static final int MAX_OFFER_COUNT = 2;
 
-  /** An authenticated peer. */
-  record Result(Keys keys, long peerIncarnation) {}
+  /** An authenticated, enrolled peer. */
+  record Result(Member peer, Hello hello, SessionKeys keys) {}
 
-  private final Context context;
+  private final Kernel kernel;
   private final Membership membership;
   private final Link link;
-  private byte[] ownHello = new byte[0];
-  private boolean entryRequested;
-  private @Nullable Keys keys;
+  private @Nullable NoiseExchange exchange;
+  private int offerCount;
 
-  Handshake(Context context, Link link) {
-    this.context = context;
+  Handshake(Kernel kernel, Membership membership, Link link) {
+    this.kernel = kernel;
+    this.membership = membership;
     this.link = link;
-    membership = context.membership();
     if (link.isInitiator()) {
-      sendHello(false);
+      sendOffer(GroupCipher.NEWER_GENERATION);
     }
   }
 
-  /** Returns the result once {@code frame} completes the handshake. */
+  /**
+   * Returns the result once {@code frame} completes the handshake.
+   *
+   * @throws ProtocolException if the link must close, after the frames that are queued on it
+   */
   @Nullable Result onFrame(byte[] frame) {
-    if (keys != null) {
-      return readConfirmation(keys, frame);
+    ByteReader reader = new ByteReader(frame);
+    int code = reader.hasRemaining() ? reader.readByte() : 0;
+    NoiseExchange current = exchange;
+    if (code == OFFER && (current == null || current.isInitiator())) {
+      readOffer(Offer.decode(reader, membership.getGroupCipher()));
+      return null;
+    } else if (current == null) {
+      throw Offer.createRefusal();
+    } else if (code != (current.isInitiator() ? RESPONSE : CONFIRMATION)) {
+      throw new MalformedDataException("unexpected handshake frame with code " + code);
     }
-    if (link.isInitiator() && !entryRequested && Arrays.equals(frame, ENTRY_REQUEST)) {
-      entryRequested = true;
-      sendHello(true);
+    ByteReader payload =
+        new ByteReader(current.readMessage(reader.readRaw(reader.getRemainingBytes())));
+    return current.isInitiator()
+        ? readResponse(current, payload)
+        : readConfirmation(current, new FieldReader(payload));
+  }
+
+  private void sendOffer(int peerGeneration) {
+    if (++offerCount > MAX_OFFER_COUNT) {
+      throw new ProtocolException(ProtocolError.NO_GROUP_KEY, "the peer shares no group key");
+    }
+    GroupCipher cipher = membership.getGroupCipher();
+    byte[] message =
+        startExchange(true).writeMessage(VERSIONS.write(new ByteWriter()).toByteArray());
+    int generation = Math.min(peerGeneration, cipher.getGeneration());
+    Offer offer = new Offer(generation, membership.getVersion(), message);
+    sendFrame(OFFER, offer.encode(cipher, kernel.getEntropy()));
+  }
+
+  private void readOffer(Offer offer) {
+    NoiseExchange responder = startExchange(false);
+    VersionRange versions =
+        VersionRange.read(new ByteReader(responder.readMessage(offer.noiseMessage())));
+    if (VERSIONS.selectVersion(versions) == VersionRange.NO_VERSION && offerCount == 0) {
+      // The caller then reports the mismatch too.
+      sendOffer(offer.keyGeneration());
+    }
+    requireCommonVersion(versions);
+    if (offer.keyGeneration() == membership.getGroupCipher().getGeneration()) {
+      ByteWriter payload = VERSIONS.write(new ByteWriter());
+      payload.writeRaw(encodeHello(offer.rosterVersion()));
+      sendFrame(RESPONSE, responder.writeMessage(payload.toByteArray()));
     } else {
-      readHello(frame);
+      sendOffer(offer.keyGeneration());
     }
-    return null;
   }
 
-  private void sendHello(boolean withEntry) {
-    Member self = membership.getSelf();
-    byte[] nonce = context.kernel().getEntropy().nextBytes(Hello.NONCE_BYTES);
-    RosterEntry entry = withEntry ? membership.getRoster().getLog().getEntry(self.version()) : null;
-    ownHello =
-        new Hello(self.index(), self.version(), membership.getVersion(), nonce, entry).encode();
-    link.enqueue(new Frame(ownHello, 0, 0));
+  private Result readResponse(NoiseExchange initiator, ByteReader payload) {
+    requireCommonVersion(VersionRange.read(payload));
+    Hello hello = Hello.decode(new FieldReader(payload));
+    Member peer = authenticatePeer(hello, initiator.getPeerKey());
+    RosterEntry withdrawal = membership.findWithdrawal(peer);
+    if (withdrawal != null) {
+      initiator.discardIdentity();
+      FieldWriter notice =
+          new FieldWriter().writeBytes(Hello.WITHDRAWAL_TAG, withdrawal.getEncoded());
+      sendFrame(CONFIRMATION, initiator.writeMessage(notice.toByteArray()));
+      throw createWithdrawalError(withdrawal);
+    }
+    sendFrame(CONFIRMATION, initiator.writeMessage(encodeHello(hello.rosterVersion())));
+    return createResult(peer, hello, initiator);
   }
 
-  private void readHello(byte[] frame) {
-    Hello hello = Hello.decode(frame);
+  private Result readConfirmation(NoiseExchange responder, FieldReader fields) {
+    if (fields.hasField(Hello.WITHDRAWAL_TAG)) {
+      RosterEntry withdrawal = RosterEntry.decode(fields.getBytes(Hello.WITHDRAWAL_TAG));
+      membership.acceptEntry(withdrawal);
+      throw createWithdrawalError(withdrawal);
+    }
+    Hello hello = Hello.decode(fields);
+    Member peer = authenticatePeer(hello, responder.getPeerKey());
+    RosterEntry withdrawal = membership.findWithdrawal(peer);
+    if (withdrawal != null) {
+      // This device has the entry but not yet the next group key, and the peer has a session open.
+      FramePacker packer = new FramePacker(link, responder.deriveKeys().outbound());
+      packer.add(Channel.ROSTER, RosterSync.encodeEntry(withdrawal), 0, 0);
+      packer.flush(0, false, 0);
+      throw createWithdrawalError(withdrawal);
+    }
+    return createResult(peer, hello, responder);
+  }
+
+  /** Returns the latest entry of the handset that {@code hello} names and that has {@code key}. */
+  private Member authenticatePeer(Hello hello, byte[] key) {
     if (hello.entry() != null) {
       membership.acceptEntry(hello.entry());
     }
-    Member peer = membership.findMember(hello.index());
-    if ((peer == null || peer.version() < hello.entryVersion())
-        && !link.isInitiator()
-        && !entryRequested) {
-      entryRequested = true;
-      link.enqueue(new Frame(ENTRY_REQUEST, 0, 0));
-      return;
+    Member peer = membership.findHandset(hello.index(), hello.incarnation());
+    if (peer == null || !Arrays.equals(membership.getKeys(peer).agreementKey(), key)) {
+      throw new ProtocolException(
+          ProtocolError.UNKNOWN_PEER, "the peer's key is not enrolled at index " + hello.index());
     }
-    if (peer == null
-        || peer.revoked()
-        || peer.version() != hello.entryVersion()
-        || peer.index() == membership.getSelf().index()) {
-      throw new MalformedDataException(
-          "device index " + hello.index() + " is not an enrolled peer");
+    return peer;
+  }
+
+  private Result createResult(Member peer, Hello hello, NoiseExchange complete) {
+    if (peer.index() == membership.getSelf().index()) {
+      throw new ProtocolException(
+          membership.isWithdrawn()
+              ? ProtocolError.WITHDRAWN_HANDSET
+              : ProtocolError.DUPLICATE_IDENTITY,
+          "the peer has this device's own device_id");
     }
-    if (link.isInitiator()) {
-      keys = deriveKeys(peer, hello, new ByteWriter().writeBytes(ownHello).writeBytes(frame));
-    } else {
-      sendHello(hello.rosterVersion() < membership.getSelf().version());
-      keys = deriveKeys(peer, hello, new ByteWriter().writeBytes(frame).writeBytes(ownHello));
-      sendConfirmation(keys);
+    return new Result(peer, hello, complete.deriveKeys());
+  }
+
+  private byte[] encodeHello(int peerRosterVersion) {
+    Member self = membership.getSelf();
+    return new Hello(
+            self.index(),
+            kernel.getIncarnation(),
+            membership.getVersion(),
+            !membership.canWitness(),
+            membership.getGroupCipher().getGeneration(),
+            Channel.VERSIONS_BY_CODE,
+            peerRosterVersion < self.version()
+                ? membership.getRoster().getLog().getEntry(self.version())
+                : null)
+        .encode();
+  }
+
+  private NoiseExchange startExchange(boolean initiator) {
+    exchange = NoiseExchange.start(initiator, membership.getPrivateKeys(), kernel.getEntropy());
+    return exchange;
+  }
+
+  private void sendFrame(int code, byte[] content) {
+    link.enqueue(new Frame(new ByteWriter().writeByte(code).writeRaw(content).toByteArray(), 0, 0));
+  }
+
+  private static void requireCommonVersion(VersionRange versions) {
+    if (VERSIONS.selectVersion(versions) == VersionRange.NO_VERSION) {
+      throw new ProtocolException(
+          ProtocolError.UNSUPPORTED_VERSION,
+          "the peer speaks " + versions + ", and this release " + VERSIONS);
     }
   }
 
-  private Keys deriveKeys(Member peer, Hello hello, ByteWriter transcript) {
-    PeerRecords.PeerRecord record = context.peers().load(peer);
-    byte[] sessionKey = Hashes.computeHmac(record.pairKey(), transcript.toByteArray());
-    return new Keys(
-        peer,
-        hello.rosterVersion(),
-        record,
-        new FrameCipher(sessionKey, link.isInitiator()),
-        new FrameCipher(sessionKey, !link.isInitiator()),
-        new ByteReader(Hashes.computeSha256(sessionKey)).readLong());
-  }
-
-  private void sendConfirmation(Keys derived) {
-    ByteWriter confirmation = new ByteWriter().writeVarint(context.kernel().getIncarnation());
-
-    link.enqueue(new Frame(derived.outbound().encrypt(confirmation.toByteArray()), 0, 0));
-  }
-
-  private Result readConfirmation(Keys derived, byte[] frame) {
-    ByteReader reader = new ByteReader(derived.inbound().decrypt(frame));
-    Member peer = derived.peer();
-    long incarnation = reader.readVarint();
-    if (Member.getGenerationOf(incarnation) != peer.generation()
-        || !peer.equals(membership.findMember(peer.index()))) {
-      throw new MalformedDataException("incarnation " + incarnation + " does not match the roster");
-    }
-
-    if (link.isInitiator()) {
-      sendConfirmation(derived);
-    }
-    context.peers().save(peer, derived.record());
-    return new Result(derived, incarnation);
+  private static ProtocolException createWithdrawalError(RosterEntry withdrawal) {
+    return new ProtocolException(
+        ProtocolError.WITHDRAWN_HANDSET,
+        "a handset of '" + withdrawal.getMember().enrolment().deviceId() + "' is withdrawn");
   }
 }

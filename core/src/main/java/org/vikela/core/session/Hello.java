@@ -1,41 +1,76 @@
 package org.vikela.core.session;
 
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
-import org.vikela.core.wire.MalformedDataException;
+import org.vikela.core.wire.FieldReader;
+import org.vikela.core.wire.FieldWriter;
 
 /**
- * The only plaintext frame of a session. It claims an identity, which the next frame proves.
+ * What each end states about itself, encrypted, in the handshake.
  *
- * @param entryVersion the version of the sender's own roster entry
  * @param rosterVersion the version up to which the sender has every entry
+ * @param rosterInDoubt whether the sender lost its store and has not received a roster since
+ * @param keyGeneration the generation of the sender's newest group key
+ * @param channels the sender's version range for each channel code
  * @param entry the sender's own entry, for a peer whose roster is older
  */
 record Hello(
-    int index, int entryVersion, int rosterVersion, byte[] nonce, @Nullable RosterEntry entry) {
-  static final int NONCE_BYTES = 12;
-  private static final int PROTOCOL_VERSION = 3;
+    int index,
+    long incarnation,
+    int rosterVersion,
+    boolean rosterInDoubt,
+    int keyGeneration,
+    Map<Long, VersionRange> channels,
+    @Nullable RosterEntry entry) {
+  /** In place of a hello: the entry that revoked or replaced the receiver. */
+  static final int WITHDRAWAL_TAG = 8;
 
-  static Hello decode(byte[] frame) {
-    ByteReader reader = new ByteReader(frame);
-    int version = reader.readByte();
-    if (version != PROTOCOL_VERSION) {
-      throw new MalformedDataException("unsupported protocol version " + version);
+  private static final int INDEX_TAG = 1;
+  private static final int INCARNATION_TAG = 2;
+  private static final int ROSTER_VERSION_TAG = 3;
+  private static final int ROSTER_IN_DOUBT_TAG = 4;
+  private static final int KEY_GENERATION_TAG = 5;
+  private static final int CHANNELS_TAG = 6;
+  private static final int ENTRY_TAG = 7;
+
+  static Hello decode(FieldReader fields) {
+    Map<Long, VersionRange> channels = new TreeMap<>();
+    for (ByteReader list = fields.getSection(CHANNELS_TAG); list.hasRemaining(); ) {
+      channels.put(list.readVarint(), VersionRange.read(list));
     }
     return new Hello(
-        reader.readBounded(Member.MAX_VERSION),
-        reader.readBounded(Member.MAX_VERSION),
-        reader.readBounded(Member.MAX_VERSION),
-        reader.readRaw(NONCE_BYTES),
-        reader.hasRemaining() ? RosterEntry.decode(reader.readBytes()) : null);
+        fields.getBounded(INDEX_TAG, Member.MAX_VERSION),
+        fields.getVarint(INCARNATION_TAG),
+        fields.getBounded(ROSTER_VERSION_TAG, Member.MAX_VERSION),
+        fields.getBoolean(ROSTER_IN_DOUBT_TAG),
+        fields.getBounded(KEY_GENERATION_TAG, Integer.MAX_VALUE),
+        channels,
+        fields.hasField(ENTRY_TAG) ? RosterEntry.decode(fields.getBytes(ENTRY_TAG)) : null);
   }
 
   byte[] encode() {
-    ByteWriter writer = new ByteWriter().writeByte(PROTOCOL_VERSION).writeVarint(index);
-    writer.writeVarint(entryVersion).writeVarint(rosterVersion).writeRaw(nonce);
-    return (entry == null ? writer : writer.writeBytes(entry.getEncoded())).toByteArray();
+    ByteWriter list = new ByteWriter();
+    channels.forEach((code, range) -> range.write(list.writeVarint(code)));
+    FieldWriter fields =
+        new FieldWriter()
+            .writeVarint(INDEX_TAG, index)
+            .writeVarint(INCARNATION_TAG, incarnation)
+            .writeVarint(ROSTER_VERSION_TAG, rosterVersion)
+            .writeBoolean(ROSTER_IN_DOUBT_TAG, rosterInDoubt)
+            .writeVarint(KEY_GENERATION_TAG, keyGeneration)
+            .writeBytes(CHANNELS_TAG, list.toByteArray());
+    return (entry == null ? fields : fields.writeBytes(ENTRY_TAG, entry.getEncoded()))
+        .toByteArray();
+  }
+
+  /** Returns the highest version of {@code channel} that the sender and this release speak. */
+  int selectVersion(Channel channel) {
+    VersionRange range = channels.get(channel.getCode());
+    return range == null ? VersionRange.NO_VERSION : range.selectVersion(channel.getVersions());
   }
 }

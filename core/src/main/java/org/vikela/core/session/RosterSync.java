@@ -1,45 +1,90 @@
 package org.vikela.core.session;
 
+import org.vikela.core.identity.GroupKey;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.RosterEntry;
+import org.vikela.core.identity.RosterLog;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
-/** Sends a peer the roster entries that it lacks, and stores those that it sends. */
+/** Sends a peer the roster entries and the group key that it lacks, and stores what it sends. */
 final class RosterSync implements Conversation {
-  private static final int ENTRIES_PER_MESSAGE = 256;
+  private static final int ENTRY = 1;
+  private static final int GROUP_KEY = 2;
+
+  /** This much precedes the notes, whose senders it may enrol; a longer backlog follows them. */
+  private static final int OPENING_BYTES = 16 << 10;
 
   private final Membership membership;
+  private final RosterLog log;
   private final Session session;
+  private final Hello peerHello;
   private int peerVersion;
+  private int peerKeyGeneration;
 
   RosterSync(Membership membership, Session session) {
     this.membership = membership;
     this.session = session;
-    peerVersion = session.getPeerRosterVersion();
-    sendBulk();
+    log = membership.getRoster().getLog();
+    peerHello = session.getPeerHello();
+    peerVersion = peerHello.rosterVersion();
+    peerKeyGeneration = peerHello.keyGeneration();
+    recordWitnessIfComplete();
+    sendRecords(OPENING_BYTES);
+  }
+
+  static ByteWriter encodeEntry(RosterEntry entry) {
+    return new ByteWriter().writeVarint(ENTRY).writeBytes(entry.getEncoded());
   }
 
   @Override
   public void onMessage(ByteReader message) {
-    for (int count = 0; count < ENTRIES_PER_MESSAGE && message.hasRemaining(); count++) {
+    long code = message.readVarint();
+    if (code == ENTRY) {
       RosterEntry entry = RosterEntry.decode(message.readBytes());
       membership.acceptEntry(entry);
       peerVersion = Math.max(peerVersion, entry.getMember().version());
+      recordWitnessIfComplete();
+    } else if (code == GROUP_KEY) {
+      GroupKey key = new GroupKey(message.readBytes());
+      membership.acceptGroupKey(key);
+      peerKeyGeneration = Math.max(peerKeyGeneration, key.getGeneration());
     }
   }
 
   @Override
   public boolean sendBulk() {
-    int lastVersion = Math.min(membership.getVersion(), peerVersion + ENTRIES_PER_MESSAGE);
-    if (lastVersion <= peerVersion) {
+    return sendRecords(session.getBatchBytes());
+  }
+
+  private boolean sendRecords(int maxBytes) {
+    int sentBytes = 0;
+    while (peerVersion < log.getVersion() && sentBytes < maxBytes) {
+      ByteWriter message = encodeEntry(log.getEntry(++peerVersion));
+      sentBytes += message.size();
+      session.send(Channel.ROSTER, message);
+    }
+    return sendGroupKey() || sentBytes > 0;
+  }
+
+  /** The key follows the withdrawals that it excludes, so the peer commits it no earlier. */
+  private boolean sendGroupKey() {
+    GroupKey key = log.findGroupKey();
+    if (key == null
+        || key.getGeneration() <= peerKeyGeneration
+        || key.getRosterVersion() > Math.min(peerVersion, log.getVersion())
+        || membership.findWithdrawal(session.getPeer()) != null) {
       return false;
     }
-    ByteWriter message = new ByteWriter();
-    while (peerVersion < lastVersion) {
-      message.writeBytes(membership.getRoster().getLog().getEntry(++peerVersion).getEncoded());
-    }
-    session.send(Channel.ROSTER, message);
+    peerKeyGeneration = key.getGeneration();
+    session.send(
+        Channel.ROSTER, new ByteWriter().writeVarint(GROUP_KEY).writeBytes(key.getEncoded()));
     return true;
+  }
+
+  private void recordWitnessIfComplete() {
+    if (!peerHello.rosterInDoubt() && log.getVersion() >= peerHello.rosterVersion()) {
+      membership.recordWitness(session.getPeer());
+    }
   }
 }

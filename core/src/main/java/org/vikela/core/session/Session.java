@@ -3,11 +3,13 @@ package org.vikela.core.session;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.platform.Frame;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.MalformedDataException;
 
 /**
  * An authenticated, encrypted, ordered exchange of messages with one peer. It closes by itself when
@@ -17,9 +19,6 @@ public final class Session {
   /** The limit on one message, padding included. */
   public static final int MAX_MESSAGE_BYTES = Frame.MAX_UNICAST_BYTES - 64;
 
-  private static final Channel[] CHANNELS = Channel.values();
-
-  private final Link link;
   private final Handshake.Result handshake;
   private final FramePacker packer;
   private final Map<Channel, Conversation> conversations = new EnumMap<>(Channel.class);
@@ -39,17 +38,16 @@ public final class Session {
 
   Session(Link link, Handshake.Result handshake, DeviceClock clock) {
     this.clock = clock;
-    this.link = link;
     this.handshake = handshake;
     packer = new FramePacker(link, handshake.keys().outbound());
   }
 
   public Member getPeer() {
-    return handshake.keys().peer();
+    return handshake.peer();
   }
 
   public long getPeerIncarnation() {
-    return handshake.peerIncarnation();
+    return handshake.hello().incarnation();
   }
 
   /** Returns a random number that is equal at both ends. */
@@ -62,8 +60,14 @@ public final class Session {
     return batchSizer.getBatchBytes();
   }
 
+  /** Returns whether this end opened first. Exactly one did; it is usually the one that dialled. */
   public boolean isInitiator() {
-    return link.isInitiator();
+    return handshake.keys().initiator();
+  }
+
+  /** Returns the version of {@code channel} that both ends speak, or 0 if it stays closed. */
+  public int getVersion(Channel channel) {
+    return handshake.hello().selectVersion(channel);
   }
 
   /** Sends a control message after this step's commit. The caller gives up {@code message}. */
@@ -118,12 +122,17 @@ public final class Session {
     flushNeeded = true;
   }
 
-  int getPeerRosterVersion() {
-    return handshake.keys().peerRosterVersion();
+  Hello getPeerHello() {
+    return handshake.hello();
   }
 
   void open(Map<Channel, Protocol> protocols) {
-    protocols.forEach((channel, protocol) -> conversations.put(channel, protocol.open(this)));
+    protocols.forEach(
+        (channel, protocol) -> {
+          if (getVersion(channel) != VersionRange.NO_VERSION) {
+            conversations.put(channel, protocol.open(this));
+          }
+        });
   }
 
   void onFrame(byte[] frame) {
@@ -133,12 +142,7 @@ public final class Session {
     peerIdle = (status & 1) != 0;
     flushNeeded = true;
     while (reader.hasRemaining() && !closing) {
-      Conversation conversation =
-          conversations.get(CHANNELS[reader.readBounded(CHANNELS.length - 1)]);
-      ByteReader message = reader.readSection();
-      if (conversation != null) {
-        conversation.onMessage(message);
-      }
+      dispatchMessage(Channel.findByCode(reader.readVarint()), reader.readSection());
       receivedCount++;
     }
   }
@@ -189,12 +193,26 @@ public final class Session {
     conversations.values().forEach(conversation -> conversation.onClosed(acknowledged));
   }
 
+  /** Skips a message of a channel that this release lacks or did not open. */
+  private void dispatchMessage(@Nullable Channel channel, ByteReader message) {
+    Conversation conversation = channel == null ? null : conversations.get(channel);
+    try {
+      if (conversation != null) {
+        conversation.onMessage(message);
+      }
+    } catch (MalformedDataException e) {
+      throw new ProtocolException(
+          ProtocolError.MALFORMED_DATA, channel + " channel: " + e.getMessage());
+    }
+  }
+
   private boolean pollBulk() {
-    for (Conversation conversation : conversations.values()) {
-      if (conversation.sendBulk()) {
+    for (Channel channel : Channel.BULK_ORDER) {
+      Conversation conversation = conversations.get(channel);
+      if (conversation != null && conversation.sendBulk()) {
         batchSizer.recordSend(packer.getQueuedBytes(), clock.getMonotonicMicros());
         return true;
-      } else if (conversation.isAwaitingReply()) {
+      } else if (conversation != null && conversation.isAwaitingReply()) {
         break;
       }
     }

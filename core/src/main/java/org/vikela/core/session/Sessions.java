@@ -22,7 +22,8 @@ public final class Sessions {
   private static final long IN_RANGE_MICROS = 90 * Micros.SECOND;
 
   private final Kernel kernel;
-  private final Handshake.Context handshakeContext;
+  private final Membership membership;
+  private final ProtocolErrorLog errorLog = new ProtocolErrorLog();
   private final RadioPlan radioPlan;
   private final Neighborhood neighborhood;
   private final Dialer dialer;
@@ -38,9 +39,7 @@ public final class Sessions {
 
   public Sessions(Kernel kernel, Membership membership) {
     this.kernel = kernel;
-    handshakeContext =
-        new Handshake.Context(
-            kernel, membership, new PeerRecords(kernel.getTransaction(), membership));
+    this.membership = membership;
     radioPlan = new RadioPlan(kernel, membership);
     neighborhood = new Neighborhood(kernel.getClock(), membership);
     dialer = new Dialer(kernel, radioPlan);
@@ -54,6 +53,10 @@ public final class Sessions {
 
   public Neighborhood getNeighborhood() {
     return neighborhood;
+  }
+
+  public ProtocolErrorLog getErrorLog() {
+    return errorLog;
   }
 
   public void register(Channel channel, Protocol protocol) {
@@ -117,7 +120,7 @@ public final class Sessions {
       withConnection(completed.linkId(), Connection::onSendCompleted);
     } else if (event instanceof RadioEvent.LinkOpened opened) {
       dialer.onLinkOpened(opened.address());
-      connections.put(opened.linkId(), new Connection(handshakeContext, opened));
+      connections.put(opened.linkId(), new Connection(kernel, membership, errorLog, opened));
     } else if (event instanceof RadioEvent.LinkClosed closed) {
       withConnection(closed.linkId(), this::remove);
     } else if (event instanceof RadioEvent.ConnectFailed failed) {
@@ -148,7 +151,7 @@ public final class Sessions {
     if (neighbor == null || radioPlan.isOverridden()) {
       return;
     }
-    int ownIndex = handshakeContext.membership().getSelf().index();
+    int ownIndex = membership.getSelf().index();
     if (dialer.recordBeacon(beacon.address(), neighbor.hasInvited(ownIndex))) {
       dueNeighbors.add(neighbor);
     }

@@ -71,11 +71,11 @@ class RosterTest {
 
   @Test
   void onlyThePairSharesItsKey() {
-    byte[] pairKey = createKeys(1).derivePairKey(createKeys(2).getPublicKeys());
+    byte[] pairKey = createKeys(1).getSharedSecret(createKeys(2).getPublicKeys());
 
     assertThat(pairKey)
-        .isEqualTo(createKeys(2).derivePairKey(createKeys(1).getPublicKeys()))
-        .isNotEqualTo(createKeys(3).derivePairKey(createKeys(1).getPublicKeys()));
+        .isEqualTo(createKeys(2).getSharedSecret(createKeys(1).getPublicKeys()))
+        .isNotEqualTo(createKeys(3).getSharedSecret(createKeys(1).getPublicKeys()));
   }
 
   private static PrivateKeys createKeys(int seed) {

@@ -7,6 +7,7 @@ import static org.vikela.core.testing.TestApp.readTexts;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.vikela.core.Services;
 import org.vikela.core.message.api.UndeliverableReason;
 import org.vikela.core.platform.Frame;
 import org.vikela.core.testing.TestApp;
@@ -16,6 +17,9 @@ import org.vikela.core.testing.TestNetwork;
 import org.vikela.core.testing.TestProgram;
 
 class RevocationTest extends NoteFixture {
+  private static final int OFFER_BYTES = 67;
+  private static final int NOTICE_OVERHEAD_BYTES = 68;
+
   private final TestAuthority authority = new TestAuthority(network);
 
   @Test
@@ -59,26 +63,30 @@ class RevocationTest extends NoteFixture {
   }
 
   @Test
-  void revokedPeerGetsNothing() {
+  void revokedPeerGetsOnlyItsRevocation() {
     authority.revokeDevice(carrier, sender);
-    assertNoSessionWith(carrier);
+    int noticeBytes =
+        NOTICE_OVERHEAD_BYTES
+            + sender
+                .read(Services::membership)
+                .findWithdrawal(carrier.getIdentity().getMember())
+                .getEncoded()
+                .length;
+    assertNoSessionWith(carrier, OFFER_BYTES, OFFER_BYTES, noticeBytes, OFFER_BYTES, noticeBytes);
   }
 
   @Test
   void unenrolledPeerGetsNothing() {
     TestProgram otherProgram =
         new TestProgram(2, List.of(TestNetwork.createEnrolment(0), TestNetwork.createEnrolment(1)));
-    assertNoSessionWith(network.addDevice(otherProgram.getIdentity(1), SETTINGS, 2));
+    assertNoSessionWith(network.addDevice(otherProgram.getIdentity(1), SETTINGS, 2), OFFER_BYTES);
   }
 
-  private void assertNoSessionWith(TestDevice peer) {
+  private void assertNoSessionWith(TestDevice peer, Integer... expectedFrameSizes) {
     long messageId = sendNote("referral");
     List<Frame> frames = recordFramesTo(peer);
     network.runSessions(sender, peer, sender);
-    assertThat(frames)
-        .as("two hellos and an undecryptable confirmation at most")
-        .hasSizeBetween(1, 3);
-    assertThat(frames).allMatch(frame -> frame.bytes().length < 48);
+    assertThat(frames).map(frame -> frame.bytes().length).containsExactly(expectedFrameSizes);
     assertThat(getTokenCount(sender, messageId)).isEqualTo(COPY_LIMIT);
   }
 }

@@ -1,47 +1,29 @@
 package org.vikela.core.session;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
-import org.vikela.core.identity.Hashes;
-import org.vikela.core.testing.FrameFilter;
 import org.vikela.core.testing.TestDevice;
-import org.vikela.core.wire.ByteWriter;
 
 /**
- * Makes an enrolled device hostile for one session: with that device's keys, it rewrites the
- * plaintext of each frame that the device sends after its hello.
+ * Makes an enrolled device hostile: rewrites the plaintext of its hello and of each later frame.
  */
-public final class PlaintextFilter implements FrameFilter {
+public final class PlaintextFilter extends SessionProxy {
   private final TestDevice hostile;
-  private final byte[] pairKey;
   private final UnaryOperator<byte[]> rewrite;
-  private final ByteWriter transcript = new ByteWriter();
-  private final List<TestDevice> helloSenders = new ArrayList<>();
-  private @Nullable FrameCipher decryptor;
-  private @Nullable FrameCipher encryptor;
 
+  /** {@code hostile} must have a group key that is no older than that of {@code peer}. */
   public PlaintextFilter(TestDevice hostile, TestDevice peer, UnaryOperator<byte[]> rewrite) {
+    super(hostile, peer, hostile.read(services -> services.membership().getGroupCipher()));
     this.hostile = hostile;
     this.rewrite = rewrite;
-    pairKey = hostile.getIdentity().keys().derivePairKey(peer.getIdentity().keys().getPublicKeys());
   }
 
   @Override
-  public byte[] filterFrame(TestDevice sender, byte[] frame) {
-    if (!helloSenders.contains(sender)) {
-      helloSenders.add(sender);
-      transcript.writeBytes(frame);
-      return frame;
-    } else if (!sender.equals(hostile)) {
-      return frame;
-    }
-    if (decryptor == null || encryptor == null) {
-      byte[] sessionKey = Hashes.computeHmac(pairKey, transcript.toByteArray());
-      decryptor = new FrameCipher(sessionKey, helloSenders.get(0).equals(hostile));
-      encryptor = new FrameCipher(sessionKey, helloSenders.get(0).equals(hostile));
-    }
-    return encryptor.encrypt(rewrite.apply(decryptor.decrypt(frame)));
+  byte[] rewriteHandshake(TestDevice sender, int code, byte[] payload) {
+    return sender.equals(hostile) && code != Handshake.OFFER ? rewrite.apply(payload) : payload;
+  }
+
+  @Override
+  byte[] rewritePlaintext(TestDevice sender, TestDevice receiver, byte[] plaintext) {
+    return sender.equals(hostile) ? rewrite.apply(plaintext) : plaintext;
   }
 }

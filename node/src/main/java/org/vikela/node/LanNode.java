@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 import org.vikela.core.Device;
 import org.vikela.core.identity.Identity;
 import org.vikela.core.platform.Platform;
+import org.vikela.node.store.JdbcConnection;
 import org.vikela.runtime.DeviceDriver;
 import org.vikela.runtime.http.Credentials;
 import org.vikela.runtime.http.Route;
@@ -125,7 +126,7 @@ public final class LanNode implements AutoCloseable {
         FileCommitCounter.open(
             counterDirectory.resolve("counter"), settings.dataDirectory().hasRun());
     resources.push(counter);
-    SqliteStore store = settings.dataDirectory().openStore();
+    SqliteStore store = settings.dataDirectory().openStore(JdbcConnection.PORTS);
     resources.push(store);
     return new Platform(store, counter, new SecureRandom()::nextBytes);
   }

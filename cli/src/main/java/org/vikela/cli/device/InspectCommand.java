@@ -11,6 +11,7 @@ import org.vikela.core.message.MessageInspector;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.StoredCopy;
 import org.vikela.core.platform.StoreReader;
+import org.vikela.node.store.JdbcConnection;
 import org.vikela.runtime.http.Json;
 import org.vikela.runtime.store.DataDirectory;
 import org.vikela.runtime.store.ReadOnlyStore;
@@ -36,7 +37,8 @@ public final class InspectCommand implements Callable<Integer> {
     ObjectNode json = Json.createObject();
     ArrayNode messages = json.putArray("messages");
     ArrayNode files = json.putArray("files");
-    try (ReadOnlyStore recovered = new DataDirectory(dataDirectory).openReadOnlyStore()) {
+    try (ReadOnlyStore recovered =
+        new DataDirectory(dataDirectory).openReadOnlyStore(JdbcConnection.PORTS)) {
       StoreReader store = recovered.getReader();
       for (StoredCopy copy : MessageInspector.listCopies(store)) {
         messages

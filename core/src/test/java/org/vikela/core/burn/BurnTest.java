@@ -19,7 +19,7 @@ import org.vikela.core.testing.TestRadio;
 /** {@code -Dburn.seeds=FIRST-LAST} selects the seeds; a failure names its seed. */
 class BurnTest {
   private static final String DEFAULT_SEEDS = "1-100";
-  private static final int ACTION_COUNT = 150;
+  static final int ACTION_COUNT = 150;
   private static final int EXHAUSTIVE_ACTION_COUNT = 25;
   private static final long EXHAUSTIVE_SEED = 3;
 

@@ -29,6 +29,7 @@ public final class FaultyStore implements Store {
   private MemoryStore rows = new MemoryStore();
   private long damageCount;
   private boolean damageUnreported;
+  private @Nullable TestFlash flash;
   private boolean full;
   private boolean fullReported;
   private int boundariesUntilCrash = -1;
@@ -88,18 +89,33 @@ public final class FaultyStore implements Store {
 
   void restoreSnapshot(MemoryStore snapshot) {
     rows = snapshot.takeSnapshot();
+    if (flash != null) {
+      flash.replaceRows(rows);
+    }
+  }
+
+  /** Copies the rows to {@code attached}, which serves all reads and commits from now on. */
+  public void attachFlash(TestFlash attached) {
+    flash = attached;
+    attached.replaceRows(rows);
+  }
+
+  void losePower() {
+    if (flash != null) {
+      flash.losePower(rows);
+    }
   }
 
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
     reportDamage();
-    return rows.get(table, key);
+    return getBackend().get(table, key);
   }
 
   @Override
   public void scan(Table table, BiConsumer<byte[], byte[]> visitor) {
     reportDamage();
-    rows.scan(table, visitor);
+    getBackend().scan(table, visitor);
   }
 
   @Override
@@ -108,15 +124,29 @@ public final class FaultyStore implements Store {
     if (full) {
       throw new StoreFullException("injected full store");
     }
+    if (flash != null && boundariesUntilCrash == 0 && flash.losePowerDuringCommit(rows, batch)) {
+      recordCommit(batch);
+    }
     passBoundary();
-    rows.commit(batch);
-    commitListener.accept(batch);
+    if (flash != null) {
+      flash.commit(batch);
+    }
+    recordCommit(batch);
     passBoundary();
   }
 
   @Override
   public long getFreeBytes() {
-    return fullReported ? 0 : rows.getFreeBytes();
+    return fullReported ? 0 : getBackend().getFreeBytes();
+  }
+
+  private Store getBackend() {
+    return flash != null ? flash : rows;
+  }
+
+  private void recordCommit(WriteBatch batch) {
+    rows.commit(batch);
+    commitListener.accept(batch);
   }
 
   private void reportDamage() {

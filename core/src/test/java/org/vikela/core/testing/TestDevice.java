@@ -112,6 +112,7 @@ public final class TestDevice {
 
   /** Discards the heap and every uncommitted write. */
   public void crash() {
+    store.losePower();
     device = null;
     paused = false;
     pendingEvents.clear();

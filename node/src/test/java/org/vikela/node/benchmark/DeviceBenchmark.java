@@ -22,6 +22,7 @@ import org.vikela.core.message.api.QueueStatistics;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.MemoryCounter;
 import org.vikela.node.example.EmbeddedHandset;
+import org.vikela.node.store.JdbcConnection;
 import org.vikela.runtime.store.DurableFiles;
 import org.vikela.runtime.store.FileCommitCounter;
 import org.vikela.runtime.store.SqliteStore;
@@ -57,7 +58,7 @@ public final class DeviceBenchmark {
   }
 
   private void fillStore(Path directory, CommitCounter counter, int noteCount) {
-    try (SqliteStore store = SqliteStore.open(directory)) {
+    try (SqliteStore store = SqliteStore.open(JdbcConnection.PORTS, directory)) {
       EmbeddedHandset handset = new EmbeddedHandset(createIdentity(0), store, counter);
       for (int sentCount = 0; sentCount < noteCount; sentCount += FILL_BATCH_SIZE) {
         handset.callDevice(
@@ -72,7 +73,7 @@ public final class DeviceBenchmark {
 
   private void measureDevice(Path directory, CommitCounter counter) throws IOException {
     long startNanos = System.nanoTime();
-    try (SqliteStore store = SqliteStore.open(directory)) {
+    try (SqliteStore store = SqliteStore.open(JdbcConnection.PORTS, directory)) {
       EmbeddedHandset handset = new EmbeddedHandset(createIdentity(0), store, counter);
       handset.callDevice(services -> services.messages().getStatistics());
       System.out.printf(
@@ -109,7 +110,8 @@ public final class DeviceBenchmark {
     long[][] cpuNanos = new long[MEETING_COUNT][PEER_COUNT];
     long[][] movedCounts = new long[MEETING_COUNT][PEER_COUNT];
     for (int index = 0; index < PEER_COUNT; index++) {
-      try (SqliteStore store = SqliteStore.open(directory.resolve("peer" + index))) {
+      try (SqliteStore store =
+          SqliteStore.open(JdbcConnection.PORTS, directory.resolve("peer" + index))) {
         EmbeddedHandset peer =
             new EmbeddedHandset(createIdentity(1 + index), store, new MemoryCounter());
         for (int meeting = 0; meeting < MEETING_COUNT; meeting++) {

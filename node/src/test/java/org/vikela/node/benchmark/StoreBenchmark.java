@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.vikela.core.platform.Entropy;
 import org.vikela.core.platform.Table;
 import org.vikela.core.platform.WriteBatch;
+import org.vikela.node.store.JdbcConnection;
 import org.vikela.runtime.driver.DaemonThreads;
 import org.vikela.runtime.store.DurableFiles;
 import org.vikela.runtime.store.SqliteStore;
@@ -33,7 +34,8 @@ public final class StoreBenchmark {
     List<Runnable> syncs = new ArrayList<>();
     try {
       for (int index = 0; index < Integer.parseInt(arguments[1]); index++) {
-        SqliteStore store = SqliteStore.open(directory.resolve("store" + index));
+        SqliteStore store =
+            SqliteStore.open(JdbcConnection.PORTS, directory.resolve("store" + index));
         Entropy entropy = new Random(index)::nextBytes;
         commits.add(() -> store.commit(createBatch(entropy)));
         syncs.add(new SyncProbe(directory.resolve("probe" + index))::writeAndSync);

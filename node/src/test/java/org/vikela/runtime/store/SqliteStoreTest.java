@@ -1,6 +1,5 @@
 package org.vikela.runtime.store;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,11 +9,9 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -23,11 +20,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.platform.Store;
-import org.vikela.core.platform.StoreFullException;
 import org.vikela.core.platform.StoreReader;
 import org.vikela.core.platform.Table;
 import org.vikela.core.platform.WriteBatch;
+import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldWriter;
+import org.vikela.node.store.JdbcConnection;
 import org.vikela.node.testing.TestNode;
+import org.vikela.runtime.store.port.SqlConnection;
 
 class SqliteStoreTest {
   private static final Table TABLE = new Table(100, "test");
@@ -44,7 +44,8 @@ class SqliteStoreTest {
     int[] sizes = {-1, -1, 0, 300, 100_000, LARGE_VALUE.length - 1, LARGE_VALUE.length};
     byte[][] keys = {{}, {0}, {0, 0}, {1}, {127}, {-128}, {-1}, {-1, 0}};
     for (int restart = 0; restart < 15; restart++) {
-      try (SqliteStore store = SqliteStore.open(directory.resolve("a b?c=%20#"))) {
+      try (SqliteStore store =
+          SqliteStore.open(JdbcConnection.PORTS, directory.resolve("a b?c=%20#"))) {
         for (int commit = 0; commit < 15; commit++) {
           assertThat(dumpRows(store)).isEqualTo(dumpRows(expected));
           WriteBatch batch =
@@ -72,48 +73,12 @@ class SqliteStoreTest {
   }
 
   @Test
-  void fullDiskAppliesNothingAndRecovers() throws Exception {
-    try (SqliteStore store = SqliteStore.open(directory)) {
-      List<WriteBatch.Write> filling =
-          new ArrayList<>(List.of(new WriteBatch.Write(TABLE, KEY, new byte[] {1})));
-      for (byte index = 0; index <= CommitLog.INITIAL_TARGET_BYTES / 100_000; index++) {
-        filling.add(new WriteBatch.Write(TABLE, new byte[] {3, index}, new byte[100_000]));
-      }
-      store.commit(new WriteBatch(filling, List.of()));
-      WriteBatch batch =
-          new WriteBatch(
-              List.of(
-                  new WriteBatch.Write(TABLE, KEY, LARGE_VALUE),
-                  new WriteBatch.Write(TABLE, new byte[] {2}, new byte[100_000])),
-              List.of());
-      store.getDatabase().executeScript("PRAGMA max_page_count = 10");
-      for (int attempt = 0; attempt < 2; attempt++) {
-        assertThatThrownBy(() -> store.commit(batch)).isInstanceOf(StoreFullException.class);
-        assertThat(store.get(TABLE, KEY)).containsExactly(1);
-        assertThat(directory.resolve("chunks")).doesNotExist();
-      }
-      store.reserveLogSpace(1);
-      assertThat(store.get(TABLE, KEY)).containsExactly(1);
-
-      store
-          .getDatabase()
-          .executeScript("PRAGMA max_page_count = " + CommitLog.INITIAL_TARGET_BYTES / 2048);
-      store.commit(batch);
-
-      assertThat(store.get(TABLE, KEY)).isEqualTo(LARGE_VALUE);
-      LongAdder byteCount = new LongAdder();
-      store.scanValueLengths((key, length) -> byteCount.add((long) key.bytes().length + length));
-      assertThat(byteCount.sum()).isEqualTo(filling.size() * 100_002L);
-    }
-  }
-
-  @Test
   void deletesReplacedAndOrphanedChunkFiles() throws IOException {
-    try (SqliteStore store = SqliteStore.open(directory)) {
+    try (SqliteStore store = SqliteStore.open(JdbcConnection.PORTS, directory)) {
       putValue(store, LARGE_VALUE);
     }
     Files.write(directory.resolve("chunks/2"), new byte[] {9});
-    try (SqliteStore store = SqliteStore.open(directory)) {
+    try (SqliteStore store = SqliteStore.open(JdbcConnection.PORTS, directory)) {
       putValue(store, LARGE_VALUE);
       assertThat(store.get(TABLE, KEY)).isEqualTo(LARGE_VALUE);
       assertThat(directory.resolve("chunks").toFile().list()).hasSize(1);
@@ -123,58 +88,39 @@ class SqliteStoreTest {
   @Test
   void snapshotRestoresEarlierValues() throws IOException {
     DataDirectory data = new DataDirectory(directory.resolve("data"));
-    try (SqliteStore store = data.openStore()) {
+    try (SqliteStore store = data.openStore(JdbcConnection.PORTS)) {
       putValue(store, LARGE_VALUE);
       store.takeSnapshot(directory.resolve("snapshot"));
       putValue(store, null);
     }
     data.restoreStore(directory.resolve("snapshot"));
-    try (SqliteStore store = data.openStore()) {
+    try (SqliteStore store = data.openStore(JdbcConnection.PORTS)) {
       assertThat(store.get(TABLE, KEY)).isEqualTo(LARGE_VALUE);
     }
   }
 
   @Test
   void readOnlyStoreSeesTheLogOfAnOpenStoreAndChangesNoFile() throws IOException {
-    try (SqliteStore store = SqliteStore.open(directory)) {
+    try (SqliteStore store = SqliteStore.open(JdbcConnection.PORTS, directory)) {
       putValue(store, LARGE_VALUE);
       List<String> filesBefore = describeFiles();
-      try (ReadOnlyStore reader = ReadOnlyStore.open(directory)) {
+      try (ReadOnlyStore reader = ReadOnlyStore.open(JdbcConnection.PORTS, directory)) {
         assertThat(reader.getReader().get(TABLE, KEY)).isEqualTo(LARGE_VALUE);
       }
       assertThat(describeFiles()).isEqualTo(filesBefore);
     }
   }
 
-  @Test
-  void damagedRecordEndsTheLogAndLaterOnesNeverReturn() throws IOException {
-    try (SqliteStore store = SqliteStore.open(directory)) {
-      Stream.of("first", "second", "third")
-          .forEach(text -> putValue(store, text.getBytes(ISO_8859_1)));
-    }
-    Path log = directory.resolve(CommitLog.FILE_NAME);
-    Files.writeString(
-        log, Files.readString(log, ISO_8859_1).replace("second", "sec\0\0\0"), ISO_8859_1);
-
-    try (SqliteStore store = SqliteStore.open(directory)) {
-      assertThat(store.get(TABLE, KEY)).asString().isEqualTo("first");
-      putValue(store, "fourth".getBytes(ISO_8859_1));
-    }
-    try (SqliteStore store = SqliteStore.open(directory)) {
-      assertThat(store.get(TABLE, KEY)).asString().isEqualTo("fourth");
-    }
-  }
-
   @ParameterizedTest
-  @ValueSource(ints = {100, KeyFilter.MAX_KEY_COUNT + 100})
+  @ValueSource(ints = {100, KeyFilter.MIN_CAPACITY + 100})
   void deletedRowsStayDeletedAfterRestartsAndCheckpoints(int rowCount) {
     Path storeDirectory = directory.resolve("store");
-    try (SqliteStore store = SqliteStore.open(storeDirectory)) {
+    try (SqliteStore store = SqliteStore.open(JdbcConnection.PORTS, storeDirectory)) {
       putRange(store, 0, rowCount, KEY);
       store.takeSnapshot(directory.resolve("first"));
       putRange(store, 1, rowCount / 2, null);
     }
-    try (SqliteStore store = SqliteStore.open(storeDirectory)) {
+    try (SqliteStore store = SqliteStore.open(JdbcConnection.PORTS, storeDirectory)) {
       putRange(store, rowCount, rowCount + 10, KEY);
       putRange(store, rowCount / 2, rowCount + 10, null);
       List<ByteBuffer> expected = List.of(ByteBuffer.allocate(Integer.BYTES), ByteBuffer.wrap(KEY));
@@ -189,7 +135,7 @@ class SqliteStoreTest {
     byte[] value = new byte[100_000];
     Path log = directory.resolve(CommitLog.FILE_NAME);
     Path database = directory.resolve(Database.FILE_NAME);
-    try (SqliteStore store = SqliteStore.open(directory)) {
+    try (SqliteStore store = SqliteStore.open(JdbcConnection.PORTS, directory)) {
       putRange(store, 0, 11, value);
       for (int round = 0; round < 5; round++) {
         store.reserveLogSpace(11 * value.length);
@@ -206,7 +152,7 @@ class SqliteStoreTest {
   void burstOfCommitsLeavesItsCheckpointToTheNextReservation() throws IOException {
     byte[] value = new byte[100_000];
     Path database = directory.resolve(Database.FILE_NAME);
-    try (SqliteStore store = SqliteStore.open(directory)) {
+    try (SqliteStore store = SqliteStore.open(JdbcConnection.PORTS, directory)) {
       store.reserveLogSpace(1);
       long emptyBytes = Files.size(database);
       IntStream.range(0, 60).forEach(key -> putRange(store, key, key + 1, value));
@@ -220,7 +166,7 @@ class SqliteStoreTest {
   @Test
   void logGrowsWhenCheckpointedRowsAreSoonDeleted() throws IOException {
     Path database = directory.resolve("store").resolve(Database.FILE_NAME);
-    try (SqliteStore store = new DataDirectory(directory).openStore()) {
+    try (SqliteStore store = new DataDirectory(directory).openStore(JdbcConnection.PORTS)) {
       putRange(store, 0, Entries.MAX_DELETION_COUNT + 1, KEY);
       store.takeSnapshot(directory.resolve("first"));
       putRange(store, 0, Entries.MAX_DELETION_COUNT + 1, null);
@@ -249,7 +195,7 @@ class SqliteStoreTest {
     putRange(expected, 10, 20, new byte[] {1});
     putRange(expected, 20, 40, new byte[] {2});
     putRange(expected, 50, 52, new byte[SqliteStore.MIN_FILE_VALUE_BYTES]);
-    try (SqliteStore store = new DataDirectory(directory).openStore()) {
+    try (SqliteStore store = new DataDirectory(directory).openStore(JdbcConnection.PORTS)) {
       assertThat(dumpRows(store)).isEqualTo(dumpRows(expected));
       store.takeSnapshot(directory.resolve("snapshot"));
       assertThat(dumpRows(store)).isEqualTo(dumpRows(expected));
@@ -257,11 +203,16 @@ class SqliteStoreTest {
   }
 
   @Test
-  void refusesANewerFormat() throws SQLException {
-    try (SqliteStore store = SqliteStore.open(directory)) {
-      store.getDatabase().executeScript("PRAGMA user_version = 2");
+  void refusesANewerFormat() throws IOException {
+    SqliteStore.open(JdbcConnection.PORTS, directory).close();
+    try (SqlConnection connection =
+        JdbcConnection.PORTS.sql().openConnection(directory.resolve(Database.FILE_NAME))) {
+      ByteWriter header = new ByteWriter();
+      new FieldWriter(header).writeVarint(1, 3);
+      connection.executeStatement("UPDATE header SET value = ?", Checksums.appendChecksum(header));
     }
-    assertThatThrownBy(() -> SqliteStore.open(directory)).hasMessageContaining("format version 2");
+    assertThatThrownBy(() -> SqliteStore.open(JdbcConnection.PORTS, directory))
+        .hasMessageContaining("format version 3");
   }
 
   private static void putRange(Store store, int firstKey, int endKey, byte[] value) {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.vikela.core.platform.StoreReader;
 import org.vikela.core.platform.Table;
 import org.vikela.core.platform.WriteBatch;
+import org.vikela.node.store.JdbcConnection;
 import org.vikela.node.testing.TestNode;
 
 /** Freezes and kills a process that commits without pause, so often during a checkpoint. */
@@ -25,7 +26,7 @@ class StoreCrashTest {
 
   /** Commit N adds row N and deletes row N - RETAINED_COUNT. Each is acknowledged with one byte. */
   public static void main(String[] arguments) {
-    SqliteStore store = SqliteStore.open(Path.of(arguments[0]));
+    SqliteStore store = SqliteStore.open(JdbcConnection.PORTS, Path.of(arguments[0]));
     for (int number = Integer.parseInt(arguments[1]) + 1; !System.out.checkError(); number++) {
       store.commit(
           new WriteBatch(
@@ -63,14 +64,15 @@ class StoreCrashTest {
         Thread.sleep(new Random(round).nextInt(200));
         new ProcessBuilder("sh", "-c", "kill -STOP " + writer.pid()).start().waitFor();
         acknowledgedCount += writer.getInputStream().available();
-        try (ReadOnlyStore frozen = ReadOnlyStore.open(storeDirectory)) {
+        try (ReadOnlyStore frozen = ReadOnlyStore.open(JdbcConnection.PORTS, storeDirectory)) {
           assertThat(verifyRows(frozen.getReader()))
               .isGreaterThanOrEqualTo(lastNumber + acknowledgedCount);
         }
       } finally {
         writer.destroyForcibly().waitFor();
       }
-      try (SqliteStore recovered = SqliteStore.open(storeDirectory)) {
+      assertThat(directory.toFile().list()).as("no native library is left").containsOnly("store");
+      try (SqliteStore recovered = SqliteStore.open(JdbcConnection.PORTS, storeDirectory)) {
         int acknowledgedNumber = lastNumber + acknowledgedCount;
         lastNumber = verifyRows(recovered);
         assertThat(lastNumber).isGreaterThanOrEqualTo(acknowledgedNumber);
@@ -80,6 +82,7 @@ class StoreCrashTest {
 
   /** Returns the number of the commit that the rows are exactly the result of. */
   private static int verifyRows(StoreReader store) {
+    assertThat(StoreModel.listDamage(store)).isEmpty();
     List<Integer> numbers = new ArrayList<>();
     store.scan(
         TABLE,

@@ -1,15 +1,15 @@
 package org.vikela.runtime.store;
 
-import java.io.FileInputStream;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
-import java.util.Map;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.vikela.runtime.store.port.FilePort;
 
 /**
  * Large values as immutable files, named by number. A file is durable before the row that names it
@@ -18,50 +18,70 @@ import org.jspecify.annotations.Nullable;
 final class ChunkFiles {
   static final String DIRECTORY_NAME = "chunks";
 
+  private final FilePort files;
   private final Path directory;
 
-  ChunkFiles(Path storeDirectory) {
+  ChunkFiles(FilePort files, Path storeDirectory) {
+    this.files = files;
     directory = storeDirectory.resolve(DIRECTORY_NAME);
   }
 
-  /** Returns the content of {@code fileId}, or null if the file system has lost it. */
+  /** Returns the value of {@code descriptor}, or null if it is missing, unreadable or altered. */
+  byte @Nullable [] findValue(Descriptor descriptor) throws IOException {
+    byte[] content = readFile(descriptor.fileId());
+    return content != null && descriptor.matchesValue(content) ? content : null;
+  }
+
+  /** Returns the content of {@code fileId}, or null if it is missing or unreadable. */
   byte @Nullable [] readFile(long fileId) throws IOException {
-    if (Files.notExists(getPath(fileId))) {
-      return null;
+    try {
+      return readContent(fileId);
+    } catch (IOException firstFailure) {
+      // This throws too if the fault is the process's, such as a lack of file descriptors.
+      files.syncDirectory(DurableFiles.getParent(directory));
     }
-    try (FileInputStream input = new FileInputStream(getPath(fileId).toFile())) {
-      return input.readAllBytes();
+    try {
+      return readContent(fileId);
+    } catch (IOException secondFailure) {
+      return null;
     }
   }
 
-  /** Creates the files durably; costs one fsync for each and one for the directory. */
-  void writeFiles(Map<Long, byte[]> contentsByFileId) throws IOException {
-    if (contentsByFileId.isEmpty()) {
+  /** Creates the files of {@code rows}; costs one fsync for each and one for the directory. */
+  void writeFiles(List<Row> rows) throws IOException {
+    if (rows.isEmpty()) {
       return;
     }
     DurableFiles.createDirectories(directory);
-    for (Map.Entry<Long, byte[]> file : contentsByFileId.entrySet()) {
-      DurableFiles.writeAndSync(getPath(file.getKey()), file.getValue());
+    for (Row row : rows) {
+      files.createFile(getPath(row.descriptor().fileId()), row.value());
     }
-    DurableFiles.syncDirectory(directory);
+    files.syncDirectory(directory);
   }
 
-  void deleteFiles(Collection<Long> fileIds) throws IOException {
-    for (long fileId : fileIds) {
-      Files.deleteIfExists(getPath(fileId));
-    }
+  boolean hasFile(Descriptor descriptor) {
+    return getPath(descriptor.fileId()).toFile().length() == descriptor.length();
+  }
+
+  void deleteFile(long fileId) throws IOException {
+    files.deleteFile(getPath(fileId));
   }
 
   void deleteAllExcept(Collection<Long> fileIds) throws IOException {
-    if (!Files.isDirectory(directory)) {
-      return;
-    }
     Set<Path> referenced = fileIds.stream().map(this::getPath).collect(Collectors.toSet());
-    try (DirectoryStream<Path> orphans =
-        Files.newDirectoryStream(directory, path -> !referenced.contains(path))) {
-      for (Path orphan : orphans) {
-        Files.delete(orphan);
+    for (Path file : listFiles()) {
+      if (!referenced.contains(file)) {
+        DurableFiles.deleteRecursively(file);
       }
+    }
+  }
+
+  List<Path> listFiles() throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return List.of();
+    }
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.collect(Collectors.toList());
     }
   }
 
@@ -71,7 +91,13 @@ final class ChunkFiles {
     for (long fileId : fileIds) {
       DurableFiles.linkOrCopy(getPath(fileId), target.getPath(fileId));
     }
-    DurableFiles.syncDirectory(target.directory);
+    files.syncDirectory(target.directory);
+  }
+
+  private byte[] readContent(long fileId) throws IOException {
+    try (FilePort.Handle file = files.openFile(getPath(fileId), false)) {
+      return file.readBytes(0, Math.toIntExact(file.getLength()));
+    }
   }
 
   private Path getPath(long fileId) {

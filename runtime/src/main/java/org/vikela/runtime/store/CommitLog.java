@@ -2,17 +2,18 @@ package org.vikela.runtime.store;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.function.ObjIntConsumer;
-import java.util.zip.CRC32C;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.platform.StoreDamage;
+import org.vikela.runtime.store.port.FilePort;
 
 /**
- * A reusable file of records: a salt, a length, a checksum and the payload. Records overwrite space
- * that is already allocated, so an append costs one write, and its fdatasync allocates nothing. The
- * log ends at the first record with another salt or a wrong checksum. Each checksum covers the
- * previous one, so no record after a damaged one can become valid again.
+ * A reusable file of {@link LogRecord}s. Records overwrite space that is already allocated, so an
+ * append costs one write, and its fdatasync allocates nothing. Only records with the database's
+ * salt are valid.
  */
 final class CommitLog implements Closeable {
   static final String FILE_NAME = "commit.log";
@@ -23,107 +24,107 @@ final class CommitLog implements Closeable {
   /** How far the log may pass its target between a device's idle periods; one market fits. */
   static final int MAX_OVERRUN_BYTES = 8 << 20;
 
+  /** The file always extends this far past its last record. */
+  static final int MIN_FREE_BYTES = 32 << 10;
+
+  /** On a full disk, the space that is kept for commits that delete chunk files. */
+  static final int RESERVE_BYTES = 128 << 10;
+
   private static final int MAX_TARGET_BYTES = 16 << 20;
   private static final int GROWTH_BYTES = 512 << 10;
 
   /**
    * The size of a write becomes that of a page-cache folio, which some file systems write whole.
    */
-  private static final byte[] ZERO_BLOCK = new byte[32 << 10];
+  private static final byte[] ZERO_BLOCK = new byte[MIN_FREE_BYTES];
 
-  private static final int HEADER_BYTES = Long.BYTES + 2 * Integer.BYTES;
-
-  private final RandomAccessFile file;
+  private final FilePort.Handle file;
   private long allocatedBytes;
   private int targetBytes = INITIAL_TARGET_BYTES;
   private long salt;
   private int endOffset;
+  private int syncedOffset;
   private int lastChecksum;
-  private boolean hasUnsyncedSpace;
-  private boolean hasUnsyncedRecords;
 
-  CommitLog(Path directory) throws IOException {
-    file = new RandomAccessFile(directory.resolve(FILE_NAME).toFile(), "rw");
-    allocatedBytes = file.length();
-    if (allocatedBytes == 0) {
-      DurableFiles.syncDirectory(directory);
-    } else {
-      // A killed process may have left a record in the page cache only; recovery exposes it.
-      syncFile();
-    }
+  CommitLog(FilePort files, Path directory) throws IOException {
+    file = files.openFile(directory.resolve(FILE_NAME), true);
   }
 
-  /** Passes each valid record's payload and its offset to {@code visitor}. */
-  void recoverRecords(long expectedSalt, ObjIntConsumer<byte[]> visitor) throws IOException {
+  /** Atomically gives {@code directory} a log with no records, in newly allocated sectors. */
+  static void createEmptyLog(FilePort files, Path directory) throws IOException {
+    Path staging = directory.resolve(FILE_NAME + ".new");
+    files.createFile(staging, ZERO_BLOCK);
+    files.moveFile(staging, directory.resolve(FILE_NAME));
+    files.syncDirectory(directory);
+  }
+
+  OptionalLong findSalt() throws IOException {
+    return new LogRecovery(file).findSalt();
+  }
+
+  /**
+   * Visits the committed rows. Returns the damage to the records' headers, in which case the log
+   * must be replaced before an append, or null.
+   */
+  @Nullable StoreDamage recoverRows(long expectedSalt, Consumer<Row> visitor) throws IOException {
+    // A killed process may have left a record in the page cache only; recovery exposes it.
+    file.syncContent();
+    LogRecovery recovery = new LogRecovery(file);
+    recovery.recoverRows(expectedSalt, visitor);
     salt = expectedSalt;
-    while (endOffset + HEADER_BYTES <= allocatedBytes) {
-      ByteBuffer header = ByteBuffer.wrap(readBytes(endOffset, HEADER_BYTES));
-      int payloadOffset = endOffset + HEADER_BYTES;
-      long recordSalt = header.getLong();
-      int length = header.getInt();
-      if (recordSalt != salt || length < 0 || length > allocatedBytes - payloadOffset) {
-        return;
+    allocatedBytes = file.getLength();
+    endOffset = recovery.getEndOffset();
+    lastChecksum = recovery.getLastChecksum();
+    if (recovery.getDamage() == null) {
+      recovery.completeHeaders();
+      writeEndMarker();
+    }
+    return recovery.getDamage();
+  }
+
+  boolean hasAllocatedSpace(int byteCount) {
+    return (long) endOffset + byteCount + MIN_FREE_BYTES <= allocatedBytes;
+  }
+
+  /** Durably allocates {@code byteCount} bytes. A failure leaves the records as they were. */
+  void allocateSpace(int byteCount) throws IOException {
+    if (hasAllocatedSpace(byteCount)) {
+      return;
+    }
+    long requiredBytes =
+        Math.max(allocatedBytes + GROWTH_BYTES, (long) endOffset + byteCount + MIN_FREE_BYTES);
+    try {
+      for (; allocatedBytes < requiredBytes; allocatedBytes += ZERO_BLOCK.length) {
+        file.writeBytes(allocatedBytes, ZERO_BLOCK);
       }
-      byte[] payload = readBytes(payloadOffset, length);
-      int checksum = computeChecksum(payload);
-      if (header.getInt() != checksum) {
-        return;
-      }
-      visitor.accept(payload, payloadOffset);
-      endOffset = payloadOffset + length;
-      lastChecksum = checksum;
+    } finally {
+      file.syncContent();
     }
   }
 
-  /** Allocates space for a record. A failure leaves the log's records as they were. */
-  void reserveSpace(int payloadBytes) throws IOException {
-    long requiredBytes = (long) endOffset + HEADER_BYTES + payloadBytes;
-    while (allocatedBytes < requiredBytes) {
-      file.seek(allocatedBytes);
-      for (int offset = 0; offset < GROWTH_BYTES; offset += ZERO_BLOCK.length) {
-        file.write(ZERO_BLOCK);
-      }
-      allocatedBytes += GROWTH_BYTES;
-      hasUnsyncedSpace = true;
+  /** Appends a record into allocated space, and returns its rows with their positions. */
+  List<Row> appendRows(List<Row> rows) throws IOException {
+    LogRecord record = LogRecord.create(salt, endOffset, syncedOffset, lastChecksum, rows);
+    if (!record.isEndMarker()) {
+      file.writeBytes(endOffset, record.encode(rows));
+      endOffset = record.getEndOffset();
+      lastChecksum = record.getChecksum();
     }
-  }
-
-  /** Writes the space that was reserved since the last sync, so that no record waits for it. */
-  void syncReservedSpace() throws IOException {
-    if (hasUnsyncedSpace) {
-      syncFile();
-    }
+    return record.listRows(record.startOffset());
   }
 
   /** Makes the appended records durable. */
   void syncRecords() throws IOException {
-    if (hasUnsyncedRecords) {
-      syncFile();
+    if (syncedOffset < endOffset) {
+      file.syncContent();
+      writeEndMarker();
     }
   }
 
-  /** Appends a record into reserved space, and returns the payload's offset. */
-  int appendRecord(byte[] payload) throws IOException {
-    int checksum = computeChecksum(payload);
-    file.seek(endOffset);
-    file.write(
-        ByteBuffer.allocate(HEADER_BYTES)
-            .putLong(salt)
-            .putInt(payload.length)
-            .putInt(checksum)
-            .array());
-    file.write(payload);
-    hasUnsyncedRecords = true;
-    lastChecksum = checksum;
-    endOffset += HEADER_BYTES + payload.length;
-    return endOffset - payload.length;
-  }
-
-  byte[] readBytes(int offset, int length) throws IOException {
-    byte[] bytes = new byte[length];
-    file.seek(offset);
-    file.readFully(bytes);
-    return bytes;
+  /** Returns the value at the position of {@code descriptor}, or null if it is damaged. */
+  byte @Nullable [] findValue(Descriptor descriptor) throws IOException {
+    byte[] value = new SectorReader(file).readBytes(descriptor.position(), descriptor.length());
+    return descriptor.matchesValue(value) ? value : null;
   }
 
   int getUsedBytes() {
@@ -131,9 +132,8 @@ final class CommitLog implements Closeable {
   }
 
   /** An empty log has room for a record of any size. */
-  boolean hasRoom(int payloadBytes, int overrunBytes) {
-    return endOffset == 0
-        || (long) endOffset + HEADER_BYTES + payloadBytes <= (long) targetBytes + overrunBytes;
+  boolean hasRoom(int byteCount, int overrunBytes) {
+    return endOffset == 0 || (long) endOffset + byteCount <= (long) targetBytes + overrunBytes;
   }
 
   /** Doubles the size at which the log is full, up to a limit and until it is closed. */
@@ -146,10 +146,13 @@ final class CommitLog implements Closeable {
     salt = newSalt;
     endOffset = 0;
     lastChecksum = 0;
+    // A write of a whole sector succeeds even if the sector is unreadable.
+    file.writeBytes(0, new byte[FilePort.SECTOR_BYTES]);
+    writeEndMarker();
     long maxBytes = (long) targetBytes + MAX_OVERRUN_BYTES;
     if (allocatedBytes > maxBytes) {
       allocatedBytes = maxBytes;
-      file.setLength(allocatedBytes);
+      file.truncate(allocatedBytes);
     }
   }
 
@@ -158,17 +161,10 @@ final class CommitLog implements Closeable {
     file.close();
   }
 
-  private void syncFile() throws IOException {
-    file.getChannel().force(false);
-    hasUnsyncedSpace = false;
-    hasUnsyncedRecords = false;
-  }
-
-  private int computeChecksum(byte[] payload) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(
-        ByteBuffer.allocate(2 * Integer.BYTES).putInt(lastChecksum).putInt(payload.length).array());
-    checksum.update(payload);
-    return (int) checksum.getValue();
+  /** The marker tells damage to the last record from a torn write, and needs no sync of its own. */
+  private void writeEndMarker() throws IOException {
+    syncedOffset = endOffset;
+    file.writeBytes(
+        endOffset, LogRecord.create(salt, endOffset, endOffset, lastChecksum, List.of()).header());
   }
 }

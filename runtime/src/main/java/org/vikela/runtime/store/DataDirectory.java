@@ -6,15 +6,16 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.bouncycastle.util.encoders.Hex;
 import org.vikela.core.identity.Identity;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Roster;
 import org.vikela.core.identity.RosterFile;
 import org.vikela.core.wire.MalformedDataException;
+import org.vikela.runtime.store.port.StorePorts;
 
 /** The layout of one device's directory; docs/storage.md describes each file. */
 public record DataDirectory(Path path) {
@@ -50,17 +51,17 @@ public record DataDirectory(Path path) {
   }
 
   /** Opens or creates the store. The caller holds the lock. */
-  public SqliteStore openStore() {
-    return SqliteStore.open(getStoreDirectory());
+  public SqliteStore openStore(StorePorts ports) {
+    return SqliteStore.open(ports, getStoreDirectory());
   }
 
   /** Opens the store without the lock, and writes nothing to this directory. */
-  public ReadOnlyStore openReadOnlyStore() throws IOException {
+  public ReadOnlyStore openReadOnlyStore(StorePorts ports) throws IOException {
     if (Stream.of(getStoreDirectory(), getKeyFile(), path.resolve(TOKEN_FILE))
         .noneMatch(Files::exists)) {
       throw new IllegalArgumentException(path + " is not a device's data directory");
     }
-    return ReadOnlyStore.open(getStoreDirectory());
+    return ReadOnlyStore.open(ports, getStoreDirectory());
   }
 
   /** Erases the closed store atomically, as a wiped disk would. Keys and the token stay. */
@@ -84,13 +85,13 @@ public record DataDirectory(Path path) {
   /** Returns the API's bearer token, after generating it on first use. */
   public String getOrCreateToken() throws IOException {
     if (!Files.exists(path.resolve(TOKEN_FILE))) {
-      writeLine(TOKEN_FILE, HexFormat.of().formatHex(KeyFile.generateSeed(), 0, TOKEN_BYTES));
+      writeLine(TOKEN_FILE, Hex.toHexString(KeyFile.generateSeed(), 0, TOKEN_BYTES));
     }
     return readToken();
   }
 
   public String readToken() throws IOException {
-    String token = Files.readString(path.resolve(TOKEN_FILE)).strip();
+    String token = readLine(TOKEN_FILE);
     if (token.isEmpty()) {
       throw new IllegalArgumentException(
           path.resolve(TOKEN_FILE) + " is empty; delete it to get a new token");
@@ -108,10 +109,7 @@ public record DataDirectory(Path path) {
 
   /** Returns the base URL of the device's last start, if it has been started. */
   public Optional<URI> readUrl() throws IOException {
-    Path file = path.resolve(URL_FILE);
-    return Files.exists(file)
-        ? Optional.of(URI.create(Files.readString(file).strip()))
-        : Optional.empty();
+    return hasRun() ? Optional.of(URI.create(readLine(URL_FILE))) : Optional.empty();
   }
 
   /** Creates the directory of a new handset; the device id is written last. */
@@ -135,7 +133,7 @@ public record DataDirectory(Path path) {
       throw new IllegalArgumentException(
           path + " holds no enrolled device; create one with 'vikela program enroll'");
     }
-    String deviceId = Files.readString(path.resolve(DEVICE_ID_FILE)).strip();
+    String deviceId = readLine(DEVICE_ID_FILE);
     Roster roster = readRoster(path.resolve(ROSTER_FILE));
     Member member = roster.findMember(deviceId);
     if (member == null) {
@@ -152,6 +150,10 @@ public record DataDirectory(Path path) {
     } catch (MalformedDataException e) {
       throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
     }
+  }
+
+  private String readLine(String fileName) throws IOException {
+    return new String(Files.readAllBytes(path.resolve(fileName)), UTF_8).trim();
   }
 
   private void writeLine(String fileName, String line) throws IOException {

@@ -1,164 +1,259 @@
 package org.vikela.runtime.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.Statement;
-import java.util.HashMap;
+import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import org.sqlite.SQLiteConfig;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.platform.StoreKey;
+import org.vikela.runtime.store.port.DamagedFileException;
+import org.vikela.runtime.store.port.SqlConnection;
 
-/** One SQLite connection: its settings, schema, prepared statements and transactions. */
-final class Database implements AutoCloseable {
+/**
+ * The checkpointed rows in SQLite. Every read compares the two {@link KeyTable}s, so a damaged page
+ * can neither hide a key nor expose an earlier version of it.
+ */
+final class Database implements Closeable {
   static final String FILE_NAME = "store.db";
   static final String JOURNAL_FILE_NAME = FILE_NAME + "-journal";
 
-  /** Covers the schema, the commit log and the chunk files. */
-  private static final int FORMAT_VERSION = 1;
-
-  private static final long UNKNOWN_BYTES = -1;
+  /** With large pages a checkpoint writes few, contiguous blocks. */
+  static final int PAGE_BYTES = 16_384;
 
   /**
-   * With large pages a checkpoint writes few, contiguous blocks; an existing database keeps its
-   * page size. Exclusive locking saves the lock calls of each query. A rollback journal writes new
-   * pages once, where SQLite's own log writes them twice, and a persistent one allocates no space.
-   * With no cache spill a transaction syncs its journal once, and the cache shrinks again
-   * afterwards. journal/storage.md has the measurements.
+   * Exclusive locking saves the lock calls of each query. A rollback journal writes new pages once,
+   * where SQLite's own log writes them twice, and a persistent one allocates no space. With no
+   * cache spill a transaction syncs its journal once, and the cache shrinks again afterwards.
+   * journal/storage.md has the measurements.
    */
-  private static final String SETTINGS =
-      """
-      PRAGMA page_size = 16384;
-      PRAGMA locking_mode = EXCLUSIVE;
-      PRAGMA journal_mode = PERSIST;
-      PRAGMA journal_size_limit = 2097152;
-      PRAGMA synchronous = FULL;
-      PRAGMA fullfsync = ON;
-      PRAGMA cache_size = -192;
-      PRAGMA cache_spill = OFF;
-      """;
+  private static final List<String> PRAGMAS =
+      List.of(
+          "page_size = " + PAGE_BYTES,
+          "locking_mode = EXCLUSIVE",
+          "journal_mode = PERSIST",
+          "journal_size_limit = 2097152",
+          "synchronous = FULL",
+          "fullfsync = ON",
+          "cache_size = -192",
+          "cache_spill = OFF",
+          "cell_size_check = ON",
+          "secure_delete = FAST");
 
-  private static final String SCHEMA =
-      """
-      CREATE TABLE entry (table_id INTEGER, key BLOB, file_id INTEGER, value BLOB);
-      CREATE UNIQUE INDEX entry_by_key ON entry (table_id, key);
-      CREATE INDEX entry_by_file ON entry (file_id) WHERE file_id > 0;
-      CREATE TABLE commit_log AS SELECT random() AS salt;
-      """;
+  private static final String SELECT_DESCRIPTORS =
+      "SELECT (SELECT descriptor FROM entry WHERE key = ?1),"
+          + " (SELECT descriptor FROM entry_mirror WHERE key = ?1)";
 
-  /** The statements of one transaction. */
+  /** The writes of one transaction. */
   interface Work {
-    void run() throws SQLException, IOException;
+    void run() throws IOException;
   }
 
-  private final Connection connection;
-  private final Map<String, PreparedStatement> statements = new HashMap<>();
-  private long reusableBytes = UNKNOWN_BYTES;
+  private final SqlConnection connection;
+  private DatabaseHeader header = new DatabaseHeader(0, 0, 0, 0);
+  private KeyFilter keys = new KeyFilter(0);
+  private long reusableBytes;
 
-  Database(Path directory) throws SQLException, IOException {
-    SQLiteConfig config = new SQLiteConfig();
-    config.setGetGeneratedKeys(false);
-    connection = config.createConnection("jdbc:sqlite:" + directory.resolve(FILE_NAME).toUri());
-    try {
-      // In auto-commit mode the driver runs an extra BEGIN and COMMIT after every statement.
-      connection.setAutoCommit(false);
-      executeScript("COMMIT;" + SETTINGS);
-      requireSchema(directory);
-    } catch (SQLException | IOException | RuntimeException e) {
-      connection.close();
-      throw e;
-    }
+  /** Connects to {@code file}. Call {@link #loadDatabase} or {@link #createSchema} next. */
+  Database(SqlConnection.Driver driver, Path file) throws IOException {
+    connection = driver.openConnection(file);
   }
 
-  /** Returns the cached statement for {@code sql}; the caller does not close it. */
-  PreparedStatement prepareStatement(String sql) throws SQLException {
-    PreparedStatement statement = statements.get(sql);
-    if (statement == null) {
-      statement = connection.prepareStatement(sql);
-      statements.put(sql, statement);
-    }
-    return statement;
+  /** Verifies the keys of an existing database, and visits its rows. */
+  void loadDatabase(RowVisitor visitor) throws IOException {
+    applyPragmas(PRAGMAS);
+    header = DatabaseHeader.read(connection);
+    loadKeys(visitor);
+    measureReusableBytes();
   }
 
-  /** Returns a statement that the caller closes, for queries that may be nested. */
-  PreparedStatement prepareUncachedStatement(String sql) throws SQLException {
-    return connection.prepareStatement(sql);
+  /** Prepares a new file for bulk writes. It has no journal, so a failure leaves it unusable. */
+  void createSchema() throws IOException {
+    applyPragmas(PRAGMAS);
+    applyPragmas(List.of("auto_vacuum = NONE", "journal_mode = OFF", "cache_spill = ON"));
+    runTransaction(
+        new SecureRandom().nextLong(),
+        () -> {
+          applyPragmas(List.of("user_version = " + DatabaseHeader.FORMAT_VERSION));
+          // This order keeps the root pages of the two key tables apart.
+          KeyTable.PRIMARY.createTable(connection);
+          connection.executeStatement("CREATE TABLE header (id INTEGER PRIMARY KEY, value BLOB)");
+          connection.executeStatement(
+              "CREATE TABLE blob (serial INTEGER PRIMARY KEY, key BLOB, value BLOB)");
+          KeyTable.MIRROR.createTable(connection);
+        });
   }
 
-  /** Returns the salt of the log records that this database does not hold yet. */
-  long readLogSalt() throws SQLException {
-    return queryLong("SELECT salt FROM commit_log");
+  DatabaseHeader getHeader() {
+    return header;
   }
 
-  void renewLogSalt() throws SQLException {
-    executeScript("UPDATE commit_log SET salt = random()");
-  }
-
-  /** Returns the size of the free pages, which is queried once after each transaction. */
-  long measureReusableBytes() throws SQLException {
-    if (reusableBytes == UNKNOWN_BYTES) {
-      reusableBytes = queryLong("PRAGMA freelist_count") * queryLong("PRAGMA page_size");
-    }
+  /** Returns the size of the free pages. */
+  long getReusableBytes() {
     return reusableBytes;
   }
 
-  private long queryLong(String sql) throws SQLException {
-    try (ResultSet rows = prepareStatement(sql).executeQuery()) {
-      rows.next();
-      return rows.getLong(1);
-    }
+  boolean mayContain(StoreKey key) {
+    return keys.mayContain(key);
   }
 
-  /** Commits {@code work} durably, or rolls it back and throws. */
-  void runTransaction(Work work) throws SQLException, IOException {
-    reusableBytes = UNKNOWN_BYTES;
+  @Nullable Row findRow(StoreKey key) throws IOException {
+    if (!keys.mayContain(key)) {
+      return null;
+    }
+    byte[] encodedKey = KeyTable.encodeKey(key);
+    byte[][] descriptors = connection.queryRows(SELECT_DESCRIPTORS, encodedKey).get(0);
+    requireIntact(Arrays.equals(descriptors[0], descriptors[1]));
+    return descriptors[0].length == 0 ? null : decodeRow(encodedKey, descriptors[0]);
+  }
+
+  /** Visits, in key order, the rows from {@code firstTableId} and below {@code endTableId}. */
+  void scanRows(int firstTableId, int endTableId, RowVisitor visitor) throws IOException {
+    byte[] startKey = KeyTable.encodeFirstKey(firstTableId);
+    byte[] endKey = KeyTable.encodeFirstKey(endTableId);
+    List<byte[][]> batch;
+    do {
+      batch = KeyTable.PRIMARY.readBatch(connection, startKey, endKey);
+      List<byte[][]> mirrored = KeyTable.MIRROR.readBatch(connection, startKey, endKey);
+      requireIntact(Arrays.deepEquals(batch.toArray(), mirrored.toArray()));
+      for (byte[][] columns : batch) {
+        visitor.visitRow(decodeRow(columns[0], columns[1]));
+        startKey = KeyTable.getNextKey(columns[0]);
+      }
+    } while (batch.size() == KeyTable.BATCH_ROW_COUNT);
+  }
+
+  /** Returns the blob of {@code descriptor}, or null if it is missing or altered. */
+  byte @Nullable [] findBlob(Descriptor descriptor) throws IOException {
+    List<byte[][]> rows =
+        connection.queryRows("SELECT value FROM blob WHERE serial = ?", descriptor.position());
+    return !rows.isEmpty() && descriptor.matchesValue(rows.get(0)[0]) ? rows.get(0)[0] : null;
+  }
+
+  /** Checks what only a write would use, such as the list of free pages. Reads the whole file. */
+  void verifyStructure() throws IOException {
+    List<byte[][]> messages = connection.queryRows("PRAGMA quick_check(1)");
+    requireIntact(!messages.isEmpty() && Arrays.equals(messages.get(0)[0], "ok".getBytes(UTF_8)));
+  }
+
+  /** Commits {@code work} and {@code logSalt} durably, or rolls them back and throws. */
+  void runTransaction(long logSalt, Work work) throws IOException {
+    DatabaseHeader committed = header;
     try {
-      prepareStatement("BEGIN").executeUpdate();
+      connection.executeStatement("BEGIN");
       work.run();
-      prepareStatement("COMMIT").executeUpdate();
-    } catch (SQLException | IOException | RuntimeException e) {
+      header = new DatabaseHeader(logSalt, header.lastSerial(), header.rowCount(), header.digest());
+      header.write(connection);
+      measureReusableBytes();
+      connection.executeStatement("COMMIT");
+    } catch (IOException | RuntimeException e) {
+      header = committed;
+      reusableBytes = 0;
       try {
-        // The driver finalizes a statement that failed, so the cache is invalid.
-        closeStatements();
-        executeScript("ROLLBACK");
-      } catch (SQLException alreadyRolledBack) {
+        connection.executeStatement("ROLLBACK");
+      } catch (IOException alreadyRolledBack) {
         e.addSuppressed(alreadyRolledBack);
       }
       throw e;
     }
   }
 
-  void executeScript(String sql) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      statement.executeUpdate(sql);
+  /** Puts or deletes {@code row} under the next serial number. */
+  void writeRow(Row row) throws IOException {
+    Row numbered = row.withPosition(header.lastSerial() + 1);
+    writeDescriptor(numbered);
+    if (row.descriptor().isBlob()) {
+      writeBlob(numbered, row.value());
+    }
+  }
+
+  /** Puts or deletes {@code row} under its own serial number, without its blob. */
+  void writeDescriptor(Row row) throws IOException {
+    Row replaced = findRow(row.key());
+    if (replaced != null) {
+      countRow(replaced.descriptor(), -1);
+      if (replaced.descriptor().isBlob()) {
+        connection.executeStatement(
+            "DELETE FROM blob WHERE serial = ?", replaced.descriptor().position());
+      }
+    }
+    if (!row.descriptor().isDeleted()) {
+      countRow(row.descriptor(), 1);
+      if (replaced == null) {
+        keys.addKey(row.key());
+      }
+    }
+    KeyTable.writeRow(connection, row);
+  }
+
+  /** Stores the key too, by which salvage recognizes a blob that SQLite cannot reach. */
+  void writeBlob(Row row, byte[] value) throws IOException {
+    connection.executeStatement(
+        "REPLACE INTO blob VALUES (?, ?, ?)",
+        row.descriptor().position(),
+        KeyTable.encodeKey(row.key()),
+        value);
+  }
+
+  void renewSaturatedFilter() throws IOException {
+    if (keys.isSaturated()) {
+      loadKeys(row -> {});
     }
   }
 
   @Override
-  public void close() throws SQLException {
-    closeStatements();
+  public void close() throws IOException {
     connection.close();
   }
 
-  private void closeStatements() throws SQLException {
-    List<PreparedStatement> closing = List.copyOf(statements.values());
-    statements.clear();
-    for (PreparedStatement statement : closing) {
-      statement.close();
+  private void loadKeys(RowVisitor visitor) throws IOException {
+    KeyFilter loaded = new KeyFilter(header.rowCount());
+    LongAdder digest = new LongAdder();
+    scanRows(
+        0,
+        KeyTable.END_TABLE_ID,
+        row -> {
+          loaded.addKey(row.key());
+          digest.add(KeyTable.computeDigest(row.descriptor()));
+          visitor.visitRow(row);
+        });
+    requireIntact(digest.sum() == header.digest());
+    keys = loaded;
+  }
+
+  private void countRow(Descriptor descriptor, int sign) {
+    header =
+        new DatabaseHeader(
+            header.logSalt(),
+            Math.max(header.lastSerial(), descriptor.position()),
+            header.rowCount() + sign,
+            header.digest() + sign * KeyTable.computeDigest(descriptor));
+  }
+
+  private void measureReusableBytes() throws IOException {
+    reusableBytes = connection.queryLong("PRAGMA freelist_count") * PAGE_BYTES;
+  }
+
+  private void applyPragmas(List<String> pragmas) throws IOException {
+    for (String pragma : pragmas) {
+      connection.executeStatement("PRAGMA " + pragma);
     }
   }
 
-  private void requireSchema(Path directory) throws SQLException, IOException {
-    long version = queryLong("PRAGMA user_version");
-    if (version == 0) {
-      runTransaction(() -> executeScript(SCHEMA + "PRAGMA user_version = " + FORMAT_VERSION));
-    } else if (version != FORMAT_VERSION) {
-      throw new IllegalArgumentException(
-          "%s has store format version %d, but this release reads version %d; upgrade Vikela"
-              .formatted(directory, version, FORMAT_VERSION));
+  private static Row decodeRow(byte[] encodedKey, byte[] descriptor) throws DamagedFileException {
+    Row row = KeyTable.decodeRow(encodedKey, descriptor);
+    requireIntact(row != null);
+    return Objects.requireNonNull(row);
+  }
+
+  static void requireIntact(boolean intact) throws DamagedFileException {
+    if (!intact) {
+      throw new DamagedFileException(FILE_NAME + " failed verification");
     }
   }
 }

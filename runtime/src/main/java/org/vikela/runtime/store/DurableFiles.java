@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -13,7 +14,9 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /** File operations that survive a power loss and give no access to other users. */
 public final class DurableFiles {
@@ -50,11 +53,11 @@ public final class DurableFiles {
 
   /** Deletes {@code directory} and everything in it, if it exists. */
   public static void deleteRecursively(Path directory) throws IOException {
-    if (!Files.exists(directory)) {
+    if (!Files.exists(directory, LinkOption.NOFOLLOW_LINKS)) {
       return;
     }
     try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).collect(Collectors.toList())) {
         Files.delete(path);
       }
     }
@@ -75,6 +78,17 @@ public final class DurableFiles {
     }
   }
 
+  /** Keeps a {@code file} that is about to be replaced, for recovery by hand. */
+  static void keepDamagedFile(Path file) throws IOException {
+    Path kept = file.resolveSibling(file.getFileName() + ".damaged");
+    Files.deleteIfExists(kept);
+    try {
+      linkOrCopy(file, kept);
+    } catch (IOException e) {
+      LoggerFactory.getLogger(DurableFiles.class).warn("Cannot keep {}: {}", file, e.toString());
+    }
+  }
+
   static void restrictToOwner(Path path) throws IOException {
     if (isPosix(path) && Files.exists(path)) {
       Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(path);
@@ -85,7 +99,7 @@ public final class DurableFiles {
   }
 
   /** Uses a stream: a channel would leave each thread a native buffer of the content's size. */
-  static void writeAndSync(Path file, byte[] content) throws IOException {
+  private static void writeAndSync(Path file, byte[] content) throws IOException {
     try (FileOutputStream output = new FileOutputStream(file.toFile())) {
       output.write(content);
       output.getChannel().force(true);

@@ -1,178 +1,173 @@
 package org.vikela.runtime.store;
 
+import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
-import java.sql.SQLException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.ObjIntConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.platform.StoreDamage;
 import org.vikela.core.platform.StoreKey;
-import org.vikela.core.platform.StoreReader;
-import org.vikela.core.platform.Table;
+import org.vikela.runtime.store.port.DamagedFileException;
+import org.vikela.runtime.store.port.StorePorts;
 
 /**
  * A store's rows: those in the commit log, which take precedence, and those in the database. A
  * checkpoint moves the former to the latter, so a row that is rewritten or deleted before then
  * never costs a database page. journal/storage.md has the measurements.
  */
-final class Entries implements StoreReader, AutoCloseable {
-  private static final String SELECT_ONE =
-      "SELECT file_id, value FROM entry WHERE table_id = ? AND key = ?";
-  private static final String DELETE = "DELETE FROM entry WHERE table_id = ? AND key = ?";
-  private static final String UPSERT =
-      "INSERT INTO entry VALUES (?, ?, ?, ?) ON CONFLICT (table_id, key)"
-          + " DO UPDATE SET file_id = excluded.file_id, value = excluded.value";
+final class Entries implements Closeable {
+  /** A checkpoint with more deletions shows that the log is too short for the rows' lifetime. */
+  static final int MAX_DELETION_COUNT = 600;
 
   /** Bounds the heap of the index to about 4 MB, however small the rows are. */
   private static final int MAX_LOGGED_KEY_COUNT = 32_768;
 
-  /** A checkpoint with more deletions shows that the log is too short for the rows' lifetime. */
-  static final int MAX_DELETION_COUNT = 600;
-
-  private final Path directory;
-  private final ChunkFiles chunkFiles;
   private final Database database;
   private final CommitLog log;
-  private final LogIndex index = new LogIndex();
-  private KeyFilter databaseKeys;
 
-  /** Opens the database and log in {@code directory}, whose rows name {@code chunkFiles}. */
-  Entries(Path directory, ChunkFiles chunkFiles) throws SQLException, IOException {
-    this.directory = directory;
-    this.chunkFiles = chunkFiles;
-    database = new Database(directory);
+  /** The latest value of each logged key. A deletion is here only if the database may have it. */
+  private final Map<StoreKey, Descriptor> loggedRows = new HashMap<>();
+
+  private final Map<StoreKey, Descriptor> fileRows = new HashMap<>();
+
+  /** Opens the files in {@code directory}. Call {@link #loadRows} next. */
+  Entries(StorePorts ports, Path directory) throws IOException {
+    log = new CommitLog(ports.files(), directory);
     try {
-      databaseKeys = new KeyFilter(database);
-      log = new CommitLog(directory);
-      log.recoverRecords(
-          database.readLogSalt(),
-          (payload, offset) -> index.addRecord(payload, offset, databaseKeys));
-    } catch (SQLException | IOException e) {
-      database.close();
+      database = new Database(ports.sql(), directory.resolve(Database.FILE_NAME));
+    } catch (IOException e) {
+      log.close();
       throw e;
     }
   }
 
-  @Override
-  public byte @Nullable [] get(Table table, byte[] key) {
-    try {
-      LogIndex.Location location = index.getLocations().get(new StoreKey(table.id(), key));
-      if (location != null) {
-        return readLoggedValue(location);
-      }
-      PreparedStatement select = database.prepareStatement(SELECT_ONE);
-      select.setInt(1, table.id());
-      select.setBytes(2, key);
-      try (ResultSet rows = select.executeQuery()) {
-        return rows.next() ? readRowValue(rows, 1) : null;
-      }
-    } catch (SQLException | IOException e) {
-      throw wrapFailure(directory, e);
+  /** Returns the result of {@link CommitLog#recoverRows}; throws if the database is damaged. */
+  @Nullable StoreDamage loadRows() throws IOException {
+    database.loadDatabase(this::indexFile);
+    return log.recoverRows(database.getHeader().logSalt(), this::indexRow);
+  }
+
+  /** Returns the row of {@code key}, with its value unless that is in a chunk file. */
+  @Nullable Row findRow(StoreKey key) throws IOException {
+    Descriptor logged = loggedRows.get(key);
+    if (logged != null) {
+      return logged.isDeleted() ? null : readLoggedRow(key, logged);
     }
+    Row row = database.findRow(key);
+    return row == null ? null : readBlob(row);
   }
 
-  @Override
-  public void scan(Table table, BiConsumer<byte[], byte[]> visitor) {
-    NavigableMap<StoreKey, LogIndex.Location> unvisited = index.copyTable(table.id());
-    try {
-      forEachUnloggedRow(
-          "file_id, value",
-          "table_id = " + table.id() + " ORDER BY key",
-          (key, row) -> {
-            visitAndRemove(unvisited.headMap(key), visitor);
-            Optional.ofNullable(readRowValue(row, 3))
-                .ifPresent(value -> visitor.accept(key.bytes(), value));
-          });
-      visitAndRemove(unvisited, visitor);
-    } catch (SQLException | IOException e) {
-      throw wrapFailure(directory, e);
+  /** Visits a table's rows in key order, as {@link #findRow} returns them. */
+  void scanRows(int tableId, RowVisitor visitor) throws IOException {
+    NavigableMap<StoreKey, Descriptor> unvisited = new TreeMap<>();
+    loggedRows.forEach(
+        (key, descriptor) -> {
+          if (key.tableId() == tableId && !descriptor.isDeleted()) {
+            unvisited.put(key, descriptor);
+          }
+        });
+    scanUnloggedRows(
+        tableId,
+        tableId + 1,
+        row -> {
+          visitAndRemove(unvisited.headMap(row.key()), visitor);
+          visitor.visitRow(readBlob(row));
+        });
+    visitAndRemove(unvisited, visitor);
+  }
+
+  /** Visits every key in no order, and reads no blob. */
+  void scanDescriptors(BiConsumer<StoreKey, Descriptor> visitor) throws IOException {
+    scanUnloggedRows(0, KeyTable.END_TABLE_ID, row -> visitor.accept(row.key(), row.descriptor()));
+    loggedRows.forEach(
+        (key, descriptor) -> {
+          if (!descriptor.isDeleted()) {
+            visitor.accept(key, descriptor);
+          }
+        });
+  }
+
+  List<StoreKey> listDamagedLogKeys() throws IOException {
+    List<StoreKey> keys = new ArrayList<>();
+    for (Map.Entry<StoreKey, Descriptor> entry : loggedRows.entrySet()) {
+      if (hasLoggedValue(entry.getValue()) && log.findValue(entry.getValue()) == null) {
+        keys.add(entry.getKey());
+      }
     }
+    return keys;
   }
 
-  Map<StoreKey, Long> listFileIds() throws SQLException, IOException {
-    Map<StoreKey, Long> fileIds = new HashMap<>();
-    forEachUnloggedRow("file_id", "file_id > 0", (key, row) -> fileIds.put(key, row.getLong(3)));
-    index
-        .getLocations()
-        .forEach(
-            (key, location) -> {
-              if (location.fileId() != Row.NO_FILE) {
-                fileIds.put(key, location.fileId());
-              }
-            });
-    return fileIds;
+  List<StoreKey> listDamagedDatabaseKeys() throws IOException {
+    List<StoreKey> keys = new ArrayList<>();
+    scanUnloggedRows(
+        0,
+        KeyTable.END_TABLE_ID,
+        row -> {
+          if (row.descriptor().isBlob() && database.findBlob(row.descriptor()) == null) {
+            keys.add(row.key());
+          }
+        });
+    return keys;
   }
 
-  void scanValueLengths(ObjIntConsumer<StoreKey> visitor) throws SQLException, IOException {
-    forEachUnloggedRow("length(value)", "TRUE", (key, row) -> visitor.accept(key, row.getInt(3)));
-    index
-        .getLocations()
-        .forEach(
-            (key, location) -> {
-              if (!location.isDeleted()) {
-                visitor.accept(key, location.length());
-              }
-            });
+  /** Returns the live map of the rows whose values are in chunk files. */
+  Map<StoreKey, Descriptor> getFileRows() {
+    return fileRows;
+  }
+
+  List<Long> listFileIds() {
+    return fileRows.values().stream().map(Descriptor::fileId).collect(Collectors.toList());
   }
 
   /**
-   * Makes room for {@code payloadBytes} in a log that may pass its target by {@code overrunBytes}.
-   * A failure changes no row.
+   * Returns whether {@code byteCount} more take the log over its target and {@code overrunBytes}.
    */
-  void prepareAppend(int payloadBytes, int overrunBytes) throws SQLException, IOException {
-    if (!log.hasRoom(payloadBytes, overrunBytes)
-        || index.getLocations().size() >= MAX_LOGGED_KEY_COUNT) {
-      checkpointLog();
-    }
-    log.reserveSpace(payloadBytes);
+  boolean isCheckpointDue(int byteCount, int overrunBytes) {
+    return !log.hasRoom(byteCount, overrunBytes) || loggedRows.size() >= MAX_LOGGED_KEY_COUNT;
   }
 
-  /** Applies a prepared result of {@link LogIndex#encodeRows}, without a sync. */
-  void appendRows(byte[] payload) throws IOException {
-    index.addRecord(payload, log.appendRecord(payload), databaseKeys);
+  /** Applies {@code rows} in allocated log space, without a sync. */
+  void appendRows(List<Row> rows) throws IOException {
+    log.appendRows(rows).forEach(this::indexRow);
   }
 
-  /** Moves the log's rows to the database; the same transaction ends the log's records. */
-  void checkpointLog() throws SQLException, IOException {
-    Map<StoreKey, LogIndex.Location> sorted = new TreeMap<>(index.getLocations());
+  /**
+   * Moves the log's rows to the database. The same transaction ends the log's records, and applies
+   * {@code overridingRows} in place of logged rows with their keys.
+   */
+  void checkpointLog(List<Row> overridingRows) throws IOException {
+    Map<StoreKey, Descriptor> sorted = new TreeMap<>(loggedRows);
+    overridingRows.forEach(row -> sorted.remove(row.key()));
     database.runTransaction(
+        new SecureRandom().nextLong(),
         () -> {
           // Deletions come first, so that insertions reuse their pages.
           for (boolean deletions : new boolean[] {true, false}) {
-            for (Map.Entry<StoreKey, LogIndex.Location> entry : sorted.entrySet()) {
+            for (Map.Entry<StoreKey, Descriptor> entry : sorted.entrySet()) {
               if (entry.getValue().isDeleted() == deletions) {
-                writeRow(entry.getKey(), entry.getValue());
+                database.writeRow(readLoggedRow(entry.getKey(), entry.getValue()));
               }
             }
           }
-          database.renewLogSalt();
+          for (Row row : overridingRows) {
+            database.writeRow(row);
+          }
         });
-    if (sorted.values().stream().filter(LogIndex.Location::isDeleted).count()
-        > MAX_DELETION_COUNT) {
+    if (sorted.values().stream().filter(Descriptor::isDeleted).count() > MAX_DELETION_COUNT) {
       log.raiseTarget();
     }
-    index.getLocations().clear();
-    log.restartLog(database.readLogSalt());
-    if (databaseKeys.isSaturated()) {
-      databaseKeys = new KeyFilter(database);
-    }
-  }
-
-  @Override
-  public void close() {
-    try (log) {
-      database.close();
-    } catch (SQLException | IOException e) {
-      throw wrapFailure(directory, e);
-    }
+    loggedRows.clear();
+    overridingRows.forEach(this::indexFile);
+    log.restartLog(database.getHeader().logSalt());
+    database.renewSaturatedFilter();
   }
 
   CommitLog getLog() {
@@ -183,62 +178,72 @@ final class Entries implements StoreReader, AutoCloseable {
     return database;
   }
 
-  static UncheckedIOException wrapFailure(Path directory, Exception cause) {
-    return new UncheckedIOException(
-        new IOException("store " + directory + ": " + cause.getMessage(), cause));
-  }
-
-  private void writeRow(StoreKey key, LogIndex.Location location) throws SQLException, IOException {
-    PreparedStatement statement = database.prepareStatement(location.isDeleted() ? DELETE : UPSERT);
-    statement.setInt(1, key.tableId());
-    statement.setBytes(2, key.bytes());
-    if (!location.isDeleted()) {
-      databaseKeys.addKey(key);
-      statement.setLong(3, location.fileId());
-      statement.setBytes(4, log.readBytes(location.offset(), location.length()));
-    }
-    statement.executeUpdate();
-  }
-
-  /** Visits the database rows that the log has not replaced; {@code columns} start at index 3. */
-  private void forEachUnloggedRow(String columns, String condition, RowVisitor visitor)
-      throws SQLException, IOException {
-    String sql = "SELECT table_id, key, " + columns + " FROM entry WHERE " + condition;
-    try (PreparedStatement select = database.prepareUncachedStatement(sql);
-        ResultSet rows = select.executeQuery()) {
-      while (rows.next()) {
-        StoreKey key = new StoreKey(rows.getInt(1), rows.getBytes(2));
-        if (!index.getLocations().containsKey(key)) {
-          visitor.visitRow(key, rows);
-        }
-      }
+  @Override
+  public void close() throws IOException {
+    try (log) {
+      database.close();
     }
   }
 
-  private void visitAndRemove(
-      Map<StoreKey, LogIndex.Location> locations, BiConsumer<byte[], byte[]> visitor)
+  private void indexRow(Row row) {
+    indexFile(row);
+    if (!row.descriptor().isDeleted()) {
+      loggedRows.put(row.key(), row.descriptor());
+    } else if (database.mayContain(row.key())) {
+      loggedRows.put(row.key(), Descriptor.DELETED);
+    } else {
+      loggedRows.remove(row.key());
+    }
+  }
+
+  private void indexFile(Row row) {
+    if (row.descriptor().isInFile()) {
+      fileRows.put(row.key(), row.descriptor());
+    } else if (!fileRows.isEmpty()) {
+      fileRows.remove(row.key());
+    }
+  }
+
+  private void scanUnloggedRows(int firstTableId, int endTableId, RowVisitor visitor)
       throws IOException {
-    for (Map.Entry<StoreKey, LogIndex.Location> entry : locations.entrySet()) {
-      Optional.ofNullable(readLoggedValue(entry.getValue()))
-          .ifPresent(value -> visitor.accept(entry.getKey().bytes(), value));
+    database.scanRows(
+        firstTableId,
+        endTableId,
+        row -> {
+          if (!loggedRows.containsKey(row.key())) {
+            visitor.visitRow(row);
+          }
+        });
+  }
+
+  private void visitAndRemove(Map<StoreKey, Descriptor> rows, RowVisitor visitor)
+      throws IOException {
+    for (Map.Entry<StoreKey, Descriptor> entry : rows.entrySet()) {
+      visitor.visitRow(readLoggedRow(entry.getKey(), entry.getValue()));
     }
-    locations.clear();
+    rows.clear();
   }
 
-  private byte @Nullable [] readLoggedValue(LogIndex.Location location) throws IOException {
-    if (location.fileId() != Row.NO_FILE) {
-      return chunkFiles.readFile(location.fileId());
+  private Row readLoggedRow(StoreKey key, Descriptor descriptor) throws IOException {
+    return attachValue(
+        key, descriptor, hasLoggedValue(descriptor) ? log.findValue(descriptor) : Row.NO_BYTES);
+  }
+
+  private Row readBlob(Row row) throws IOException {
+    return row.descriptor().isBlob()
+        ? attachValue(row.key(), row.descriptor(), database.findBlob(row.descriptor()))
+        : row;
+  }
+
+  private static boolean hasLoggedValue(Descriptor descriptor) {
+    return !descriptor.isDeleted() && !descriptor.isInFile();
+  }
+
+  private static Row attachValue(StoreKey key, Descriptor descriptor, byte @Nullable [] value)
+      throws DamagedFileException {
+    if (value == null) {
+      throw new DamagedFileException("a value of table " + key.tableId() + " is damaged");
     }
-    return location.isDeleted() ? null : log.readBytes(location.offset(), location.length());
-  }
-
-  private byte @Nullable [] readRowValue(ResultSet row, int fileIdColumn)
-      throws SQLException, IOException {
-    long fileId = row.getLong(fileIdColumn);
-    return fileId == Row.NO_FILE ? row.getBytes(fileIdColumn + 1) : chunkFiles.readFile(fileId);
-  }
-
-  private interface RowVisitor {
-    void visitRow(StoreKey key, ResultSet row) throws SQLException, IOException;
+    return new Row(key, descriptor, value);
   }
 }

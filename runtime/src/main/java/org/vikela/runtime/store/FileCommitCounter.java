@@ -8,11 +8,17 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import org.vikela.core.platform.CommitCounter;
+import org.vikela.runtime.store.port.FilePort;
 
-/** A {@link CommitCounter} in a file outside the data directory: the value, then its complement. */
+/**
+ * A {@link CommitCounter} in a file outside the data directory. Two sectors each hold the value and
+ * its complement, so damage to one does not fence the device.
+ */
 public final class FileCommitCounter implements CommitCounter, Closeable {
-  private static final int FILE_BYTES = 2 * Long.BYTES;
+  private static final List<Integer> COPY_OFFSETS = List.of(0, FilePort.SECTOR_BYTES);
+  private static final int FILE_BYTES = FilePort.SECTOR_BYTES + 2 * Long.BYTES;
 
   private final FileChannel channel;
   private final boolean syncEveryWrite;
@@ -80,20 +86,25 @@ public final class FileCommitCounter implements CommitCounter, Closeable {
   }
 
   private static ByteBuffer encodeValue(long value) {
-    return ByteBuffer.allocate(FILE_BYTES).putLong(0, value).putLong(Long.BYTES, ~value);
+    ByteBuffer content = ByteBuffer.allocate(FILE_BYTES);
+    COPY_OFFSETS.forEach(
+        offset -> content.putLong(offset, value).putLong(offset + Long.BYTES, ~value));
+    return content;
   }
 
-  /** A counter of storage format 1 has no complement. */
+  /** A counter of storage format 1 is one value with no complement. */
   private static long readValue(Path file) {
-    try {
-      ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
-      boolean intact =
-          content.remaining() == Long.BYTES
-              || (content.remaining() == FILE_BYTES
-                  && content.getLong(0) == ~content.getLong(Long.BYTES));
-      return intact && content.getLong(0) >= 0 && content.getLong(0) <= MAX_VALUE
-          ? content.getLong(0)
-          : LOST;
+    try (FilePort.Handle handle = new SystemFiles().openFile(file, false)) {
+      ByteBuffer content = ByteBuffer.wrap(new SectorReader(handle).readBytes(0, FILE_BYTES));
+      long highest = LOST;
+      for (int offset : COPY_OFFSETS) {
+        long copy = content.getLong(offset);
+        boolean isFormat1 = offset == 0 && handle.getLength() == Long.BYTES;
+        if ((isFormat1 || copy == ~content.getLong(offset + Long.BYTES)) && copy <= MAX_VALUE) {
+          highest = Math.max(highest, copy);
+        }
+      }
+      return highest;
     } catch (IOException e) {
       return LOST;
     }

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.HexFormat;
+import org.bouncycastle.util.encoders.Hex;
 import org.vikela.core.identity.PrivateKeys;
 
 /** An owner-only text file that holds a key seed in hexadecimal. */
@@ -20,7 +20,7 @@ public final class KeyFile {
   }
 
   public static void writeSeed(Path file, byte[] seed) throws IOException {
-    DurableFiles.writeAtomically(file, (HexFormat.of().formatHex(seed) + "\n").getBytes(UTF_8));
+    DurableFiles.writeAtomically(file, (Hex.toHexString(seed) + "\n").getBytes(UTF_8));
   }
 
   public static PrivateKeys readKeys(Path file) throws IOException {
@@ -29,6 +29,6 @@ public final class KeyFile {
       throw new IllegalArgumentException(
           file + " is not a key file: expected 64 hexadecimal digits");
     }
-    return new PrivateKeys(HexFormat.of().parseHex(text));
+    return new PrivateKeys(Hex.decode(text));
   }
 }

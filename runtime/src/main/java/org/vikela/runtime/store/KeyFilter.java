@@ -1,55 +1,45 @@
 package org.vikela.runtime.store;
 
-import java.sql.ResultSet;
-import java.sql.SQLException;
 import java.util.BitSet;
 import org.vikela.core.platform.StoreKey;
 
 /**
- * A 16 KiB Bloom filter of the database's keys, with no false negatives. Most rows are deleted
- * before they reach the database, and the filter spares it those deletions. For a database of more
- * than {@link #MAX_KEY_COUNT} rows it accepts every key.
+ * A Bloom filter of the database's keys, with no false negatives and at most 5% false positives.
+ * Most rows are deleted before they reach the database, and the filter spares it those deletions
+ * and most lookups of absent keys. It takes 16 KiB, or 2 bytes a key if that is more.
  */
 final class KeyFilter {
-  /** Gives 5% false positives. */
-  static final int MAX_KEY_COUNT = 16_384;
+  static final int MIN_CAPACITY = 16_384;
 
-  private static final int INDEX_BITS = 17;
-  private static final int BIT_COUNT = 1 << INDEX_BITS;
   private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
-  private static final String SELECT_KEYS =
-      "SELECT table_id, key FROM entry LIMIT " + MAX_KEY_COUNT;
 
-  private final BitSet bits = new BitSet(BIT_COUNT);
+  private final int capacity;
+  private final BitSet bits;
   private int addedCount;
 
-  /** Reads at most {@link #MAX_KEY_COUNT} keys. */
-  KeyFilter(Database database) throws SQLException {
-    try (ResultSet rows = database.prepareStatement(SELECT_KEYS).executeQuery()) {
-      while (rows.next()) {
-        addKey(new StoreKey(rows.getInt(1), rows.getBytes(2)));
-      }
-    }
+  KeyFilter(long keyCount) {
+    capacity = Math.toIntExact(Math.max(MIN_CAPACITY, 2 * keyCount));
+    bits = new BitSet(capacity * Byte.SIZE);
   }
 
   void addKey(StoreKey key) {
     long hash = key.hashCode() * HASH_MULTIPLIER;
-    bits.set(selectBit(hash, 1));
-    bits.set(selectBit(hash, 2));
+    bits.set(selectBit(hash));
+    bits.set(selectBit(hash * HASH_MULTIPLIER));
     addedCount++;
   }
 
   boolean mayContain(StoreKey key) {
     long hash = key.hashCode() * HASH_MULTIPLIER;
-    return isSaturated() || (bits.get(selectBit(hash, 1)) && bits.get(selectBit(hash, 2)));
+    return bits.get(selectBit(hash)) && bits.get(selectBit(hash * HASH_MULTIPLIER));
   }
 
-  /** Deleted keys still count, so a new filter of the same database may not be saturated. */
+  /** Returns whether a new filter is due. Deleted keys still count. */
   boolean isSaturated() {
-    return addedCount >= MAX_KEY_COUNT;
+    return addedCount >= capacity;
   }
 
-  private static int selectBit(long hash, int ordinal) {
-    return (int) (hash >>> (Long.SIZE - ordinal * INDEX_BITS)) & (BIT_COUNT - 1);
+  private int selectBit(long hash) {
+    return (int) (((hash >>> Integer.SIZE) * capacity * Byte.SIZE) >>> Integer.SIZE);
   }
 }

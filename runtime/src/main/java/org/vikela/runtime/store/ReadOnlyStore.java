@@ -5,54 +5,62 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.sql.SQLException;
 import java.util.List;
 import org.vikela.core.platform.StoreReader;
+import org.vikela.runtime.store.port.StorePorts;
 
 /**
- * The committed state of a stopped, killed or frozen device. Recovery runs on a private copy of the
- * database and log, so the device's own files are neither locked nor written. Opening costs that
- * copy; chunk files are read in place.
+ * The committed and intact rows of a stopped, killed or frozen device. Recovery runs on a private
+ * copy of the database and log, so the device's own files are neither locked nor written. Opening
+ * costs that copy and one read of each value; chunk files are read in place.
  */
 public final class ReadOnlyStore implements Closeable {
   private static final int MAX_COPY_ATTEMPTS = 5;
 
-  private final Path copyDirectory;
-  private final Entries entries;
+  private final Path temporaryDirectory;
+  private final SqliteStore store;
 
-  private ReadOnlyStore(Path directory, Path copyDirectory) throws SQLException, IOException {
-    this.copyDirectory = copyDirectory;
+  private ReadOnlyStore(StorePorts ports, Path directory, Path temporaryDirectory)
+      throws IOException {
+    this.temporaryDirectory = temporaryDirectory;
+    Path copyDirectory = temporaryDirectory.resolve("store");
+    Path linkDirectory = Files.createDirectories(copyDirectory.resolve(ChunkFiles.DIRECTORY_NAME));
     copyFiles(directory, copyDirectory);
-    entries = new Entries(copyDirectory, new ChunkFiles(directory));
+    for (Path file : new ChunkFiles(ports.files(), directory).listFiles()) {
+      Files.createSymbolicLink(linkDirectory.resolve(file.getFileName()), file.toAbsolutePath());
+    }
+    store = SqliteStore.open(ports, copyDirectory);
+    try {
+      store.verifyAllValues();
+    } catch (IOException e) {
+      store.close();
+      throw e;
+    }
   }
 
   /** Opens the store in {@code directory}; a store that was never created reads as empty. */
-  public static ReadOnlyStore open(Path directory) throws IOException {
-    Path copyDirectory = Files.createTempDirectory("vikela-inspect");
-    ReadOnlyStore store = null;
+  public static ReadOnlyStore open(StorePorts ports, Path directory) throws IOException {
+    Path temporaryDirectory = Files.createTempDirectory("vikela-inspect");
     try {
-      store = new ReadOnlyStore(directory, copyDirectory);
-      return store;
-    } catch (SQLException e) {
-      throw Entries.wrapFailure(directory, e);
-    } finally {
-      if (store == null) {
-        DurableFiles.deleteRecursively(copyDirectory);
-      }
+      Path current = new StoreMigrator(ports, directory).getCurrentDirectory();
+      return new ReadOnlyStore(ports, current, temporaryDirectory);
+    } catch (IOException | RuntimeException e) {
+      DurableFiles.deleteRecursively(temporaryDirectory);
+      throw e;
     }
   }
 
   /** Returns the rows, which can be read until {@link #close}. */
   public StoreReader getReader() {
-    return entries;
+    return store;
   }
 
   @Override
   public void close() throws IOException {
     try {
-      entries.close();
+      store.close();
     } finally {
-      DurableFiles.deleteRecursively(copyDirectory);
+      DurableFiles.deleteRecursively(temporaryDirectory);
     }
   }
 

@@ -1,28 +1,35 @@
 package org.vikela.runtime.store;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
-import org.sqlite.SQLiteErrorCode;
+import org.vikela.core.StoreMigrations;
 import org.vikela.core.platform.Store;
+import org.vikela.core.platform.StoreDamage;
+import org.vikela.core.platform.StoreDamagedException;
 import org.vikela.core.platform.StoreFullException;
 import org.vikela.core.platform.StoreKey;
 import org.vikela.core.platform.Table;
 import org.vikela.core.platform.WriteBatch;
+import org.vikela.runtime.store.port.DamagedFileException;
+import org.vikela.runtime.store.port.DiskFullException;
+import org.vikela.runtime.store.port.FilePort;
+import org.vikela.runtime.store.port.StorePorts;
 
 /**
  * A {@link Store} in one directory: a SQLite database behind a commit log, and a file for each
- * large value. A commit of small values costs one write and one fdatasync. One thread at a time
- * uses it. Any I/O failure other than a full disk is an {@link UncheckedIOException} and leaves the
+ * large value. A commit of small values costs one fdatasync. One thread at a time uses it. An I/O
+ * failure other than a full disk or damaged data is an {@link UncheckedIOException} and leaves the
  * last commit's outcome unknown: the host must close the store.
  */
 public final class SqliteStore implements Store, AutoCloseable {
@@ -34,47 +41,65 @@ public final class SqliteStore implements Store, AutoCloseable {
 
   private static final long FREE_BYTES_MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private interface Operation {
+    void run() throws IOException;
+  }
+
+  private final FilePort files;
   private final Path directory;
   private final ChunkFiles chunkFiles;
-  private final Entries entries;
-  private final Map<StoreKey, Long> fileIds;
+  private final StoreRecovery recovery;
+  private final Set<StoreKey> damagedFileKeys = new HashSet<>();
+  private Entries entries;
+  private boolean rebuildRequired;
   private int logOverrunBytes;
   private long lastFileId;
   private long freeBytes;
   private long freeBytesExpiryNanos = System.nanoTime();
 
-  private SqliteStore(Path directory) throws SQLException, IOException {
+  private SqliteStore(StorePorts ports, Path directory) throws IOException {
     this.directory = directory;
-    chunkFiles = new ChunkFiles(directory);
-    entries = new Entries(directory, chunkFiles);
+    files = ports.files();
+    chunkFiles = new ChunkFiles(files, directory);
+    recovery = new StoreRecovery(ports, directory);
+    entries = recovery.openEntries();
     try {
-      fileIds = entries.listFileIds();
-      chunkFiles.deleteAllExcept(fileIds.values());
-    } catch (SQLException | IOException e) {
+      chunkFiles.deleteAllExcept(entries.listFileIds());
+    } catch (IOException e) {
       entries.close();
       throw e;
     }
-    lastFileId = fileIds.values().stream().reduce(Row.NO_FILE, Math::max);
+    lastFileId = entries.listFileIds().stream().reduce(Descriptor.NO_FILE, Math::max);
+    findMissingFiles();
   }
 
-  /** Opens the store in {@code directory}, creating it or recovering from a crash as needed. */
-  public static SqliteStore open(Path directory) {
+  /** Opens the store in {@code directory}. It is created, migrated or repaired as needed. */
+  public static SqliteStore open(StorePorts ports, Path directory) {
     try {
+      new StoreMigrator(ports, directory).migrateIfNeeded(StoreMigrations.listMigrations());
       DurableFiles.createDirectories(directory);
-      return new SqliteStore(directory);
-    } catch (SQLException | IOException e) {
-      throw Entries.wrapFailure(directory, e);
+      return new SqliteStore(ports, directory);
+    } catch (IOException e) {
+      throw wrapFailure(directory, e);
     }
   }
 
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
-    return entries.get(table, key);
+    try {
+      repairDamage();
+      Row row = entries.findRow(new StoreKey(table.id(), key));
+      return row == null ? null : readValue(row);
+    } catch (IOException e) {
+      throw translateFailure(e);
+    }
   }
 
   @Override
   public void scan(Table table, BiConsumer<byte[], byte[]> visitor) {
-    entries.scan(table, visitor);
+    runOperation(
+        () ->
+            entries.scanRows(table.id(), row -> visitor.accept(row.key().bytes(), readValue(row))));
   }
 
   @Override
@@ -91,28 +116,19 @@ public final class SqliteStore implements Store, AutoCloseable {
    */
   public void applyBatch(WriteBatch batch) {
     List<Row> rows = new ArrayList<>(batch.writes().size());
-    Map<Long, byte[]> newFiles = new HashMap<>();
+    List<Row> newFileRows = new ArrayList<>();
     for (WriteBatch.Write write : batch.writes()) {
-      StoreKey key = new StoreKey(write.table().id(), write.key());
       byte[] value = write.value();
-      freeBytes -= value == null ? 0 : value.length;
-      if (value != null && value.length >= MIN_FILE_VALUE_BYTES) {
-        newFiles.put(++lastFileId, value);
-        rows.add(new Row(key, new byte[0], lastFileId));
-      } else {
-        rows.add(new Row(key, value, Row.NO_FILE));
+      boolean isLarge = value != null && value.length >= MIN_FILE_VALUE_BYTES;
+      StoreKey key = new StoreKey(write.table().id(), write.key());
+      Row row = Row.create(key, value, isLarge ? ++lastFileId : Descriptor.NO_FILE);
+      freeBytes -= row.value().length;
+      rows.add(row);
+      if (isLarge) {
+        newFileRows.add(row);
       }
     }
-    try {
-      byte[] payload = LogIndex.encodeRows(rows);
-      if (!tryPrepareCommit(payload.length, logOverrunBytes, newFiles)) {
-        throw new StoreFullException("the device's storage is full; nothing was saved");
-      }
-      entries.appendRows(payload);
-      deleteReplacedFiles(rows);
-    } catch (SQLException | IOException e) {
-      throw Entries.wrapFailure(directory, e);
-    }
+    runOperation(() -> applyRows(rows, newFileRows));
   }
 
   /** Makes every applied batch durable, with at most one fdatasync. */
@@ -120,7 +136,7 @@ public final class SqliteStore implements Store, AutoCloseable {
     try {
       entries.getLog().syncRecords();
     } catch (IOException e) {
-      throw Entries.wrapFailure(directory, e);
+      throw wrapFailure(directory, e);
     }
   }
 
@@ -128,11 +144,9 @@ public final class SqliteStore implements Store, AutoCloseable {
   @Override
   public long getFreeBytes() {
     if (System.nanoTime() - freeBytesExpiryNanos >= 0) {
-      try {
-        freeBytes = directory.toFile().getUsableSpace() + getDatabase().measureReusableBytes();
-      } catch (SQLException e) {
-        throw Entries.wrapFailure(directory, e);
-      }
+      long usableBytes = files.getUsableBytes(directory);
+      // Only a checkpoint can use the database's free pages, and its journal needs space too.
+      freeBytes = usableBytes + Math.min(usableBytes, entries.getDatabase().getReusableBytes());
       freeBytesExpiryNanos = System.nanoTime() + FREE_BYTES_MAX_AGE_NANOS;
     }
     return Math.max(0, freeBytes);
@@ -147,22 +161,23 @@ public final class SqliteStore implements Store, AutoCloseable {
   public void reserveLogSpace(int byteCount) {
     logOverrunBytes = CommitLog.MAX_OVERRUN_BYTES;
     try {
-      int reservedBytes = Math.min(byteCount, entries.getLog().getUsedBytes());
-      if (tryPrepareCommit(reservedBytes, 0, Map.of())) {
-        entries.getLog().syncReservedSpace();
+      if (!rebuildRequired) {
+        prepareLog(Math.min(byteCount, entries.getLog().getUsedBytes()), 0);
       }
-    } catch (SQLException | IOException e) {
-      throw Entries.wrapFailure(directory, e);
+    } catch (DamagedFileException e) {
+      rebuildRequired = true;
+    } catch (IOException e) {
+      throw wrapFailure(directory, e);
     }
   }
 
   /** Visits every key, in no order, with the length of its value; that of a chunk file is 0. */
   public void scanValueLengths(ObjIntConsumer<StoreKey> visitor) {
-    try {
-      entries.scanValueLengths(visitor);
-    } catch (SQLException | IOException e) {
-      throw Entries.wrapFailure(directory, e);
-    }
+    runOperation(
+        () ->
+            entries.scanDescriptors(
+                (key, descriptor) ->
+                    visitor.accept(key, descriptor.isInFile() ? 0 : descriptor.length())));
   }
 
   /**
@@ -171,63 +186,174 @@ public final class SqliteStore implements Store, AutoCloseable {
    */
   public void takeSnapshot(Path target) {
     Path staging = target.resolveSibling(target.getFileName() + ".tmp");
-    try {
-      entries.checkpointLog();
-      DurableFiles.deleteRecursively(staging);
-      DurableFiles.createDirectories(staging);
-      DurableFiles.syncFile(
-          Files.copy(directory.resolve(Database.FILE_NAME), staging.resolve(Database.FILE_NAME)));
-      chunkFiles.linkFiles(fileIds.values(), new ChunkFiles(staging));
-      Files.move(staging, target);
-      DurableFiles.syncDirectory(DurableFiles.getParent(target));
-    } catch (SQLException | IOException e) {
-      throw Entries.wrapFailure(directory, e);
-    }
+    checkpointLog();
+    runOperation(
+        () -> {
+          DurableFiles.deleteRecursively(staging);
+          DurableFiles.createDirectories(staging);
+          DurableFiles.syncFile(
+              Files.copy(
+                  directory.resolve(Database.FILE_NAME), staging.resolve(Database.FILE_NAME)));
+          CommitLog.createEmptyLog(files, staging);
+          chunkFiles.linkFiles(entries.listFileIds(), new ChunkFiles(files, staging));
+          files.moveFile(staging, target);
+          files.syncDirectory(DurableFiles.getParent(target));
+        });
   }
 
   @Override
   public void close() {
-    entries.close();
-  }
-
-  Database getDatabase() {
-    return entries.getDatabase();
-  }
-
-  /** Does all of a commit that needs new space, and changes no row. False on a full disk. */
-  private boolean tryPrepareCommit(int payloadBytes, int overrunBytes, Map<Long, byte[]> newFiles)
-      throws SQLException, IOException {
     try {
-      entries.prepareAppend(payloadBytes, overrunBytes);
-      chunkFiles.writeFiles(newFiles);
-      return true;
-    } catch (SQLException | IOException e) {
-      // An IOException has no error number, and its message depends on the locale.
-      boolean diskFull =
-          e instanceof SQLException failure
-              ? failure.getErrorCode() == SQLiteErrorCode.SQLITE_FULL.code
-              : directory.toFile().getUsableSpace() < FULL_DISK_MARGIN_BYTES;
-      if (!diskFull) {
-        throw e;
-      }
-      chunkFiles.deleteFiles(newFiles.keySet());
-      freeBytesExpiryNanos = System.nanoTime();
-      return false;
+      entries.close();
+    } catch (IOException e) {
+      throw wrapFailure(directory, e);
     }
   }
 
-  private void deleteReplacedFiles(List<Row> rows) throws IOException {
-    for (Row row : rows) {
-      Long replaced =
-          row.fileId() == Row.NO_FILE
-              ? fileIds.remove(row.key())
-              : fileIds.put(row.key(), row.fileId());
-      if (replaced != null) {
-        // A power loss must not restore a row whose file is gone.
-        entries.getLog().syncRecords();
-        chunkFiles.deleteFiles(List.of(replaced));
-        freeBytesExpiryNanos = System.nanoTime();
+  /** Moves the logged rows to the database. */
+  void checkpointLog() {
+    runOperation(() -> entries.checkpointLog(List.of()));
+  }
+
+  /** Reads every value and drops the damaged ones, so that no later read finds damage. */
+  void verifyAllValues() throws IOException {
+    for (Map.Entry<StoreKey, Descriptor> row : entries.getFileRows().entrySet()) {
+      if (chunkFiles.findValue(row.getValue()) == null) {
+        damagedFileKeys.add(row.getKey());
       }
+    }
+    try {
+      Database.requireIntact(entries.listDamagedDatabaseKeys().isEmpty());
+    } catch (DamagedFileException e) {
+      rebuildRequired = true;
+    }
+    repairDamage();
+  }
+
+  /** Applies {@code rows} whose chunk files exist in {@code source}, and links those files. */
+  void importFiles(List<Row> rows, ChunkFiles source) throws IOException {
+    applyRows(rows, List.of());
+    source.linkFiles(entries.listFileIds(), chunkFiles);
+    lastFileId = entries.listFileIds().stream().reduce(lastFileId, Math::max);
+  }
+
+  private void runOperation(Operation operation) {
+    try {
+      repairDamage();
+      operation.run();
+    } catch (IOException e) {
+      throw translateFailure(e);
+    }
+  }
+
+  private RuntimeException translateFailure(IOException failure) {
+    if (failure instanceof DamagedFileException) {
+      rebuildRequired = true;
+      return new StoreDamagedException("store " + directory + ": " + failure.getMessage());
+    }
+    if (failure instanceof DiskFullException) {
+      freeBytesExpiryNanos = System.nanoTime();
+      return new StoreFullException("the device's storage is full; nothing was saved");
+    }
+    return wrapFailure(directory, failure);
+  }
+
+  private static UncheckedIOException wrapFailure(Path directory, IOException cause) {
+    return new UncheckedIOException(
+        new IOException("store " + directory + ": " + cause.getMessage(), cause));
+  }
+
+  private void repairDamage() throws IOException {
+    if (rebuildRequired) {
+      entries.getLog().syncRecords();
+      entries.close();
+      claimSpace(() -> entries = recovery.rebuildEntries(entries.getLog().getUsedBytes()));
+      rebuildRequired = false;
+    }
+    if (!damagedFileKeys.isEmpty()) {
+      List<Row> rows = new ArrayList<>();
+      damagedFileKeys.forEach(key -> rows.addAll(Row.listDamageRows(StoreDamage.ofRow(key))));
+      applyRows(rows, List.of());
+      damagedFileKeys.clear();
+    }
+  }
+
+  private byte[] readValue(Row row) throws IOException {
+    byte[] value =
+        row.descriptor().isInFile() ? chunkFiles.findValue(row.descriptor()) : row.value();
+    if (value == null) {
+      damagedFileKeys.add(row.key());
+      findMissingFiles();
+      throw new StoreDamagedException(
+          "store " + directory + ": chunk file " + row.descriptor().fileId() + " is damaged");
+    }
+    return value;
+  }
+
+  private void findMissingFiles() {
+    for (Map.Entry<StoreKey, Descriptor> row : entries.getFileRows().entrySet()) {
+      if (!chunkFiles.hasFile(row.getValue())) {
+        damagedFileKeys.add(row.getKey());
+      }
+    }
+  }
+
+  /** Claims all the space that {@code rows} need before it changes any. */
+  private void applyRows(List<Row> rows, List<Row> newFileRows) throws IOException {
+    List<Long> replacedFileIds = listReplacedFileIds(rows);
+    int recordBytes = LogRecord.computeMaxBytes(rows);
+    prepareLog(recordBytes, logOverrunBytes);
+    int reserveBytes = replacedFileIds.isEmpty() ? CommitLog.RESERVE_BYTES : 0;
+    claimSpace(() -> entries.getLog().allocateSpace(recordBytes + reserveBytes));
+    try {
+      claimSpace(() -> chunkFiles.writeFiles(newFileRows));
+    } catch (DiskFullException e) {
+      for (Row row : newFileRows) {
+        chunkFiles.deleteFile(row.descriptor().fileId());
+      }
+      throw e;
+    }
+    entries.appendRows(rows);
+    for (long fileId : replacedFileIds) {
+      // A power loss must not restore a row whose file is gone.
+      entries.getLog().syncRecords();
+      chunkFiles.deleteFile(fileId);
+      freeBytesExpiryNanos = System.nanoTime();
+    }
+  }
+
+  private List<Long> listReplacedFileIds(List<Row> rows) {
+    List<Long> fileIds = new ArrayList<>();
+    for (Row row : rows) {
+      Descriptor replaced = entries.getFileRows().get(row.key());
+      if (replaced != null) {
+        fileIds.add(replaced.fileId());
+      }
+    }
+    return fileIds;
+  }
+
+  /** Does a due checkpoint and extends the log, as far as the disk has space. */
+  private void prepareLog(int byteCount, int overrunBytes) throws IOException {
+    try {
+      if (entries.isCheckpointDue(byteCount, overrunBytes)) {
+        claimSpace(() -> entries.checkpointLog(List.of()));
+      }
+      claimSpace(() -> entries.getLog().allocateSpace(byteCount + CommitLog.RESERVE_BYTES));
+    } catch (DiskFullException e) {
+      freeBytesExpiryNanos = System.nanoTime();
+    }
+  }
+
+  /** Runs {@code operation}, and throws {@link DiskFullException} if it lacked space. */
+  private void claimSpace(Operation operation) throws IOException {
+    try {
+      operation.run();
+    } catch (DamagedFileException e) {
+      throw e;
+    } catch (IOException e) {
+      // An IOException has no error number, and its message depends on the locale.
+      throw files.getUsableBytes(directory) < FULL_DISK_MARGIN_BYTES ? new DiskFullException(e) : e;
     }
   }
 }

@@ -17,6 +17,7 @@ import org.vikela.core.platform.WriteBatch;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.history.HistoryFormat;
 import org.vikela.history.HistoryRecord;
+import org.vikela.node.store.JdbcConnection;
 import org.vikela.replay.cluster.config.RunLayout;
 import org.vikela.replay.cluster.recording.SharedHistory;
 import org.vikela.replay.handset.HandsetStorage;
@@ -73,7 +74,7 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
     directory = new DataDirectory(layout.getDataDirectory(device));
     lock = directory.acquireLock();
     counter = FileCommitCounter.openWriteBack(layout.getPlatformFile(device, "counter"));
-    store = directory.openStore();
+    store = directory.openStore(JdbcConnection.PORTS);
     // The counter lags after a kill or power loss, and a rollback may come before the next boot.
     counter.write(Kernel.readCommitNumber(store));
     stateMeter = new StateMeter(store);
@@ -212,7 +213,7 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
       } else {
         directory.restoreStore(snapshot);
       }
-      store = directory.openStore();
+      store = directory.openStore(JdbcConnection.PORTS);
       stateMeter = new StateMeter(store);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

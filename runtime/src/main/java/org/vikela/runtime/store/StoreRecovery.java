@@ -1,0 +1,123 @@
+package org.vikela.runtime.store;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.vikela.core.platform.StoreDamage;
+import org.vikela.core.platform.StoreKey;
+import org.vikela.runtime.store.port.DamagedFileException;
+import org.vikela.runtime.store.port.StorePorts;
+
+/**
+ * Opens a store's database and log in whatever state they are. It repairs what has a second copy,
+ * and replaces each other damaged row by a {@link StoreDamage}. Every step is atomic and leaves the
+ * remaining damage detectable, so a crash only repeats work.
+ */
+final class StoreRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreRecovery.class);
+
+  /** Bounds the start-up time. A larger database's blobs are verified only as they are read. */
+  private static final long MAX_VERIFIED_DATABASE_BYTES = 64 << 20;
+
+  private final StorePorts ports;
+  private final Path directory;
+  private final DatabaseSalvage salvage;
+
+  StoreRecovery(StorePorts ports, Path directory) {
+    this.ports = ports;
+    this.directory = directory;
+    salvage = new DatabaseSalvage(ports, directory);
+  }
+
+  Entries openEntries() throws IOException {
+    if (Files.notExists(directory.resolve(Database.FILE_NAME)) && !findLogSalt().isPresent()) {
+      CommitLog.createEmptyLog(ports.files(), directory);
+      salvage.createEmptyDatabase();
+    }
+    try {
+      return loadEntries(false, 0);
+    } catch (DamagedFileException e) {
+      return rebuildEntries(0);
+    }
+  }
+
+  /**
+   * Opens a store that is known to be damaged.
+   *
+   * @param usedLogBytes the length of the records that the log is known to have had
+   */
+  Entries rebuildEntries(int usedLogBytes) throws IOException {
+    LOG.warn("The store in {} is damaged, and is being rebuilt", directory);
+    salvage.rebuildDatabase(findLogSalt().orElseGet(new SecureRandom()::nextLong));
+    return loadEntries(true, usedLogBytes);
+  }
+
+  private Entries loadEntries(boolean isRebuilt, int usedLogBytes) throws IOException {
+    Entries entries = new Entries(ports, directory);
+    try {
+      List<StoreDamage> damage = findDamage(entries, isRebuilt, usedLogBytes);
+      if (damage.isEmpty()) {
+        return entries;
+      }
+      LOG.warn("The store in {} had damaged data; 'vikela status' lists any loss", directory);
+      if (damage.contains(StoreDamage.UNKNOWN_ROWS)) {
+        DurableFiles.keepDamagedFile(directory.resolve(CommitLog.FILE_NAME));
+      }
+      List<Row> rows = new ArrayList<>();
+      damage.forEach(each -> rows.addAll(Row.listDamageRows(each)));
+      entries.checkpointLog(rows);
+    } catch (IOException | RuntimeException e) {
+      entries.close();
+      throw e;
+    }
+    entries.close();
+    CommitLog.createEmptyLog(ports.files(), directory);
+    return loadRepairedEntries();
+  }
+
+  private Entries loadRepairedEntries() throws IOException {
+    Entries entries = new Entries(ports, directory);
+    try {
+      if (entries.loadRows() != null) {
+        throw new IOException("a newly written log is damaged");
+      }
+      return entries;
+    } catch (IOException | RuntimeException e) {
+      entries.close();
+      throw e;
+    }
+  }
+
+  private List<StoreDamage> findDamage(Entries entries, boolean isRebuilt, int usedLogBytes)
+      throws IOException {
+    List<StoreDamage> damage = new ArrayList<>();
+    Optional.ofNullable(entries.loadRows()).ifPresent(damage::add);
+    if (entries.getLog().getUsedBytes() < usedLogBytes) {
+      damage.add(StoreDamage.UNKNOWN_ROWS);
+    }
+    List<StoreKey> lostKeys = new ArrayList<>();
+    if (isRebuilt
+        || Files.size(directory.resolve(Database.FILE_NAME)) <= MAX_VERIFIED_DATABASE_BYTES) {
+      entries.getDatabase().verifyStructure();
+      lostKeys.addAll(entries.listDamagedDatabaseKeys());
+      // A blob that SQLite does not return may still be intact in the file.
+      Database.requireIntact(isRebuilt || lostKeys.isEmpty());
+    }
+    lostKeys.addAll(entries.listDamagedLogKeys());
+    lostKeys.forEach(key -> damage.add(StoreDamage.ofRow(key)));
+    return damage;
+  }
+
+  private OptionalLong findLogSalt() throws IOException {
+    try (CommitLog log = new CommitLog(ports.files(), directory)) {
+      return log.findSalt();
+    }
+  }
+}

@@ -31,6 +31,11 @@ public interface Router {
    */
   AdvertHandler meetPeer(Member peer, int neighborCount, ByteWriter advert);
 
+  /** Returns false if no note may leave its sender, not even along a live path. */
+  default boolean allowsRelaying() {
+    return true;
+  }
+
   /** Reports that a note from {@code sender} has reached this device as its destination. */
   default void onNoteReceived(int sender) {}
 

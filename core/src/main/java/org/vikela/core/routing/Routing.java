@@ -60,9 +60,9 @@ public final class Routing {
         routes.getOrDefault(session, FALLBACK_ROUTE), session.getPeer().index());
   }
 
-  /** Returns false: a simulator runs {@code epidemic} with a limit that it cannot reach. */
-  public boolean isCopyLimitIgnored() {
-    return false;
+  /** See {@link Router#allowsRelaying}. */
+  public boolean allowsRelaying() {
+    return router.allowsRelaying();
   }
 
   /** Returns whether an urgent note makes its predecessors urgent. */

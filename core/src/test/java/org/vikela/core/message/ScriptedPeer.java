@@ -17,17 +17,19 @@ import org.vikela.core.session.Session;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
 import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldWriter;
 
 /** An enrolled device whose message channel sends hand-built messages in the documented format. */
 final class ScriptedPeer {
   private static final int START = 0;
   private static final int OFFER = 1;
   private static final int ANSWER = 2;
-  private static final int TRANSFER = 3;
+  private static final int BODIES = 3;
   private static final int RESULT = 4;
   private static final int ANNOUNCEMENT = 5;
   private static final int RUMORS = 8;
   private static final int CURSORS = 9;
+  private static final int TOKENS = 10;
   private static final int ALL_HEADER_FIELDS = 0b1011_1110;
 
   private final TestNetwork network;
@@ -39,7 +41,9 @@ final class ScriptedPeer {
   ScriptedPeer(TestNetwork network, TestDevice device) {
     this.network = network;
     this.device = device;
-    script.add(new ByteWriter().writeByte(START).writeVarint(1).writeBoolean(false));
+    ByteWriter start = new ByteWriter().writeByte(START);
+    new FieldWriter(start).writeVarint(1, 1).writeBoolean(2, false).writeBytes(3, new byte[1]);
+    script.add(start);
   }
 
   static byte[] readSealedNote(TestDevice holder, long messageId) {
@@ -48,13 +52,14 @@ final class ScriptedPeer {
     return Objects.requireNonNull(row).clone();
   }
 
+  /** Adds a body and, if {@code tokenCount} is positive, tokens for it. */
   ScriptedPeer addTransfer(byte[] sealedNote, int tokenCount) {
-    ByteWriter message = new ByteWriter().writeByte(TRANSFER).writeBoolean(false);
+    ByteWriter message = new ByteWriter().writeByte(BODIES).writeVarint(1);
     SealedNote note = SealedNote.decode(sealedNote);
     NoteHeader header = note.header();
     StreamId stream = header.stream();
     int ciphertextBytes = sealedNote.length - note.associatedBytes();
-    message.writeVarint(tokenCount * 4L + 1).writeVarint(0).writeVarint(ciphertextBytes * 3L + 2);
+    message.writeVarint(0).writeVarint(2 * (ciphertextBytes * 3L + 2));
     message.writeRaw(sealedNote, 0, SealedNote.HEADER_OFFSET);
     message.writeByte(ALL_HEADER_FIELDS | (header.priority() == Priority.URGENT ? 1 : 0));
     message.writeVarint(stream.destination()).writeVarint(stream.sender());
@@ -62,11 +67,20 @@ final class ScriptedPeer {
     message.writeVarint(header.firstSequence()).writeVarint(header.sequence());
     header.predecessors().write(message.writeVarint(header.ttlSeconds()), header.sequence());
     script.add(message.writeRaw(sealedNote, note.associatedBytes(), ciphertextBytes));
+    if (tokenCount > 0) {
+      script.add(
+          new ByteWriter()
+              .writeByte(TOKENS)
+              .writeVarint(1)
+              .writeVarint(2L * tokenCount)
+              .writeVarint(0));
+    }
     return this;
   }
 
   ScriptedPeer addReceipt(byte[] receipt, TestDevice target) {
-    ByteWriter message = new ByteWriter().writeByte(RUMORS).writeVarint(0).writeBytes(receipt);
+    ByteWriter message =
+        new ByteWriter().writeByte(RUMORS).writeVarint(0).writeVarint(1).writeBytes(receipt);
     script.add(message.writeVarint(target.getIndex()).writeByte(0).writeByte(0));
     return this;
   }
@@ -87,7 +101,7 @@ final class ScriptedPeer {
     return this;
   }
 
-  /** Accepts the offer of one note, then refuses its transfer {@code count} times. */
+  /** Accepts the offer of one note, then refuses its tokens {@code count} times. */
   ScriptedPeer refuseTransfer(int count) {
     refusalCount = count;
     return answerOffer(Reply.ACCEPTED);
@@ -111,8 +125,11 @@ final class ScriptedPeer {
         offerReply.write(answer);
         session.send(Channel.MESSAGE, answer);
       }
-      for (int count = 0; type == TRANSFER && count < refusalCount; count++) {
-        ByteWriter result = new ByteWriter().writeByte(RESULT).writeVarint(0).writeVarint(0);
+      if (type == BODIES) {
+        session.send(Channel.MESSAGE, new ByteWriter().writeByte(RESULT).writeVarint(0));
+      }
+      for (int count = 0; type == TOKENS && count < refusalCount; count++) {
+        ByteWriter result = new ByteWriter().writeByte(RESULT).writeVarint(1).writeVarint(0);
         Reply.REFUSED.write(result);
         session.send(Channel.MESSAGE, result);
       }

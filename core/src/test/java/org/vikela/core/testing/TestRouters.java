@@ -36,6 +36,11 @@ public final class TestRouters {
 
   private record RankRouter(String name, int selfIndex) implements Router {
     @Override
+    public boolean allowsRelaying() {
+      return !name.equals(DIRECT);
+    }
+
+    @Override
     public String getAdvertName() {
       return name;
     }

@@ -1,5 +1,6 @@
 package org.vikela.core.message.buffer;
 
+import java.util.Comparator;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.note.NoteHeader;
@@ -12,6 +13,12 @@ import org.vikela.core.wire.ByteWriter;
 
 /** What a device keeps on the heap about one copy: 96 bytes. Times are on its age clock. */
 public final class Copy implements RoutedNote {
+  /** The most tokens that a copy can hold, and so the highest copy limit. */
+  private static final int MAX_TOKENS = 1 << 30;
+
+  /** Orders copies by stream, and within a stream by sequence. */
+  public static final Comparator<Copy> SEND_ORDER = SortedCopies::compareCopies;
+
   private final long messageId;
   private final long hashSuffix;
   private final int sequence;
@@ -79,6 +86,10 @@ public final class Copy implements RoutedNote {
         .writeBoolean(sentUrgent)
         .writeBoolean(urgent);
     return row.writeVarint(tokenCount).toByteArray();
+  }
+
+  public static int limitTokenCount(long tokenCount) {
+    return (int) Math.min(MAX_TOKENS, tokenCount);
   }
 
   public long getMessageId() {

@@ -1,64 +1,58 @@
 package org.vikela.core.message.exchange;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.function.Consumer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Timers;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
+import org.vikela.core.session.Session;
 
 /**
- * Repeats the stream of a note that its destination could not take without a token. In sequence
- * order, a note needs the token only if this device lacks a predecessor. A repeat also renews the
- * age of a held-back note, which lets the destination release the gaps before it. Each copy is
- * repeated at most once in a session.
+ * Repeats, in sequence order, the stream of an own note that its destination would have to hold
+ * back and for which no token is spare. The sender holds every live predecessor, so the repeat
+ * needs none. It also renews the age of held-back notes, which lets the destination release the
+ * gaps before them. Each copy is repeated at most once in a session.
  */
 final class BlockedNoteRetry {
-  /**
-   * A sender may have no token to give, and rounding lets the destination see the expiry of a
-   * predecessor up to three seconds after the sender does.
-   */
-  private static final long SENDER_DELAY_MICROS = 4 * Micros.SECOND;
+  /** Rounding lets the destination see an expiry up to three seconds after the sender does. */
+  private static final long DELAY_MICROS = 4 * Micros.SECOND;
 
   private final CopyBuffer buffer;
-  private final Consumer<Copy> resender;
   private final Timers.Timer timer;
+  private final Set<Copy> scheduledCopies = new HashSet<>();
+  private final Deque<Copy> repeats = new ArrayDeque<>();
 
-  /** The copies in the order of their repeats, and whether each repeat has been queued. */
-  private final Map<Copy, Boolean> queuedByCopy = new LinkedHashMap<>();
-
-  BlockedNoteRetry(ExchangeContext context, Consumer<Copy> resender) {
-    this.resender = resender;
-    buffer = context.relay().buffer();
-    timer = context.kernel().getTimers().createTimer(this::queueRepeats);
+  BlockedNoteRetry(Timers timers, CopyBuffer buffer, Session session) {
+    this.buffer = buffer;
+    timer = timers.createTimer(session::requestPoll);
   }
 
-  void onTokenNeeded(Copy blocked) {
-    if (queuedByCopy.containsKey(blocked)) {
-      return;
+  void scheduleRepeats(Copy blocked) {
+    if (blocked.getTokenCount() > 0 && !scheduledCopies.contains(blocked)) {
+      buffer.getCopies(blocked.getStream()).stream()
+          .filter(scheduledCopies::add)
+          .forEach(repeats::add);
+      timer.scheduleAfter(DELAY_MICROS);
     }
-    buffer.getCopies(blocked.getStream()).forEach(copy -> queuedByCopy.putIfAbsent(copy, false));
-    if (buffer.isOwn(blocked)) {
-      timer.scheduleAfter(SENDER_DELAY_MICROS);
-    } else if (!isPending()) {
-      timer.scheduleAfter(0);
+  }
+
+  /** Returns the next held copy to repeat, once the delay has passed. */
+  @Nullable Copy pollRepeat() {
+    while (!repeats.isEmpty() && repeats.element().getTokenCount() == 0) {
+      repeats.remove();
     }
+    return isPending() ? null : repeats.poll();
   }
 
   boolean isPending() {
     return timer.isScheduled();
   }
 
-  void cancel() {
+  void cancelRepeats() {
     timer.cancel();
-  }
-
-  private void queueRepeats() {
-    for (Map.Entry<Copy, Boolean> entry : queuedByCopy.entrySet()) {
-      if (!entry.setValue(true)) {
-        resender.accept(entry.getKey());
-      }
-    }
   }
 }

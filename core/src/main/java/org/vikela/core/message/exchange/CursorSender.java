@@ -4,6 +4,9 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
 import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
+import org.vikela.core.message.cursor.CursorCache;
+import org.vikela.core.message.cursor.CursorPublisher;
 import org.vikela.core.message.cursor.CursorReport;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Session;
@@ -13,19 +16,24 @@ import org.vikela.core.session.Session;
  * the peer has brought notes for it, and another's in answer to an offer that it covers.
  */
 final class CursorSender {
-  private final ExchangeContext context;
+  private final Membership membership;
+  private final CursorCache cache;
+  private final CursorPublisher publisher;
   private final Session session;
   private final Set<CursorReport> relayedReports = new HashSet<>();
   private final Set<Integer> unreportedVillages = new TreeSet<>();
 
-  CursorSender(ExchangeContext context, Session session) {
-    this.context = context;
+  CursorSender(
+      Session session, Membership membership, CursorCache cache, CursorPublisher publisher) {
+    this.membership = membership;
+    this.cache = cache;
+    this.publisher = publisher;
     this.session = session;
   }
 
   /** Sends the report that covers {@code idPrefix}, once, and returns whether there is one. */
   boolean sendCoveringReport(int idPrefix) {
-    CursorReport report = context.relay().cursorCache().findReport(idPrefix);
+    CursorReport report = cache.findReport(idPrefix);
     if (report != null && relayedReports.add(report)) {
       sendReport(report);
     }
@@ -34,7 +42,7 @@ final class CursorSender {
 
   /** Records that the peer carries notes from the village of {@code sender} to this device. */
   void onNoteBrought(int sender) {
-    Member member = context.membership().findMember(sender);
+    Member member = membership.findMember(sender);
     if (member != null) {
       unreportedVillages.add(member.villageIndex());
     }
@@ -42,7 +50,7 @@ final class CursorSender {
 
   void sendOwnReports() {
     for (int village : unreportedVillages) {
-      CursorReport report = context.relay().cursorPublisher().createReport(village);
+      CursorReport report = publisher.createReport(village);
       if (report != null) {
         sendReport(report);
       }

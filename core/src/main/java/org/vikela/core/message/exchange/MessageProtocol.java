@@ -1,34 +1,41 @@
 package org.vikela.core.message.exchange;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.vikela.core.discovery.Discovery;
+import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
-import org.vikela.core.message.buffer.ChangeQueue;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.relay.NoteIntake;
 import org.vikela.core.message.relay.Relay;
 import org.vikela.core.routing.Routing;
-import org.vikela.core.session.Channel;
 import org.vikela.core.session.Conversation;
 import org.vikela.core.session.Protocol;
 import org.vikela.core.session.Session;
 import org.vikela.core.session.Sessions;
-import org.vikela.core.wire.ByteReader;
-import org.vikela.core.wire.MalformedDataException;
 
-/** Runs the message channel of every session, and passes new copies on to the peers in range. */
+/** Runs the message channel of every session, and passes each step's changes to peers in range. */
 public final class MessageProtocol implements Protocol {
+  final Kernel kernel;
+  final Membership membership;
+  final Discovery discovery;
+  final Routing routing;
+  final Relay relay;
+  final NoteIntake intake;
+  final LivePaths paths;
+  final Settlement settlement;
 
-  private final Map<Session, PeerExchange> exchanges = new LinkedHashMap<>();
+  private final KeyCache keys = new KeyCache();
+  private final Map<Integer, PeerExchange> exchangesByPeer = new LinkedHashMap<>();
   private final Reconnector reconnector;
-  private final ExchangeContext context;
   private Consumer<Copy> copyListener = copy -> {};
-
   private boolean carryingUrgent;
 
   public MessageProtocol(
@@ -38,18 +45,18 @@ public final class MessageProtocol implements Protocol {
       Discovery discovery,
       Routing routing,
       Relay relay) {
-    reconnector = new Reconnector(kernel, sessions);
-    context =
-        new ExchangeContext(
-            kernel,
-            membership,
-            sessions.getRadioPlan(),
-            discovery,
-            routing,
-            relay,
-            new NoteIntake(kernel, membership, relay),
-            new KeyCache(),
-            new BatchSizer());
+    this.kernel = kernel;
+    this.membership = membership;
+    this.discovery = discovery;
+    this.routing = routing;
+    this.relay = relay;
+    intake = new NoteIntake(kernel, membership, relay);
+    paths = new LivePaths(kernel.getClock(), membership.getSelf().index());
+    settlement = new Settlement(intake);
+    reconnector = new Reconnector(kernel.getClock(), sessions, paths);
+    sessions
+        .getNeighborhood()
+        .addListener(neighbor -> paths.recordAdvert(neighbor.member().index()));
   }
 
   public void setCopyListener(Consumer<Copy> listener) {
@@ -58,89 +65,57 @@ public final class MessageProtocol implements Protocol {
 
   @Override
   public Conversation open(Session session) {
-    session.send(Channel.MESSAGE, context.createStart(session).encode());
-    return new MessageConversation(session);
+    PeerExchange exchange = new PeerExchange(this, session);
+    exchangesByPeer.put(session.getPeer().index(), exchange);
+    return exchange;
   }
 
   /** Offers the step's changes to the open sessions, and asks for sessions with other neighbors. */
   public void drainChanges() {
-    if (carryingUrgent != (context.relay().buffer().getUrgentCount() > 0)) {
+    if (carryingUrgent != (relay.buffer().getUrgentCount() > 0)) {
       carryingUrgent = !carryingUrgent;
-      context.discovery().setCarryingUrgent(carryingUrgent);
+      discovery.setCarryingUrgent(carryingUrgent);
     }
-    ChangeQueue changes = context.relay().changes();
-    if (!changes.isEmpty()) {
-      changes.drainCopies().forEach(this::onCopyAvailable);
-      changes.drainRumors().forEach(this::onRumorAdded);
+    Set<Integer> pathSources = paths.drainChangeSources();
+    if (!pathSources.isEmpty()) {
+      IntPredicate uninformed = index -> pathSources.size() > 1 || !pathSources.contains(index);
+      exchangesByPeer.forEach(
+          (peerIndex, exchange) -> {
+            if (uninformed.test(peerIndex)) {
+              exchange.sendPaths();
+            }
+          });
+      reconnector.onPathAdded(uninformed.and(this::hasNoSession));
     }
-  }
-
-  private void onCopyAvailable(Copy copy) {
-    int sourceIndex = copy.getSourceIndex();
-    context.relay().buffer().getOfferLog().recordChange(copy);
-    // In a crowd, overlapping sessions that relayed to each other would keep each other open.
-    boolean forAnyPeer = !context.isInCrowd() || sourceIndex == Rumor.NO_PEER;
-    exchanges.forEach(
-        (session, exchange) -> {
-          int peerIndex = session.getPeer().index();
-          if (peerIndex != sourceIndex
-              && (forAnyPeer || (peerIndex == copy.getDestination() && copy.isUrgent()))) {
-            exchange.onCopyAvailable(copy);
-          }
-        });
-    if (!context.isInCrowd()) {
-      reconnector.onCopyAvailable(copy, sourceIndex);
-    }
-    copyListener.accept(copy);
-  }
-
-  private void onRumorAdded(Rumor rumor) {
-    if (!rumor.hasArrived()) {
-      exchanges.keySet().forEach(Session::requestPoll);
-      if (!context.isInCrowd()) {
-        reconnector.addTarget(rumor.getTarget(), false);
-      }
+    if (!relay.changes().isEmpty()) {
+      List<Copy> copies = relay.changes().drainCopies();
+      List<Rumor> rumors = relay.changes().drainRumors();
+      exchangesByPeer.values().forEach(exchange -> exchange.offerChanges(copies, rumors));
+      reconnector.onChanges(copies, rumors, this::hasNoSession);
+      copies.forEach(relay.buffer().getOfferLog()::recordChange);
+      copies.forEach(copyListener);
     }
   }
 
-  /** Waits for the peer's {@code START}, which follows its routing messages. */
-  private final class MessageConversation implements Conversation {
-    private final Session session;
-    private @Nullable PeerExchange exchange;
+  TransferReceiver createReceiver(Session session, Predicate<EnergyUse> hasEnergyFor) {
+    CursorSender cursors =
+        new CursorSender(session, membership, relay.cursorCache(), relay.cursorPublisher());
+    return new TransferReceiver(
+        session,
+        relay,
+        intake,
+        keys,
+        cursors,
+        new AgeCodec(kernel.getClock()),
+        hasEnergyFor,
+        routing::onNoteReceived);
+  }
 
-    MessageConversation(Session session) {
-      this.session = session;
-    }
+  void removeExchange(int peerIndex) {
+    exchangesByPeer.remove(peerIndex);
+  }
 
-    @Override
-    public void onMessage(ByteReader message) {
-      MessageType type = MessageType.read(message);
-      if (exchange != null) {
-        exchange.onMessage(type, message);
-      } else if (type == MessageType.START) {
-        exchange = new PeerExchange(context, session, Start.read(message));
-        exchanges.put(session, exchange);
-      } else {
-        throw new MalformedDataException("message type " + type + " arrived before START");
-      }
-    }
-
-    @Override
-    public boolean isBusy() {
-      return exchange != null && exchange.isBusy();
-    }
-
-    @Override
-    public boolean sendBulk() {
-      return exchange != null && exchange.sendBulk();
-    }
-
-    @Override
-    public void onClosed(boolean acknowledged) {
-      exchanges.remove(session);
-      if (exchange != null) {
-        exchange.onClosed(acknowledged);
-      }
-    }
+  private boolean hasNoSession(int peerIndex) {
+    return !exchangesByPeer.containsKey(peerIndex);
   }
 }

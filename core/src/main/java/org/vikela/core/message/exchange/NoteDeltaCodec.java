@@ -3,7 +3,9 @@ package org.vikela.core.message.exchange;
 import static org.vikela.core.message.note.SealedNote.KEY_OFFSET;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.PublicKeys;
 import org.vikela.core.message.note.IdPrefix;
@@ -12,68 +14,67 @@ import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
-/** Encodes the notes of one direction of a session, without the keys that the peer has. */
+/** Encodes or decodes the notes of one direction of a session, without keys that the peer has. */
 final class NoteDeltaCodec {
+  /** The key's first byte, which selects one of the keys that this session has carried. */
+  private static final int SLOT_BYTES = 1;
 
   /** The key's tag, and two more bytes that reveal a collision of tags. */
   private static final int REFERENCE_BYTES = 5;
 
-  /** The key bytes that are sent: for the previous note's key, a cached one, and a new one. */
   private static final List<Integer> KEY_LENGTHS =
-      List.of(0, REFERENCE_BYTES, PublicKeys.KEY_BYTES);
+      List.of(SLOT_BYTES, REFERENCE_BYTES, PublicKeys.KEY_BYTES);
 
-  private final KeyCache keys;
+  /** A note, and whether its copy is urgent at the giver. */
+  record Entry(SealedNote note, boolean urgent) {}
+
   private final HeaderDeltaCodec headers = new HeaderDeltaCodec();
-  private byte @Nullable [] previousKey;
+  private final Map<Byte, byte[]> keysByFirstByte = new HashMap<>();
 
-  /** Whether {@link #previousKey} was sent as a reference, which the peer may not have resolved. */
-  private boolean previousKeyReferenced;
-
-  NoteDeltaCodec(KeyCache keys) {
-    this.keys = keys;
-  }
-
-  void writeNote(ByteWriter writer, SealedNote note, boolean peerHasKey) {
-    byte[] bytes = note.bytes();
+  void writeNote(ByteWriter writer, Entry entry, boolean peerHasKey) {
+    SealedNote note = entry.note();
     byte[] key = note.getKey();
     int keyLength = peerHasKey ? REFERENCE_BYTES : key.length;
-    if (Arrays.equals(key, previousKey) && (peerHasKey || !previousKeyReferenced)) {
-      keyLength = 0;
-    } else {
-      previousKeyReferenced = peerHasKey;
+    if (Arrays.equals(key, keysByFirstByte.put(key[0], key))) {
+      keyLength = SLOT_BYTES;
     }
-    int ciphertextBytes = bytes.length - note.associatedBytes();
-    writer.writeVarint(
-        (long) ciphertextBytes * KEY_LENGTHS.size() + KEY_LENGTHS.indexOf(keyLength));
-    writer.writeRaw(bytes, 0, KEY_OFFSET + keyLength);
+    int ciphertextBytes = note.bytes().length - note.associatedBytes();
+    long sizes = (long) ciphertextBytes * KEY_LENGTHS.size() + KEY_LENGTHS.indexOf(keyLength);
+    writer.writeVarint(2 * sizes + (entry.urgent() ? 1 : 0));
+    writer.writeRaw(note.bytes(), 0, KEY_OFFSET + keyLength);
     headers.writeHeader(writer, note.header());
-    writer.writeRaw(bytes, note.associatedBytes(), ciphertextBytes);
-    previousKey = key;
+    writer.writeRaw(note.bytes(), note.associatedBytes(), ciphertextBytes);
+  }
+
+  /** Makes later notes carry their keys again, as the peer could not resolve a reference. */
+  void forgetKeys() {
+    keysByFirstByte.clear();
   }
 
   /** Returns null if the note refers to a key that this device lacks. */
-  @Nullable SealedNote readNote(ByteReader reader) {
-    int code = reader.readBounded(reader.getRemainingBytes() * KEY_LENGTHS.size());
+  @Nullable Entry readNote(ByteReader reader, KeyCache cache) {
+    int code = reader.readBounded(2 * reader.getRemainingBytes() * KEY_LENGTHS.size());
+    int sizes = code >>> 1;
     byte[] digest = reader.readRaw(KEY_OFFSET);
-    int keyLength = KEY_LENGTHS.get(code % KEY_LENGTHS.size());
-    byte[] key = resolveKey(reader.readRaw(keyLength));
+    byte[] sent = reader.readRaw(KEY_LENGTHS.get(sizes % KEY_LENGTHS.size()));
     NoteHeader header = headers.readHeader(reader);
-    ByteReader ciphertext = reader.readSlice(code / KEY_LENGTHS.size());
-    previousKey = key;
+    ByteReader ciphertext = reader.readSlice(sizes / KEY_LENGTHS.size());
+    byte[] key = resolveKey(sent, cache);
     if (key == null) {
+      keysByFirstByte.remove(sent[0]);
       return null;
+    } else if (sent.length != SLOT_BYTES) {
+      keysByFirstByte.put(sent[0], key);
+      cache.addKey(key);
     }
-    if (keyLength > 0) {
-      keys.addKey(key);
-    }
-    return SealedNote.assemble(digest, key, header, ciphertext);
+    return new Entry(SealedNote.assemble(digest, key, header, ciphertext), (code & 1) != 0);
   }
 
-  private byte @Nullable [] resolveKey(byte[] sent) {
+  private byte @Nullable [] resolveKey(byte[] sent, KeyCache cache) {
     if (sent.length != REFERENCE_BYTES) {
-      return sent.length == 0 ? previousKey : sent;
+      return sent.length == SLOT_BYTES ? keysByFirstByte.get(sent[0]) : sent;
     }
-    byte[] cached = keys.findKey(IdPrefix.readKeyTag(sent));
+    byte[] cached = cache.findKey(IdPrefix.readKeyTag(sent));
     return cached != null && Arrays.equals(Arrays.copyOf(cached, sent.length), sent)
         ? cached
         : null;

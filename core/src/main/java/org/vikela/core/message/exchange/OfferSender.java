@@ -3,109 +3,114 @@ package org.vikela.core.message.exchange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.message.buffer.Copy;
-import org.vikela.core.message.buffer.CopyBuffer;
-import org.vikela.core.message.buffer.OfferLog;
 import org.vikela.core.message.note.IdIndex;
 import org.vikela.core.message.note.IdPrefix;
 import org.vikela.core.message.relay.Reply;
-import org.vikela.core.routing.PeerRoute;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Session;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.MalformedDataException;
 
-/** Offers copies to the peer in pages, and passes its answers to the {@link TransferSender}. */
+/**
+ * Offers copies to the peer in pages, no faster than their bodies can follow, and passes its
+ * answers to the {@link TransferSender}.
+ */
 final class OfferSender {
-  /** The limit on the ids in one offer, of notes or of rumors. */
+  /** The limit on the notes or rumors in one list of a record. */
   static final int MAX_PAGE_SIZE = 1_024;
+
+  /** A page takes at most this fraction of a batch's airtime. */
+  private static final int PAGES_PER_BATCH = 6;
 
   private static final int MAX_UNANSWERED_PAGES = 2;
 
-  private final ExchangeContext context;
   private final Session session;
-  private final PeerRoute route;
+  private final TokenPolicy policy;
   private final TransferSender transfers;
-  private final int peerIndex;
+  private final Predicate<EnergyUse> hasEnergyFor;
   private final boolean wholeIds;
-  private final ClassQueues<Copy> unoffered = new ClassQueues<>();
+  private final FairQueue unoffered;
   private final Deque<List<Copy>> unansweredPages = new ArrayDeque<>();
 
-  /** Copies that arrived during the session. Each is offered once, which stops forwarding loops. */
-  private final Map<Long, TrafficClass> lateOffers = new HashMap<>();
+  /** A copy that changes is offered again once for each priority, which stops forwarding loops. */
+  private final IdIndex<Copy> changedUrgentCopies = new IdIndex<>(Copy::getMessageId);
+
+  private final IdIndex<Copy> changedRoutineCopies = new IdIndex<>(Copy::getMessageId);
+  private boolean changedSinceLastPage;
 
   OfferSender(
-      ExchangeContext context,
       Session session,
-      PeerRoute route,
+      TokenPolicy policy,
       TransferSender transfers,
-      Start mode) {
-    wholeIds = mode.largeBuffer();
-    this.context = context;
+      Predicate<EnergyUse> hasEnergyFor,
+      boolean wholeIds) {
     this.session = session;
-    this.route = route;
-    peerIndex = session.getPeer().index();
+    this.policy = policy;
     this.transfers = transfers;
-    CopyBuffer buffer = context.relay().buffer();
-    int offeredSerial =
-        context.isInCrowd()
-            ? buffer.getOfferLog().getOfferedSerial(peerIndex)
-            : OfferLog.NEVER_OFFERED;
-    long nowMicros = context.getNowMicros();
-    for (Copy copy :
-        mode.directOnly() ? buffer.getCopies(peerIndex) : buffer.listUnexpiredCopies(nowMicros)) {
-      boolean due = copy.getDestination() == peerIndex || copy.isNewTo(peerIndex, offeredSerial);
-      if (due && copy.getExpiryMicros() > nowMicros && shouldOffer(copy)) {
-        enqueue(copy);
+    this.hasEnergyFor = hasEnergyFor;
+    this.wholeIds = wholeIds;
+    unoffered = new FairQueue(session.getPeer().index());
+  }
+
+  /** Queues those of {@code copies} that the peer should be offered. */
+  void addCopies(List<Copy> copies) {
+    for (Copy copy : copies) {
+      if (shouldOffer(copy)) {
+        unoffered.addCopy(copy);
+        changedSinceLastPage = true;
       }
     }
   }
 
-  /** Queues {@code copy} if the peer should be offered it, and returns whether it did. */
-  boolean onCopyAvailable(Copy copy) {
-    TrafficClass trafficClass = TrafficClass.of(copy, session);
-    boolean queued =
-        copy.getExpiryMicros() > context.getNowMicros()
-            && shouldOffer(copy)
-            && lateOffers.put(copy.getMessageId(), trafficClass) != trafficClass;
-    if (queued) {
-      enqueue(copy);
+  void onCopyChanged(Copy copy) {
+    IdIndex<Copy> changedCopies = copy.isUrgent() ? changedUrgentCopies : changedRoutineCopies;
+    if (shouldOffer(copy) && changedCopies.find(copy.getMessageId()) == null) {
+      changedCopies.add(copy);
+      unoffered.addCopy(copy);
+      changedSinceLastPage = true;
     }
-    return queued;
   }
 
-  /** Sends the next page. Routine notes are offered no faster than they can be sent. */
+  boolean isAwaitingAnswer() {
+    return !unansweredPages.isEmpty();
+  }
+
+  /**
+   * Returns the size of the copies that are not offered only because accepted ones fill the link.
+   */
+  long getDeferredBytes() {
+    return transfers.isSaturatedFor(TrafficClass.BACKLOG) ? unoffered.getQueuedBytes() : 0;
+  }
+
   void sendPage() {
-    if (unoffered.size() == 0 || unansweredPages.size() >= MAX_UNANSWERED_PAGES) {
+    if (unoffered.isEmpty()
+        || unansweredPages.size() >= (changedSinceLastPage ? MAX_UNANSWERED_PAGES : 1)
+        || (!changedSinceLastPage && transfers.isSaturatedFor(unoffered.getNextClass()))) {
+      return;
+    }
+    changedSinceLastPage = false;
+    Map<Integer, List<Copy>> groups = takeGroups();
+    if (groups.isEmpty()) {
       return;
     }
     List<Copy> page = new ArrayList<>();
-    ByteWriter message = MessageType.OFFER.createMessage().writeBoolean(wholeIds);
-    for (TrafficClass trafficClass : TrafficClass.IN_ORDER) {
-      boolean backlogged = !trafficClass.isUrgent() && transfers.getQueueSize() >= MAX_PAGE_SIZE;
-      List<Copy> copies = takeCopies(trafficClass, backlogged ? 0 : MAX_PAGE_SIZE - page.size());
-      message.writeVarint(copies.size());
-      int previousPrefix = 0;
-      for (Copy copy : copies) {
-        if (wholeIds || trafficClass.isDirect()) {
-          message.writeLong(copy.getMessageId());
-        } else {
-          int prefix = IdIndex.getPrefix(copy.getMessageId());
-          IdPrefix.write(message, prefix, previousPrefix);
-          previousPrefix = prefix;
-        }
-      }
-
-      page.addAll(copies);
-    }
-    if (!page.isEmpty()) {
-      unansweredPages.add(page);
-      session.send(Channel.MESSAGE, message);
-    }
+    ByteWriter message =
+        MessageType.OFFER.createMessage().writeBoolean(wholeIds).writeVarint(groups.size());
+    groups.forEach(
+        (code, copies) -> {
+          copies.sort(Copy.SEND_ORDER);
+          writeIds(message.writeVarint(code).writeVarint(copies.size()), copies);
+          page.addAll(copies);
+        });
+    unansweredPages.add(page);
+    session.send(Channel.MESSAGE, message);
   }
 
   void onAnswer(ByteReader message) {
@@ -116,28 +121,45 @@ final class OfferSender {
     page.forEach(copy -> transfers.onOfferAnswered(copy, Reply.read(message)));
   }
 
-  private List<Copy> takeCopies(TrafficClass trafficClass, int limit) {
-    Deque<Copy> queue = unoffered.getQueue(trafficClass);
-    if (!queue.isEmpty() && !context.hasEnergyFor(trafficClass)) {
-      queue.clear();
-    }
-    List<Copy> copies = new ArrayList<>();
-    while (copies.size() < limit && !queue.isEmpty()) {
-      Copy copy = queue.remove();
-      if (copy.getTokenCount() > 0) {
-        copies.add(copy);
+  /** Takes a page, grouped by twice the code of the traffic class, plus 1 for direct notes. */
+  private Map<Integer, List<Copy>> takeGroups() {
+    Map<Integer, List<Copy>> groups = new TreeMap<>();
+    int remainingBytes = session.getBatchBytes() / PAGES_PER_BATCH;
+    for (int count = 0; count < MAX_PAGE_SIZE && remainingBytes > 0 && !unoffered.isEmpty(); ) {
+      TrafficClass trafficClass = unoffered.getNextClass();
+      Copy copy = unoffered.removeNext();
+      boolean direct = policy.isDirect(copy);
+      if (copy.getTokenCount() > 0
+          && !transfers.isOverQuota(copy)
+          && hasEnergyFor.test(trafficClass.getEnergyUse(direct))) {
+        groups
+            .computeIfAbsent(
+                2 * trafficClass.getCode() + (direct ? 1 : 0), code -> new ArrayList<>())
+            .add(copy);
+        remainingBytes -= wholeIds || direct ? Long.BYTES : Integer.BYTES;
+        count++;
       }
     }
-    return copies;
+    return groups;
+  }
+
+  private void writeIds(ByteWriter message, List<Copy> copies) {
+    int previousPrefix = 0;
+    for (Copy copy : copies) {
+      if (wholeIds || policy.isDirect(copy)) {
+        message.writeLong(copy.getMessageId());
+      } else {
+        int prefix = IdIndex.getPrefix(copy.getMessageId());
+        IdPrefix.write(message, prefix, previousPrefix);
+        previousPrefix = prefix;
+      }
+    }
   }
 
   private boolean shouldOffer(Copy copy) {
-    return copy.getDestination() == peerIndex
-        ? copy.getStream().destinationIncarnation() == session.getPeerIncarnation()
-        : transfers.getSpareTokenCount(copy) > 0 && route.shouldOffer(copy);
-  }
-
-  private void enqueue(Copy copy) {
-    unoffered.getQueue(TrafficClass.of(copy, session)).add(copy);
+    return policy.isLive(copy)
+        && (policy.isDirect(copy)
+            ? copy.getStream().destinationIncarnation() == session.getPeerIncarnation()
+            : policy.shouldRelay(copy));
   }
 }

@@ -1,108 +1,220 @@
 package org.vikela.core.message.exchange;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.discovery.EnergyUse;
+import org.vikela.core.kernel.Kernel;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.cursor.CursorReport;
+import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.gossip.Topic;
 import org.vikela.core.message.incarnation.Announcement;
+import org.vikela.core.message.relay.Relay;
 import org.vikela.core.routing.PeerRoute;
+import org.vikela.core.session.Channel;
+import org.vikela.core.session.Conversation;
 import org.vikela.core.session.Session;
 import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.MalformedDataException;
 
-/** Both directions of the message channel, from when the router has judged the peer. */
-final class PeerExchange {
-  private final ExchangeContext context;
+/** The message channel of one session. */
+final class PeerExchange implements Conversation {
+  /** Up to this many copies, an id prefix rarely matches the wrong one. */
+  private static final int MAX_SMALL_BUFFER_COPIES = 4_096;
+
+  /** What this device sends. It starts with the peer's {@code START}, which follows its advert. */
+  private record Senders(
+      OfferSender offers, TransferSender transfers, List<RumorExchange> topics) {}
+
+  private final MessageProtocol protocol;
   private final Session session;
-  private final BatchTimer batchTimer;
-  private final TransferSender transfers;
-  private final OfferSender offers;
+  private final int peerIndex;
+  private final Relay relay;
   private final TransferReceiver receiver;
-  private final List<RumorExchange> topics = new ArrayList<>();
-  private final int startSerial;
-  private final boolean directOnly;
-  private boolean batchSentInStep;
+  private final boolean largeBuffer;
+  private final Map<EnergyUse, Boolean> energyInStep = new EnumMap<>(EnergyUse.class);
+  private @Nullable Senders senders;
+  private long pathsSentMicros;
 
-  PeerExchange(ExchangeContext context, Session session, Start peerStart) {
-    this.context = context;
+  PeerExchange(MessageProtocol protocol, Session session) {
+    this.protocol = protocol;
     this.session = session;
-    startSerial = context.relay().buffer().getOfferLog().getLastSerial();
-    PeerRoute route = context.routing().getRoute(session);
-    batchTimer = new BatchTimer(context, session);
-    transfers = new TransferSender(context, session, route, batchTimer);
-    Start mode = context.createStart(session).mergeFlags(peerStart);
-    directOnly = mode.directOnly();
-    offers = new OfferSender(context, session, route, transfers, mode);
-    receiver = new TransferReceiver(context, session);
-    for (Topic topic : List.of(context.relay().receipts(), context.relay().notices())) {
-      topics.add(new RumorExchange(context, session, route, topic, topics.size()));
-    }
-    long knownIncarnation = peerStart.knownIncarnation();
-    if (knownIncarnation < context.kernel().getIncarnation()) {
-      receiver.sendAnnouncement(context.membership().getSelf().index(), knownIncarnation);
-    }
-    sendOffers();
+    peerIndex = session.getPeer().index();
+    relay = protocol.relay;
+    receiver = protocol.createReceiver(session, this::hasEnergyFor);
+    largeBuffer =
+        relay.buffer().getOwnCount() + relay.buffer().getRelayedCount() > MAX_SMALL_BUFFER_COPIES;
+    long knownIncarnation = relay.incarnations().getIncarnation(session.getPeer());
+    byte[] paths = writePaths(new ByteWriter()).toByteArray();
+    session.send(Channel.MESSAGE, new Start(knownIncarnation, largeBuffer, paths).encode());
+    protocol.settlement.sendQueries(session);
   }
 
-  void onMessage(MessageType type, ByteReader message) {
-    switch (type) {
-      case START -> throw new MalformedDataException("the message channel was started twice");
+  @Override
+  public void onMessage(ByteReader message) {
+    if (protocol.routing.allowsRelaying() ) {
+      protocol.paths.recordLink(peerIndex);
+    }
+    switch (MessageType.read(message)) {
+      case START -> onStart(Start.read(message));
       case OFFER -> receiver.onOffer(message);
-      case ANSWER -> onAnswer(message);
-      case TRANSFER -> receiver.onTransfer(message);
-      case RESULT -> transfers.onResult(message);
-
-      case ANNOUNCEMENT -> context.relay().notices().acceptAnnouncement(Announcement.read(message));
-      case CURSORS -> context.relay().cursorCache().acceptReport(CursorReport.read(message));
-      case RUMOR_OFFER -> readTopic(message).onOffer(message);
-      case RUMOR_REQUEST -> readTopic(message).onRequest(message);
-      case RUMORS -> readTopic(message).onRumors(message);
+      case ANSWER -> requireSenders().offers().onAnswer(message);
+      case BODIES -> receiver.onBodies(message);
+      case TOKENS -> receiver.onTokens(message);
+      case RESULT -> requireSenders().transfers().onResult(message);
+      case SETTLEMENT_QUERY -> protocol.settlement.onQuery(session, message);
+      case SETTLEMENT -> onSettlement(message);
+      case PATHS -> onPaths(message);
+      case ANNOUNCEMENT -> relay.notices().acceptAnnouncement(Announcement.read(message));
+      case CURSORS -> relay.cursorCache().acceptReport(CursorReport.read(message));
+      case RUMOR_OFFER -> dispatchToTopic(message, RumorExchange::onOffer);
+      case RUMOR_REQUEST -> dispatchToTopic(message, RumorExchange::onRequest);
+      case RUMORS -> dispatchToTopic(message, RumorExchange::onRumors);
+      case UNKNOWN -> {}
     }
   }
 
-  /** Returns whether more notes follow this batch; if not, file chunks may share the step. */
-  boolean sendBulk() {
-    boolean batchSent = batchSentInStep || transfers.sendBatch();
-    batchSentInStep = false;
+  @Override
+  public boolean sendBulk() {
+    if (senders == null) {
+      return false;
+    }
+    boolean batchSent = senders.transfers().sendBatch();
     receiver.sendOwnReports();
-    sendOffers();
-    return batchSent && transfers.getQueueSize() > 0;
+    sendOffers(senders);
+    if (protocol.kernel.getClock().getMonotonicMicros() - pathsSentMicros
+        > LivePaths.REFRESH_MICROS) {
+      sendPaths();
+    }
+    energyInStep.clear();
+    return batchSent;
   }
 
-  void onCopyAvailable(Copy copy) {
-    if (offers.onCopyAvailable(copy)) {
-      session.requestPoll();
+  @Override
+  public boolean isAwaitingReply() {
+    return senders != null
+        && (senders.offers().isAwaitingAnswer() || senders.transfers().isAwaitingResult());
+  }
+
+  @Override
+  public boolean isBusy() {
+    return senders != null && senders.transfers().isRetryPending();
+  }
+
+  /** Returns the size of the notes that wait for the link. */
+  public long getBacklogBytes() {
+    return senders == null
+        ? 0
+        : senders.transfers().getQueuedBytes() + senders.offers().getDeferredBytes();
+  }
+
+  @Override
+  public void onClosed(boolean acknowledged) {
+    protocol.removeExchange(peerIndex);
+    receiver.onClosed(protocol.settlement);
+    if (senders != null) {
+      senders.transfers().onClosed(protocol.settlement);
+      senders.topics().forEach(RumorExchange::onClosed);
     }
   }
 
-  boolean isBusy() {
-    return transfers.getRetry().isPending();
-  }
-
-  void onClosed(boolean acknowledged) {
-    transfers.getRetry().cancel();
-    batchTimer.reportIfEnded(true);
-    if (acknowledged) {
-      topics.forEach(RumorExchange::onCompleted);
+  /** Offers the changes of one step at once, without waiting for bulk data to leave the radio. */
+  void offerChanges(List<Copy> copies, List<Rumor> rumors) {
+    if (senders == null) {
+      return;
     }
-    if (acknowledged && !directOnly && context.isInCrowd()) {
-      context.relay().buffer().getOfferLog().recordOffer(session.getPeer().index(), startSerial);
+    for (Copy copy : copies) {
+      if (copy.getSourceIndex() != peerIndex) {
+        senders.offers().onCopyChanged(copy);
+      }
+    }
+    senders.topics().forEach(topic -> topic.pushAlongPaths(rumors));
+    sendOffers(senders);
+  }
+
+  void sendPaths() {
+    session.send(Channel.MESSAGE, writePaths(MessageType.PATHS.createMessage()));
+  }
+
+  private ByteWriter writePaths(ByteWriter writer) {
+    pathsSentMicros = protocol.kernel.getClock().getMonotonicMicros();
+    return protocol.paths.writePaths(writer, peerIndex);
+  }
+
+  private void onStart(Start start) {
+    if (senders != null) {
+      throw new MalformedDataException("the message channel was started twice");
+    }
+    protocol.paths.readPaths(new ByteReader(start.paths()), peerIndex);
+    Kernel kernel = protocol.kernel;
+    PeerRoute route = protocol.routing.getRoute(session);
+    TokenPolicy policy =
+        new TokenPolicy(peerIndex, route, protocol.paths, relay.buffer(), kernel.getClock());
+    TransferSender transfers =
+        new TransferSender(
+            kernel, session, relay.buffer(), protocol.intake, policy, this::hasEnergyFor);
+    OfferSender offers =
+        new OfferSender(
+            session, policy, transfers, this::hasEnergyFor, largeBuffer || start.largeBuffer());
+    offers.addCopies(relay.buffer().listUnexpiredCopies(kernel.getClock().getAgeMicros()));
+    List<RumorExchange> topics = new ArrayList<>();
+    for (Topic topic : relay.listTopics()) {
+      topics.add(new RumorExchange(session, protocol.membership, route, policy::isNextHop, topic));
+    }
+    senders = new Senders(offers, transfers, topics);
+    if (start.knownIncarnation() < kernel.getIncarnation()) {
+      receiver.sendAnnouncement(protocol.membership.getSelf().index(), start.knownIncarnation());
+    }
+    sendOffers(senders);
+  }
+
+  private void onSettlement(ByteReader message) {
+    OfferSender offers = requireSenders().offers();
+    protocol
+        .settlement
+        .onAnswer(peerIndex, message)
+        .forEach(debit -> offers.onCopyChanged(debit.copy()));
+  }
+
+  private void onPaths(ByteReader message) {
+    Senders started = requireSenders();
+    List<Integer> rerouted = protocol.paths.readPaths(message, peerIndex);
+    if (!rerouted.isEmpty()) {
+      rerouted.forEach(
+          deviceIndex -> started.offers().addCopies(relay.buffer().getCopies(deviceIndex)));
+      started.topics().forEach(RumorExchange::pushRecentAlongPaths);
+      sendOffers(started);
     }
   }
 
-  /** The first batch does not wait for another channel's bulk data to leave the radio. */
-  private void onAnswer(ByteReader message) {
-    offers.onAnswer(message);
-    batchSentInStep |= transfers.sendBatch();
+  private static void sendOffers(Senders started) {
+    started.offers().sendPage();
+    started.topics().forEach(RumorExchange::sendPage);
   }
 
-  private void sendOffers() {
-    offers.sendPage();
-    topics.forEach(RumorExchange::sendPage);
+  /** Skips a topic of a later version. */
+  private void dispatchToTopic(ByteReader message, BiConsumer<RumorExchange, ByteReader> handler) {
+    long code = message.readVarint();
+    for (RumorExchange topic : requireSenders().topics()) {
+      if (topic.getTopicCode() == code) {
+        handler.accept(topic, message);
+      }
+    }
   }
 
-  private RumorExchange readTopic(ByteReader message) {
-    return topics.get(message.readBounded(topics.size() - 1));
+  private Senders requireSenders() {
+    if (senders == null) {
+      throw new MalformedDataException("a record of the message channel arrived before START");
+    }
+    return senders;
+  }
+
+  private boolean hasEnergyFor(EnergyUse use) {
+    return energyInStep.computeIfAbsent(use, key -> protocol.discovery.getSpareJoules(key) > 0);
   }
 }

@@ -2,89 +2,79 @@ package org.vikela.core.message.exchange;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Micros;
-import org.vikela.core.kernel.Timers;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.session.Reopening;
 import org.vikela.core.session.Sessions;
 
-/**
- * Reopens sessions with neighbors that are still in range when something new arrives for them. It
- * is not used in a crowd, whose policy chooses the partners.
- */
+/** Asks for sessions with the neighbors for which there is news. */
 final class Reconnector {
   private static final long RECENT_MICROS = 10 * Micros.MINUTE;
-
-  /** With more neighbors than this, only the destination of an urgent note is worth a session. */
-  private static final int MAX_GROUP_SIZE = 12;
-
   private static final int MAX_RECENT_IDS = 8_192;
 
-  private final Kernel kernel;
+  /** With more neighbors than this, silent peers are not dialed. */
+  private static final int MAX_GROUP_SIZE = 12;
+
+  private final DeviceClock clock;
   private final Sessions sessions;
-  private final Timers.Timer timer;
+  private final LivePaths paths;
 
-  /** The devices that something arrived for in this step, and whether any of it is urgent. */
-  private final Map<Integer, Boolean> targets = new HashMap<>();
-
-  private final Set<Integer> sources = new HashSet<>();
-  private boolean carriersNeeded;
-
-  /** Each note reopens sessions once, so that one that circles among neighbors comes to rest. */
+  /** Each note seeks carriers once, so that one that circles among neighbors comes to rest. */
   private final Map<Long, Boolean> urgencyByRecentId = new HashMap<>();
 
   private long lastCopyMicros;
 
-  Reconnector(Kernel kernel, Sessions sessions) {
-    this.kernel = kernel;
+  Reconnector(DeviceClock clock, Sessions sessions, LivePaths paths) {
+    this.clock = clock;
     this.sessions = sessions;
-    timer = kernel.getTimers().createTimer(this::reopenSessions);
+    this.paths = paths;
+  }
+
+  void onPathAdded(IntPredicate uninformed) {
+     sessions.reopen(uninformed, Reopening.IF_HEARD);
   }
 
   /** An urgent or newly sent note is worth a session with any neighbor, as a possible carrier. */
-  void onCopyAvailable(Copy copy, int sourceIndex) {
-    long nowMicros = kernel.getClock().getAgeMicros();
+  void onChanges(List<Copy> copies, List<Rumor> rumors, IntPredicate hasNoSession) {
+    Set<Integer> targets = new HashSet<>();
+    Set<Integer> sources = new HashSet<>();
+    boolean urgent = false;
+    for (Copy copy : copies) {
+      addTarget(targets, copy.getDestination());
+      if (markRecent(copy)) {
+        urgent |= copy.isUrgent();
+        sources.add(copy.getSourceIndex());
+      }
+    }
+    rumors.forEach(rumor -> addTarget(targets, rumor.getTarget()));
+    boolean carriersNeeded = urgent || sources.contains(Rumor.NO_PEER);
+    sessions.reopen(
+        hasNoSession.and(index -> carriersNeeded || targets.contains(index)), Reopening.IF_HEARD);
+    if ((!sources.isEmpty() || !rumors.isEmpty())
+        && sessions.getNeighborhood().countHeardWithin(RECENT_MICROS) <= MAX_GROUP_SIZE) {
+      sessions.reopen(hasNoSession, urgent ? Reopening.AT_ONCE : Reopening.AT_NEXT_BEACON);
+    }
+  }
+
+  private void addTarget(Set<Integer> targets, int deviceIndex) {
+    targets.add(deviceIndex);
+    targets.add(paths.findNextHop(deviceIndex));
+  }
+
+  /** Returns false if {@code copy} changed recently and has not become urgent since. */
+  private boolean markRecent(Copy copy) {
+    long nowMicros = clock.getMonotonicMicros();
     if (nowMicros - lastCopyMicros > RECENT_MICROS || urgencyByRecentId.size() > MAX_RECENT_IDS) {
       urgencyByRecentId.clear();
     }
     lastCopyMicros = nowMicros;
     Boolean wasUrgent = urgencyByRecentId.put(copy.getMessageId(), copy.isUrgent());
-    if (wasUrgent != null && (wasUrgent || !copy.isUrgent())) {
-      return;
-    }
-    carriersNeeded |= copy.isUrgent() || sourceIndex == Rumor.NO_PEER;
-    sources.add(sourceIndex);
-    addTarget(copy.getDestination(), copy.isUrgent());
-  }
-
-  void addTarget(int deviceIndex, boolean urgent) {
-
-    targets.merge(deviceIndex, urgent, Boolean::logicalOr);
-    if (!timer.isScheduled()) {
-      timer.scheduleAfter(0);
-    }
-  }
-
-  private void reopenSessions() {
-    sessions.getOpenSessions().forEach(session -> sources.add(session.getPeer().index()));
-    IntPredicate uninformed = index -> !sources.contains(index);
-    if (sessions.getNeighborhood().countHeardWithin(RECENT_MICROS) > MAX_GROUP_SIZE) {
-      sessions.reopen(
-          uninformed.and(index -> targets.getOrDefault(index, false)), Reopening.IF_HEARD);
-    } else {
-      sessions.reopen(
-          uninformed.and(index -> carriersNeeded || targets.containsKey(index)),
-          Reopening.IF_HEARD);
-      sessions.reopen(
-          uninformed, targets.containsValue(true) ? Reopening.AT_ONCE : Reopening.AT_NEXT_BEACON);
-    }
-    targets.clear();
-    sources.clear();
-    carriersNeeded = false;
+    return wasUrgent == null || (!wasUrgent && copy.isUrgent());
   }
 }

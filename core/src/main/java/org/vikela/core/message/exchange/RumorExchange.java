@@ -1,8 +1,15 @@
 package org.vikela.core.message.exchange;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.gossip.RumorLog;
 import org.vikela.core.message.gossip.Topic;
@@ -16,36 +23,69 @@ import org.vikela.core.wire.MalformedDataException;
 
 /** One topic in one session: 4-byte ids are offered, a bitmap requests some, and those are sent. */
 final class RumorExchange {
+  /** A rumor this recent follows a live path to its target with or without tokens. */
+  private static final long PUSH_WINDOW_MICROS = 30 * Micros.MINUTE;
+
+  /** A rumor whose offer was answered, and the session's sent count once it was handed over. */
+  private record Handover(Rumor rumor, int tokenCount, long sentCount) {}
+
   private final Session session;
+  private final Membership membership;
   private final PeerRoute route;
-  private final ExchangeContext context;
+  private final IntPredicate isNextHop;
   private final Topic topic;
-  private final int topicCode;
   private final RumorLog log;
   private final int peerIndex;
+  private final Set<Rumor> selected = new HashSet<>();
+  private final Deque<Rumor> pushed = new ArrayDeque<>();
   private final List<Rumor> unansweredPage = new ArrayList<>();
-  private final List<Rumor> answered = new ArrayList<>();
+  private final List<Handover> handovers = new ArrayList<>();
   private long nextSerial;
-  private boolean logOffered;
 
+  /** {@code isNextHop} accepts the devices to which the peer is the next hop of a live path. */
   RumorExchange(
-      ExchangeContext context, Session session, PeerRoute route, Topic topic, int topicCode) {
+      Session session,
+      Membership membership,
+      PeerRoute route,
+      IntPredicate isNextHop,
+      Topic topic) {
     this.session = session;
+    this.membership = membership;
     this.route = route;
-    this.context = context;
+    this.isNextHop = isNextHop;
     this.topic = topic;
-    this.topicCode = topicCode;
     log = topic.getLog();
     peerIndex = session.getPeer().index();
+    pushRecentAlongPaths();
   }
 
-  /** In a crowd, later rumors wait, or overlapping sessions would keep each other open. */
+  int getTopicCode() {
+    return topic.getCode();
+  }
+
+  void pushRecentAlongPaths() {
+    pushAlongPaths(log.listLearnedWithin(PUSH_WINDOW_MICROS));
+  }
+
+  /** Queues those of {@code rumors} that are of this topic and whose live path the peer is on. */
+  void pushAlongPaths(List<Rumor> rumors) {
+    for (Rumor rumor : rumors) {
+      if (!rumor.hasArrived()
+          && !rumor.isKnownBy(peerIndex)
+          && isNextHop.test(rumor.getTarget())
+          && rumor.equals(log.find(rumor.getId()))
+          && selected.add(rumor)) {
+        pushed.add(rumor);
+      }
+    }
+  }
+
   void sendPage() {
-    logOffered |= nextSerial == log.getEndSerial();
-    if (!unansweredPage.isEmpty()
-        || nextSerial == log.getEndSerial()
-        || (logOffered && context.isInCrowd())) {
+    if (!unansweredPage.isEmpty() || (nextSerial == log.getEndSerial() && pushed.isEmpty())) {
       return;
+    }
+    while (!pushed.isEmpty() && unansweredPage.size() < OfferSender.MAX_PAGE_SIZE) {
+      unansweredPage.add(pushed.remove());
     }
     nextSerial =
         log.fillPage(
@@ -54,22 +94,23 @@ final class RumorExchange {
             nextSerial,
             peerIndex,
             topic::isSpreading,
-            rumor -> topic.shouldForward(rumor, session.getPeer(), route));
-    logOffered |= nextSerial == log.getEndSerial();
+            rumor ->
+                (rumor.getTarget() == peerIndex
+                        || topic.shouldForward(rumor, session.getPeer(), route))
+                    && selected.add(rumor));
     if (!unansweredPage.isEmpty()) {
-      ByteWriter offer = createMessage(MessageType.RUMOR_OFFER);
-      unansweredPage.forEach(
-          rumor ->
-              offer
-                  .writeInt(IdIndex.getPrefix(rumor.getId()))
-                  .writeByte(rumor.getPeerTokenCount()));
+      ByteWriter offer = createMessage(MessageType.RUMOR_OFFER).writeVarint(unansweredPage.size());
+      for (Rumor rumor : unansweredPage) {
+        offer.writeInt(IdIndex.getPrefix(rumor.getId())).writeByte(rumor.getPeerTokenCount());
+      }
       session.send(Channel.MESSAGE, offer);
     }
   }
 
   void onOffer(ByteReader message) {
     BitSet missing = new BitSet();
-    for (int index = 0; index < OfferSender.MAX_PAGE_SIZE && message.hasRemaining(); index++) {
+    int count = message.readBounded(OfferSender.MAX_PAGE_SIZE);
+    for (int index = 0; index < count; index++) {
       Rumor known = log.findByPrefix(message.readInt());
       int tokenCount = message.readBounded(Rumor.MAX_TOKENS);
       if (known == null) {
@@ -80,11 +121,12 @@ final class RumorExchange {
       }
     }
     session.send(
-        Channel.MESSAGE, createMessage(MessageType.RUMOR_REQUEST).writeRaw(missing.toByteArray()));
+        Channel.MESSAGE,
+        createMessage(MessageType.RUMOR_REQUEST).writeBytes(missing.toByteArray()));
   }
 
   void onRequest(ByteReader message) {
-    BitSet missing = BitSet.valueOf(message.readRaw(message.getRemainingBytes()));
+    BitSet missing = BitSet.valueOf(message.readBytes());
     if (missing.length() > unansweredPage.size()) {
       throw new MalformedDataException(
           "rumor "
@@ -94,31 +136,43 @@ final class RumorExchange {
               + " were offered");
     }
     if (!missing.isEmpty()) {
-      ByteWriter rumors = createMessage(MessageType.RUMORS);
+      ByteWriter rumors = createMessage(MessageType.RUMORS).writeVarint(missing.cardinality());
       missing.stream().forEach(index -> unansweredPage.get(index).writeForPeer(rumors));
       session.send(Channel.MESSAGE, rumors);
     }
-    unansweredPage.forEach(rumor -> rumor.addTokens(-rumor.getPeerTokenCount()));
-    answered.addAll(unansweredPage);
+    for (int index = 0; index < unansweredPage.size(); index++) {
+      Rumor rumor = unansweredPage.get(index);
+      handovers.add(
+          new Handover(
+              rumor, rumor.getPeerTokenCount(), missing.get(index) ? session.getSentCount() : 0));
+      rumor.addTokens(-rumor.getPeerTokenCount());
+    }
     unansweredPage.clear();
   }
 
   void onRumors(ByteReader message) {
-    for (int count = 0; count < OfferSender.MAX_PAGE_SIZE && message.hasRemaining(); count++) {
+    for (int count = message.readBounded(OfferSender.MAX_PAGE_SIZE); count > 0; count--) {
       Rumor rumor = Rumor.read(message);
       rumor.markKnownBy(peerIndex);
-      if (context.membership().findMember(rumor.getTarget()) != null) {
+      if (membership.findMember(rumor.getTarget()) != null) {
         topic.accept(rumor);
       }
     }
   }
 
-  /** Records what the peer now has. After a cut, a target is offered its rumors again. */
-  void onCompleted() {
-    answered.forEach(rumor -> rumor.markKnownBy(peerIndex));
+  /** Records what the peer now has. Tokens in doubt are taken back, as they only bound traffic. */
+  void onClosed() {
+    for (Handover handover : handovers) {
+      Rumor rumor = handover.rumor();
+      if (handover.sentCount() <= session.getAcknowledgedCount()) {
+        rumor.markKnownBy(peerIndex);
+      } else if (rumor.equals(log.find(rumor.getId()))) {
+        log.addTokens(rumor, handover.tokenCount());
+      }
+    }
   }
 
   private ByteWriter createMessage(MessageType type) {
-    return type.createMessage().writeVarint(topicCode);
+    return type.createMessage().writeVarint(topic.getCode());
   }
 }

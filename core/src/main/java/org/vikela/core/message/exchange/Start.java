@@ -2,35 +2,35 @@ package org.vikela.core.message.exchange;
 
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldReader;
+import org.vikela.core.wire.FieldWriter;
 
 /**
- * The first message of each direction.
+ * The first record of each direction.
  *
  * @param knownIncarnation the receiver's highest incarnation that the sender can prove to others
  * @param largeBuffer whether the sender holds so many copies that offers need whole ids
- * @param directOnly whether the sender is in a crowd and has not chosen the receiver as a partner
+ * @param paths the sender's encoded {@link LivePaths}
  */
-record Start(long knownIncarnation, boolean largeBuffer, boolean directOnly) {
-  private static final int LARGE_BUFFER_FLAG = 1;
-  private static final int DIRECT_ONLY_FLAG = 2;
+record Start(long knownIncarnation, boolean largeBuffer, byte[] paths) {
+  private static final int INCARNATION_TAG = 1;
+  private static final int LARGE_BUFFER_TAG = 2;
+  private static final int PATHS_TAG = 3;
 
   static Start read(ByteReader reader) {
-    long knownIncarnation = reader.readVarint();
-    int flags = reader.readByte();
+    FieldReader fields = new FieldReader(reader);
     return new Start(
-        knownIncarnation, (flags & LARGE_BUFFER_FLAG) != 0, (flags & DIRECT_ONLY_FLAG) != 0);
-  }
-
-  /** Returns the flags that hold for both directions. */
-  Start mergeFlags(Start other) {
-    return new Start(
-        knownIncarnation, largeBuffer || other.largeBuffer, directOnly && other.directOnly);
+        fields.getVarint(INCARNATION_TAG),
+        fields.getBoolean(LARGE_BUFFER_TAG),
+        fields.getBytes(PATHS_TAG));
   }
 
   ByteWriter encode() {
-    return MessageType.START
-        .createMessage()
-        .writeVarint(knownIncarnation)
-        .writeByte((largeBuffer ? LARGE_BUFFER_FLAG : 0) | (directOnly ? DIRECT_ONLY_FLAG : 0));
+    ByteWriter message = MessageType.START.createMessage();
+    new FieldWriter(message)
+        .writeVarint(INCARNATION_TAG, knownIncarnation)
+        .writeBoolean(LARGE_BUFFER_TAG, largeBuffer)
+        .writeBytes(PATHS_TAG, paths);
+    return message;
   }
 }

@@ -1,36 +1,35 @@
 package org.vikela.core.message.exchange;
 
-import java.util.List;
 import org.vikela.core.discovery.EnergyUse;
-import org.vikela.core.message.buffer.Copy;
-import org.vikela.core.session.Session;
 
-/** The order in which a session offers and sends notes. A direct note is for the peer itself. */
+/** The order in which a session serves senders, and the energy that each class may use. */
 enum TrafficClass {
-  DIRECT_URGENT,
-  RELAYED_URGENT,
-  DIRECT_ROUTINE,
-  RELAYED_ROUTINE;
+  URGENT(0),
+  ROUTINE(1),
+  /** A sender's notes beyond its allowance for one session, whatever their priority. */
+  BACKLOG(2);
 
-  static final List<TrafficClass> IN_ORDER = List.of(values());
+  private final int code;
 
-  static TrafficClass of(Copy copy, Session session) {
-    if (copy.getDestination() == session.getPeer().index()) {
-      return copy.isUrgent() ? DIRECT_URGENT : DIRECT_ROUTINE;
-    }
-    return copy.isUrgent() ? RELAYED_URGENT : RELAYED_ROUTINE;
+  TrafficClass(int code) {
+    this.code = code;
   }
 
-  boolean isDirect() {
-    return this == DIRECT_URGENT || this == DIRECT_ROUTINE;
+  /** Treats a class of a later version as the least important one. */
+  static TrafficClass ofCode(long code) {
+    return code == URGENT.code ? URGENT : code == ROUTINE.code ? ROUTINE : BACKLOG;
   }
 
-  boolean isUrgent() {
-    return this == DIRECT_URGENT || this == RELAYED_URGENT;
+  int getCode() {
+    return code;
   }
 
-  /** A delivery ends a note's cost to the network, so it may use the urgent reserve. */
-  EnergyUse getEnergyUse() {
-    return this == RELAYED_ROUTINE ? EnergyUse.ROUTINE_NOTES : EnergyUse.URGENT_NOTES;
+  /** A {@code direct} note's delivery ends its cost to the network, so it may use the reserve. */
+  EnergyUse getEnergyUse(boolean direct) {
+    return switch (this) {
+      case URGENT -> EnergyUse.URGENT_NOTES;
+      case ROUTINE -> direct ? EnergyUse.URGENT_NOTES : EnergyUse.ROUTINE_NOTES;
+      case BACKLOG -> EnergyUse.REQUESTED_FILES;
+    };
   }
 }

@@ -1,7 +1,16 @@
 package org.vikela.core.message.exchange;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.incarnation.Announcement;
@@ -10,49 +19,79 @@ import org.vikela.core.message.note.IdPrefix;
 import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.message.note.StreamId;
 import org.vikela.core.message.relay.NoteIntake;
+import org.vikela.core.message.relay.Relay;
 import org.vikela.core.message.relay.Reply;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Session;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
-import org.vikela.core.wire.MalformedDataException;
 
 /**
- * Answers the peer's offers and takes its transfers. A transfer's id is its position in the
- * session, whose cipher rejects a repeated frame, so none is credited twice.
+ * Answers the peer's offers, stages its bodies in memory, and stores each when its tokens arrive.
+ * The session's cipher rejects a repeated frame, so no token is credited twice.
  */
 final class TransferReceiver {
-  private final ExchangeContext context;
-  private final NoteIntake intake;
+  /** Above what a giver of this version has in flight. */
+  private static final int MAX_STAGED_BYTES = 3 << 20;
+
+  private static final int MAX_STAGED_COUNT = 4 * OfferSender.MAX_PAGE_SIZE;
+
+  private record StagedBody(SealedNote note, long createdMicros, boolean urgent) {}
+
   private final Session session;
-  private final NoteDeltaCodec codec;
-  private final Set<Integer> announcedDevices = new HashSet<>();
+  private final int peerIndex;
+  private final Relay relay;
+  private final NoteIntake intake;
+  private final KeyCache keys;
   private final CursorSender cursors;
-  private long receivedCount;
+  private final AgeCodec ages;
+  private final Predicate<EnergyUse> hasEnergyFor;
+  private final IntConsumer arrivalListener;
+  private final NoteDeltaCodec codec = new NoteDeltaCodec();
+  private final Set<Integer> announcedDevices = new HashSet<>();
+  private final Deque<StagedBody> staged = new ArrayDeque<>();
+  private int stagedBytes;
+  private long tokenRecordCount;
+  private boolean mayGetTokens;
 
   /** Notes for this device that were accepted and have not arrived. */
   private int awaitedCount;
 
-  TransferReceiver(ExchangeContext context, Session session) {
-    this.context = context;
+  /** {@code arrivalListener} gets the sender of each note that arrives for this device. */
+  TransferReceiver(
+      Session session,
+      Relay relay,
+      NoteIntake intake,
+      KeyCache keys,
+      CursorSender cursors,
+      AgeCodec ages,
+      Predicate<EnergyUse> hasEnergyFor,
+      IntConsumer arrivalListener) {
     this.session = session;
-    intake = context.intake();
-    cursors = new CursorSender(context, session);
-    codec = new NoteDeltaCodec(context.keys());
+    this.relay = relay;
+    this.intake = intake;
+    this.keys = keys;
+    this.cursors = cursors;
+    this.ages = ages;
+    this.hasEnergyFor = hasEnergyFor;
+    this.arrivalListener = arrivalListener;
+    peerIndex = session.getPeer().index();
   }
 
   void onOffer(ByteReader message) {
     ByteWriter answer = MessageType.ANSWER.createMessage();
     boolean wholeIds = message.readBoolean();
     int remainingCount = OfferSender.MAX_PAGE_SIZE;
-    for (TrafficClass trafficClass : TrafficClass.IN_ORDER) {
-      int count = message.readBounded(remainingCount);
-      remainingCount -= count;
-      boolean affordable = count > 0 && context.hasEnergyFor(trafficClass);
+    for (int groupCount = message.readBounded(remainingCount); groupCount > 0; groupCount--) {
+      long groupCode = message.readVarint();
+      boolean direct = (groupCode & 1) != 0;
+      boolean affordable =
+          hasEnergyFor.test(TrafficClass.ofCode(groupCode >>> 1).getEnergyUse(direct));
       int prefix = 0;
-      for (int index = 0; index < count; index++) {
+      for (int count = message.readBounded(remainingCount); count > 0; count--) {
+        remainingCount--;
         Reply reply;
-        if (trafficClass.isDirect()) {
+        if (direct) {
           reply = answerDirectOffer(message.readLong());
         } else if (wholeIds) {
           long messageId = message.readLong();
@@ -62,36 +101,49 @@ final class TransferReceiver {
           prefix = IdPrefix.read(message, prefix);
           reply = answerPrefix(prefix);
         }
+        mayGetTokens |= reply.tokenCount() > 0;
         (affordable || !reply.isAcceptance() ? reply : Reply.REFUSED).write(answer);
       }
     }
     session.send(Channel.MESSAGE, answer);
   }
 
-  /** Sends a result only if the peer asks for one or a transfer was not simply accepted. */
-  void onTransfer(ByteReader message) {
-    boolean resultNeeded = message.readBoolean();
-    ByteWriter result = MessageType.RESULT.createMessage().writeVarint(receivedCount++);
-
-    for (int index = 0; message.hasRemaining(); index++) {
-      if (index == OfferSender.MAX_PAGE_SIZE) {
-        throw new MalformedDataException("a message has more than " + index + " transfers");
-      }
-      Transfer transfer = Transfer.read(message, context, codec);
-      Reply reply = transfer == null ? Reply.REFUSED : receive(transfer);
-      if (reply.kind() != Reply.Kind.ACCEPTED) {
-        reply.write(result.writeVarint(index));
-        resultNeeded = true;
-      }
+  void onBodies(ByteReader message) {
+    List<Reply> replies = new ArrayList<>();
+    for (int count = message.readBounded(OfferSender.MAX_PAGE_SIZE); count > 0; count--) {
+      long createdMicros = ages.readStartMicros(message);
+      NoteDeltaCodec.Entry entry = codec.readNote(message, keys);
+      replies.add(
+          entry == null
+              ? Reply.INCOMPLETE
+              : receiveBody(new StagedBody(entry.note(), createdMicros, entry.urgent())));
     }
-    if (resultNeeded) {
-      session.send(Channel.MESSAGE, result);
+    sendResult(replies);
+  }
+
+  void onTokens(ByteReader message) {
+    tokenRecordCount++;
+    List<Reply> replies = new ArrayList<>();
+    for (int count = message.readBounded(staged.size()); count > 0; count--) {
+      StagedBody body = staged.remove();
+      stagedBytes -= body.note().bytes().length;
+      replies.add(receiveTokens(message, body.note().getMessageId(), body));
+    }
+    for (int count = message.readBounded(OfferSender.MAX_PAGE_SIZE); count > 0; count--) {
+      replies.add(receiveTokens(message, message.readLong(), null));
+    }
+    sendResult(replies);
+  }
+
+  void onClosed(Settlement settlement) {
+    if (mayGetTokens) {
+      settlement.recordReadCount(session.getId(), tokenRecordCount);
     }
   }
 
   /** Sends the known announcement of {@code deviceIndex}, once in a session. */
   void sendAnnouncement(int deviceIndex, long peerKnownIncarnation) {
-    Announcement announcement = context.relay().incarnations().findAnnouncement(deviceIndex);
+    Announcement announcement = relay.incarnations().findAnnouncement(deviceIndex);
     if (announcement != null
         && announcement.incarnation() > peerKnownIncarnation
         && announcedDevices.add(deviceIndex)) {
@@ -108,7 +160,7 @@ final class TransferReceiver {
 
   private Reply answerDirectOffer(long messageId) {
     Reply reply = intake.answerDirectOffer(messageId);
-    Rumor receipt = context.relay().receipts().getLog().find(messageId);
+    Rumor receipt = relay.receipts().getLog().find(messageId);
     if (receipt != null) {
       cursors.onNoteBrought(receipt.getTarget());
     }
@@ -124,37 +176,64 @@ final class TransferReceiver {
   /** Only carriers use cached keys, so a false key cannot keep a note from its destination. */
   private Reply answerPrefix(int prefix) {
     Reply reply = declineIfCovered(intake.answerRelayOfferByPrefix(prefix), prefix);
-    return reply.equals(Reply.ACCEPTED) && context.keys().hasKey(IdPrefix.getKeyTag(prefix))
+    return reply.equals(Reply.ACCEPTED) && keys.hasKey(IdPrefix.getKeyTag(prefix))
         ? Reply.KEY_KNOWN
         : reply;
   }
 
-  private Reply receive(Transfer transfer) {
-    int peerIndex = session.getPeer().index();
-    SealedNote note = transfer.note();
+  private Reply receiveBody(StagedBody body) {
     Reply reply =
-        note == null
-            ? intake.receiveTokens(transfer.messageId(), transfer.tokenCount(), peerIndex)
-            : intake.receiveNote(note, transfer.createdMicros(), transfer.tokenCount(), peerIndex);
-    if (note != null) {
-      StreamId stream = note.header().stream();
-      if (reply.kind() == Reply.Kind.REFUSED) {
-        sendAnnouncement(stream.destination(), stream.destinationIncarnation());
-      } else if (stream.destination() == context.membership().getSelf().index()) {
-        context.routing().onNoteReceived(stream.sender());
-        cursors.onNoteBrought(stream.sender());
-        awaitedCount = Math.max(0, awaitedCount - 1);
-      }
+        intake.receiveNote(body.note(), body.createdMicros(), body.urgent(), 0, peerIndex);
+    StreamId stream = body.note().header().stream();
+    if (reply.kind() == Reply.Kind.REFUSED) {
+      sendAnnouncement(stream.destination(), stream.destinationIncarnation());
+    } else if (intake.isForThisDevice(stream)) {
+      arrivalListener.accept(stream.sender());
+      cursors.onNoteBrought(stream.sender());
+      awaitedCount = Math.max(0, awaitedCount - 1);
     }
-    boolean inherited = transfer.inheritedMicros() != Transfer.NOT_INHERITED;
-    Copy copy = inherited ? context.relay().buffer().findCopy(transfer.messageId()) : null;
+    if (!reply.isStaged()) {
+      return reply;
+    } else if (stagedBytes >= MAX_STAGED_BYTES || staged.size() >= MAX_STAGED_COUNT) {
+      return Reply.REFUSED;
+    }
+    staged.add(body);
+    stagedBytes += body.note().bytes().length;
+    mayGetTokens = true;
+    return reply;
+  }
+
+  private Reply receiveTokens(ByteReader message, long messageId, @Nullable StagedBody body) {
+    long code = message.readVarint();
+    int tokenCount = Copy.limitTokenCount(code >>> 1);
+    boolean inherited = (code & 1) != 0;
+    long inheritedMicros = inherited ? ages.readStartMicros(message) : 0;
+    Reply reply = Reply.ACCEPTED;
+    if (tokenCount > 0) {
+      reply =
+          body == null
+              ? intake.receiveTokens(messageId, tokenCount, peerIndex)
+              : intake.receiveNote(
+                  body.note(), body.createdMicros(), body.urgent(), tokenCount, peerIndex);
+    }
+    Copy copy = inherited ? relay.buffer().findCopy(messageId) : null;
     if (copy != null) {
-      context
-          .relay()
+      relay
           .buffer()
-          .promoteCopies(
-              copy.getStream(), copy.getSequence(), transfer.inheritedMicros(), peerIndex);
+          .promoteCopies(copy.getStream(), copy.getSequence(), inheritedMicros, peerIndex);
     }
     return reply;
+  }
+
+  /** Lists the replies that are not plain acceptances. */
+  private void sendResult(List<Reply> replies) {
+    ByteWriter result = MessageType.RESULT.createMessage();
+    result.writeVarint(replies.size() - Collections.frequency(replies, Reply.ACCEPTED));
+    for (int index = 0; index < replies.size(); index++) {
+      if (!replies.get(index).equals(Reply.ACCEPTED)) {
+        replies.get(index).write(result.writeVarint(index));
+      }
+    }
+    session.send(Channel.MESSAGE, result);
   }
 }

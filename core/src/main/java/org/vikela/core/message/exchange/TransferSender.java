@@ -2,15 +2,24 @@ package org.vikela.core.message.exchange;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.message.api.NoteEvent.CopyHeld.Cause;
+import org.vikela.core.discovery.EnergyUse;
+import org.vikela.core.kernel.Kernel;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.note.SealedNote;
+import org.vikela.core.message.note.StreamId;
+import org.vikela.core.message.relay.NoteIntake;
 import org.vikela.core.message.relay.Reply;
-import org.vikela.core.routing.PeerRoute;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Session;
 import org.vikela.core.wire.ByteReader;
@@ -18,215 +27,274 @@ import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.MalformedDataException;
 
 /**
- * Gives tokens and notes to the peer. The token count is chosen and debited in the step that sends,
- * so concurrent sessions cannot spend a token twice, and the debit is durable before the frame
- * leaves. Only an explicit refusal refunds; if the session ends first, the tokens are lost.
+ * Hands accepted notes to the peer, body first. Bodies carry no token, so a cut while they are on
+ * the air loses nothing. Tokens follow the batch's acknowledgement at once, on a link that has just
+ * proved to work and has nothing queued. Notes for the peer itself need no token, and are pipelined
+ * (journal/handover.md).
  */
 final class TransferSender {
-  /** A message is one frame, which a cut loses whole. */
-  private static final int MESSAGE_BYTES = 24 << 10;
+  /** Bounds what the peer stages, and what it must fit into one commit. */
+  private static final int MAX_BATCH_BYTES = 512 << 10;
 
-  /** Bounds the notes in doubt at a cut, and the heap that is kept for refunds. */
-  private static final int WINDOW_BYTES = 3 * BatchSizer.MAX_BYTES;
+  private static final int MAX_UNANSWERED_BYTES = 3 * MAX_BATCH_BYTES;
 
-  /** A note that the peer accepted; {@code blocked} if its destination needs a token to hold it. */
-  private record Candidate(Copy copy, int peerTokenCount, boolean peerHasKey, boolean blocked) {}
+  /** A cut loses a record whole. */
+  private static final int MAX_RECORD_BYTES = 64 << 10;
 
-  /** A sent transfer, with what a refund needs. */
-  private record Handover(
-      Transfer transfer, Candidate candidate, SealedNote note, int debitedCount) {
-    Copy getCopy() {
-      return candidate.copy();
-    }
-  }
+  /** An upper bound on the bytes that frame one note, or one record. */
+  private static final int MAX_OVERHEAD_BYTES = 16;
 
-  private record SentMessage(long number, List<@Nullable Handover> handovers, int noteBytes) {}
+  /** A {@code BODIES} record, or a {@code TOKENS} record with its {@code debits}. */
+  private record SentRecord(List<Copy> copies, int bodyBytes, @Nullable List<Debit> debits) {}
 
-  private final ExchangeContext context;
-  private final CopyBuffer buffer;
   private final Session session;
-  private final PeerRoute route;
-  private final NoteDeltaCodec codec;
-  private final BatchTimer batchTimer;
-  private final ClassQueues<Candidate> candidates = new ClassQueues<>();
-  private final Deque<SentMessage> unconfirmed = new ArrayDeque<>();
+  private final int peerIndex;
+  private final CopyBuffer buffer;
+  private final NoteIntake intake;
+  private final TokenPolicy policy;
+  private final Predicate<EnergyUse> hasEnergyFor;
+  private final NoteDeltaCodec codec = new NoteDeltaCodec();
+  private final AgeCodec ages;
+  private final TokenSender tokens;
   private final BlockedNoteRetry retry;
-  private int unconfirmedBytes;
-  private long sentCount;
+  private final FairQueue queue;
 
-  TransferSender(ExchangeContext context, Session session, PeerRoute route, BatchTimer batchTimer) {
-    this.batchTimer = batchTimer;
-    this.context = context;
+  /** A promoted copy can be in {@link #queue} twice; only the first removal finds it here. */
+  private final Set<Copy> queuedCopies = new HashSet<>();
+
+  private final Set<Copy> copiesWithKnownKey = new HashSet<>();
+
+  /** The streams over the peer's quota, and whether that applies to their urgent notes too. */
+  private final Map<StreamId, Boolean> streamsOverQuota = new HashMap<>();
+
+  private final Deque<SentRecord> unanswered = new ArrayDeque<>();
+  private int unansweredBytes;
+  private boolean relayedInLastBatch;
+
+  TransferSender(
+      Kernel kernel,
+      Session session,
+      CopyBuffer buffer,
+      NoteIntake intake,
+      TokenPolicy policy,
+      Predicate<EnergyUse> hasEnergyFor) {
     this.session = session;
-    this.route = route;
-    buffer = context.relay().buffer();
-    codec = new NoteDeltaCodec(context.keys());
-    retry = new BlockedNoteRetry(context, this::enqueueRepeat);
+    this.buffer = buffer;
+    this.intake = intake;
+    this.policy = policy;
+    this.hasEnergyFor = hasEnergyFor;
+    peerIndex = session.getPeer().index();
+    ages = new AgeCodec(kernel.getClock());
+    tokens = new TokenSender(session, buffer, policy, ages);
+    queue = new FairQueue(peerIndex);
+    retry = new BlockedNoteRetry(kernel.getTimers(), buffer, session);
   }
 
-  BlockedNoteRetry getRetry() {
-    return retry;
+  /** Returns the size of the accepted notes that have not been sent. */
+  long getQueuedBytes() {
+    return queue.getQueuedBytes();
   }
 
-  int getQueueSize() {
-    return candidates.size();
+  /** Returns whether accepted notes of {@code trafficClass} or above fill the next batches. */
+  boolean isSaturatedFor(TrafficClass trafficClass) {
+    return queue.getQueuedBytes() > 4L * getBatchBytes()
+        && queue.getNextClass().compareTo(trafficClass) <= 0;
   }
 
-  int getSpareTokenCount(Copy copy) {
-    boolean keepsOne = buffer.isOwn(copy) && !context.routing().isCopyLimitIgnored();
-    return copy.getTokenCount() - (keepsOne ? 1 : 0);
+  boolean isOverQuota(Copy copy) {
+    Boolean urgentRefused =
+        streamsOverQuota.isEmpty() ? null : streamsOverQuota.get(copy.getStream());
+    return urgentRefused != null && (urgentRefused || !copy.isUrgent());
+  }
+
+  /** Returns whether tokens wait for the acknowledgement of bodies. */
+  boolean isAwaitingResult() {
+    return unansweredBytes > 0 && (relayedInLastBatch || tokens.hasGrants());
+  }
+
+  boolean isRetryPending() {
+    return retry.isPending();
   }
 
   void onOfferAnswered(Copy copy, Reply reply) {
-    if (reply.isAcceptance()) {
-      int peerTokenCount = Math.min(reply.tokenCount(), context.intake().getMaxTokenCount());
-      candidates
-          .getQueue(TrafficClass.of(copy, session))
-          .add(new Candidate(copy, peerTokenCount, reply.kind() == Reply.Kind.KEY_KNOWN, false));
-    } else if (!applyReply(copy, reply)) {
-      enqueueInFull(copy);
+    if (!reply.isAcceptance()) {
+      if (!intake.applyReply(copy, reply, peerIndex)) {
+        enqueueBody(copy);
+      }
+    } else if (reply.tokenCount() == 0) {
+      enqueueBody(copy);
+      if (reply.kind() == Reply.Kind.KEY_KNOWN) {
+        copiesWithKnownKey.add(copy);
+      }
+    } else if ((copy.isUrgent() && !reply.urgent())
+        || policy.chooseTokenCount(copy, reply.tokenCount()) > 0) {
+      tokens.addHeld(copy, reply.tokenCount());
     }
   }
 
-  /** Debits and sends the next batch, and returns whether there was one. */
+  /** Sends the tokens that are due, then the next bodies. Returns whether it sent a body. */
   boolean sendBatch() {
-    batchTimer.reportIfEnded(false);
-    int previousBytes = unconfirmedBytes;
-    int limitBytes = Math.min(WINDOW_BYTES, unconfirmedBytes + batchTimer.getBatchBytes());
-    for (TrafficClass trafficClass : TrafficClass.IN_ORDER) {
-      Deque<Candidate> queue = candidates.getQueue(trafficClass);
-      if (!queue.isEmpty() && !context.hasEnergyFor(trafficClass)) {
-        queue.clear();
-      }
-      while (!queue.isEmpty() && unconfirmedBytes < limitBytes) {
-        sendMessage(queue, trafficClass.isDirect(), limitBytes);
-      }
+    if (isAwaitingResult()) {
+      return false;
     }
-    batchTimer.onBatchSent(unconfirmedBytes - previousBytes);
-    return unconfirmedBytes > previousBytes;
+    List<Copy> batch = unansweredBytes < MAX_UNANSWERED_BYTES ? takeBatch() : List.of();
+    boolean relayed = !batch.stream().allMatch(policy::isDirect);
+    // Tokens for notes that the peer holds share the commit of the first batch that needs one.
+    if (tokens.hasGrants() && (relayedInLastBatch || !relayed)) {
+      List<Debit> debits = tokens.sendTokens();
+      unanswered.add(
+          new SentRecord(debits.stream().map(Debit::copy).collect(Collectors.toList()), 0, debits));
+    }
+    relayedInLastBatch = relayed;
+    int previousBytes = unansweredBytes;
+    sendBodies(batch);
+    return unansweredBytes > previousBytes;
   }
 
-  /** Reads the replies other than acceptance for one message, which confirms the earlier ones. */
+  /** Reads the replies to the oldest unanswered record; those left out are plain acceptances. */
   void onResult(ByteReader message) {
-    long number = message.readVarint();
-    SentMessage sent;
-    do {
-      sent = unconfirmed.poll();
-      if (sent == null) {
-        throw new MalformedDataException("transfer message " + number + " is not outstanding");
+    SentRecord sent = unanswered.poll();
+    if (sent == null) {
+      throw new MalformedDataException("a result arrived with no record outstanding");
+    }
+    unansweredBytes -= sent.bodyBytes();
+    Reply[] replies = new Reply[sent.copies().size()];
+    Arrays.fill(replies, Reply.ACCEPTED);
+    for (int count = message.readBounded(replies.length); count > 0; count--) {
+      replies[message.readBounded(replies.length - 1)] = Reply.read(message);
+    }
+    List<Debit> debits = sent.debits();
+    if (debits != null) {
+      tokens.onAnswered();
+    }
+    for (int index = 0; index < replies.length; index++) {
+      if (debits == null && replies[index].isStaged()) {
+        onBodyStaged(sent.copies().get(index), replies[index]);
+        continue;
+      } else if (debits != null && replies[index].isRefusal()) {
+        debits.get(index).refundTokens(intake, peerIndex);
       }
-      unconfirmedBytes -= sent.noteBytes();
-    } while (sent.number() != number);
-    while (message.hasRemaining()) {
-      Handover handover =
-          sent.handovers().set(message.readBounded(sent.handovers().size() - 1), null);
-      Reply reply = Reply.read(message);
-      if (handover == null) {
-        throw new MalformedDataException("transfer message " + number + " has a repeated reply");
-      } else if (reply.kind() == Reply.Kind.REFUSED) {
-        onRefused(handover);
-      } else if (reply.kind() == Reply.Kind.TOKEN_NEEDED) {
-        onTokenNeeded(handover);
-      } else {
-        applyReply(handover.getCopy(), reply);
+      applyFinalReply(sent.copies().get(index), replies[index]);
+    }
+  }
+
+  void onClosed(Settlement settlement) {
+    retry.cancelRepeats();
+    tokens.onClosed(settlement);
+  }
+
+  private void onBodyStaged(Copy copy, Reply reply) {
+    tokens.addStaged(copy, reply.tokenCount());
+    if (policy.isDirect(copy) && policy.chooseTokenCount(copy, 0) == 0) {
+      retry.scheduleRepeats(copy);
+    }
+  }
+
+  private void applyFinalReply(Copy copy, Reply reply) {
+    switch (reply.kind()) {
+      case INCOMPLETE -> {
+        codec.forgetKeys();
+        enqueueBody(copy);
       }
+      case OVER_QUOTA ->
+          streamsOverQuota.merge(copy.getStream(), copy.isUrgent(), Boolean::logicalOr);
+      default -> intake.applyReply(copy, reply, peerIndex);
     }
   }
 
-  private void onRefused(Handover handover) {
-    if (handover.debitedCount() > 0) {
-      int peerIndex = session.getPeer().index();
-      context
-          .intake()
-          .refundTokens(handover.getCopy(), handover.note(), handover.debitedCount(), peerIndex);
-    }
-    if (handover.candidate().peerHasKey() || handover.transfer().note() == null) {
-      enqueueInFull(handover.getCopy());
-    }
+  private void enqueueBody(Copy copy) {
+    queuedCopies.add(copy);
+    queue.addCopy(copy);
   }
 
-  private void onTokenNeeded(Handover handover) {
-    if (TrafficClass.of(handover.getCopy(), session).isDirect()) {
-      retry.onTokenNeeded(handover.getCopy());
-    }
-  }
-
-  /** Repeats share one queue whatever their priority, so that they stay in order. */
-  private void enqueueRepeat(Copy copy) {
-    candidates.getQueue(TrafficClass.DIRECT_ROUTINE).add(new Candidate(copy, 0, false, true));
-    session.requestPoll();
-  }
-
-  /** Sends {@code copy} with its key and body, as the peer's answer was about another note. */
-  private void enqueueInFull(Copy copy) {
-    candidates.getQueue(TrafficClass.of(copy, session)).add(new Candidate(copy, 0, false, false));
-  }
-
-  private void sendMessage(Deque<Candidate> queue, boolean direct, int limitBytes) {
-    List<Handover> handovers = new ArrayList<>();
-    int noteBytes = 0;
-    int capacity = 2;
-    while (!queue.isEmpty() && noteBytes < Math.min(MESSAGE_BYTES, limitBytes - unconfirmedBytes)) {
-      Handover handover = debitTokens(queue.remove(), direct);
-      if (handover != null) {
-        handovers.add(handover);
-        noteBytes += handover.getCopy().getSizeBytes();
-        capacity += handover.transfer().getMaxEncodedBytes();
-      }
-    }
-    if (handovers.isEmpty()) {
-      return;
-    }
-    unconfirmed.add(new SentMessage(sentCount++, new ArrayList<>(handovers), noteBytes));
-    unconfirmedBytes += noteBytes;
-    ByteWriter message = new ByteWriter(capacity).writeByte(MessageType.TRANSFER.ordinal());
-    message.writeBoolean(unconfirmedBytes >= limitBytes);
-
-    int payloadBytes = 0;
-    for (Handover handover : handovers) {
-      handover.transfer().write(message, context, codec, handover.candidate().peerHasKey());
-      payloadBytes += handover.transfer().getPayloadBytes();
-    }
-    session.send(Channel.MESSAGE, message, payloadBytes, 0);
-  }
-
-  private @Nullable Handover debitTokens(Candidate candidate, boolean direct) {
-    Copy copy = candidate.copy();
-    if (copy.getTokenCount() == 0 || copy.getExpiryMicros() <= context.getNowMicros()) {
-      return null;
-    }
-    int directCount = candidate.blocked() ? 1 : 0;
-    int tokenCount =
-        direct ? directCount : route.chooseTokenCount(copy, candidate.peerTokenCount());
-    tokenCount = Math.min(tokenCount, getSpareTokenCount(copy));
-    if (tokenCount <= 0 && !direct) {
-      return null;
-    }
-    SealedNote note = buffer.readNote(copy);
-    int debitedCount = context.routing().isCopyLimitIgnored() ? 0 : tokenCount;
-    if (debitedCount > 0) {
-      buffer.setTokenCount(
-          copy, copy.getTokenCount() - debitedCount, Cause.GIVEN, session.getPeer().index());
-    }
-    Transfer transfer = Transfer.of(copy, note, tokenCount, candidate.peerTokenCount() == 0);
-    return new Handover(transfer, candidate, note, debitedCount);
+  private int getBatchBytes() {
+    return Math.min(MAX_BATCH_BYTES, session.getBatchBytes());
   }
 
   /**
-   * Purges {@code copy} if it is finished. Returns false if {@code reply} is about another note.
+   * The link idles for a round trip after relayed bodies, so later batches of them are doubled. An
+   * urgent note's tokens never wait for routine bodies.
    */
-  private boolean applyReply(Copy copy, Reply reply) {
-    int peerIndex = session.getPeer().index();
-    if (reply.secret().length > 0) {
-      return context.relay().receipts().acceptReply(copy, reply, peerIndex);
-    } else if (reply.kind() == Reply.Kind.COVERED) {
-      // The report came first, and left no spare token if it covers this copy.
-      return copy.getTokenCount() <= (buffer.isOwn(copy) ? 1 : 0);
-    } else if (reply.kind() == Reply.Kind.NOT_NEEDED
-        && copy.getDestination() == peerIndex
-        && copy.getTokenCount() > 0) {
-      buffer.discardSpareTokens(copy);
+  private List<Copy> takeBatch() {
+    List<Copy> batch = new ArrayList<>();
+    int remainingBytes = getBatchBytes() * (relayedInLastBatch ? 2 : 1);
+    boolean urgentOnly = false;
+    while (remainingBytes > 0 && batch.size() < OfferSender.MAX_PAGE_SIZE) {
+      Copy copy = takeNext(urgentOnly);
+      if (copy == null) {
+        break;
+      }
+      batch.add(copy);
+      urgentOnly |= copy.isUrgent() && !policy.isDirect(copy);
+      remainingBytes -= copy.getSizeBytes();
     }
-    return true;
+    return batch;
+  }
+
+  private @Nullable Copy takeNext(boolean urgentOnly) {
+    Copy repeat = retry.pollRepeat();
+    while (repeat == null && !queue.isEmpty()) {
+      TrafficClass trafficClass = queue.getNextClass();
+      if (urgentOnly && trafficClass == TrafficClass.ROUTINE) {
+        break;
+      }
+      Copy copy = queue.removeNext();
+      boolean direct = policy.isDirect(copy);
+      if (queuedCopies.remove(copy)
+          && (direct
+              ? policy.isLive(copy)
+              : policy.chooseTokenCount(copy, 0) > 0 && !isOverQuota(copy))
+          && hasEnergyFor.test(trafficClass.getEnergyUse(direct))) {
+        return copy;
+      }
+      copiesWithKnownKey.remove(copy);
+    }
+    return repeat;
+  }
+
+  /** A destination shows each record's notes on arrival, so a batch has several such records. */
+  private void sendBodies(List<Copy> batch) {
+    List<Copy> copies = new ArrayList<>();
+    int bodyBytes = 0;
+    boolean hasDirect = false;
+    for (Copy copy : batch) {
+      if (!policy.isLive(copy)) {
+        continue;
+      }
+      copies.add(copy);
+      bodyBytes += copy.getSizeBytes();
+      hasDirect |= policy.isDirect(copy);
+      if (bodyBytes >= MAX_RECORD_BYTES || (hasDirect && bodyBytes >= getBatchBytes() / 3)) {
+        sendRecord(copies, bodyBytes);
+        copies = new ArrayList<>();
+        bodyBytes = 0;
+        hasDirect = false;
+      }
+    }
+    if (!copies.isEmpty()) {
+      sendRecord(copies, bodyBytes);
+    }
+  }
+
+  private void sendRecord(List<Copy> copies, int bodyBytes) {
+    ByteWriter message =
+        MessageType.BODIES.createMessage(bodyBytes + (copies.size() + 1) * MAX_OVERHEAD_BYTES);
+    message.writeVarint(copies.size());
+    int payloadBytes = 0;
+    for (Copy copy : copies) {
+      SealedNote note = buffer.readNote(copy);
+      ages.writeAge(message, copy.getCreatedMicros());
+      codec.writeNote(
+          message,
+          new NoteDeltaCodec.Entry(note, copy.isUrgent()),
+          copiesWithKnownKey.remove(copy));
+      payloadBytes += note.getPayloadBytes();
+    }
+    unanswered.add(new SentRecord(copies, bodyBytes, null));
+    unansweredBytes += bodyBytes;
+    // A frame arrives whole, so tokens and replies must not share one with bodies.
+    session.endFrame();
+    session.send(Channel.MESSAGE, message, payloadBytes, 0);
+    session.endFrame();
   }
 }

@@ -119,7 +119,7 @@ public final class Rumor {
     tokenCount = (byte) (hasArrived() ? 0 : Math.min(MAX_TOKENS, tokenCount + delta));
   }
 
-  boolean isKnownBy(int peerIndex) {
+  public boolean isKnownBy(int peerIndex) {
     return informedPeer == peerIndex;
   }
 

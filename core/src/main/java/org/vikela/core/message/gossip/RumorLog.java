@@ -61,6 +61,15 @@ public final class RumorLog {
     return recent;
   }
 
+  /** Returns a view of the rumors learned in the last {@code windowMicros}, oldest first. */
+  public List<Rumor> listLearnedWithin(long windowMicros) {
+    int start = rumors.size();
+    while (start > 0 && !isOlderThan(rumors.get(start - 1), windowMicros / Micros.MINUTE)) {
+      start--;
+    }
+    return rumors.subList(start, rumors.size());
+  }
+
   public int size() {
     return rumors.size();
   }
@@ -108,7 +117,8 @@ public final class RumorLog {
 
   /**
    * Adds to {@code page} up to {@code limit} rumors for {@code peerIndex} from {@code startSerial}
-   * on: those that it is the target of, and recent ones that both predicates select.
+   * on: of those that it is the target of and the recent ones that are spreading, those that {@code
+   * shouldForward} selects.
    *
    * @return the serial at which the next page starts
    */
@@ -132,8 +142,8 @@ public final class RumorLog {
       boolean useful =
           rumor.getTarget() == peerIndex
               ? !rumor.hasArrived()
-              : spreading && !rumor.isKnownBy(peerIndex) && shouldForward.test(rumor);
-      if (useful) {
+              : spreading && !rumor.isKnownBy(peerIndex);
+      if (useful && shouldForward.test(rumor)) {
         page.add(rumor);
       }
     }

@@ -5,6 +5,9 @@ import org.vikela.core.routing.PeerRoute;
 
 /** One kind of rumor: what it means and which peers relay it. */
 public interface Topic {
+  /** Returns the number that names the topic on the wire. */
+  int getCode();
+
   RumorLog getLog();
 
   /**

@@ -3,7 +3,6 @@ package org.vikela.core.message.relay;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
-import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.message.api.NoteEvent.CopyHeld;
 import org.vikela.core.message.api.NoteEvent.CopyHeld.Cause;
@@ -24,7 +23,6 @@ public final class NoteIntake {
   private final Relay relay;
   private final CopyBuffer buffer;
   private final int selfIndex;
-  private final int maxTokenCount;
 
   public NoteIntake(Kernel kernel, Membership membership, Relay relay) {
     this.kernel = kernel;
@@ -32,13 +30,10 @@ public final class NoteIntake {
     this.relay = relay;
     buffer = relay.buffer();
     selfIndex = membership.getSelf().index();
-    DeviceSettings settings = kernel.getSettings();
-    maxTokenCount = Math.max(settings.urgentCopyLimit(), settings.routineCopyLimit());
   }
 
-  /** Returns the most tokens of one note that an honest device can hold. */
-  public int getMaxTokenCount() {
-    return maxTokenCount;
+  public boolean isForThisDevice(StreamId stream) {
+    return stream.destination() == selfIndex;
   }
 
   /** Answers the offer of a note for this device. */
@@ -67,15 +62,19 @@ public final class NoteIntake {
 
   private Reply createRelayReply(@Nullable Copy copy, @Nullable Rumor receipt) {
     if (copy != null) {
-      return Reply.ofTokenCount(copy.getTokenCount());
+      return Reply.ofCopy(copy);
     } else if (receipt != null) {
       return Reply.ofReceipt(receipt);
     }
     return buffer.hasRelaySpace() ? Reply.ACCEPTED : Reply.REFUSED;
   }
 
-  /** Takes a note that was created by {@code createdMicros} on this device's age clock. */
-  public Reply receiveNote(SealedNote note, long createdMicros, int tokenCount, int sourceIndex) {
+  /**
+   * Takes a note that was created by {@code createdMicros} on this device's age clock. With a
+   * {@code tokenCount} of 0 it stores no copy, and tells whether it would.
+   */
+  public Reply receiveNote(
+      SealedNote note, long createdMicros, boolean urgent, int tokenCount, int sourceIndex) {
     StreamId stream = note.header().stream();
     Rumor receipt = relay.receipts().findReceipt(note.hash());
     if (receipt != null) {
@@ -84,18 +83,22 @@ public final class NoteIntake {
       return Reply.REFUSED;
     }
     Copy copy = new Copy(note, createdMicros);
+    Copy held = buffer.findCopy(note.getMessageId());
     if (isExpired(copy)) {
       return Reply.REFUSED;
-    } else if (stream.destination() == selfIndex) {
+    } else if (isForThisDevice(stream)) {
       return deliver(note, createdMicros, tokenCount, sourceIndex);
-    } else if (buffer.findCopy(note.getMessageId()) != null) {
-      return receiveTokens(note.getMessageId(), tokenCount, sourceIndex);
-    } else if (stream.sender() == selfIndex
-        || tokenCount == 0
-        || !buffer.hasRelaySpaceFor(copy, copy.isUrgent())) {
+    } else if (held != null) {
+      return tokenCount == 0
+          ? Reply.ofCopy(held)
+          : receiveTokens(note.getMessageId(), tokenCount, sourceIndex);
+    } else if (stream.sender() == selfIndex) {
       return Reply.REFUSED;
+    } else if (!buffer.hasRelaySpaceFor(copy, urgent)) {
+      return Reply.OVER_QUOTA;
+    } else if (tokenCount > 0) {
+      buffer.addCopy(copy, note, tokenCount, Cause.RECEIVED, sourceIndex);
     }
-    buffer.addCopy(copy, note, Math.min(tokenCount, maxTokenCount), Cause.RECEIVED, sourceIndex);
     return Reply.ACCEPTED;
   }
 
@@ -104,23 +107,44 @@ public final class NoteIntake {
     Copy copy = buffer.findCopy(messageId);
     if (copy == null) {
       Rumor receipt = relay.receipts().getLog().find(messageId);
-      return receipt == null ? Reply.REFUSED : Reply.ofReceipt(receipt);
+      return receipt == null ? Reply.INCOMPLETE : Reply.ofReceipt(receipt);
     }
     creditTokens(copy, tokenCount, Cause.RECEIVED, sourceIndex);
     return Reply.ACCEPTED;
   }
 
-  /** Takes back tokens that a peer definitely refused, restoring the copy if they were its last. */
-  public void refundTokens(Copy debited, SealedNote note, int tokenCount, int peerIndex) {
+  /**
+   * Takes back tokens that a peer definitely did not store, restoring the copy if they were its
+   * last.
+   */
+  public void refundTokens(Copy debited, @Nullable SealedNote note, int tokenCount, int peerIndex) {
     Copy held = buffer.findCopy(debited.getMessageId());
     if (held != null) {
       creditTokens(held, tokenCount, Cause.REFUNDED, peerIndex);
-    } else if (!buffer.isOwn(debited)
+    } else if (note != null
         && !isExpired(debited)
         && relay.receipts().findReceipt(note.hash()) == null
         && isDeliverable(debited.getStream())) {
       buffer.addCopy(debited, note, tokenCount, Cause.REFUNDED, peerIndex);
     }
+  }
+
+  /**
+   * Purges {@code copy} if a peer's {@code reply} shows that it is finished. Returns false if the
+   * reply is about another note with the same id prefix.
+   */
+  public boolean applyReply(Copy copy, Reply reply, int peerIndex) {
+    if (reply.secret().length > 0) {
+      return relay.receipts().acceptReply(copy, reply, peerIndex);
+    } else if (reply.kind() == Reply.Kind.COVERED) {
+      // The report came first, and left no spare token if it covers this copy.
+      return copy.getTokenCount() <= (buffer.isOwn(copy) ? 1 : 0);
+    } else if (reply.kind() == Reply.Kind.NOT_NEEDED
+        && copy.getDestination() == peerIndex
+        && copy.getTokenCount() > 0) {
+      buffer.discardSpareTokens(copy);
+    }
+    return true;
   }
 
   private Reply deliver(SealedNote note, long createdMicros, int tokenCount, int sourceIndex) {
@@ -144,7 +168,7 @@ public final class NoteIntake {
   }
 
   private void creditTokens(Copy copy, int tokenCount, Cause cause, int peerIndex) {
-    int totalCount = (int) Math.min(maxTokenCount, (long) copy.getTokenCount() + tokenCount);
+    int totalCount = Copy.limitTokenCount((long) copy.getTokenCount() + tokenCount);
     buffer.setTokenCount(copy, totalCount, cause, peerIndex);
   }
 

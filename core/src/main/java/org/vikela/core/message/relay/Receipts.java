@@ -51,6 +51,11 @@ public final class Receipts implements Topic {
   }
 
   @Override
+  public int getCode() {
+    return 0;
+  }
+
+  @Override
   public RumorLog getLog() {
     return log;
   }

@@ -1,11 +1,13 @@
 package org.vikela.core.message.relay;
 
+import java.util.List;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.message.buffer.ChangeQueue;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.cursor.CursorCache;
 import org.vikela.core.message.cursor.CursorPublisher;
+import org.vikela.core.message.gossip.Topic;
 import org.vikela.core.message.inbox.Inbox;
 import org.vikela.core.message.incarnation.Incarnations;
 import org.vikela.core.message.note.NoteCipher;
@@ -45,5 +47,9 @@ public record Relay(
             changes);
     new Sweeper(kernel, relay, cipher).start();
     return relay;
+  }
+
+  public List<Topic> listTopics() {
+    return List.of(receipts, notices);
   }
 }

@@ -54,6 +54,11 @@ public final class ResetNotices implements Topic {
   }
 
   @Override
+  public int getCode() {
+    return 1;
+  }
+
+  @Override
   public RumorLog getLog() {
     return log;
   }

@@ -1,0 +1,130 @@
+package org.vikela.core.message.exchange;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.vikela.core.identity.Member;
+import org.vikela.core.kernel.DeviceClock;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+
+/**
+ * The devices that can be reached right now, directly or through neighbors: a distance vector whose
+ * metric is the age of the evidence plus a penalty for each hop. Ages only grow, so a broken path
+ * expires everywhere with no withdrawal and no counting to infinity. Soft state.
+ */
+final class LivePaths {
+  static final int NO_PATH = -1;
+
+  /** A long session repeats its paths after this time, before the peer's would expire. */
+  static final long REFRESH_MICROS = Micros.MINUTE;
+
+  private static final int MAX_METRIC_SECONDS = 180;
+  private static final long HOP_PENALTY_MICROS = 15 * Micros.SECOND;
+  private static final int MAX_ADVERTISED_PATHS = 64;
+  private static final int MAX_PATHS = 1_024;
+
+  /** {@code originMicros} is the time at which the metric would have been 0. */
+  private record Path(int deviceIndex, int nextHop, long originMicros) {}
+
+  private final DeviceClock clock;
+  private final int selfIndex;
+  private final Map<Integer, Path> paths = new HashMap<>();
+
+  /** Those of {@link #paths} that had a session with this device, which an advert cannot prove. */
+  private final Set<Integer> linkedDevices = new HashSet<>();
+
+  /** The next hops of the paths to devices that had none, since the last drain. */
+  private Set<Integer> changeSources = new HashSet<>();
+
+  LivePaths(DeviceClock clock, int selfIndex) {
+    this.clock = clock;
+    this.selfIndex = selfIndex;
+  }
+
+  /** Returns the neighbor that leads to {@code deviceIndex}, or {@link #NO_PATH}. */
+  int findNextHop(int deviceIndex) {
+    Path path = paths.get(deviceIndex);
+    return path != null && isLive(path) ? path.nextHop() : NO_PATH;
+  }
+
+  /** Records that a session with {@code peerIndex} works at this instant. */
+  void recordLink(int peerIndex) {
+    linkedDevices.add(peerIndex);
+    addPath(new Path(peerIndex, peerIndex, clock.getMonotonicMicros()));
+  }
+
+  void recordAdvert(int peerIndex) {
+    if (linkedDevices.contains(peerIndex)) {
+      recordLink(peerIndex);
+    }
+  }
+
+  /** Returns and forgets the neighbors through which a device became reachable. */
+  Set<Integer> drainChangeSources() {
+    Set<Integer> drained = changeSources;
+    if (!drained.isEmpty()) {
+      changeSources = new HashSet<>();
+    }
+    return drained;
+  }
+
+  /** Writes the best paths that do not lead through {@code peerIndex}. */
+  ByteWriter writePaths(ByteWriter writer, int peerIndex) {
+    paths.values().removeIf(path -> !isLive(path));
+    linkedDevices.retainAll(paths.keySet());
+    List<Path> advertised =
+        paths.values().stream()
+            .filter(path -> path.nextHop() != peerIndex && path.deviceIndex() != peerIndex)
+            .sorted(Comparator.comparingLong(Path::originMicros).reversed())
+            .limit(MAX_ADVERTISED_PATHS)
+            .collect(Collectors.toList());
+    writer.writeVarint(advertised.size());
+    advertised.forEach(
+        path -> writer.writeVarint(path.deviceIndex()).writeByte((int) getMetricSeconds(path)));
+    return writer;
+  }
+
+  /** Reads a peer's paths, and returns the devices whose next hop it has become. */
+  List<Integer> readPaths(ByteReader reader, int peerIndex) {
+    List<Integer> rerouted = new ArrayList<>();
+    for (int count = reader.readBounded(MAX_PATHS); count > 0; count--) {
+      int deviceIndex = reader.readBounded(Member.MAX_VERSION);
+      long metricMicros = reader.readByte() * Micros.SECOND + HOP_PENALTY_MICROS;
+      boolean wasNextHop = findNextHop(deviceIndex) == peerIndex;
+      if (addPath(new Path(deviceIndex, peerIndex, clock.getMonotonicMicros() - metricMicros))
+          && !wasNextHop) {
+        rerouted.add(deviceIndex);
+      }
+    }
+    return rerouted;
+  }
+
+  private boolean addPath(Path path) {
+    Path known = paths.get(path.deviceIndex());
+    boolean better =
+        known == null ? paths.size() < MAX_PATHS : path.originMicros() > known.originMicros();
+    if (!better || !isLive(path) || path.deviceIndex() == selfIndex) {
+      return false;
+    }
+    if (known == null || !isLive(known)) {
+      changeSources.add(path.nextHop());
+    }
+    paths.put(path.deviceIndex(), path);
+    return true;
+  }
+
+  private boolean isLive(Path path) {
+    return getMetricSeconds(path) < MAX_METRIC_SECONDS;
+  }
+
+  private long getMetricSeconds(Path path) {
+    return (clock.getMonotonicMicros() - path.originMicros()) / Micros.SECOND;
+  }
+}

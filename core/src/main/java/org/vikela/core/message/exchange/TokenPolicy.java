@@ -1,0 +1,67 @@
+package org.vikela.core.message.exchange;
+
+import org.vikela.core.kernel.DeviceClock;
+import org.vikela.core.message.buffer.Copy;
+import org.vikela.core.message.buffer.CopyBuffer;
+import org.vikela.core.routing.PeerRoute;
+
+/**
+ * Decides what one peer gets. The router's answer is corrected in two ways: a sender keeps one
+ * token, and one token follows a {@link LivePaths live path} to the destination and never leaves
+ * it.
+ */
+final class TokenPolicy {
+  private final int peerIndex;
+  private final PeerRoute route;
+  private final LivePaths paths;
+  private final CopyBuffer buffer;
+  private final DeviceClock clock;
+
+  TokenPolicy(
+      int peerIndex, PeerRoute route, LivePaths paths, CopyBuffer buffer, DeviceClock clock) {
+    this.peerIndex = peerIndex;
+    this.route = route;
+    this.paths = paths;
+    this.buffer = buffer;
+    this.clock = clock;
+  }
+
+  boolean isDirect(Copy copy) {
+    return copy.getDestination() == peerIndex;
+  }
+
+  /** Returns whether {@code copy} is still held and has not expired. */
+  boolean isLive(Copy copy) {
+    return copy.getTokenCount() > 0 && copy.getExpiryMicros() > clock.getAgeMicros();
+  }
+
+  /** A sender with no token to give still asks the next hop, which may have the receipt. */
+  boolean shouldRelay(Copy copy) {
+    return (countSpareTokens(copy) > 0 && route.shouldOffer(copy))
+        || isNextHop(copy.getDestination());
+  }
+
+  boolean isNextHop(int deviceIndex) {
+    return paths.findNextHop(deviceIndex) == peerIndex;
+  }
+
+  /** Returns the tokens to give now. A destination that asks for any gets one. */
+  int chooseTokenCount(Copy copy, int peerTokenCount) {
+    int spareCount = isLive(copy) ? countSpareTokens(copy) : 0;
+    if (spareCount == 0 || isDirect(copy)) {
+      return Math.min(1, spareCount);
+    }
+    int tokenCount = Math.min(spareCount, route.chooseTokenCount(copy, peerTokenCount));
+    int nextHop = paths.findNextHop(copy.getDestination());
+    if (nextHop == peerIndex) {
+      int peerSpareCount = peerTokenCount - (copy.getSender() == peerIndex ? 1 : 0);
+      return Math.max(tokenCount, peerSpareCount > 0 ? 0 : 1);
+    }
+    return Math.max(
+        0, nextHop == LivePaths.NO_PATH ? tokenCount : Math.min(tokenCount, spareCount - 1));
+  }
+
+  private int countSpareTokens(Copy copy) {
+    return copy.getTokenCount() - (buffer.isOwn(copy) ? 1 : 0);
+  }
+}

@@ -65,10 +65,10 @@ public final class RoutingBaselines {
 
   /** Only the sender carries a note. */
   private static final class Direct extends PlainSplit {
-@Override
-public boolean allowsRelaying() {
-return false;
-}
+    @Override
+    public boolean allowsRelaying() {
+      return false;
+    }
 
     @Override
     public int chooseTokenCount(RoutedNote note, int peerTokenCount) {

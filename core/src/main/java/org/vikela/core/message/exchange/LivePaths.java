@@ -22,9 +22,6 @@ import org.vikela.core.wire.ByteWriter;
 final class LivePaths {
   static final int NO_PATH = -1;
 
-  /** A long session repeats its paths after this time, before the peer's would expire. */
-  static final long REFRESH_MICROS = Micros.MINUTE;
-
   private static final int MAX_METRIC_SECONDS = 180;
   private static final long HOP_PENALTY_MICROS = 15 * Micros.SECOND;
   private static final int MAX_ADVERTISED_PATHS = 64;

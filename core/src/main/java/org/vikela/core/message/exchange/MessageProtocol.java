@@ -82,7 +82,7 @@ public final class MessageProtocol implements Protocol {
       exchangesByPeer.forEach(
           (peerIndex, exchange) -> {
             if (uninformed.test(peerIndex)) {
-              exchange.sendPaths();
+              exchange.markPathsChanged();
             }
           });
       reconnector.onPathAdded(uninformed.and(this::hasNoSession));
@@ -111,8 +111,11 @@ public final class MessageProtocol implements Protocol {
         routing::onNoteReceived);
   }
 
-  void removeExchange(int peerIndex) {
+  void removeExchange(int peerIndex, boolean pathsUnsent) {
     exchangesByPeer.remove(peerIndex);
+    if (pathsUnsent) {
+      reconnector.onPathAdded(index -> index == peerIndex);
+    }
   }
 
   private boolean hasNoSession(int peerIndex) {

@@ -8,6 +8,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.cursor.CursorReport;
 import org.vikela.core.message.gossip.Rumor;
@@ -27,6 +28,12 @@ final class PeerExchange implements Conversation {
   /** Up to this many copies, an id prefix rarely matches the wrong one. */
   private static final int MAX_SMALL_BUFFER_COPIES = 4_096;
 
+  /** Without this delay, overlapping sessions would keep each other open with new paths. */
+  private static final long MIN_PATH_INTERVAL_MICROS = 5 * Micros.SECOND;
+
+  /** A long session repeats its paths after this time, before the peer's would expire. */
+  private static final long MAX_PATH_INTERVAL_MICROS = Micros.MINUTE;
+
   /** What this device sends. It starts with the peer's {@code START}, which follows its advert. */
   private record Senders(
       OfferSender offers, TransferSender transfers, List<RumorExchange> topics) {}
@@ -40,6 +47,7 @@ final class PeerExchange implements Conversation {
   private final Map<EnergyUse, Boolean> energyInStep = new EnumMap<>(EnergyUse.class);
   private @Nullable Senders senders;
   private long pathsSentMicros;
+  private boolean pathsChanged;
 
   PeerExchange(MessageProtocol protocol, Session session) {
     this.protocol = protocol;
@@ -57,7 +65,7 @@ final class PeerExchange implements Conversation {
 
   @Override
   public void onMessage(ByteReader message) {
-    if (protocol.routing.allowsRelaying() ) {
+    if (protocol.routing.allowsRelaying()) {
       protocol.paths.recordLink(peerIndex);
     }
     switch (MessageType.read(message)) {
@@ -88,8 +96,8 @@ final class PeerExchange implements Conversation {
     receiver.sendOwnReports();
     sendOffers(senders);
     if (protocol.kernel.getClock().getMonotonicMicros() - pathsSentMicros
-        > LivePaths.REFRESH_MICROS) {
-      sendPaths();
+        > (pathsChanged ? MIN_PATH_INTERVAL_MICROS : MAX_PATH_INTERVAL_MICROS)) {
+      session.send(Channel.MESSAGE, writePaths(MessageType.PATHS.createMessage()));
     }
     energyInStep.clear();
     return batchSent;
@@ -115,7 +123,7 @@ final class PeerExchange implements Conversation {
 
   @Override
   public void onClosed(boolean acknowledged) {
-    protocol.removeExchange(peerIndex);
+    protocol.removeExchange(peerIndex, pathsChanged);
     receiver.onClosed(protocol.settlement);
     if (senders != null) {
       senders.transfers().onClosed(protocol.settlement);
@@ -137,12 +145,13 @@ final class PeerExchange implements Conversation {
     sendOffers(senders);
   }
 
-  void sendPaths() {
-    session.send(Channel.MESSAGE, writePaths(MessageType.PATHS.createMessage()));
+  void markPathsChanged() {
+    pathsChanged = true;
   }
 
   private ByteWriter writePaths(ByteWriter writer) {
     pathsSentMicros = protocol.kernel.getClock().getMonotonicMicros();
+    pathsChanged = false;
     return protocol.paths.writePaths(writer, peerIndex);
   }
 

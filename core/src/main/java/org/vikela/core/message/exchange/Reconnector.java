@@ -18,7 +18,7 @@ final class Reconnector {
   private static final long RECENT_MICROS = 10 * Micros.MINUTE;
   private static final int MAX_RECENT_IDS = 8_192;
 
-  /** With more neighbors than this, silent peers are not dialed. */
+  /** With more neighbors than this, only the destination of an urgent note is dialed. */
   private static final int MAX_GROUP_SIZE = 12;
 
   private final DeviceClock clock;
@@ -37,11 +37,24 @@ final class Reconnector {
   }
 
   void onPathAdded(IntPredicate uninformed) {
-     sessions.reopen(uninformed, Reopening.IF_HEARD);
+    if (!isInLargeGroup()) {
+      sessions.reopen(uninformed, Reopening.IF_HEARD);
+    }
   }
 
   /** An urgent or newly sent note is worth a session with any neighbor, as a possible carrier. */
   void onChanges(List<Copy> copies, List<Rumor> rumors, IntPredicate hasNoSession) {
+    if (isInLargeGroup()) {
+      copies.stream()
+          .filter(Copy::isUrgent)
+          .map(Copy::getDestination)
+          .distinct()
+          .forEach(
+              destination ->
+                  sessions.reopen(
+                      hasNoSession.and(index -> index == destination), Reopening.IF_HEARD));
+      return;
+    }
     Set<Integer> targets = new HashSet<>();
     Set<Integer> sources = new HashSet<>();
     boolean urgent = false;
@@ -56,10 +69,13 @@ final class Reconnector {
     boolean carriersNeeded = urgent || sources.contains(Rumor.NO_PEER);
     sessions.reopen(
         hasNoSession.and(index -> carriersNeeded || targets.contains(index)), Reopening.IF_HEARD);
-    if ((!sources.isEmpty() || !rumors.isEmpty())
-        && sessions.getNeighborhood().countHeardWithin(RECENT_MICROS) <= MAX_GROUP_SIZE) {
+    if (!sources.isEmpty() || !rumors.isEmpty()) {
       sessions.reopen(hasNoSession, urgent ? Reopening.AT_ONCE : Reopening.AT_NEXT_BEACON);
     }
+  }
+
+  private boolean isInLargeGroup() {
+    return sessions.getNeighborhood().countHeardWithin(RECENT_MICROS) > MAX_GROUP_SIZE;
   }
 
   private void addTarget(Set<Integer> targets, int deviceIndex) {

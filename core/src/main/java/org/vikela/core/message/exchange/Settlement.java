@@ -57,7 +57,7 @@ final class Settlement {
 
   void sendQueries(Session session) {
     for (UnsettledSession closed : unsettled) {
-      if ( closed.peerIndex() == session.getPeer().index()) {
+      if (closed.peerIndex() == session.getPeer().index()) {
         session.send(
             Channel.MESSAGE,
             MessageType.SETTLEMENT_QUERY.createMessage().writeLong(closed.sessionId()));

@@ -23,7 +23,7 @@ public record Services(
   /** Loads every feature's state from the store. */
   static Services load(Kernel kernel, Identity identity, PolicySet policies) {
     Membership membership = new Membership(identity, kernel.getTransaction());
-    Discovery discovery = new Discovery(kernel, membership, policies.listening().apply(kernel));
+    if (kernel.isFencedAtBoot()) { membership.startRecovery(); } Discovery discovery = new Discovery(kernel, membership, policies.listening().apply(kernel));
     Sessions sessions = new Sessions(kernel, membership, discovery);
     Witnesses witnesses = new Witnesses(kernel, identity.keys());
     sessions.register(Channel.WITNESS, witnesses);

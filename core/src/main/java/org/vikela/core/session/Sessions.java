@@ -20,7 +20,7 @@ import org.vikela.core.platform.RadioProfile;
 /** Turns neighbors into links and links into sessions, at most one for each peer. */
 public final class Sessions {
   private final Discovery discovery;
-  private final Handshake.Context handshakeContext;
+  private final Kernel kernel; private final ProtocolErrorLog errorLog = new ProtocolErrorLog();
   private final Dialer dialer;
   private final @Nullable WifiGroup wifiGroup;
   private final Membership membership;
@@ -32,9 +32,7 @@ public final class Sessions {
   public Sessions(Kernel kernel, Membership membership, Discovery discovery) {
     this.discovery = discovery;
     this.membership = membership;
-    handshakeContext =
-        new Handshake.Context(
-            kernel, membership, new PeerRecords(kernel.getTransaction(), membership));
+    this.kernel = kernel;
     dialer = new Dialer(kernel, discovery);
     RadioProfile.Wifi wifi = kernel.getSettings().radio().wifi();
     int channelCount = wifi == null ? 1 : wifi.channelCount();
@@ -52,6 +50,10 @@ public final class Sessions {
 
   public Neighborhood getNeighborhood() {
     return discovery.getNeighborhood();
+  }
+
+  public ProtocolErrorLog getErrorLog() {
+    return errorLog;
   }
 
   public void register(Channel channel, Protocol protocol) {
@@ -98,7 +100,7 @@ public final class Sessions {
       withConnection(completed.linkId(), Connection::onSendCompleted);
     } else if (event instanceof RadioEvent.LinkOpened opened) {
       dialer.onLinkOpened(opened);
-      connections.put(opened.linkId(), new Connection(handshakeContext, opened));
+      connections.put(opened.linkId(), new Connection(kernel, membership, errorLog, opened));
     } else if (event instanceof RadioEvent.LinkClosed closed) {
       withConnection(closed.linkId(), this::remove);
     } else if (event instanceof RadioEvent.ConnectFailed failed) {

@@ -24,7 +24,15 @@ record TomlFile(Path file, Map<String, String> values, Map<String, String> locat
   static TomlFile readFile(Path file) {
     StringWriter text = new StringWriter();
     TextFiles.readText(file, reader -> reader.transferTo(text));
-    TomlParseResult table = Toml.parse(text.toString());
+    try {
+      return fromTable(file, Toml.parse(text.toString()));
+    } catch (StackOverflowError e) {
+      // The parser is recursive and has no depth limit.
+      throw new ScenarioException(file.toString(), "tables or arrays are nested too deeply");
+    }
+  }
+
+  private static TomlFile fromTable(Path file, TomlParseResult table) {
     if (table.hasErrors()) {
       TomlParseError error = table.errors().get(0);
       throw new ScenarioException(

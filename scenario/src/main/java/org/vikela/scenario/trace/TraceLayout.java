@@ -3,6 +3,7 @@ package org.vikela.scenario.trace;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,9 @@ record TraceLayout(
   private static final Set<String> TIME_NAMES = Set.of("t", "time", "timestamp", "contact_time");
   private static final Set<String> FIRST_DEVICE_NAMES = Set.of("i", "id1", "node_a", "user_a");
   private static final Set<String> SECOND_DEVICE_NAMES = Set.of("j", "id2", "node_b", "user_b");
+
+  /** A hub with many contacts also gives one column of ids more values than the other. */
+  private static final int MIN_IMPLAUSIBLE_EXCESS = 200;
 
   /**
    * Derives the layout from the first lines of a file, and its format too if {@code format} is
@@ -32,13 +36,30 @@ record TraceLayout(
             secondColumn);
       }
     }
-    return new TraceLayout(
-        format == null
-            ? inferFormat(lines.stream().dropWhile(TraceLine::isHeader).toList())
-            : format,
-        0,
-        1,
-        2);
+    List<TraceLine> rows = lines.stream().dropWhile(TraceLine::isHeader).toList();
+    TraceLayout layout = new TraceLayout(format == null ? inferFormat(rows) : format, 0, 1, 2);
+    if (layout.format == TraceFormat.SOCIOPATTERNS) {
+      requireDeviceColumn(rows, 2, 1);
+      requireDeviceColumn(rows, 1, 2);
+    }
+    return layout;
+  }
+
+  /** Rejects rows whose time is in {@code column}: each time would become a device. */
+  private static void requireDeviceColumn(List<TraceLine> rows, int column, int otherColumn) {
+    Set<String> firstValues = collectValues(rows, 0);
+    Set<String> otherValues = collectValues(rows, otherColumn);
+    int valueCount = collectValues(rows, column).size();
+    boolean othersShareIds =
+        2 * firstValues.stream().filter(otherValues::contains).count() >= firstValues.size();
+    if (valueCount > Math.max(firstValues.size(), otherValues.size())
+        && (othersShareIds || valueCount > MIN_IMPLAUSIBLE_EXCESS + 2 * otherValues.size())
+        && rows.stream().allMatch(row -> row.isTime(column))) {
+      throw rows.get(0)
+          .createFieldError(
+              column,
+              "looks like a time, but rows with no header are read as 't i j'; add a header such as 'i j t', and give times in seconds");
+    }
   }
 
   private static TraceFormat inferFormat(List<TraceLine> rows) {
@@ -48,7 +69,8 @@ record TraceLayout(
     List<TraceLine> intervals =
         rows.stream().filter(row -> row.isTime(2) && row.isTime(3)).toList();
     // A column of times has more distinct values than a column of ids.
-    boolean startsWithTime = countDistinctValues(intervals, 0) > countDistinctValues(intervals, 2);
+    boolean startsWithTime =
+        collectValues(intervals, 0).size() > collectValues(intervals, 2).size();
     for (TraceLine row : intervals) {
       if (startsWithTime || row.getMicros(3) < row.getMicros(2)) {
         throw row.createFieldError(
@@ -58,7 +80,10 @@ record TraceLayout(
     return intervals.isEmpty() ? TraceFormat.SOCIOPATTERNS : TraceFormat.HAGGLE;
   }
 
-  private static long countDistinctValues(List<TraceLine> rows, int column) {
-    return rows.stream().map(row -> row.fields().get(column)).distinct().count();
+  private static Set<String> collectValues(List<TraceLine> rows, int column) {
+    return rows.stream()
+        .filter(row -> column < row.fields().size())
+        .map(row -> row.fields().get(column))
+        .collect(Collectors.toSet());
   }
 }

@@ -168,6 +168,13 @@ class ScenarioReaderTest {
     assertRejected(fileName + expected);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"[", "{a = "})
+  void rejectsDeeplyNestedSettings(String opening) throws IOException {
+    writeFile("scenario.toml", "a = " + opening.repeat(20_000));
+    assertRejected("scenario.toml: tables or arrays are nested too deeply");
+  }
+
   @Test
   void writtenTablesAndRecipeLoadAsTheGeneratedScenario() throws IOException {
     Recipe recipe =

@@ -92,6 +92,8 @@ class TraceReaderTest {
       20 1 2/1372032040 1 2 | : spans more than
       "28,820",1,2 | :1: column 1 '28,820' is ambiguous
       28.820;1;2 | :1: column 1 '28.820' is ambiguous
+      1 2 5000/2 1 9000/1 2 14000 | :1: column 3 '5000' looks like a time
+      1 5000 2/2 9000 1/1 14000 2 | :1: column 2 '5000' looks like a time
       t i j | : no contacts
       """)
   void rejectsMalformedOrAmbiguousTraces(String text, String expected) {

@@ -21,7 +21,8 @@ public final class Session {
   public static final int MAX_MESSAGE_BYTES = Frame.MAX_UNICAST_BYTES - 64;
 
   private final Handshake.Result handshake;
-  private final long linkId; private final FramePacker packer;
+  private final long linkId;
+  private final FramePacker packer;
   private final Map<Channel, Conversation> conversations = new EnumMap<>(Channel.class);
 
   private @Nullable SessionPlan plan;
@@ -44,7 +45,8 @@ public final class Session {
   Session(Link link, Handshake.Result handshake, DeviceClock clock) {
     this.clock = clock;
     this.handshake = handshake;
-    linkId = link.getId(); packer = new FramePacker(link, handshake.keys().outbound());
+    linkId = link.getId();
+    packer = new FramePacker(link, handshake.keys().outbound());
   }
 
   public Member getPeer() {
@@ -154,7 +156,12 @@ public final class Session {
 
   void open(SessionPlan sessionPlan, Map<Channel, Protocol> protocols) {
     plan = sessionPlan;
-    protocols.forEach((channel, protocol) -> { if (getVersion(channel) != VersionRange.NO_VERSION) { conversations.put(channel, protocol.open(this)); } });
+    protocols.forEach(
+        (channel, protocol) -> {
+          if (getVersion(channel) != VersionRange.NO_VERSION) {
+            conversations.put(channel, protocol.open(this));
+          }
+        });
   }
 
   void onFrame(byte[] frame) {

@@ -20,7 +20,8 @@ import org.vikela.core.platform.RadioProfile;
 /** Turns neighbors into links and links into sessions, at most one for each peer. */
 public final class Sessions {
   private final Discovery discovery;
-  private final Kernel kernel; private final ProtocolErrorLog errorLog = new ProtocolErrorLog();
+  private final Kernel kernel;
+  private final ProtocolErrorLog errorLog = new ProtocolErrorLog();
   private final Dialer dialer;
   private final @Nullable WifiGroup wifiGroup;
   private final Membership membership;

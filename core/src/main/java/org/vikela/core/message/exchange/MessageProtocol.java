@@ -56,7 +56,11 @@ public final class MessageProtocol implements Protocol {
     reconnector = new Reconnector(kernel.getClock(), sessions, paths);
     sessions
         .getNeighborhood()
-        .addAdvertListener(neighbor -> paths.recordAdvert(neighbor.getMember().index())); sessions.getNeighborhood().addContactListener(neighbor -> reconnector.onContactStarted(neighbor.getMember().index(), relay.buffer()));
+        .addAdvertListener(neighbor -> paths.recordAdvert(neighbor.getMember().index()));
+    sessions
+        .getNeighborhood()
+        .addContactListener(
+            neighbor -> reconnector.onContactStarted(neighbor.getMember().index(), relay.buffer()));
   }
 
   public void setCopyListener(Consumer<Copy> listener) {

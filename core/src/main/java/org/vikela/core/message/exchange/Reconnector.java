@@ -1,16 +1,16 @@
 package org.vikela.core.message.exchange;
 
-import org.vikela.core.message.buffer.CopyBuffer;
-import java.util.TreeMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.buffer.Copy;
+import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.session.Reopening;
 import org.vikela.core.session.Sessions;
@@ -19,8 +19,6 @@ import org.vikela.core.session.Sessions;
 final class Reconnector {
   private static final long RECENT_MICROS = 10 * Micros.MINUTE;
   private static final int MAX_RECENT_IDS = 8_192;
-
-  
 
   private final DeviceClock clock;
   private final Sessions sessions;
@@ -38,11 +36,16 @@ final class Reconnector {
   }
 
   void onPathAdded(IntPredicate uninformed) {
-    sessions.reopen(uninformed, Reopening.ROUTINE); }
+    sessions.reopen(uninformed, Reopening.ROUTINE);
+  }
 
-/** A destination that comes into range goes before the other neighbors. */
-void onContactStarted(int deviceIndex, CopyBuffer buffer) { List<Copy> copies = buffer.getCopies(deviceIndex);
-if (!copies.isEmpty()) { sessions.reopen(deviceIndex, selectReopening(copies.stream().anyMatch(Copy::isUrgent))); } }
+  /** A destination that comes into range goes before the other neighbors. */
+  void onContactStarted(int deviceIndex, CopyBuffer buffer) {
+    List<Copy> copies = buffer.getCopies(deviceIndex);
+    if (!copies.isEmpty()) {
+      sessions.reopen(deviceIndex, selectReopening(copies.stream().anyMatch(Copy::isUrgent)));
+    }
+  }
 
   /** An urgent or newly sent note is worth a session with any neighbor, as a possible carrier. */
   void onChanges(List<Copy> copies, List<Rumor> rumors, IntPredicate hasNoSession) {
@@ -58,12 +61,24 @@ if (!copies.isEmpty()) { sessions.reopen(deviceIndex, selectReopening(copies.str
     }
     rumors.forEach(rumor -> addTarget(urgencyByTarget, rumor.getTarget(), false));
     boolean carriersNeeded = urgent || sources.contains(Rumor.NO_PEER);
-    urgencyByTarget.forEach((index, urgentTarget) -> { if (index != LivePaths.NO_PATH && hasNoSession.test(index)) { sessions.reopen(index, selectReopening(urgentTarget)); } });
-if (!sources.isEmpty() || !rumors.isEmpty()) { sessions.reopen(hasNoSession, carriersNeeded ? Reopening.PREFERRED : Reopening.ROUTINE); } }
+    urgencyByTarget.forEach(
+        (index, urgentTarget) -> {
+          if (index != LivePaths.NO_PATH && hasNoSession.test(index)) {
+            sessions.reopen(index, selectReopening(urgentTarget));
+          }
+        });
+    if (!sources.isEmpty() || !rumors.isEmpty()) {
+      sessions.reopen(hasNoSession, carriersNeeded ? Reopening.PREFERRED : Reopening.ROUTINE);
+    }
+  }
 
-private static Reopening selectReopening(boolean urgent) { return urgent ? Reopening.URGENT : Reopening.PREFERRED; }
+  private static Reopening selectReopening(boolean urgent) {
+    return urgent ? Reopening.URGENT : Reopening.PREFERRED;
+  }
 
-private void addTarget(Map<Integer, Boolean> urgencyByTarget, int deviceIndex, boolean urgent) { urgencyByTarget.merge(deviceIndex, urgent, Boolean::logicalOr); urgencyByTarget.merge(paths.findNextHop(deviceIndex), urgent, Boolean::logicalOr);
+  private void addTarget(Map<Integer, Boolean> urgencyByTarget, int deviceIndex, boolean urgent) {
+    urgencyByTarget.merge(deviceIndex, urgent, Boolean::logicalOr);
+    urgencyByTarget.merge(paths.findNextHop(deviceIndex), urgent, Boolean::logicalOr);
   }
 
   /** Returns false if {@code copy} changed recently and has not become urgent since. */

@@ -1,4 +1,4 @@
-package org.vikela.core.session;
+package org.vikela.core.discovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

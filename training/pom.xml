@@ -17,5 +17,9 @@
       <groupId>org.vikela</groupId>
       <artifactId>vikela-scenario</artifactId>
     </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -6,12 +6,14 @@ import { countUnread, refreshInbox } from './inbox.js';
 import { refreshLibrary } from './library.js';
 import { refreshOutbox, refreshOverdue } from './outbox.js';
 import { saveValue } from './storage.js';
+import { refreshTrips } from './trip.js';
 
 const REFRESH_INTERVAL_MS = 2000;
 const VIEWS = new Map([
   ['inbox', refreshInbox],
   ['compose', refreshCompose],
   ['outbox', refreshOutbox],
+  ['trip', refreshTrips],
   ['library', refreshLibrary],
   ['device', refreshDevice],
 ]);

@@ -177,6 +177,38 @@ paths:
         "200": {description: The content, content: {"*/*": {}}}
         "206": {description: The range, content: {"*/*": {}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/trips:
+    get:
+      operationId: listTrips
+      summary: List the declared trips. A trip ends by itself 8 hours after its departure.
+      responses:
+        "200": {$ref: "#/components/responses/Trips"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: declareTrip
+      summary: Declare a trip, replacing any earlier one to the same village.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [village]
+              properties:
+                village: {type: string, description: A village of the roster}
+                departure_in_s: {type: number, minimum: 0, maximum: 2592000, default: 0}
+      responses:
+        "200": {$ref: "#/components/responses/Trips"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: cancelTrip
+      summary: Cancel the trip to a village.
+      parameters:
+        - {name: village, in: query, required: true, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Trips"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/status:
     get:
       operationId: getStatus
@@ -222,6 +254,22 @@ components:
     File:
       description: The title
       content: {application/json: {schema: {$ref: "#/components/schemas/File"}}}
+    Trips:
+      description: The declared trips, by departure
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [trips]
+            properties:
+              trips:
+                type: array
+                items:
+                  type: object
+                  required: [village, departure_in_s]
+                  properties:
+                    village: {type: string}
+                    departure_in_s: {type: integer, description: Negative after the departure}
     Roster:
       description: The roster; after an import, only its version
       content:

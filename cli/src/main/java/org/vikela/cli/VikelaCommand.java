@@ -10,6 +10,7 @@ import org.vikela.cli.client.OutboxCommand;
 import org.vikela.cli.client.PublishCommand;
 import org.vikela.cli.client.SendCommand;
 import org.vikela.cli.client.StatusCommand;
+import org.vikela.cli.client.TripCommand;
 import org.vikela.cli.device.InspectCommand;
 import org.vikela.cli.device.NodeCommand;
 import org.vikela.cli.device.ProgramCommand;
@@ -55,6 +56,7 @@ public final class VikelaCommand {
           OutboxCommand.class,
           PublishCommand.class,
           FetchCommand.class,
+          TripCommand.class,
           StatusCommand.class,
           CompletionCommand.class,
           HelpCommand.class);

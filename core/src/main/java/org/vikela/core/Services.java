@@ -18,6 +18,7 @@ public record Services(
     Sessions sessions,
     Witnesses witnesses,
     Discovery discovery,
+    Routing routing,
     Messages messages,
     FileLibrary files) {
   /** Loads every feature's state from the store. */
@@ -34,6 +35,7 @@ public record Services(
     Messages messages = new Messages(kernel, membership, sessions, discovery, routing);
     FileLibrary files = new FileLibrary(kernel, membership, sessions, discovery);
 
-    return new Services(kernel, membership, sessions, witnesses, discovery, messages, files);
+    return new Services(
+        kernel, membership, sessions, witnesses, discovery, routing, messages, files);
   }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.platform.Table;
 import org.vikela.core.platform.TableMigration;
+import org.vikela.core.routing.Routing;
 
 /** The conversions that a host applies when it copies a format 1 store to format 2. */
 public final class StoreMigrations {
@@ -26,6 +27,7 @@ public final class StoreMigrations {
     migrations.add(Discovery.createMigration());
 
     // Routing.
+    migrations.add(Routing.MIGRATION);
 
     return migrations;
   }

@@ -6,6 +6,7 @@ import java.util.OptionalLong;
  * A row of {@code devices.csv}.
  *
  * @param cacheBytes overrides the {@code cache_bytes} setting for this device
+ * @param enrolledMicros when the device joins the roster; until then it does not run
  */
 public record DeviceSpec(
     String id,
@@ -13,9 +14,27 @@ public record DeviceSpec(
     String role,
     double clockDriftPpm,
     long clockOffsetMicros,
-    OptionalLong cacheBytes) {
+    OptionalLong cacheBytes,
+    long enrolledMicros) {
+  /** Creates a device that is enrolled from the start. */
+  public DeviceSpec(
+      String id,
+      String village,
+      String role,
+      double clockDriftPpm,
+      long clockOffsetMicros,
+      OptionalLong cacheBytes) {
+    this(id, village, role, clockDriftPpm, clockOffsetMicros, cacheBytes, 0);
+  }
+
   public DeviceSpec withCacheBytes(long newCacheBytes) {
     return new DeviceSpec(
-        id, village, role, clockDriftPpm, clockOffsetMicros, OptionalLong.of(newCacheBytes));
+        id,
+        village,
+        role,
+        clockDriftPpm,
+        clockOffsetMicros,
+        OptionalLong.of(newCacheBytes),
+        enrolledMicros);
   }
 }

@@ -21,7 +21,8 @@ public record Scenario(
     List<Publication> publications,
     Map<String, Long> fileSizes,
     List<FileRequest> requests,
-    List<Fault> faults) {
+    List<Fault> faults,
+    List<PlannedTrip> trips) {
   public Scenario {
     contacts = List.copyOf(contacts);
     gatherings = List.copyOf(gatherings);
@@ -30,6 +31,20 @@ public record Scenario(
     fileSizes = Collections.unmodifiableMap(new TreeMap<>(fileSizes));
     requests = List.copyOf(requests);
     faults = List.copyOf(faults);
+    trips = List.copyOf(trips);
+  }
+
+  /** Creates a scenario without trips. */
+  public Scenario(
+      ScenarioHeader header,
+      List<Contact> contacts,
+      List<Gathering> gatherings,
+      List<Note> notes,
+      List<Publication> publications,
+      Map<String, Long> fileSizes,
+      List<FileRequest> requests,
+      List<Fault> faults) {
+    this(header, contacts, gatherings, notes, publications, fileSizes, requests, faults, List.of());
   }
 
   /** Returns all devices of the scenario, also in a slice. */

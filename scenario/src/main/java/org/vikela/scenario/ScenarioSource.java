@@ -30,6 +30,8 @@ public interface ScenarioSource {
 
   void forEachFault(Consumer<Fault> consumer);
 
+  default void forEachTrip(Consumer<PlannedTrip> consumer) {}
+
   /** Loads the whole scenario. */
   default Scenario load() {
     return loadSlice(device -> true);
@@ -58,14 +60,18 @@ public interface ScenarioSource {
         publications,
         fileSizes,
         collectRows(this::forEachRequest, row -> isLocal.test(row.device())),
-        collectRows(this::forEachFault, row -> isLocal.test(row.device())));
+        collectRows(this::forEachFault, row -> isLocal.test(row.device())),
+        collectRows(this::forEachTrip, row -> isLocal.test(row.device())));
   }
 
-  /** Loads all contacts and gatherings, and no traffic. */
+  /** Loads all contacts and gatherings from their devices' enrolment on, and no traffic. */
   default ContactGraph loadContactGraph() {
-    List<Contact> contacts = collectRows(this::forEachContact, row -> true);
+    Enrolments enrolments = new Enrolments(getHeader().devices());
+    List<Contact> contacts = new ArrayList<>();
+    forEachContact(row -> enrolments.clipContact(row, contacts::add));
     Contact.sortAndMerge(contacts);
-    List<Attendance> attendances = collectRows(this::forEachAttendance, row -> true);
+    List<Attendance> attendances = new ArrayList<>();
+    forEachAttendance(row -> enrolments.clipAttendance(row, attendances::add));
     return new ContactGraph(
         getHeader().devices().size(), contacts, Gathering.groupAttendances(attendances));
   }

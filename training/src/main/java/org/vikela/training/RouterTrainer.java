@@ -1,110 +1,111 @@
 package org.vikela.training;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
-import java.util.Locale;
+import java.util.Random;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import org.vikela.core.routing.split.ScoreNetwork;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.vikela.core.routing.forecast.Forecast;
+import org.vikela.core.routing.forecast.ForecastInputs;
+import org.vikela.core.routing.score.CarrierInputs;
+import org.vikela.core.routing.score.Network;
+import org.vikela.core.routing.score.TokenScores;
+import org.vikela.scenario.Scenario;
 import org.vikela.training.fit.Example;
 import org.vikela.training.fit.NetworkFitter;
-import org.vikela.training.rollout.ExampleCollector;
+import org.vikela.training.rollout.MeetingLog;
+import org.vikela.training.rollout.MoveFinder;
+import org.vikela.training.rollout.StreamSample;
 
 /**
- * Policy iteration: route the notes of a new scenario with recent weights, find the splits that
- * decided their outcomes, fit the weights to those, and repeat. Scenarios are routed in parallel
- * with the fit, by weights of a fixed lag, so the result does not depend on the thread count.
+ * Improves the score network in rounds: each routes the notes of fresh scenarios with the present
+ * weights, and fits them to the moves that would have helped. The last rounds also give the
+ * examples of the forecast network.
  */
-public final class RouterTrainer {
-  /** The scenarios' seeds are drawn from this one; the benchmarks use seeds 2, 3 and 4. */
-  private static final long SEED = 1;
+final class RouterTrainer {
+  private static final int STEPS_PER_ROUND = 1_000;
+  private static final int FINAL_STEP_COUNT = 4_000;
+  private static final float LEARNING_RATE = 0.005f;
+  private static final int MAX_EXAMPLES_PER_SCENARIO = 100_000;
 
-  private static final int CYCLE_COUNT = 80;
-  private static final int SCENARIOS_PER_REPORT = 100;
-  private static final int MIN_PENDING_COUNT = 6;
-  private static final int MAX_PENDING_COUNT = 32;
+  /** A first token starts this far above a spare one, which gives the splits of Spray and Wait. */
+  private static final float INITIAL_FIRST_SCORE = 2;
+
+  private record Examples(List<Example> moves, List<Example> forecasts) {}
+
+  private final Network scores =
+      Network.createEmpty(CarrierInputs.MEETING_COUNT, 32, 16, TokenScores.OUTPUT_COUNT);
+  private final Network forecasts =
+      Network.createEmpty(ForecastInputs.COUNT, 32, 16, Forecast.INTERVAL_COUNT);
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  Network getScoreNetwork() {
+    return scores;
+  }
+
+  Network getForecastNetwork() {
+    return forecasts;
+  }
 
   /**
-   * The fit draws from the later half of all examples, which keeps the policy from overshooting.
+   * Trains on the scenarios that {@code sources} lists for each round; each is loaded on demand.
    */
-  private static final int MAX_EXAMPLE_COUNT = 6_000_000;
-
-  private static final int USES_PER_EXAMPLE = 4;
-
-  private final SplittableRandom random = new SplittableRandom(SEED);
-  private final NetworkFitter fitter = new NetworkFitter(random.split());
-  private final List<Example> examples = new ArrayList<>();
-
-  /** Writes the weights to the file that the only argument names. */
-  public static void main(String[] arguments) throws IOException {
-    List<ScenarioKind> kinds =
-        Collections.nCopies(CYCLE_COUNT, ScenarioKind.CYCLE).stream()
-            .flatMap(List::stream)
-            .toList();
-    Files.write(
-        Path.of(arguments[0]), new RouterTrainer().trainWeights(kinds, System.out::println));
-  }
-
-  /** Returns the lines of the weights, and passes progress to {@code reporter}. */
-  List<String> trainWeights(List<ScenarioKind> kinds, Consumer<String> reporter) {
-    Deque<CompletableFuture<ExampleCollector.Result>> pending = new ArrayDeque<>();
-    List<ExampleCollector.Outcome> outcomes = new ArrayList<>();
-    for (int index = 0; index < kinds.size(); index++) {
-      // Early weights change fast, so their lag is shorter.
-      int endIndex =
-          Math.min(
-              kinds.size(), index + Math.min(MAX_PENDING_COUNT, MIN_PENDING_COUNT + index / 2));
-      while (index + pending.size() < endIndex) {
-        pending.add(startScenario(kinds.get(index + pending.size())));
+  void trainNetworks(
+      int roundCount, IntFunction<List<Supplier<Scenario>>> sources, Consumer<String> progress) {
+    NetworkFitter fitter = new NetworkFitter(scores, random.split());
+    float[] biases = scores.matrices()[Network.LINEAR][scores.getInputCount()];
+    Network.addScaled(biases, new float[] {INITIAL_FIRST_SCORE, 0, 1}, 1);
+    Deque<List<Example>> recentMoves = new ArrayDeque<>();
+    List<Example> forecastExamples = new ArrayList<>();
+    for (int round = 0; round < roundCount; round++) {
+      List<Examples> results = collectExamples(sources.apply(round), round >= roundCount / 2);
+      results.forEach(result -> forecastExamples.addAll(result.forecasts));
+      recentMoves.add(results.stream().flatMap(result -> result.moves.stream()).toList());
+      // The first third of the examples came from weights that routed differently.
+      if (recentMoves.size() > 1 + round * 2 / 3) {
+        recentMoves.remove();
       }
-      ExampleCollector.Result result = pending.remove().join();
-      fitExamples(result.examples(), 1 - (double) index / kinds.size());
-      outcomes.addAll(result.outcomes());
-      if ((index + 1) % SCENARIOS_PER_REPORT == 0) {
-        reporter.accept(
-            "%d of %d scenarios: %s".formatted(index + 1, kinds.size(), formatOutcomes(outcomes)));
-        outcomes.clear();
-      }
+      List<Example> moves = recentMoves.stream().flatMap(List::stream).toList();
+      fitter.fitExamples(
+          moves, round == roundCount - 1 ? FINAL_STEP_COUNT : STEPS_PER_ROUND, LEARNING_RATE);
+      progress.accept("Round %d of %d: %d examples".formatted(round + 1, roundCount, moves.size()));
     }
-    return fitter.formatWeights();
+    new NetworkFitter(forecasts, random.split())
+        .fitExamples(forecastExamples, FINAL_STEP_COUNT, LEARNING_RATE);
   }
 
-  private CompletableFuture<ExampleCollector.Result> startScenario(ScenarioKind kind) {
-    ScoreNetwork network = fitter.copyNetwork();
-    SplittableRandom scenarioRandom = random.split();
-    return CompletableFuture.supplyAsync(
-        () -> kind.routeScenario(network, scenarioRandom), ForkJoinPool.commonPool());
+  private List<Examples> collectExamples(List<Supplier<Scenario>> sources, boolean withForecasts) {
+    long[] seeds = random.longs(sources.size()).toArray();
+    return IntStream.range(0, seeds.length)
+        .parallel()
+        .mapToObj(
+            index ->
+                routeScenario(
+                    sources.get(index).get(), withForecasts, new SplittableRandom(seeds[index])))
+        .toList();
   }
 
-  private void fitExamples(List<Example> newExamples, double remainingShare) {
-    examples.addAll(newExamples);
-    examples
-        .subList(0, Math.max(newExamples.size() / 2, examples.size() - MAX_EXAMPLE_COUNT))
-        .clear();
-    fitter.fitExamples(examples, USES_PER_EXAMPLE * newExamples.size(), remainingShare);
-  }
-
-  /** Lists, for each objective, the share on time of the notes that flooding delivers on time. */
-  static String formatOutcomes(List<ExampleCollector.Outcome> outcomes) {
-    return outcomes.stream()
-        .collect(
-            Collectors.groupingBy(
-                ExampleCollector.Outcome::objective,
-                TreeMap::new,
-                Collectors.averagingInt(outcome -> outcome.onTime() ? 1 : 0)))
-        .entrySet()
-        .stream()
-        .map(entry -> String.format(Locale.ROOT, "%s %.4f", entry.getKey(), entry.getValue()))
-        .collect(Collectors.joining(", "));
+  private Examples routeScenario(
+      Scenario scenario, boolean withForecasts, SplittableRandom scenarioRandom) {
+    StreamSample streams = new StreamSample(scenario, scenarioRandom);
+    // In half of the programmes nobody declares a trip.
+    double declaredShare = Math.max(0, scenarioRandom.nextDouble(-1, 1));
+    MeetingLog log =
+        new MeetingLog(
+            scenario,
+            declaredShare,
+            withForecasts ? streams.getQueries() : List.of(),
+            scenarioRandom);
+    List<Example> moves = MoveFinder.findMoves(log, scores, scenarioRandom);
+    Collections.shuffle(moves, new Random(scenarioRandom.nextLong()));
+    return new Examples(
+        moves.stream().limit(MAX_EXAMPLES_PER_SCENARIO).toList(),
+        withForecasts ? streams.createExamples(log, scores) : List.of());
   }
 }

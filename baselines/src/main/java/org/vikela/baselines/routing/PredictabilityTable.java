@@ -6,7 +6,6 @@ import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Policies;
 import org.vikela.core.platform.Table;
-import org.vikela.core.routing.Routing;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
@@ -69,11 +68,6 @@ final class PredictabilityTable {
 
   static float getValue(float[] table, int destination) {
     return destination < table.length ? table[destination] : 0;
-  }
-
-  int computeCost(int destination) {
-    double predictability = getValue(values, destination);
-    return (int) Math.min(Routing.MAX_REACH_COST, -32 * StrictMath.log(predictability));
   }
 
   private void save() {

@@ -1,11 +1,11 @@
 package org.vikela.baselines.routing;
 
-import java.util.function.IntUnaryOperator;
 import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.routing.PeerRoute;
 import org.vikela.core.routing.RoutedNote;
 import org.vikela.core.routing.Router;
+import org.vikela.core.routing.estimate.Situation;
 import org.vikela.core.wire.ByteWriter;
 
 /** The baselines that compare carriers by PRoPHET's delivery predictability. */
@@ -34,14 +34,9 @@ final class ProphetRouter implements Router {
   }
 
   @Override
-  public AdvertHandler meetPeer(Member peer, int neighborCount, ByteWriter advert) {
+  public AdvertHandler meetPeer(Member peer, Situation situation, ByteWriter advert) {
     float[] ownValues = table.publish(advert);
     return peerAdvert -> new Route(ownValues, table.recordMeeting(peer.index(), peerAdvert));
-  }
-
-  @Override
-  public IntUnaryOperator getReachCosts() {
-    return table::computeCost;
   }
 
   private final class Route implements PeerRoute {

@@ -1,6 +1,7 @@
 package org.vikela.core.routing;
 
 import org.vikela.core.identity.Member;
+import org.vikela.core.routing.estimate.Situation;
 import org.vikela.core.wire.ByteWriter;
 
 /**
@@ -14,7 +15,7 @@ public class PlainSplit implements Router, PeerRoute {
   }
 
   @Override
-  public AdvertHandler meetPeer(Member peer, int neighborCount, ByteWriter advert) {
+  public AdvertHandler meetPeer(Member peer, Situation situation, ByteWriter advert) {
     return peerAdvert -> this;
   }
 

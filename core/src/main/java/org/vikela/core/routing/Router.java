@@ -1,9 +1,9 @@
 package org.vikela.core.routing;
 
-import java.util.function.IntUnaryOperator;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
+import org.vikela.core.routing.estimate.Situation;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
@@ -24,12 +24,8 @@ public interface Router {
   /** Returns the name on the wire. Adverts are compared only if their names are equal. */
   String getAdvertName();
 
-  /**
-   * Writes this device's advert for {@code peer}, and returns the handler of the peer's.
-   *
-   * @param neighborCount the devices that are audible now
-   */
-  AdvertHandler meetPeer(Member peer, int neighborCount, ByteWriter advert);
+  /** Writes this device's advert for {@code peer}, and returns the handler of the peer's. */
+  AdvertHandler meetPeer(Member peer, Situation situation, ByteWriter advert);
 
   /** Returns false if no note may leave its sender, not even along a live path. */
   default boolean allowsRelaying() {
@@ -38,9 +34,4 @@ public interface Router {
 
   /** Reports that a note from {@code sender} has reached this device as its destination. */
   default void onNoteReceived(int sender) {}
-
-  /** See {@link Routing#getReachCosts}. A router that learns nothing gives one cost for all. */
-  default IntUnaryOperator getReachCosts() {
-    return destination -> Routing.MAX_REACH_COST;
-  }
 }

@@ -3,11 +3,11 @@ package org.vikela.core.routing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntUnaryOperator;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
-import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Parameter;
+import org.vikela.core.platform.TableMigration;
+import org.vikela.core.routing.estimate.Situation;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Conversation;
 import org.vikela.core.session.Session;
@@ -29,19 +29,20 @@ public final class Routing {
 
   public static final List<Parameter> PARAMETERS = List.of(ROUTINE_SPEND, PRIORITY_INHERITANCE);
 
-  public static final Router.Factory DEFAULT_ROUTER = ReachRouter::new;
+  public static final Router.Factory DEFAULT_ROUTER = ScoredRouter::new;
 
-  /** The cost of a destination that the device has no route to. */
-  public static final int MAX_REACH_COST = 1_023;
+  /** What release 0.3.0 learned is learned again. */
+  public static final TableMigration MIGRATION =
+      TableMigration.dropTables(ScoredRouter.PEERS, ScoredRouter.SENDERS);
 
   private static final PeerRoute FALLBACK_ROUTE = new PlainSplit();
-  private static final long AUDIBLE_MICROS = Micros.MINUTE;
   private static final int ADVERT_CODE = 1;
   private static final int NAME = 1;
   private static final int CONTENT = 2;
 
   private final Router router;
   private final Sessions sessions;
+  private final Trips trips;
   private final SenderReserve reserve;
   private final Map<Session, PeerRoute> routes = new HashMap<>();
   private final boolean priorityInherited;
@@ -49,9 +50,14 @@ public final class Routing {
   public Routing(Kernel kernel, Membership membership, Sessions sessions, Router.Factory factory) {
     this.sessions = sessions;
     router = factory.createRouter(kernel, membership);
+    trips = new Trips(kernel, membership);
     reserve = new SenderReserve(kernel, membership.getSelf().index());
     priorityInherited = kernel.getPolicies().isEnabled(PRIORITY_INHERITANCE);
     sessions.register(Channel.ROUTING, this::openConversation);
+  }
+
+  public Trips getTrips() {
+    return trips;
   }
 
   /** Returns the route through the peer; it is informed once any later channel has a message. */
@@ -75,18 +81,12 @@ public final class Routing {
     router.onNoteReceived(sender);
   }
 
-  /**
-   * Returns this device's present cost of reaching each roster index, from 0 to {@link
-   * #MAX_REACH_COST}. Costs of different devices compare.
-   */
-  public IntUnaryOperator getReachCosts() {
-    return router.getReachCosts();
-  }
-
   private Conversation openConversation(Session session) {
     ByteWriter content = new ByteWriter();
-    int neighborCount = sessions.getNeighborhood().listHeardWithin(AUDIBLE_MICROS).size();
-    Router.AdvertHandler handler = router.meetPeer(session.getPeer(), neighborCount, content);
+    int neighborCount = sessions.getNeighborhood().getCount();
+    Router.AdvertHandler handler =
+        router.meetPeer(
+            session.getPeer(), new Situation(neighborCount, trips.findCurrentTrip()), content);
     ByteWriter advert = new ByteWriter().writeByte(ADVERT_CODE);
     new FieldWriter(advert)
         .writeString(NAME, router.getAdvertName())

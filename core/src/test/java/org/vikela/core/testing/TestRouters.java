@@ -7,6 +7,7 @@ import org.vikela.core.routing.PlainSplit;
 import org.vikela.core.routing.RoutedNote;
 import org.vikela.core.routing.Router;
 import org.vikela.core.routing.Routing;
+import org.vikela.core.routing.estimate.Situation;
 import org.vikela.core.wire.ByteWriter;
 
 /**
@@ -46,7 +47,7 @@ public final class TestRouters {
     }
 
     @Override
-    public AdvertHandler meetPeer(Member peer, int neighborCount, ByteWriter advert) {
+    public AdvertHandler meetPeer(Member peer, Situation situation, ByteWriter advert) {
       return peerAdvert -> new RankRoute(name, selfIndex, peer.index());
     }
   }

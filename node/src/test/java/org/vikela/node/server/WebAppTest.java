@@ -62,6 +62,20 @@ class WebAppTest {
   }
 
   @Test
+  void tripIsDeclaredWithOneTapAndCancelled() throws Exception {
+    TestNode amina = program.startNode("amina");
+    browser.openApp(amina, "trip");
+
+    browser.clickElement("#trip-villages button");
+
+    browser.waitForText("#trip-list", "Going to Maseno", "Leaving in");
+    amina.waitForValue("/v1/trips", "/trips/0/village", "Maseno");
+    browser.saveScreenshot("trip");
+    browser.clickElement("#trip-list button");
+    await().until(() -> amina.client().getJson("/v1/trips").path("trips").isEmpty());
+  }
+
+  @Test
   void noteWrittenInOneAppIsReadInAnotherAndItsReceiptIsShown() throws Exception {
     TestNode amina = program.startNode("amina");
     amina.sendExpiringNote("clinic", "We have no malaria tests left.");

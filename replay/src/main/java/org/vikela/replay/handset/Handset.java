@@ -88,6 +88,11 @@ public final class Handset {
       workload.sendNote(sequence, send.note());
     } else if (operation instanceof Operation.RequestFile request) {
       workload.requestFile(sequence, request.request());
+    } else if (operation instanceof Operation.DeclareTrip declare) {
+      if (factory.isDeclared(declare.trip())) {
+        workload.declareTrip(declare.trip(), timeMicros);
+      }
+      store.stageCompletion(sequence, null);
     } else if (operation instanceof Operation.PublishFile publish) {
       workload.publishFile(sequence, publish, deviceIndex, timeMicros);
     } else {

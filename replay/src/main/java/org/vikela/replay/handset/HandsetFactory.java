@@ -13,6 +13,7 @@ import org.vikela.core.platform.Store;
 import org.vikela.replay.settings.RandomStream;
 import org.vikela.replay.settings.RunSettings;
 import org.vikela.scenario.DeviceSpec;
+import org.vikela.scenario.PlannedTrip;
 
 /** What the handsets of one process share: the roster, the settings and the titles. Thread-safe. */
 public final class HandsetFactory {
@@ -43,6 +44,12 @@ public final class HandsetFactory {
     return new Handset(this, device, storage);
   }
 
+  /** Returns whether {@code trip} is in the seeded share that users declare. */
+  boolean isDeclared(PlannedTrip trip) {
+    long rowSeed = (settings.seed() << Integer.SIZE) ^ trip.rowIndex();
+    return new SplittableRandom(rowSeed).nextDouble() < settings.getDeclaredTripShare();
+  }
+
   WorkloadContent getContent() {
     return content;
   }
@@ -54,10 +61,19 @@ public final class HandsetFactory {
         new SplittableRandom(
             RandomStream.ENTROPY.drawLong(settings.seed(), device, timeMicros, counter.read()));
     return new Device(
-        program.getIdentity(device),
+        program.getIdentity(device, countEnrolled(devices.get(device).enrolledMicros())),
         settings.getDeviceSettings(devices.get(device)),
         Baselines.selectPolicies(settings.device().policies()),
         new Platform(store, counter, random::nextBytes),
         reading);
+  }
+
+  /** Returns the roster's length at {@code timeMicros}; devices are in order of enrolment. */
+  private int countEnrolled(long timeMicros) {
+    int count = devices.size();
+    while (devices.get(count - 1).enrolledMicros() > timeMicros) {
+      count--;
+    }
+    return count;
   }
 }

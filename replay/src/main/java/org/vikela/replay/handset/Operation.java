@@ -2,6 +2,7 @@ package org.vikela.replay.handset;
 
 import org.vikela.scenario.FileRequest;
 import org.vikela.scenario.Note;
+import org.vikela.scenario.PlannedTrip;
 
 /** A row of the scenario that takes effect in the device's own process. */
 public sealed interface Operation {
@@ -13,6 +14,9 @@ public sealed interface Operation {
 
   /** Requests a title through the device's API. */
   record RequestFile(FileRequest request) implements Operation {}
+
+  /** Declares a trip through the device's API, if its user is one who does. */
+  record DeclareTrip(PlannedTrip trip) implements Operation {}
 
   /** Copies the disk for the one later {@link RestoreSnapshot} with this id. */
   record TakeSnapshot(int snapshotId) implements Operation {}

@@ -13,6 +13,7 @@ import org.vikela.core.platform.StoreFullException;
 import org.vikela.history.HistoryRecord;
 import org.vikela.scenario.FileRequest;
 import org.vikela.scenario.Note;
+import org.vikela.scenario.PlannedTrip;
 
 /** Acts as a device's app: submits the scenario's traffic, and records what the app was told. */
 final class WorkloadClient {
@@ -62,6 +63,20 @@ final class WorkloadClient {
           });
     } catch (RequestRejectedException | StoreFullException e) {
       store.stageCompletion(sequence, describe.apply(describeRefusal(e)));
+    }
+  }
+
+  void declareTrip(PlannedTrip trip, long timeMicros) {
+    try {
+      runTransaction(
+          services ->
+              services
+                  .routing()
+                  .getTrips()
+                  .declareTrip(trip.village(), trip.departureMicros() - timeMicros));
+    } catch (RequestRejectedException | StoreFullException e) {
+      // The user travels without declaring it, as when the device was off until after the
+      // departure.
     }
   }
 

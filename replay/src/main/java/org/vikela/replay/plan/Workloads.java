@@ -9,10 +9,12 @@ import java.util.stream.Collectors;
 import org.vikela.replay.handset.NumberedOperation;
 import org.vikela.replay.handset.Operation;
 import org.vikela.replay.state.WorkloadItem;
+import org.vikela.scenario.DeviceSpec;
 import org.vikela.scenario.Fault;
 import org.vikela.scenario.FaultKind;
 import org.vikela.scenario.FileRequest;
 import org.vikela.scenario.Note;
+import org.vikela.scenario.PlannedTrip;
 import org.vikela.scenario.Publication;
 import org.vikela.scenario.Scenario;
 
@@ -23,18 +25,28 @@ public final class Workloads {
   private final Map<Integer, List<Note>> notes;
   private final Map<Integer, List<Publication>> publications;
   private final Map<Integer, List<FileRequest>> requests;
+  private final Map<Integer, List<PlannedTrip>> trips;
   private final Map<Integer, List<Fault>> faults;
+  private final List<DeviceSpec> devices;
 
   public Workloads(Scenario scenario) {
     notes = groupByDevice(scenario.notes(), Note::sender);
     publications = groupByDevice(scenario.publications(), Publication::publisher);
     requests = groupByDevice(scenario.requests(), FileRequest::device);
     faults = groupByDevice(scenario.faults(), Fault::device);
+    trips = groupByDevice(scenario.trips(), PlannedTrip::device);
+    devices = scenario.devices();
   }
 
   /** Returns a device's items by time. Traffic for a stopped device is moved to its restart. */
   public List<WorkloadItem> listItems(int device) {
-    FaultTimeline timeline = new FaultTimeline(faults.getOrDefault(device, List.of()));
+    List<Fault> outages = new ArrayList<>(faults.getOrDefault(device, List.of()));
+    long enrolledMicros = devices.get(device).enrolledMicros();
+    if (enrolledMicros > 0) {
+      // A device is off until it is enrolled.
+      outages.add(new Fault(-1, 0, device, FaultKind.CRASH, enrolledMicros, 0));
+    }
+    FaultTimeline timeline = new FaultTimeline(outages);
     List<TimedOperation> operations = listDiskOperations(device);
     for (TimedOperation traffic : listTraffic(device)) {
       operations.add(
@@ -89,6 +101,9 @@ public final class Workloads {
     }
     for (FileRequest row : requests.getOrDefault(device, List.of())) {
       traffic.add(new TimedOperation(row.timeMicros(), new Operation.RequestFile(row)));
+    }
+    for (PlannedTrip row : trips.getOrDefault(device, List.of())) {
+      traffic.add(new TimedOperation(row.timeMicros(), new Operation.DeclareTrip(row)));
     }
     traffic.sort(Comparator.comparingLong(TimedOperation::timeMicros));
     return traffic;

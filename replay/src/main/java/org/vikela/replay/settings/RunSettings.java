@@ -38,6 +38,7 @@ public record RunSettings(
   private static final long DEFAULT_COMMIT_MICROS = 20_000;
   private static final int MIN_COPY_LIMIT = 2;
   private static final int MAX_COPY_LIMIT = 1 << 30;
+  private static final String DECLARED_TRIP_SHARE = "trips.declared_share";
   private static final long MAX_CACHE_BYTES = 1L << 50;
 
   /**
@@ -61,6 +62,7 @@ public record RunSettings(
             values.readInteger("cache_bytes", defaults.cacheBytes(), 0, MAX_CACHE_BYTES),
             1,
             readPolicies(values));
+    values.readNumber(DECLARED_TRIP_SHARE, 0, 0, 1);
     long commitMicros = radio.readDelayMicros("flash.commit_s", DEFAULT_COMMIT_MICROS);
     double wanderPpm = values.readNumber("clock.wander_ppm", DEFAULT_WANDER_PPM, 0, MAX_WANDER_PPM);
     header.devices().forEach(spec -> checkClockError(spec, wanderPpm));
@@ -89,6 +91,10 @@ public record RunSettings(
         wanderPpm,
         rangeMeters,
         values);
+  }
+
+  public double getDeclaredTripShare() {
+    return Double.parseDouble(values.getOrDefault(DECLARED_TRIP_SHARE, "0"));
   }
 
   public DeviceSettings getDeviceSettings(DeviceSpec spec) {

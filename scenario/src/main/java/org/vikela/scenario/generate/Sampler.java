@@ -15,7 +15,7 @@ import org.vikela.scenario.Micros;
  * A named random stream. Each table has its own, so changing one leaves the others unchanged. Uses
  * only {@link Random} and {@link StrictMath}, whose results the Java specification fixes.
  */
-final class Sampler {
+public final class Sampler {
   static final double HOUR_S = 3_600;
   static final double DAY_S = 24 * HOUR_S;
   static final double DAWN_S = 5.5 * HOUR_S;
@@ -33,7 +33,7 @@ final class Sampler {
 
   private final Random random;
 
-  Sampler(long seed, String streamName) {
+  public Sampler(long seed, String streamName) {
     random =
         new Random(HashCommon.murmurHash3(seed ^ ((long) streamName.hashCode() << Integer.SIZE)));
   }
@@ -43,7 +43,7 @@ final class Sampler {
   }
 
   /** Returns the running sums of {@code count} weights, for {@link #nextWeightedIndex}. */
-  static double[] accumulateWeights(int count, IntToDoubleFunction weights) {
+  public static double[] accumulateWeights(int count, IntToDoubleFunction weights) {
     double[] sums = new double[count];
     double sum = 0;
     for (int index = 0; index < count; index++) {
@@ -53,12 +53,12 @@ final class Sampler {
     return sums;
   }
 
-  boolean nextBoolean(double probability) {
+  public boolean nextBoolean(double probability) {
     return random.nextDouble() < probability;
   }
 
   /** Returns an integer from {@code minimum} to {@code maximum}, both inclusive. */
-  int nextInt(int minimum, int maximum) {
+  public int nextInt(int minimum, int maximum) {
     return minimum + random.nextInt(maximum - minimum + 1);
   }
 
@@ -66,23 +66,23 @@ final class Sampler {
     return random.nextBoolean() ? 1 : -1;
   }
 
-  double nextUniform(double minimum, double maximum) {
+  public double nextUniform(double minimum, double maximum) {
     return minimum + (maximum - minimum) * random.nextDouble();
   }
 
-  double nextLogUniform(double minimum, double maximum) {
+  public double nextLogUniform(double minimum, double maximum) {
     return StrictMath.exp(nextUniform(StrictMath.log(minimum), StrictMath.log(maximum)));
   }
 
-  double nextGaussian(double mean, double deviation) {
+  public double nextGaussian(double mean, double deviation) {
     return mean + deviation * random.nextGaussian();
   }
 
-  double nextLogNormal(double mu, double sigma) {
+  public double nextLogNormal(double mu, double sigma) {
     return StrictMath.exp(nextGaussian(mu, sigma));
   }
 
-  double nextExponential(double mean) {
+  public double nextExponential(double mean) {
     return -mean * StrictMath.log(1 - random.nextDouble());
   }
 
@@ -91,19 +91,19 @@ final class Sampler {
     return StrictMath.pow(1 - random.nextDouble(), -1 / shape);
   }
 
-  int nextWeightedIndex(double[] cumulativeWeights) {
+  public int nextWeightedIndex(double[] cumulativeWeights) {
     int index =
         Arrays.binarySearch(
             cumulativeWeights, nextUniform(0, cumulativeWeights[cumulativeWeights.length - 1]));
     return index < 0 ? -index - 1 : index;
   }
 
-  <T> T nextElement(List<T> elements) {
+  public <T> T nextElement(List<T> elements) {
     return elements.get(random.nextInt(elements.size()));
   }
 
   /** Returns {@code count} distinct elements, or all of them if there are fewer. */
-  <T> List<T> nextSubset(List<T> elements, int count) {
+  public <T> List<T> nextSubset(List<T> elements, int count) {
     List<T> shuffled = new ArrayList<>(elements);
     int size = Math.min(count, elements.size());
     for (int index = 0; index < size; index++) {
@@ -113,7 +113,7 @@ final class Sampler {
   }
 
   /** Returns seconds after midnight, concentrated in three daytime peaks. */
-  double nextDaytime() {
+  public double nextDaytime() {
     if (nextBoolean(OFF_PEAK_PROBABILITY)) {
       return nextUniform(0, DAY_S);
     }

@@ -1,6 +1,7 @@
 package org.vikela.scenario.io;
 
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -15,6 +16,7 @@ import org.vikela.scenario.DeviceSpec;
 import org.vikela.scenario.Fault;
 import org.vikela.scenario.FileRequest;
 import org.vikela.scenario.Note;
+import org.vikela.scenario.PlannedTrip;
 import org.vikela.scenario.Publication;
 import org.vikela.scenario.ScenarioException;
 import org.vikela.scenario.ScenarioHeader;
@@ -47,7 +49,10 @@ final class DirectorySource implements ScenarioSource {
       throw new ScenarioException(
           directory.resolve(Table.DEVICES.getFileName()).toString(), "no devices");
     }
-    return List.copyOf(devices.values());
+    // A device's index is its position in the roster, which grows in order of enrolment.
+    return devices.values().stream()
+        .sorted(Comparator.comparingLong(DeviceSpec::enrolledMicros))
+        .toList();
   }
 
   @Override
@@ -108,6 +113,11 @@ final class DirectorySource implements ScenarioSource {
   @Override
   public void forEachFault(Consumer<Fault> consumer) {
     forEachRow(directory, Table.FAULTS, row -> consumer.accept(parser.parseFault(row)));
+  }
+
+  @Override
+  public void forEachTrip(Consumer<PlannedTrip> consumer) {
+    forEachRow(directory, Table.TRIPS, row -> consumer.accept(parser.parseTrip(row)));
   }
 
   private static void forEachRow(Path directory, Table table, Consumer<CsvRow> consumer) {

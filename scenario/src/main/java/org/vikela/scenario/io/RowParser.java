@@ -1,9 +1,11 @@
 package org.vikela.scenario.io;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.vikela.scenario.Attendance;
 import org.vikela.scenario.Contact;
 import org.vikela.scenario.DeviceSpec;
@@ -12,6 +14,7 @@ import org.vikela.scenario.FaultKind;
 import org.vikela.scenario.FileRequest;
 import org.vikela.scenario.Micros;
 import org.vikela.scenario.Note;
+import org.vikela.scenario.PlannedTrip;
 import org.vikela.scenario.Publication;
 
 /** Converts and validates the rows of each table. */
@@ -33,9 +36,11 @@ final class RowParser {
       List.of(FaultKind.CRASH, FaultKind.CLOCK_STEP, FaultKind.DISK_WIPE, FaultKind.DISK_ROLLBACK);
 
   private final Map<String, Integer> deviceIndexes = new HashMap<>();
+  private final Set<String> villages = new HashSet<>();
 
   RowParser(List<DeviceSpec> devices) {
     devices.forEach(device -> deviceIndexes.put(device.id(), deviceIndexes.size()));
+    devices.forEach(device -> villages.add(device.village()));
   }
 
   static DeviceSpec parseDevice(CsvRow row) {
@@ -49,7 +54,8 @@ final class RowParser {
         row.hasValue("clock_offset_s") ? row.getSignedMicros("clock_offset_s") : 0,
         row.hasValue("cache_bytes")
             ? OptionalLong.of(row.getInteger("cache_bytes", 0, MAX_BYTES))
-            : OptionalLong.empty());
+            : OptionalLong.empty(),
+        row.hasValue("enrolled_s") ? row.getMicros("enrolled_s") : 0);
   }
 
   Contact parseContact(CsvRow row) {
@@ -139,6 +145,24 @@ final class RowParser {
         kind,
         durationMicros,
         valueMicros);
+  }
+
+  PlannedTrip parseTrip(CsvRow row) {
+    long timeMicros = row.getMicros("time_s");
+    long departureMicros = row.getMicros("departure_s");
+    if (departureMicros < timeMicros) {
+      throw row.createFieldError(
+          "departure_s", "is before time_s " + Micros.formatSeconds(timeMicros));
+    }
+    if (!villages.contains(row.getText("village"))) {
+      throw row.createFieldError("village", "is an unknown village: it is not in devices.csv");
+    }
+    return new PlannedTrip(
+        row.getRowIndex(),
+        timeMicros,
+        getDevice(row, "device_id"),
+        row.getText("village"),
+        departureMicros);
   }
 
   private int getDevice(CsvRow row, String column) {

@@ -20,6 +20,7 @@ import org.vikela.scenario.DeviceSpec;
 import org.vikela.scenario.Fault;
 import org.vikela.scenario.FileRequest;
 import org.vikela.scenario.Note;
+import org.vikela.scenario.PlannedTrip;
 import org.vikela.scenario.Publication;
 import org.vikela.scenario.ScenarioHeader;
 import org.vikela.scenario.ScenarioSource;
@@ -64,6 +65,7 @@ public final class ScenarioWriter {
     writer.writeTable(Table.NOTES, source::forEachNote, writer::formatNote);
     writer.writeTable(Table.FILES, source::forEachPublication, writer::formatPublication);
     writer.writeTable(Table.REQUESTS, source::forEachRequest, writer::formatRequest);
+    writer.writeTable(Table.TRIPS, source::forEachTrip, writer::formatTrip);
     writer.writeTable(Table.FAULTS, source::forEachFault, writer::formatFault);
     writer.writeSettings(writer.header.settings());
     return writer.rowCounts;
@@ -129,7 +131,8 @@ public final class ScenarioWriter {
         row.role(),
         Double.toString(row.clockDriftPpm()),
         formatSeconds(row.clockOffsetMicros()),
-        cacheBytes);
+        cacheBytes,
+        row.enrolledMicros() == 0 ? "" : formatSeconds(row.enrolledMicros()));
   }
 
   private List<String> formatContact(Contact row) {
@@ -180,6 +183,14 @@ public final class ScenarioWriter {
         getId(row.device()),
         row.fileId(),
         formatSeconds(row.ttlMicros()));
+  }
+
+  private List<String> formatTrip(PlannedTrip row) {
+    return List.of(
+        formatSeconds(row.timeMicros()),
+        getId(row.device()),
+        row.village(),
+        formatSeconds(row.departureMicros()));
   }
 
   private List<String> formatFault(Fault row) {

@@ -13,12 +13,13 @@ import org.vikela.scenario.Spelling;
 
 /** The CSV files of a scenario and their columns. */
 enum Table {
-  DEVICES(true, "device_id,village,role", "clock_drift_ppm,clock_offset_s,cache_bytes"),
+  DEVICES(true, "device_id,village,role", "clock_drift_ppm,clock_offset_s,cache_bytes,enrolled_s"),
   CONTACTS(true, "start_s,end_s,device_a,device_b", "bytes_per_s"),
   GATHERINGS(false, "start_s,end_s,device_id,place", "x_m,y_m"),
   NOTES(false, "time_s,sender,destination,size_bytes,priority,ttl_s", ""),
   FILES(false, "time_s,file_id,publisher,size_bytes", "ttl_s"),
   REQUESTS(false, "time_s,device_id,file_id,ttl_s", ""),
+  TRIPS(false, "time_s,device_id,village,departure_s", ""),
   FAULTS(false, "time_s,device_id,kind,duration_s", "value");
 
   private static final Pattern TABLE_FILE_NAME =

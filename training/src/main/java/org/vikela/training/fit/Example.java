@@ -1,14 +1,8 @@
 package org.vikela.training.fit;
 
-/**
- * A note that is on time if {@code tokenCount} tokens go to {@code winner}, and late if they go to
- * {@code loser}.
- */
-public record Example(Holder winner, Holder loser, int tokenCount, float weight) {
-  /**
-   * One side's network inputs, and the tokens that it has in either case.
-   *
-   * @param reserving whether the side is a sender that may hold back the note's tokens
-   */
-  public record Holder(float[] inputs, int otherTokenCount, boolean reserving) {}
+/** One term of the loss. */
+@FunctionalInterface
+public interface Example {
+  /** Adds the derivative of this term, at the gradient's network, to {@code gradient}. */
+  void addGradient(Gradient gradient);
 }

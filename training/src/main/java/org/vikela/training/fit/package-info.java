@@ -1,4 +1,4 @@
-/** Fits the score network to the outcomes of pairs of splits. */
+/** Fits a network to examples by gradient descent. */
 @NullMarked
 package org.vikela.training.fit;
 

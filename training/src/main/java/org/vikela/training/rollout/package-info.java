@@ -1,4 +1,4 @@
-/** Replays notes over recorded meetings to find the splits that decide their outcome. */
+/** Routes notes over a scenario's meetings, with the devices' own estimator and split. */
 @NullMarked
 package org.vikela.training.rollout;
 

@@ -1,0 +1,129 @@
+package org.vikela.core.routing;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.DeviceClock;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Transaction;
+import org.vikela.core.platform.Table;
+import org.vikela.core.routing.estimate.Address;
+import org.vikela.core.routing.estimate.Advert;
+import org.vikela.core.routing.estimate.CarrierEstimator;
+import org.vikela.core.routing.estimate.SenderSketch;
+import org.vikela.core.routing.estimate.Situation;
+import org.vikela.core.routing.score.CarrierInputs;
+import org.vikela.core.routing.score.Network;
+import org.vikela.core.routing.score.TokenSplit;
+import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldReader;
+
+/** The default router: a network scores both ends from what each has learned and sees now. */
+final class ScoredRouter implements Router {
+  static final Table PEERS = new Table(55, "peer_history");
+  static final Table SENDERS = new Table(56, "foreign_senders");
+
+  private static final byte[] SENDERS_KEY = {0};
+  private static final Network NETWORK =
+      Network.loadResource(ScoredRouter.class, "score-network.txt", CarrierInputs.MEETING_COUNT);
+
+  private final DeviceClock clock;
+  private final Transaction transaction;
+  private final Membership membership;
+  private final Address self;
+  private final CarrierEstimator estimator;
+  private SenderSketch senders;
+
+  ScoredRouter(Kernel kernel, Membership membership) {
+    this.membership = membership;
+    clock = kernel.getClock();
+    transaction = kernel.getTransaction();
+    self = Address.of(membership.getSelf());
+    estimator =
+        new CarrierEstimator(
+            self,
+            (peerIndex, row) ->
+                transaction.writeDeferred(
+                    PEERS,
+                    new ByteWriter(Integer.BYTES).writeInt(peerIndex).toByteArray(),
+                    row == null ? null : row.get()));
+    transaction.getCommitted().scan(PEERS, (key, row) -> estimator.loadRow(row, getNowMinutes()));
+    byte[] row = transaction.get(SENDERS, SENDERS_KEY);
+    senders = row == null ? SenderSketch.EMPTY : SenderSketch.decode(row);
+  }
+
+  @Override
+  public String getAdvertName() {
+    return "scored-1";
+  }
+
+  @Override
+  public AdvertHandler meetPeer(Member peer, Situation situation, ByteWriter advert) {
+    Advert own = createAdvert(peer.index(), situation);
+    advert.writeRaw(own.toFields().toByteArray());
+    return message -> {
+      Advert peerAdvert = Advert.read(Address.of(peer), new FieldReader(message));
+      estimator.recordMeeting(getNowMinutes(), own, peerAdvert);
+      return new Route(own, peerAdvert);
+    };
+  }
+
+  @Override
+  public void onNoteReceived(int sender) {
+    SenderSketch updated = senders.addSender(self, findAddress(sender), getNowMinutes());
+    if (!updated.equals(senders)) {
+      senders = updated;
+      transaction.writeDeferred(SENDERS, SENDERS_KEY, updated.encode());
+    }
+  }
+
+  private Advert createAdvert(int peerIndex, Situation situation) {
+    estimator.setBusy(senders.isBusy(getNowMinutes()));
+    return estimator.createAdvert(getNowMinutes(), peerIndex, situation);
+  }
+
+  /** A member whose roster entry has not arrived yet is in no known village. */
+  private Address findAddress(int index) {
+    Member member = membership.findMember(index);
+    return member == null ? new Address(index, -1) : Address.of(member);
+  }
+
+  private int getNowMinutes() {
+    return (int) (clock.getHabitMicros() / Micros.MINUTE);
+  }
+
+  private final class Route implements PeerRoute {
+    private final Advert own;
+    private final Advert peer;
+    private final Map<Integer, TokenSplit> splits = new HashMap<>();
+
+    Route(Advert own, Advert peer) {
+      this.own = own;
+      this.peer = peer;
+    }
+
+    @Override
+    public boolean shouldOffer(RoutedNote note) {
+      // A peer that is not worth a new copy may still be worth spare tokens.
+      return chooseTokenCount(note, 1) > 0
+          || (note.getSender() != peer.address().device() && chooseTokenCount(note, 0) > 0);
+    }
+
+    @Override
+    public int chooseTokenCount(RoutedNote note, int peerTokenCount) {
+      return splits
+          .computeIfAbsent(
+              note.getDestination(),
+              index -> TokenSplit.scoreMeeting(NETWORK, own, peer, findAddress(index)))
+          .countTokensToGive(note.getTokenCount(), peerTokenCount, note.isUrgent());
+    }
+
+    @Override
+    public boolean isCloserTo(int destination) {
+      Address address = findAddress(destination);
+      return peer.getRouteCost(address) < own.getRouteCost(address);
+    }
+  }
+}

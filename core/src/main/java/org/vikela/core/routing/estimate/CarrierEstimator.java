@@ -1,0 +1,161 @@
+package org.vikela.core.routing.estimate;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Learns from one device's meetings, and describes the device as a carrier. It has no clock or
+ * store of its own, so that training runs this same code. Times are minutes on the habit clock, and
+ * never decrease.
+ */
+public final class CarrierEstimator {
+  /** Stands for the peer of an advert that is not made for a meeting. */
+  public static final int NO_PEER = -1;
+
+  static final int MAX_PEER_COUNT = 256;
+
+  /** Among this many neighbors, whom a device dials is chance and says nothing about habits. */
+  private static final int GATHERING_NEIGHBOR_COUNT = 6;
+
+  /** A peer that is met once in this many days has a familiarity of 0.63. */
+  private static final double FAMILIAR_INTERVAL_DAYS = 5;
+
+  /** Stores the row of one peer, or deletes it if {@code row} is null. */
+  @FunctionalInterface
+  public interface RowWriter {
+    void writeRow(int peerIndex, @Nullable Supplier<byte[]> row);
+  }
+
+  private final Address self;
+  private final RowWriter writer;
+  private final Map<Integer, PeerHistory> peers = new TreeMap<>();
+  private final RecentMeetings recent;
+  private @Nullable DailyEstimate estimate;
+  private int firstMeetingMinutes = Integer.MAX_VALUE;
+  private boolean busy;
+
+  public CarrierEstimator(Address self, RowWriter writer) {
+    this.self = self;
+    this.writer = writer;
+    recent = new RecentMeetings(self);
+  }
+
+  /** Restores a {@code row} that the writer was given. */
+  public void loadRow(byte[] row, int nowMinutes) {
+    PeerHistory peer = PeerHistory.decode(row);
+    // The clock is behind a row only if its own row was lost.
+    if (peer.getLastMinutes() <= nowMinutes) {
+      addPeer(peer);
+    }
+  }
+
+  /** Sets whether this device advertises itself as a landmark, from its next daily estimate. */
+  public void setBusy(boolean busy) {
+    this.busy = busy;
+  }
+
+  /** Returns the advert for a session with {@code peerIndex}. */
+  public Advert createAdvert(int nowMinutes, int peerIndex, Situation situation) {
+    int neighborCount = situation.neighborCount();
+    Trip trip = situation.trip();
+    DailyEstimate daily = getEstimate(nowMinutes);
+    Routes routes = daily.getRoutes();
+    List<RecentMeetings.Meeting> earlier = recent.listBefore(peerIndex, nowMinutes);
+    byte[] signals = daily.interpolateSignals(nowMinutes);
+    recent.writeSignals(earlier, nowMinutes, signals);
+    Signal.PEER_FAMILIARITY.writeValue(signals, computeFamiliarity(peerIndex, nowMinutes));
+    Signal.NEIGHBOR_COUNT.writeValue(signals, StrictMath.log(Math.max(1, neighborCount)) / 3);
+    CostAverage nearby = new CostAverage(routes, RecentMeetings.PRIOR_WEIGHT);
+    List<Advert.Sighting> sightings = new ArrayList<>(earlier.size());
+    for (RecentMeetings.Meeting meeting : earlier) {
+      int ageMinutes = nowMinutes - meeting.timeMinutes();
+      sightings.add(new Advert.Sighting(meeting.peer(), ageMinutes));
+      nearby.addVillage(meeting.routes(), Advert.Sighting.computeWeight(ageMinutes));
+    }
+    return new Advert(
+        self,
+        // The timetable is half of an advert, and only a peer that learns from the meeting uses it.
+        neighborCount < GATHERING_NEIGHBOR_COUNT ? routes : routes.removeTimetable(),
+        daily.getAgeMinutes(nowMinutes),
+        daily.interpolateCosts(nowMinutes),
+        nearby.computeCosts(),
+        signals,
+        sightings,
+        trip,
+        trip == null ? Advert.NO_COSTS : averageVillageCosts(routes, trip.village()));
+  }
+
+  /** Learns from a session in which this device sent {@code own} and received {@code peer}. */
+  public void recordMeeting(int nowMinutes, Advert own, Advert peer) {
+    int peerIndex = peer.address().device();
+    boolean inGathering = own.routes().timetable() == null || peer.routes().timetable() == null;
+    float familiarity = own.getSignal(Signal.PEER_FAMILIARITY);
+    recent.addMeeting(
+        new RecentMeetings.Meeting(
+            peer.address(), peer.routes(), nowMinutes, familiarity, inGathering));
+    if (inGathering) {
+      return;
+    }
+    if (peers.size() >= MAX_PEER_COUNT && !peers.containsKey(peerIndex)) {
+      removePeer(
+          Collections.min(
+              peers.values(),
+              Comparator.comparingInt((PeerHistory known) -> known.countMeetings(nowMinutes))
+                  .thenComparingInt(PeerHistory::getLastMinutes)));
+    }
+    PeerHistory history = PeerHistory.addMeeting(peers.get(peerIndex), peer, nowMinutes);
+    addPeer(history);
+    writer.writeRow(peerIndex, history::encode);
+  }
+
+  private DailyEstimate getEstimate(int nowMinutes) {
+    if (estimate == null || !estimate.isValidAt(nowMinutes)) {
+      for (PeerHistory peer : new ArrayList<>(peers.values())) {
+        if (peer.countMeetings(nowMinutes) == 0) {
+          removePeer(peer);
+        }
+      }
+      estimate = new DailyEstimate(self, busy, peers.values(), nowMinutes);
+    }
+    return estimate;
+  }
+
+  private float computeFamiliarity(int peerIndex, int nowMinutes) {
+    PeerHistory peer = peers.get(peerIndex);
+    if (peer == null) {
+      return 0;
+    }
+    boolean counted = nowMinutes - peer.getLastMinutes() < PeerHistory.SAME_MEETING_MINUTES;
+    int earlierCount = peer.countMeetings(nowMinutes) - (counted ? 1 : 0);
+    double observedMinutes =
+        Math.min(PeerHistory.MEMORY_MINUTES, Math.max(0, nowMinutes - firstMeetingMinutes));
+    double dayCount = 1 + observedMinutes / (Timetable.DAY_HOURS * Timetable.HOUR_MINUTES);
+    return (float) (1 - StrictMath.exp(-FAMILIAR_INTERVAL_DAYS * earlierCount / dayCount));
+  }
+
+  private byte[] averageVillageCosts(Routes own, int village) {
+    CostAverage average = new CostAverage(own, RecentMeetings.PRIOR_WEIGHT);
+    for (PeerHistory peer : peers.values()) {
+      if (peer.address().village() == village) {
+        average.addVillage(peer.routes(), 1);
+      }
+    }
+    return average.computeCosts();
+  }
+
+  private void addPeer(PeerHistory peer) {
+    peers.put(peer.address().device(), peer);
+    firstMeetingMinutes = Math.min(firstMeetingMinutes, peer.meetingMinutes()[0]);
+  }
+
+  private void removePeer(PeerHistory peer) {
+    peers.remove(peer.address().device());
+    writer.writeRow(peer.address().device(), null);
+  }
+}

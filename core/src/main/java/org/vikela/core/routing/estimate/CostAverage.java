@@ -1,0 +1,33 @@
+package org.vikela.core.routing.estimate;
+
+/** A weighted mean, for each of a device's landmarks, of the village costs in others' routes. */
+final class CostAverage {
+  private final int[] keys;
+  private final float[] sums;
+  private float totalWeight;
+
+  /** Starts from the device's {@code own} village, with {@code priorWeight}. */
+  CostAverage(Routes own, float priorWeight) {
+    keys = own.landmarks().keys();
+    sums = new float[keys.length];
+    addVillage(own, priorWeight);
+  }
+
+  void addVillage(Routes routes, float weight) {
+    int[] indexes = routes.landmarks().locateRows(keys);
+    for (int row = 0; row < indexes.length; row++) {
+      if (indexes[row] >= 0) {
+        sums[indexes[row]] += weight * (Costs.MAX_COST - (routes.villageCosts()[row] & 0xff));
+      }
+    }
+    totalWeight += weight;
+  }
+
+  byte[] computeCosts() {
+    byte[] costs = new byte[sums.length];
+    for (int row = 0; row < costs.length; row++) {
+      costs[row] = (byte) (Costs.MAX_COST - Math.round(sums[row] / totalWeight));
+    }
+    return costs;
+  }
+}

@@ -1,0 +1,10 @@
+package org.vikela.core.routing.estimate;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a device knows of the present besides its meetings.
+ *
+ * @param neighborCount the devices that are audible now
+ */
+public record Situation(int neighborCount, @Nullable Trip trip) {}

@@ -1,0 +1,136 @@
+package org.vikela.core.routing.score;
+
+import org.vikela.core.routing.estimate.Address;
+import org.vikela.core.routing.estimate.Advert;
+import org.vikela.core.routing.estimate.Costs;
+import org.vikela.core.routing.estimate.RouteTable;
+import org.vikela.core.routing.estimate.Routes;
+import org.vikela.core.routing.estimate.Signal;
+import org.vikela.core.routing.estimate.Trip;
+
+/** Turns an advert into a network's inputs for one destination. A change needs new weights. */
+public final class CarrierInputs {
+  private static final Signal[] SIGNALS = Signal.values();
+  private static final int LOCATION_COUNT = 5;
+  private static final int ROUTE_COUNT = 7;
+  private static final int TRIP_COUNT = 6;
+
+  /** The inputs that describe one carrier. */
+  public static final int CARRIER_COUNT =
+      LOCATION_COUNT + SIGNALS.length + ROUTE_COUNT + TRIP_COUNT;
+
+  /** The first of the other carrier's inputs, which say where the two are, are inputs too. */
+  private static final int SHARED_COUNT = LOCATION_COUNT + 7;
+
+  /** The inputs that describe one carrier in a meeting. */
+  public static final int MEETING_COUNT = CARRIER_COUNT + SHARED_COUNT + 1;
+
+  private static final float HOUR_MINUTES = 60;
+
+  private final Advert advert;
+  private final Address destination;
+  private final int landmarkRow;
+  private final float[] values;
+  private int count;
+
+  private CarrierInputs(Advert advert, Address destination, float[] values) {
+    this.advert = advert;
+    this.destination = destination;
+    this.values = values;
+    landmarkRow = advert.findLandmark(destination);
+  }
+
+  /** Returns {@code length} values, of which the first {@link #CARRIER_COUNT} are set. */
+  public static float[] describeCarrier(Advert advert, Address destination, int length) {
+    CarrierInputs inputs = new CarrierInputs(advert, destination, new float[length]);
+    inputs.addLocation();
+    for (Signal signal : SIGNALS) {
+      inputs.addValue(advert.getSignal(signal));
+    }
+    inputs.addRoutes();
+    Trip trip = advert.trip();
+    if (trip != null) {
+      inputs.addTrip(trip);
+    }
+    return inputs.values;
+  }
+
+  /** Returns the {@link #MEETING_COUNT} inputs of {@code first}, and those of {@code second}. */
+  public static float[][] describeMeeting(Advert first, Advert second, Address destination) {
+    float[][] inputs = {
+      describeCarrier(first, destination, MEETING_COUNT),
+      describeCarrier(second, destination, MEETING_COUNT)
+    };
+    for (int side = 0; side < inputs.length; side++) {
+      System.arraycopy(inputs[1 - side], 0, inputs[side], CARRIER_COUNT, SHARED_COUNT);
+      inputs[side][MEETING_COUNT - 1] =
+          first.address().village() == second.address().village() ? 0 : 1;
+    }
+    return inputs;
+  }
+
+  /** Adds where the carrier lives and where it is now, relative to the destination. */
+  private void addLocation() {
+    boolean resident = advert.address().village() == destination.village();
+    float homeProximity = scaleLandmarkCost(advert.routes().villageCosts());
+    float destinationRecency = 0;
+    for (Advert.Sighting sighting : advert.sightings()) {
+      if (sighting.peer().device() == destination.device()) {
+        destinationRecency = computeDecay(sighting.ageMinutes(), 6);
+      }
+    }
+    addValue(resident ? 1 : 0);
+    addValue(resident ? 0 : 2 * advert.computeVillageShare(destination.village()));
+    addValue(2 * destinationRecency);
+    addValue(homeProximity);
+    addValue(2 * (scaleLandmarkCost(advert.nearbyCosts()) - homeProximity));
+  }
+
+  /** Adds the routes to the destination's landmark, now and on average, and to the device. */
+  private void addRoutes() {
+    RouteTable landmarks = advert.routes().landmarks();
+    RouteTable devices = advert.routes().devices();
+    boolean busy = landmarks.findRow(Routes.getBusyKey(destination.device())) >= 0;
+    int deviceRow = devices.findRow(destination.device());
+    addValue(busy ? 1 : 0);
+    for (int measure : new int[] {Costs.REACH, Costs.PROXIMITY}) {
+      float current = scaleCost(advert.currentCosts().getCost(landmarkRow, measure));
+      addValue(current);
+      addValue(2 * (current - scaleCost(landmarks.getCost(landmarkRow, measure))));
+      addValue(busy ? current : scaleCost(devices.getCost(deviceRow, measure)));
+    }
+  }
+
+  /** Adds whether the trip helps the destination, and how far it has got. All are 0 without one. */
+  private void addTrip(Trip trip) {
+    int leadMinutes = trip.leadMinutes();
+    float weight = leadMinutes < 0 ? computeDecay(-leadMinutes, 4) : computeDecay(leadMinutes, 24);
+    float direct = trip.village() == destination.village() ? 2 * weight : 0;
+    float gain =
+        scaleLandmarkCost(advert.tripCosts()) - scaleLandmarkCost(advert.routes().villageCosts());
+    addValue(weight);
+    addValue(direct);
+    addValue(2 * weight * Math.max(-1, Math.min(1.5f, gain)));
+    addValue(2 * computeDecay(Math.abs(leadMinutes), 1.5f));
+    addValue(leadMinutes < 0 ? weight : 0);
+    addValue(2 * advert.computeVillageShare(trip.village()));
+  }
+
+  private void addValue(float value) {
+    values[count++] = value;
+  }
+
+  private float scaleLandmarkCost(byte[] costs) {
+    return scaleCost(landmarkRow < 0 ? Costs.MAX_COST : costs[landmarkRow] & 0xff);
+  }
+
+  /** Returns 2 for a cost of 0. Differences among very poor routes count for less. */
+  private static float scaleCost(int cost) {
+    float logCost = cost / Costs.COST_PER_LOG_UNIT;
+    return 2 - logCost / (1 + logCost / 8);
+  }
+
+  private static float computeDecay(int minutes, float hours) {
+    return (float) StrictMath.exp(-minutes / (hours * HOUR_MINUTES));
+  }
+}

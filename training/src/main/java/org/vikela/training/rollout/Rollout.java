@@ -1,0 +1,135 @@
+package org.vikela.training.rollout;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.vikela.core.kernel.DeviceSettings;
+import org.vikela.scenario.Note;
+
+/** Routes one note at a time through a window, and records where its tokens were. */
+final class Rollout {
+  static final int TOKEN_COUNT = DeviceSettings.DEFAULT.urgentCopyLimit();
+
+  /** A sender's {@code slot}, and the tokens that it no longer held afterwards. */
+  record SenderMeeting(int slot, int givenCount) {}
+
+  private final DestinationWindow window;
+  private final MeetingLog log;
+  private final int firstSlot;
+
+  /** By slot: the tokens that enter a pending meeting, or that left a visited one. */
+  private final int[] tokenCounts;
+
+  private final BitSet reachedMeetings = new BitSet();
+  private final IntList splitMeetings = new IntArrayList();
+  private int sender;
+  private int totalCount;
+  private boolean urgent;
+  private int nextMeeting;
+  private int endMeeting;
+
+  Rollout(DestinationWindow window) {
+    this.window = window;
+    log = window.getLog();
+    firstSlot = 2 * window.getFirstMeeting();
+    tokenCounts = new int[2 * window.getEndMeeting() - firstSlot];
+  }
+
+  /** Forgets the previous note, and returns the meeting in which flooding delivers this one. */
+  int startNote(Note note, int tokenCount, boolean asUrgent) {
+    reachedMeetings.stream()
+        .forEach(index -> Arrays.fill(tokenCounts, 2 * index, 2 * index + 2, 0));
+    reachedMeetings.clear();
+    splitMeetings.clear();
+    sender = note.sender();
+    totalCount = tokenCount;
+    urgent = asUrgent;
+    nextMeeting = window.getFirstMeeting();
+    endMeeting = log.findMeeting(note.timeMicros() + DestinationWindow.HORIZON_MICROS);
+    int slot = log.findSlot(sender, note.timeMicros());
+    addTokens(slot, tokenCount);
+    return window.getFloodArrival(slot) < endMeeting
+        ? window.getFloodArrival(slot)
+        : DestinationWindow.NEVER;
+  }
+
+  /**
+   * Continues to the next meeting in which a holder reaches the destination, and returns it. That
+   * holder's tokens go no further.
+   */
+  int runUntilDelivery() {
+    for (int index; (index = reachedMeetings.nextSetBit(nextMeeting - firstSlot / 2)) >= 0; ) {
+      int meeting = firstSlot / 2 + index;
+      nextMeeting = meeting + 1;
+      if (window.isDelivery(2 * meeting)) {
+        return meeting;
+      }
+      splitMeetings.add(meeting);
+      if (!giveTokens(2 * meeting)) {
+        giveTokens(2 * meeting + 1);
+      }
+      for (int slot = 2 * meeting; slot < 2 * meeting + 2; slot++) {
+        addTokens(log.getNextSlot(slot), getTokenCount(slot));
+      }
+    }
+    return DestinationWindow.NEVER;
+  }
+
+  void runUntilHorizon() {
+    int arrival = 0;
+    while (arrival != DestinationWindow.NEVER) {
+      arrival = runUntilDelivery();
+    }
+  }
+
+  /** Returns the meetings so far in which tokens could move, in order. */
+  IntList getSplitMeetings() {
+    return splitMeetings;
+  }
+
+  List<SenderMeeting> listSenderMeetings() {
+    return splitMeetings
+        .intStream()
+        .map(meeting -> log.getDevice(2 * meeting) == sender ? 2 * meeting : 2 * meeting + 1)
+        .filter(slot -> log.getDevice(slot) == sender)
+        .mapToObj(slot -> new SenderMeeting(slot, totalCount - getTokenCount(slot)))
+        .toList();
+  }
+
+  int getEndMeeting() {
+    return endMeeting;
+  }
+
+  int getTokenCount(int slot) {
+    return tokenCounts[slot - firstSlot];
+  }
+
+  /** Returns the tokens in {@code slot} besides the one that a sender keeps. */
+  int getMovableCount(int slot) {
+    return getTokenCount(slot) - (log.getDevice(slot) == sender ? 1 : 0);
+  }
+
+  private boolean giveTokens(int slot) {
+    int count = getMovableCount(slot);
+    if (count > 0) {
+      count =
+          Math.min(
+              count,
+              window
+                  .getSplit(slot)
+                  .countTokensToGive(getTokenCount(slot), getTokenCount(slot ^ 1), urgent));
+      tokenCounts[slot - firstSlot] -= count;
+      tokenCounts[(slot ^ 1) - firstSlot] += count;
+    }
+    return count > 0;
+  }
+
+  private void addTokens(int slot, int count) {
+    if (count > 0 && slot / 2 < endMeeting) {
+      tokenCounts[slot - firstSlot] = count;
+      reachedMeetings.set((slot - firstSlot) / 2);
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package org.vikela.training.rollout;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.vikela.scenario.Attendance;
+import org.vikela.scenario.Contact;
+import org.vikela.scenario.Gathering;
+import org.vikela.scenario.Micros;
+import org.vikela.scenario.Scenario;
+
+/** The sessions that a scenario's contacts and gatherings give on a radio that misses nothing. */
+final class SessionSchedule {
+  /** Each attendee dials a random other one this often. Devices dial faster, at little gain. */
+  private static final long DIAL_INTERVAL_MICROS = 300 * Micros.PER_SECOND;
+
+  /** A device passes what it got in a new contact on to this many of its ongoing ones. */
+  private static final int MAX_REOPENED_COUNT = 2;
+
+  /** One session; the neighbor counts are those of the first and the second device. */
+  record Session(
+      long timeMicros,
+      int first,
+      int second,
+      int firstNeighborCount,
+      int secondNeighborCount,
+      @Nullable BitSet attendees) {}
+
+  private SessionSchedule() {}
+
+  /** Returns the sessions in order of time. */
+  static List<Session> listSessions(Scenario scenario, SplittableRandom random) {
+    List<Session> sessions = new ArrayList<>();
+    addContacts(scenario, sessions);
+    scenario.gatherings().forEach(gathering -> addGathering(gathering, random, sessions));
+    sessions.sort(Comparator.comparingLong(Session::timeMicros));
+    return sessions;
+  }
+
+  private static void addContacts(Scenario scenario, List<Session> sessions) {
+    List<List<Contact>> ongoing = new ArrayList<>();
+    scenario.devices().forEach(device -> ongoing.add(new ArrayList<>()));
+    for (Contact contact : scenario.contacts()) {
+      List<Contact> opened = new ArrayList<>(List.of(contact));
+      for (int device : new int[] {contact.deviceA(), contact.deviceB()}) {
+        List<Contact> own = ongoing.get(device);
+        own.removeIf(other -> other.endMicros() <= contact.startMicros());
+        opened.addAll(own.subList(Math.max(0, own.size() - MAX_REOPENED_COUNT), own.size()));
+        own.add(contact);
+      }
+      for (Contact pair : opened) {
+        sessions.add(
+            new Session(
+                contact.startMicros(),
+                pair.deviceA(),
+                pair.deviceB(),
+                ongoing.get(pair.deviceA()).size(),
+                ongoing.get(pair.deviceB()).size(),
+                null));
+      }
+    }
+  }
+
+  private static void addGathering(
+      Gathering gathering, SplittableRandom random, List<Session> sessions) {
+    for (long micros = gathering.startMicros();
+        micros < gathering.endMicros();
+        micros += DIAL_INTERVAL_MICROS) {
+      BitSet attendees = new BitSet();
+      for (Attendance attendance : gathering.attendances()) {
+        if (attendance.startMicros() <= micros && micros < attendance.endMicros()) {
+          attendees.set(attendance.device());
+        }
+      }
+      List<Integer> present = new ArrayList<>(attendees.stream().boxed().toList());
+      Collections.shuffle(present, new Random(random.nextLong()));
+      int neighborCount = present.size() - 1;
+      for (int index = 0; index < neighborCount; index++) {
+        int peer = present.get((index + 1 + random.nextInt(neighborCount)) % present.size());
+        sessions.add(
+            new Session(micros, present.get(index), peer, neighborCount, neighborCount, attendees));
+      }
+    }
+  }
+}

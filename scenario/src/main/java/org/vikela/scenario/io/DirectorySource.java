@@ -35,12 +35,13 @@ final class DirectorySource implements ScenarioSource {
   }
 
   static List<DeviceSpec> readDevices(Path directory) {
+    PlaceNames villages = new PlaceNames();
     Map<String, DeviceSpec> devices = new LinkedHashMap<>();
     forEachRow(
         directory,
         Table.DEVICES,
         row -> {
-          DeviceSpec device = RowParser.parseDevice(row);
+          DeviceSpec device = RowParser.parseDevice(row, villages);
           if (devices.put(device.id(), device) != null) {
             throw row.createFieldError("device_id", "is a duplicate");
           }
@@ -67,7 +68,9 @@ final class DirectorySource implements ScenarioSource {
 
   @Override
   public void forEachAttendance(Consumer<Attendance> consumer) {
-    forEachRow(directory, Table.GATHERINGS, row -> consumer.accept(parser.parseAttendance(row)));
+    PlaceNames places = new PlaceNames();
+    forEachRow(
+        directory, Table.GATHERINGS, row -> consumer.accept(parser.parseAttendance(row, places)));
   }
 
   @Override

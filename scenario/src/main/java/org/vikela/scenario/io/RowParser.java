@@ -26,6 +26,7 @@ final class RowParser {
   private static final long MAX_DRIFT_PPM = 400;
   private static final int MAX_NAME_LENGTH = 128;
   private static final long MAX_NOTE_TTL_DAYS = 365;
+  private static final long MAX_FILE_BYTES = 16_000_000_000L;
   private static final long MAX_FILE_TTL_DAYS = 36_500;
 
   private static final List<String> PRIORITIES = List.of("urgent", "routine");
@@ -37,16 +38,17 @@ final class RowParser {
 
   private final Map<String, Integer> deviceIndexes = new HashMap<>();
   private final Set<String> villages = new HashSet<>();
+  private final PlaceNames villageNames = new PlaceNames();
 
   RowParser(List<DeviceSpec> devices) {
     devices.forEach(device -> deviceIndexes.put(device.id(), deviceIndexes.size()));
-    devices.forEach(device -> villages.add(device.village()));
+    devices.forEach(device -> villages.add(villageNames.resolveName(device.village())));
   }
 
-  static DeviceSpec parseDevice(CsvRow row) {
+  static DeviceSpec parseDevice(CsvRow row, PlaceNames villages) {
     return new DeviceSpec(
         row.getName("device_id", MAX_NAME_LENGTH),
-        row.getName("village", MAX_NAME_LENGTH),
+        villages.resolveName(row.getName("village", MAX_NAME_LENGTH)),
         row.getOptionalText("role"),
         row.hasValue("clock_drift_ppm")
             ? row.getNumber("clock_drift_ppm", -MAX_DRIFT_PPM, MAX_DRIFT_PPM)
@@ -73,13 +75,13 @@ final class RowParser {
         startMicros, getEndMicros(row, startMicros), deviceA, deviceB, bytesPerSecond);
   }
 
-  Attendance parseAttendance(CsvRow row) {
+  Attendance parseAttendance(CsvRow row, PlaceNames places) {
     long startMicros = row.getMicros("start_s");
     return new Attendance(
         startMicros,
         getEndMicros(row, startMicros),
         getDevice(row, "device_id"),
-        row.getText("place"),
+        places.resolveName(row.getText("place")),
         row.hasValue("x_m") || row.hasValue("y_m") ? parsePosition(row) : null);
   }
 
@@ -111,7 +113,7 @@ final class RowParser {
         row.getMicros("time_s"),
         row.getText("file_id"),
         getDevice(row, "publisher"),
-        row.getInteger("size_bytes", 1, MAX_BYTES),
+        row.getInteger("size_bytes", 1, MAX_FILE_BYTES),
         row.hasValue("ttl_s")
             ? OptionalLong.of(getTtlMicros(row, MAX_FILE_TTL_DAYS))
             : OptionalLong.empty());
@@ -154,15 +156,12 @@ final class RowParser {
       throw row.createFieldError(
           "departure_s", "is before time_s " + Micros.formatSeconds(timeMicros));
     }
-    if (!villages.contains(row.getText("village"))) {
+    String village = villageNames.resolveName(row.getText("village"));
+    if (!villages.contains(village)) {
       throw row.createFieldError("village", "is an unknown village: it is not in devices.csv");
     }
     return new PlannedTrip(
-        row.getRowIndex(),
-        timeMicros,
-        getDevice(row, "device_id"),
-        row.getText("village"),
-        departureMicros);
+        row.getRowIndex(), timeMicros, getDevice(row, "device_id"), village, departureMicros);
   }
 
   private int getDevice(CsvRow row, String column) {

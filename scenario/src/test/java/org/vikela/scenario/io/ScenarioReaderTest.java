@@ -176,6 +176,23 @@ class ScenarioReaderTest {
   }
 
   @Test
+  void spellingsOfAPlaceOrVillageAreOne() throws IOException {
+    writeFile("devices.csv", "device_id,village,role\na,Ségou,worker\nb,SE\u0301GOU,clinic\n");
+    writeFile(
+        "gatherings.csv",
+        "start_s,end_s,device_id,place\n1,9,a,Old market\n1,9,b,OLD\u00a0Market\u00a0\n");
+    Scenario scenario = loadScenario();
+    assertThat(scenario.devices()).map(DeviceSpec::village).containsOnly("Ségou");
+    assertThat(scenario.gatherings()).map(row -> row.place()).containsOnly("Old market");
+  }
+
+  @Test
+  void rejectsATitleThatNoDeviceCanPublish() throws IOException {
+    writeFile("files.csv", "time_s,file_id,publisher,size_bytes\n1,video,a,160000000000\n");
+    assertRejected("files.csv:2: size_bytes '160000000000' is not between 1 and 16000000000");
+  }
+
+  @Test
   void writtenTablesAndRecipeLoadAsTheGeneratedScenario() throws IOException {
     Recipe recipe =
         Recipe.of(Preset.TINY, 3)

@@ -34,6 +34,7 @@ public final class LanNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LanNode.class);
 
   private final Deque<AutoCloseable> resources;
+  private final BootClock clock = new BootClock();
   private final String deviceId;
   private final LanRadio radio;
   private final DeviceDriver driver;
@@ -117,10 +118,11 @@ public final class LanNode implements AutoCloseable {
 
   private Reading takeReading() {
     return new Reading(
-        System.nanoTime() / 1000,
+        clock.getMicros(),
         System.currentTimeMillis(),
         radio.getRemainingJoules(),
-        radio.getMicrosUntilCharge());
+        radio.getMicrosUntilCharge(),
+        clock.getBootId());
   }
 
   private static Platform openPlatform(

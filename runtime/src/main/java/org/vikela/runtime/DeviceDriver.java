@@ -30,6 +30,9 @@ public final class DeviceDriver implements DeviceAccess, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DeviceDriver.class);
   private static final long FAILED_STEP_RETRY_MICROS = Micros.SECOND;
 
+  /** A thread's wait does not count suspend, but the device's clock does. */
+  private static final long MAX_WAIT_MICROS = 2 * Micros.SECOND;
+
   private final Device device;
   private final Radio radio;
   private final Supplier<Reading> sensors;
@@ -119,7 +122,7 @@ public final class DeviceDriver implements DeviceAccess, AutoCloseable {
         if (delayMicros <= 0) {
           return true;
         }
-        timerChanged.await(delayMicros, TimeUnit.MICROSECONDS);
+        timerChanged.await(Math.min(delayMicros, MAX_WAIT_MICROS), TimeUnit.MICROSECONDS);
       }
       return false;
     } finally {

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Enrolment;
+import org.vikela.core.identity.Names;
 import org.vikela.node.program.ProgramDirectory;
 import org.vikela.scenario.io.CsvRow;
 import org.vikela.scenario.io.CsvSchema;
@@ -35,8 +36,8 @@ final class EnrolmentOptions {
   @Option(
       names = "--village",
       paramLabel = "NAME",
-      description = "Where the devices usually are; routing uses it.")
-  private String village = "";
+      description = "Where the devices usually are; routing uses it. Default: 'default'.")
+ private @Nullable String village;
 
   @Option(
       names = "--publisher",
@@ -81,6 +82,9 @@ final class EnrolmentOptions {
     String deviceId = row.getText("device_id");
     String rowName = row.getOptionalText("name");
     String rowVillage = row.hasValue("village") ? row.getText("village") : village;
+    if (rowVillage == null && row.hasColumn("village") && findPrevious.apply(deviceId).isEmpty()) {
+      throw row.createFieldError("village", "is blank; fill it in, or give --village for such rows");
+    }
     try {
       ProgramDirectory.requireValidId(deviceId);
       return createEnrolment(deviceId, rowName, rowVillage, findPrevious);
@@ -92,16 +96,16 @@ final class EnrolmentOptions {
   private Enrolment createEnrolment(
       String deviceId,
       String givenName,
-      String givenVillage,
+      @Nullable String givenVillage,
       Function<String, Optional<Enrolment>> findPrevious) {
     Enrolment defaults =
         findPrevious
             .apply(deviceId)
             .orElse(new Enrolment(deviceId, deviceId, DEFAULT_VILLAGE, false));
-    return new Enrolment(
-        deviceId,
-        givenName.isEmpty() ? defaults.name() : givenName,
-        givenVillage.isEmpty() ? defaults.village() : givenVillage,
-        publisherIds.contains(deviceId));
+    String selectedName = givenName.isEmpty() ? defaults.name() : givenName;
+    String selectedVillage = givenVillage == null ? defaults.village() : givenVillage.strip();
+    Names.requireLegible("name", selectedName);
+    Names.requireLegible("village", selectedVillage);
+    return new Enrolment(deviceId, selectedName, selectedVillage, publisherIds.contains(deviceId));
   }
 }

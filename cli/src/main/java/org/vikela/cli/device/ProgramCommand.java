@@ -59,7 +59,7 @@ public final class ProgramCommand {
     printLine(
         "Created a programme in "
             + options.getDirectory()
-            + ". Keep program.key secret, and back it up with roster.bin.");
+            + ". Keep program.key and roster.bin secret, and back them up together.");
     printHandsets(handsets);
   }
 

@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.vikela.cli.VikelaCommand;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Identity;
+import org.vikela.core.identity.Member;
 import org.vikela.runtime.store.DataDirectory;
 
 class ProgramCommandTest {
@@ -62,6 +64,11 @@ class ProgramCommandTest {
     "init,new,already holds a programme",
     "enroll,new clinic,already enrolled",
     "enroll,new NEW,given twice",
+    "enroll,new Clinic,already enrolled as",
+    "enroll,new --name A\uFFFDssata,wrong encoding",
+    "enroll,new --village=,village must not be blank",
+    "enroll,new --village=\u00a0\u200b,village must not be blank",
+    "revoke,CLINIC,but 'clinic' is",
     "enroll,new ../up,must start with a letter",
     "enroll,new --publisher other,not among the devices",
     "enroll,new --replace,not enrolled",
@@ -76,6 +83,28 @@ class ProgramCommandTest {
     assertThat(output.toString()).contains(expectedError);
     assertThat(directory.resolve("roster.bin")).hasBinaryContent(roster);
     assertThat(directory.resolve("devices/new")).doesNotExist();
+  }
+
+  @Test
+  void spellingsOfAVillageAreOneVillage() throws IOException {
+    List<String> spellings = List.of("Ségou Koura", "SÉGOU KOURA", "Se\u0301gou\u00a0Koura", "ségou  koura\u200b");
+    for (int index = 0; index < spellings.size(); index++) {
+      assertThat(runProgram("enroll", "w" + index, "--village", spellings.get(index))).isZero();
+
+      Member member = readIdentity("w" + index).getMember();
+      assertThat(member.villageIndex()).isEqualTo(1);
+      assertThat(member.enrolment().village()).isEqualTo("Ségou Koura");
+    }
+  }
+
+  @Test
+  void blankVillageCellIsRefusedWithItsLine() throws IOException {
+    String file = Files.writeString(directory.resolve("workers.csv"), "device_id,village\nw1,Kisian\nw2,\n").toString();
+
+    assertThat(runProgram("enroll", "--csv", file)).isEqualTo(2);
+    assertThat(output.toString()).containsPattern("workers.csv.*3.*is blank");
+    assertThat(runProgram("enroll", "--csv", file, "--village", "Maseno")).isZero();
+    assertThat(readIdentity("w2").getMember().enrolment().village()).isEqualTo("Maseno");
   }
 
   private Identity readIdentity(String name) throws IOException {

@@ -2,18 +2,13 @@ package org.vikela.node.program;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.regex.Pattern;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Member;
@@ -27,13 +22,12 @@ import org.vikela.runtime.store.DurableFiles;
 import org.vikela.runtime.store.KeyFile;
 
 /**
- * An open, locked programme directory. Each change is validated whole before anything is written.
+ * An open, locked programme directory. Each change takes effect whole or not at all.
  */
 public final class ProgramDirectory implements Closeable {
   private static final String KEY_FILE = "program.key";
 
-  /** Each directory costs five syncs, which a disk serves concurrently. */
-  private static final int WRITER_THREAD_COUNT = 16;
+  
 
   /** Device ids name directories, so they are limited to what every file system accepts. */
   private static final Pattern DEVICE_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
@@ -43,25 +37,31 @@ public final class ProgramDirectory implements Closeable {
 
   private final Path directory;
   private final DirectoryLock lock;
+ private final HandsetStaging staging;
 
   private ProgramDirectory(Path directory) throws IOException {
     this.directory = directory;
-    lock = DirectoryLock.acquire(directory);
+    staging = new HandsetStaging(directory);
+ lock = DirectoryLock.acquire(directory);
+ try { staging.resolveDirectories(); } catch (IOException e) { lock.close(); throw e; }
   }
 
-  /** Creates a programme with a new key, and enrols {@code enrolments}. */
+  /** Creates a programme, or continues an empty one, and enrols {@code enrolments}. */
   public static List<Handset> createProgram(Path directory, List<Enrolment> enrolments)
       throws IOException {
     requireValidIds(enrolments);
     DurableFiles.createDirectories(directory);
     try (ProgramDirectory program = new ProgramDirectory(directory)) {
-      if (Files.exists(directory.resolve(KEY_FILE)) || Files.exists(getRosterFile(directory))) {
+      boolean hasKey = Files.exists(directory.resolve(KEY_FILE));
+      if (Files.exists(getRosterFile(directory)) ? program.readRoster().getVersion() > 0 : hasKey) {
         throw new IllegalArgumentException(
             directory + " already holds a programme; add devices with 'vikela program enroll'");
       }
-      byte[] seed = KeyFile.generateSeed();
-      KeyFile.writeSeed(directory.resolve(KEY_FILE), seed);
-      program.saveRoster(new ProgramAuthority(new PrivateKeys(seed)));
+      if (!hasKey) {
+        byte[] seed = KeyFile.generateSeed();
+        program.saveRoster(new ProgramAuthority(new PrivateKeys(seed)).encodeRoster());
+        KeyFile.writeSeed(directory.resolve(KEY_FILE), seed);
+      }
       return program.enrollDevices(enrolments);
     }
   }
@@ -78,7 +78,9 @@ public final class ProgramDirectory implements Closeable {
     return directory.resolve(DataDirectory.ROSTER_FILE);
   }
 
-  public Roster readRoster() throws IOException {
+  static Path getDevicesDirectory(Path directory) { return directory.resolve("devices"); }
+
+ public Roster readRoster() throws IOException {
     return DataDirectory.readRoster(getRosterFile(directory));
   }
 
@@ -94,7 +96,7 @@ public final class ProgramDirectory implements Closeable {
   public List<Member> revokeDevices(List<String> deviceIds) throws IOException {
     ProgramAuthority authority = loadAuthority();
     List<Member> members = deviceIds.stream().map(authority::revoke).toList();
-    saveRoster(authority);
+ saveRoster(authority.encodeRoster());
     return members;
   }
 
@@ -117,48 +119,28 @@ public final class ProgramDirectory implements Closeable {
       throws IOException {
     requireValidIds(enrolments);
     ProgramAuthority authority = loadAuthority();
-    Map<Handset, byte[]> seeds = new LinkedHashMap<>();
+    List<Handset> handsets = new ArrayList<>();
+    List<HandsetStaging.Item> items = new ArrayList<>();
     for (Enrolment enrolment : enrolments) {
       byte[] seed = KeyFile.generateSeed();
       Member member = change.apply(authority, enrolment, new PrivateKeys(seed).getPublicKeys());
-      seeds.put(new Handset(member, selectDataDirectory(member)), seed);
+      String name = enrolment.deviceId() + (member.generation() == 0 ? "" : "@" + (member.generation() + 1));
+      Path path = getDevicesDirectory(directory).resolve(name);
+      if (Files.exists(path)) { throw new FileAlreadyExistsException(path.toString()); }
+      handsets.add(new Handset(member, new DataDirectory(path)));
+      items.add(new HandsetStaging.Item(name, enrolment.deviceId(), seed));
     }
-    // The roster comes first, so that no handset holds a version that a crash lets another reuse.
-    saveRoster(authority);
-    ExecutorService executor = Executors.newFixedThreadPool(WRITER_THREAD_COUNT);
+    byte[] roster = authority.encodeRoster();
     try {
-      CompletableFuture.allOf(
-              seeds.entrySet().stream()
-                  .map(
-                      entry ->
-                          CompletableFuture.runAsync(
-                              () -> writeHandset(entry.getKey(), entry.getValue()), executor))
-                  .toArray(CompletableFuture<?>[]::new))
-          .join();
+      staging.writeDirectories(items, roster);
+      saveRoster(roster);
     } finally {
-      executor.shutdown();
+      staging.resolveDirectories();
     }
-    return List.copyOf(seeds.keySet());
+    return handsets;
   }
 
-  private void writeHandset(Handset handset, byte[] seed) {
-    try {
-      handset
-          .dataDirectory()
-          .writeEnrolment(handset.member().enrolment().deviceId(), seed, getRosterFile(directory));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private DataDirectory selectDataDirectory(Member member) throws IOException {
-    String suffix = member.generation() == 0 ? "" : "@" + (member.generation() + 1);
-    Path path = directory.resolve("devices").resolve(member.enrolment().deviceId() + suffix);
-    if (Files.exists(path)) {
-      throw new FileAlreadyExistsException(path.toString());
-    }
-    return new DataDirectory(path);
-  }
+  
 
   private static void requireValidIds(List<Enrolment> enrolments) {
     Set<String> deviceIds = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
@@ -175,8 +157,8 @@ public final class ProgramDirectory implements Closeable {
     return new ProgramAuthority(KeyFile.readKeys(directory.resolve(KEY_FILE)), readRoster());
   }
 
-  private void saveRoster(ProgramAuthority authority) throws IOException {
-    DurableFiles.writeAtomically(getRosterFile(directory), authority.encodeRoster());
+  private void saveRoster(byte[] roster) throws IOException {
+    DurableFiles.writeAtomically(getRosterFile(directory), roster);
   }
 
   private interface RosterChange {

@@ -13,7 +13,6 @@ import org.bouncycastle.util.encoders.Hex;
 import org.vikela.core.identity.Identity;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Roster;
-import org.vikela.core.identity.RosterFile;
 import org.vikela.core.wire.MalformedDataException;
 import org.vikela.runtime.store.port.StorePorts;
 
@@ -112,17 +111,17 @@ public record DataDirectory(Path path) {
     return hasRun() ? Optional.of(URI.create(readLine(URL_FILE))) : Optional.empty();
   }
 
-  /** Creates the directory of a new handset; the device id is written last. */
-  public void writeEnrolment(String deviceId, byte[] keySeed, Path rosterFile) throws IOException {
-    DurableFiles.createDirectories(path);
+  /** Completes the directory of a new handset, which holds its roster already. */
+ public void writeEnrolment(String deviceId, byte[] keySeed) throws IOException {
+ DurableFiles.restrictToOwner(path);
     KeyFile.writeSeed(getKeyFile(), keySeed);
-    DurableFiles.linkOrCopy(rosterFile, path.resolve(ROSTER_FILE));
+    
     writeLine(DEVICE_ID_FILE, deviceId);
   }
 
   /** Makes the secrets owner-only again, as after a copy through a USB stick. */
   public void restrictPermissions() throws IOException {
-    for (Path secret : List.of(getKeyFile(), path.resolve(TOKEN_FILE), getStoreDirectory())) {
+    for (Path secret : List.of(getKeyFile(), path.resolve(ROSTER_FILE), path.resolve(TOKEN_FILE), getStoreDirectory())) {
       DurableFiles.restrictToOwner(secret);
     }
   }
@@ -146,7 +145,7 @@ public record DataDirectory(Path path) {
   /** Loads and verifies a roster; an error names {@code file}. */
   public static Roster readRoster(Path file) throws IOException {
     try {
-      return RosterFile.decode(Files.readAllBytes(file));
+      return new Roster(RosterFiles.openFile(file));
     } catch (MalformedDataException e) {
       throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
     }

@@ -113,7 +113,7 @@ public final class DurableFiles {
   }
 
   /** Makes the entries of {@code directory} durable. Windows cannot open a directory to do so. */
-  static void syncDirectory(Path directory) throws IOException {
+  public static void syncDirectory(Path directory) throws IOException {
     if (isPosix(directory)) {
       try (FileChannel channel = FileChannel.open(directory)) {
         channel.force(true);

@@ -1,0 +1,95 @@
+package org.vikela.runtime.api;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.RosterFile;
+import org.vikela.core.identity.RosterLog;
+import org.vikela.core.wire.MalformedDataException;
+import org.vikela.runtime.driver.DeviceAccess;
+import org.vikela.runtime.http.HttpException;
+import org.vikela.runtime.http.Json;
+import org.vikela.runtime.http.Request;
+import org.vikela.runtime.http.Response;
+import org.vikela.runtime.http.Status;
+import org.vikela.runtime.store.RosterFiles;
+
+/** Lists and imports the roster a page at a time, so that the device keeps running meanwhile. */
+final class RosterHandlers {
+  /** About 200,000 entries. */
+  private static final long MAX_ROSTER_BYTES = 32 << 20;
+
+  private static final int PAGE_ENTRY_COUNT = 500;
+
+  private RosterHandlers() {}
+
+  static Response getRoster(Request request) {
+    DeviceAccess device = request.getDevice();
+    int version = device.query(services -> services.membership().getVersion());
+    return new Response(
+            Status.OK, Response.UNKNOWN_LENGTH, output -> writeRoster(device, version, output))
+        .setHeader("Content-Type", Json.MEDIA_TYPE);
+  }
+
+  static Response importRoster(Request request) throws IOException {
+    RosterLog roster = readRoster(request);
+    DeviceAccess device = request.getDevice();
+    boolean complete = false;
+    while (!complete) {
+      complete =
+          device.call(services -> services.membership().importEntries(roster, PAGE_ENTRY_COUNT));
+    }
+    int version = device.query(services -> services.membership().getVersion());
+    return Response.fromJson(Status.OK, Json.createObject().put("version", version));
+  }
+
+  private static RosterLog readRoster(Request request) throws IOException {
+    try {
+      Optional<RosterFile> roster =
+          request.findContentLength().orElse(0L) > MAX_ROSTER_BYTES
+              ? Optional.empty()
+              : RosterFiles.spoolStream(request.exchange().getRequestBody(), MAX_ROSTER_BYTES);
+      return roster.orElseThrow(
+          () ->
+              new HttpException(
+                  Status.CONTENT_TOO_LARGE,
+                  "the roster exceeds the limit of " + MAX_ROSTER_BYTES + " bytes"));
+    } catch (MalformedDataException e) {
+      throw HttpException.createBadRequest(
+          "the request body is not a valid roster: " + e.getMessage());
+    }
+  }
+
+  private static void writeRoster(DeviceAccess device, int version, OutputStream output)
+      throws IOException {
+    JsonGenerator json = Json.MAPPER.createGenerator(output);
+    json.writeStartObject();
+    json.writeNumberField("version", version);
+    json.writeArrayFieldStart("devices");
+    int writtenCount = 0;
+    List<Member> page;
+    do {
+      page = readPage(device, writtenCount);
+      for (Member member : page) {
+        json.writeTree(RosterJson.encodeMember(member));
+      }
+      writtenCount += page.size();
+    } while (page.size() == PAGE_ENTRY_COUNT);
+    json.writeEndArray();
+    json.writeEndObject();
+    json.flush();
+  }
+
+  private static List<Member> readPage(DeviceAccess device, int firstIndex) {
+    return device.query(
+        services -> {
+          List<Member> members = services.membership().getRoster().getMembers();
+          int endIndex = Math.min(members.size(), firstIndex + PAGE_ENTRY_COUNT);
+          return new ArrayList<>(members.subList(Math.min(firstIndex, endIndex), endIndex));
+        });
+  }
+}

@@ -1,0 +1,51 @@
+package org.vikela.runtime.store;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Optional;
+import java.nio.channels.FileChannel;
+import org.vikela.core.identity.RosterFile;
+
+/** Opens roster files without holding a large one on the heap. */
+public final class RosterFiles {
+  /** About 10,000 entries. A larger file is mapped. */
+  private static final int MAX_HEAP_BYTES = 2 << 20;
+
+  private RosterFiles() {}
+
+  /** Verifies {@code file}, which may be replaced but not overwritten while it is in use. */
+  static RosterFile openFile(Path file) throws IOException {
+    if (Files.size(file) <= MAX_HEAP_BYTES) {
+      return new RosterFile(ByteBuffer.wrap(Files.readAllBytes(file)));
+    }
+    try (FileChannel channel = FileChannel.open(file)) {
+      return mapChannel(channel);
+    }
+  }
+
+  /**
+   * Copies {@code input} to an unlinked temporary file and verifies it. Returns nothing if it is
+   * longer than {@code maxBytes}.
+   */
+  public static Optional<RosterFile> spoolStream(InputStream input, long maxBytes)
+      throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(
+            Files.createTempFile("vikela-roster", null),
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE)) {
+      long size = channel.transferFrom(Channels.newChannel(input), 0, maxBytes + 1);
+      return size > maxBytes ? Optional.empty() : Optional.of(mapChannel(channel));
+    }
+  }
+
+  private static RosterFile mapChannel(FileChannel channel) throws IOException {
+    return new RosterFile(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size()));
+  }
+}

@@ -373,6 +373,9 @@ components:
         revoked: {type: boolean}
         incarnation: {type: integer}
         roster_version: {type: integer}
+        roster_current: {type: boolean, description: False after a wipe or restore until a push or two peers have supplied the roster}
+        protocol_errors: {type: object, additionalProperties: {type: integer}, description: "Links closed for an error since the start, by cause"}
+        last_protocol_error: {type: string}
         battery:
           type: object
           properties:

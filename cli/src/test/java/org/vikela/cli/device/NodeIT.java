@@ -1,15 +1,19 @@
 package org.vikela.cli.device;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -19,11 +23,18 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.vikela.core.identity.Enrolment;
+import org.vikela.core.identity.Identity;
+import org.vikela.core.identity.PrivateKeys;
+import org.vikela.core.identity.ProgramAuthority;
+import org.vikela.core.identity.PublicKeys;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.node.client.DeviceClient;
 import org.vikela.runtime.http.Json;
 import org.vikela.runtime.store.DataDirectory;
+import org.vikela.runtime.store.DurableFiles;
+import org.vikela.runtime.store.KeyFile;
 
 /** Runs the packaged commands as separate processes, on loopback addresses only. */
 class NodeIT {
@@ -31,6 +42,7 @@ class NodeIT {
   private static final String CLINIC = " -d program/devices/clinic";
 
   private final List<Process> processes = new ArrayList<>();
+ private final Map<String, String> environment = new HashMap<>();
 
   @TempDir Path directory;
 
@@ -124,6 +136,61 @@ class NodeIT {
     assertThat(runCommand(0, "status" + AMINA)).contains("incarnation 1,");
   }
 
+  @Test
+  void nameSurvivesALocaleThatIsNotInstalled() throws Exception {
+    // The shell makes the bytes, so that this JVM's own encoding does not matter.
+    ProcessBuilder builder = new ProcessBuilder("sh", "-c", "exec \"$0\" program enroll program w1 --name \"$(printf 'Kon\\303\\251')\"", System.getProperty("vikela.executable"));
+    builder.environment().putAll(Map.of("LC_ALL", "", "LANG", "C.UTF-8", "LC_TIME", "xx_XX.UTF-8"));
+
+    assertThat(builder.directory(directory.toFile()).start().waitFor()).isZero();
+
+    Identity identity = new DataDirectory(directory.resolve("program/devices/w1")).readIdentity();
+    assertThat(identity.getMember().enrolment().name()).isEqualTo("Koné");
+  }
+
+  @Test
+  void nationalRosterFitsASmallHeapAtStartAndAsAnUpload() throws Exception {
+    ProgramAuthority authority = new ProgramAuthority(KeyFile.readKeys(directory.resolve("program/program.key")), DataDirectory.readRoster(directory.resolve("program/roster.bin")));
+    enrollWorkers(authority, 2, 100_000);
+    DurableFiles.writeAtomically(directory.resolve("program/devices/clinic/roster.bin"), authority.encodeRoster());
+    enrollWorkers(authority, 100_000, 175_000);
+    Path upload = Files.write(directory.resolve("upload.bin"), authority.encodeRoster());
+    assertThat(Files.size(upload)).isGreaterThan(30 << 20);
+    environment.put("JAVA_OPTS", "-Xmx64m");
+    Node clinic = startNode(CLINIC);
+
+    assertThat(runCommand(0, "program push upload.bin" + CLINIC)).contains("version 175000");
+
+    clinic.process().destroyForcibly().waitFor();
+    startNode(CLINIC);
+    runCommand(0, "send --to worker-174999 hello" + CLINIC);
+    environment.clear();
+    assertThat(readJson("status --roster --json" + CLINIC).path("devices").size()).isEqualTo(175_000);
+  }
+
+  @Test
+  void replacedHandsetBesideTheClinicIsTold() throws Exception {
+    runCommand(0, "program enroll program amina --replace");
+    Node clinic = startNode(CLINIC);
+    runCommand(0, "program push program" + CLINIC);
+
+    startNode(AMINA + " --peer 127.0.0.1:" + clinic.peerPort());
+
+    await().atMost(2, TimeUnit.MINUTES).until(() -> readJson("status --json" + AMINA).path("revoked").asBoolean());
+    assertThat(readJson("status --json" + CLINIC).at("/protocol_errors/withdrawn_handset").asInt()).isPositive();
+ DataDirectory data = new DataDirectory(directory.resolve("program/devices/clinic"));
+ URLConnection metrics = data.readUrl().orElseThrow().resolve("/metrics").toURL().openConnection();
+ metrics.setRequestProperty("Authorization", "Bearer " + data.readToken());
+ assertThat(metrics.getInputStream()).asString(UTF_8).containsPattern("vikela_protocol_errors_total\\{cause=\"withdrawn_handset\"} [1-9]");
+  }
+
+  private static void enrollWorkers(ProgramAuthority authority, int firstIndex, int endIndex) {
+    PublicKeys keys = new PrivateKeys(KeyFile.generateSeed()).getPublicKeys();
+    for (int index = firstIndex; index < endIndex; index++) {
+      authority.enroll(new Enrolment("worker-" + index, "Health worker " + index, "village-" + index / 10, false), keys);
+    }
+  }
+
   private void sendUntilFailure(List<String> savedIds) {
     try {
       DataDirectory data = new DataDirectory(directory.resolve("program/devices/amina"));
@@ -174,7 +241,8 @@ class NodeIT {
   private Process startProcess(String arguments, Path log) throws IOException {
     ProcessBuilder builder = new ProcessBuilder(System.getProperty("vikela.executable"));
     builder.command().addAll(List.of(arguments.split(" ")));
-    builder.environment().put("XDG_STATE_HOME", directory.resolve("state").toString());
+    builder.environment().putAll(environment);
+ builder.environment().put("XDG_STATE_HOME", directory.resolve("state").toString());
     Process process =
         builder
             .directory(directory.toFile())

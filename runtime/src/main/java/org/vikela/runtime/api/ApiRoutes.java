@@ -26,8 +26,8 @@ public final class ApiRoutes {
           new Route("PUT", "/v1/trips", TripHandlers::declareTrip),
           new Route("DELETE", "/v1/trips", TripHandlers::cancelTrip),
           new Route("GET", "/v1/status", DeviceHandlers::getStatus),
-          new Route("GET", "/v1/roster", DeviceHandlers::getRoster),
-          new Route("PUT", "/v1/roster", DeviceHandlers::importRoster),
+          new Route("GET", "/v1/roster", RosterHandlers::getRoster),
+          new Route("PUT", "/v1/roster", RosterHandlers::importRoster),
           new Route("GET", "/metrics", Metrics::getMetrics));
 
   private ApiRoutes() {}

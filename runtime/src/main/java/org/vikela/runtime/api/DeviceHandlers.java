@@ -2,32 +2,26 @@ package org.vikela.runtime.api;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.IOException;
 import java.util.Objects;
 import org.vikela.core.Services;
 import org.vikela.core.discovery.ListeningStatus;
 import org.vikela.core.file.model.LibraryStatus;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
-import org.vikela.core.identity.Roster;
-import org.vikela.core.identity.RosterFile;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.QueueStatistics;
 import org.vikela.core.platform.RadioProfile;
 import org.vikela.core.platform.Reading;
 import org.vikela.core.session.Sessions;
-import org.vikela.core.wire.MalformedDataException;
-import org.vikela.runtime.http.HttpException;
 import org.vikela.runtime.http.Json;
 import org.vikela.runtime.http.Request;
 import org.vikela.runtime.http.Response;
 import org.vikela.runtime.http.Status;
 
-/** The device's status and its roster. */
+/** The device's status. */
 final class DeviceHandlers {
-  /** About 200,000 entries. */
-  private static final int MAX_ROSTER_BYTES = 32 << 20;
+  
 
   private static final long NEIGHBOR_WINDOW_MICROS = 5 * Micros.MINUTE;
 
@@ -37,34 +31,7 @@ final class DeviceHandlers {
     return Response.fromJson(Status.OK, request.getDevice().query(DeviceHandlers::encodeStatus));
   }
 
-  static Response getRoster(Request request) {
-    return Response.fromJson(
-        Status.OK,
-        request
-            .getDevice()
-            .query(
-                services ->
-                    RosterJson.encodeRoster(
-                        services.membership().getVersion(), services.membership().listMembers())));
-  }
-
-  static Response importRoster(Request request) throws IOException {
-    try {
-      Roster roster = RosterFile.decode(request.readBody(MAX_ROSTER_BYTES));
-      int version =
-          request
-              .getDevice()
-              .call(
-                  services -> {
-                    services.membership().importRoster(roster);
-                    return services.membership().getVersion();
-                  });
-      return Response.fromJson(Status.OK, Json.createObject().put("version", version));
-    } catch (MalformedDataException e) {
-      throw HttpException.createBadRequest(
-          "the request body is not a valid roster: " + e.getMessage());
-    }
-  }
+  
 
   static ObjectNode encodeStatus(Services services) {
     Kernel kernel = services.kernel();
@@ -76,6 +43,7 @@ final class DeviceHandlers {
             .put("revoked", latest.revoked() || latest.generation() > self.generation())
             .put("incarnation", kernel.getIncarnation())
             .put("roster_version", membership.getVersion());
+ ProtocolJson.putStatus(json, membership, services.sessions().getErrorLog());
     Reading reading = kernel.getClock().getReading();
     json.putObject("battery")
         .put(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.Map;
 import org.vikela.runtime.http.Request;
 import org.vikela.runtime.http.Response;
 import org.vikela.runtime.http.Status;
@@ -49,7 +50,12 @@ final class Metrics {
       text.append("# TYPE " + name + (name.endsWith("_total") ? " counter\n" : " gauge\n"));
       text.append(name + " " + status.requiredAt(metric.statusPointer()).asText() + "\n");
     }
-    return Response.fromBytes(
+    text.append("# HELP vikela_protocol_errors_total Links closed for an error\n");
+ text.append("# TYPE vikela_protocol_errors_total counter\n");
+ for (Map.Entry<String, JsonNode> count : status.required("protocol_errors").properties()) {
+   text.append("vikela_protocol_errors_total{cause=\"" + count.getKey() + "\"} " + count.getValue() + "\n");
+ }
+ return Response.fromBytes(
         Status.OK, "text/plain; version=0.0.4; charset=utf-8", text.toString().getBytes(UTF_8));
   }
 }

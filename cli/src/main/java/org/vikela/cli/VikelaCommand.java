@@ -81,8 +81,20 @@ public final class VikelaCommand {
     return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .registerConverter(String.class, VikelaCommand::requireDecoded)
         .setParameterExceptionHandler(errorHandler)
         .setExecutionExceptionHandler(errorHandler);
+  }
+
+  /** The JVM puts U+FFFD where it could not decode an argument. */
+  private static String requireDecoded(String argument) {
+    if (argument.indexOf('\uFFFD') >= 0) {
+      throw new CommandLine.TypeConversionException(
+          "'"
+              + argument
+              + "' was decoded with the wrong encoding; use a UTF-8 terminal and locale");
+    }
+    return argument;
   }
 
   /** Returns only the named subcommand, if any: reflection over the others delays start-up. */

@@ -98,11 +98,7 @@ public final class SendCommand extends ClientCommand {
 
   private byte[] readBody() throws IOException {
     if (text != null && file == null) {
-      // The JVM puts this character where it could not decode an argument.
-      if (text.indexOf('\uFFFD') >= 0) {
-        throw new IllegalArgumentException(
-            "TEXT is not valid in this locale's encoding; use a UTF-8 locale or --file");
-      }
+
       return text.getBytes(UTF_8);
     }
     if (text != null || file == null) {

@@ -37,7 +37,7 @@ final class EnrolmentOptions {
       names = "--village",
       paramLabel = "NAME",
       description = "Where the devices usually are; routing uses it. Default: 'default'.")
- private @Nullable String village;
+  private @Nullable String village;
 
   @Option(
       names = "--publisher",
@@ -83,7 +83,8 @@ final class EnrolmentOptions {
     String rowName = row.getOptionalText("name");
     String rowVillage = row.hasValue("village") ? row.getText("village") : village;
     if (rowVillage == null && row.hasColumn("village") && findPrevious.apply(deviceId).isEmpty()) {
-      throw row.createFieldError("village", "is blank; fill it in, or give --village for such rows");
+      throw row.createFieldError(
+          "village", "is blank; fill it in, or give --village for such rows");
     }
     try {
       ProgramDirectory.requireValidId(deviceId);

@@ -42,7 +42,7 @@ class NodeIT {
   private static final String CLINIC = " -d program/devices/clinic";
 
   private final List<Process> processes = new ArrayList<>();
- private final Map<String, String> environment = new HashMap<>();
+  private final Map<String, String> environment = new HashMap<>();
 
   @TempDir Path directory;
 
@@ -139,7 +139,12 @@ class NodeIT {
   @Test
   void nameSurvivesALocaleThatIsNotInstalled() throws Exception {
     // The shell makes the bytes, so that this JVM's own encoding does not matter.
-    ProcessBuilder builder = new ProcessBuilder("sh", "-c", "exec \"$0\" program enroll program w1 --name \"$(printf 'Kon\\303\\251')\"", System.getProperty("vikela.executable"));
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            "sh",
+            "-c",
+            "exec \"$0\" program enroll program w1 --name \"$(printf 'Kon\\303\\251')\"",
+            System.getProperty("vikela.executable"));
     builder.environment().putAll(Map.of("LC_ALL", "", "LANG", "C.UTF-8", "LC_TIME", "xx_XX.UTF-8"));
 
     assertThat(builder.directory(directory.toFile()).start().waitFor()).isZero();
@@ -150,9 +155,13 @@ class NodeIT {
 
   @Test
   void nationalRosterFitsASmallHeapAtStartAndAsAnUpload() throws Exception {
-    ProgramAuthority authority = new ProgramAuthority(KeyFile.readKeys(directory.resolve("program/program.key")), DataDirectory.readRoster(directory.resolve("program/roster.bin")));
+    ProgramAuthority authority =
+        new ProgramAuthority(
+            KeyFile.readKeys(directory.resolve("program/program.key")),
+            DataDirectory.readRoster(directory.resolve("program/roster.bin")));
     enrollWorkers(authority, 2, 100_000);
-    DurableFiles.writeAtomically(directory.resolve("program/devices/clinic/roster.bin"), authority.encodeRoster());
+    DurableFiles.writeAtomically(
+        directory.resolve("program/devices/clinic/roster.bin"), authority.encodeRoster());
     enrollWorkers(authority, 100_000, 175_000);
     Path upload = Files.write(directory.resolve("upload.bin"), authority.encodeRoster());
     assertThat(Files.size(upload)).isGreaterThan(30 << 20);
@@ -165,7 +174,8 @@ class NodeIT {
     startNode(CLINIC);
     runCommand(0, "send --to worker-174999 hello" + CLINIC);
     environment.clear();
-    assertThat(readJson("status --roster --json" + CLINIC).path("devices").size()).isEqualTo(175_000);
+    assertThat(readJson("status --roster --json" + CLINIC).path("devices").size())
+        .isEqualTo(175_000);
   }
 
   @Test
@@ -176,18 +186,27 @@ class NodeIT {
 
     startNode(AMINA + " --peer 127.0.0.1:" + clinic.peerPort());
 
-    await().atMost(2, TimeUnit.MINUTES).until(() -> readJson("status --json" + AMINA).path("revoked").asBoolean());
-    assertThat(readJson("status --json" + CLINIC).at("/protocol_errors/withdrawn_handset").asInt()).isPositive();
- DataDirectory data = new DataDirectory(directory.resolve("program/devices/clinic"));
- URLConnection metrics = data.readUrl().orElseThrow().resolve("/metrics").toURL().openConnection();
- metrics.setRequestProperty("Authorization", "Bearer " + data.readToken());
- assertThat(metrics.getInputStream()).asString(UTF_8).containsPattern("vikela_protocol_errors_total\\{cause=\"withdrawn_handset\"} [1-9]");
+    await()
+        .atMost(2, TimeUnit.MINUTES)
+        .until(() -> readJson("status --json" + AMINA).path("revoked").asBoolean());
+    assertThat(readJson("status --json" + CLINIC).at("/protocol_errors/withdrawn_handset").asInt())
+        .isPositive();
+    DataDirectory data = new DataDirectory(directory.resolve("program/devices/clinic"));
+    URLConnection metrics =
+        data.readUrl().orElseThrow().resolve("/metrics").toURL().openConnection();
+    metrics.setRequestProperty("Authorization", "Bearer " + data.readToken());
+    assertThat(metrics.getInputStream())
+        .asString(UTF_8)
+        .containsPattern("vikela_protocol_errors_total\\{cause=\"withdrawn_handset\"} [1-9]");
   }
 
   private static void enrollWorkers(ProgramAuthority authority, int firstIndex, int endIndex) {
     PublicKeys keys = new PrivateKeys(KeyFile.generateSeed()).getPublicKeys();
     for (int index = firstIndex; index < endIndex; index++) {
-      authority.enroll(new Enrolment("worker-" + index, "Health worker " + index, "village-" + index / 10, false), keys);
+      authority.enroll(
+          new Enrolment(
+              "worker-" + index, "Health worker " + index, "village-" + index / 10, false),
+          keys);
     }
   }
 
@@ -242,7 +261,7 @@ class NodeIT {
     ProcessBuilder builder = new ProcessBuilder(System.getProperty("vikela.executable"));
     builder.command().addAll(List.of(arguments.split(" ")));
     builder.environment().putAll(environment);
- builder.environment().put("XDG_STATE_HOME", directory.resolve("state").toString());
+    builder.environment().put("XDG_STATE_HOME", directory.resolve("state").toString());
     Process process =
         builder
             .directory(directory.toFile())

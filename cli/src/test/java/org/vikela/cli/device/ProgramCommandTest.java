@@ -87,7 +87,8 @@ class ProgramCommandTest {
 
   @Test
   void spellingsOfAVillageAreOneVillage() throws IOException {
-    List<String> spellings = List.of("Ségou Koura", "SÉGOU KOURA", "Se\u0301gou\u00a0Koura", "ségou  koura\u200b");
+    List<String> spellings =
+        List.of("Ségou Koura", "SÉGOU KOURA", "Se\u0301gou\u00a0Koura", "ségou  koura\u200b");
     for (int index = 0; index < spellings.size(); index++) {
       assertThat(runProgram("enroll", "w" + index, "--village", spellings.get(index))).isZero();
 
@@ -99,7 +100,9 @@ class ProgramCommandTest {
 
   @Test
   void blankVillageCellIsRefusedWithItsLine() throws IOException {
-    String file = Files.writeString(directory.resolve("workers.csv"), "device_id,village\nw1,Kisian\nw2,\n").toString();
+    String file =
+        Files.writeString(directory.resolve("workers.csv"), "device_id,village\nw1,Kisian\nw2,\n")
+            .toString();
 
     assertThat(runProgram("enroll", "--csv", file)).isEqualTo(2);
     assertThat(output.toString()).containsPattern("workers.csv.*3.*is blank");

@@ -99,7 +99,9 @@ class GoldenVectorTest {
 
   private void assertMatches(String name, byte[] actual) {
     System.out.println("VEC " + name + "=" + HexFormat.of().formatHex(actual));
-    if (vectors.isEmpty()) { return; }
+    if (vectors.isEmpty()) {
+      return;
+    }
     assertThat(HexFormat.of().formatHex(actual)).as(name).isEqualTo(vectors.getProperty(name));
   }
 

@@ -59,7 +59,9 @@ final class HandsetStaging {
     DurableFiles.syncDirectory(stagedDevices);
   }
 
-  /** Publishes the staged directories if the programme has saved their roster, else deletes them. */
+  /**
+   * Publishes the staged directories if the programme has saved their roster, else deletes them.
+   */
   void resolveDirectories() throws IOException {
     if (Files.exists(stagedRoster)
         && Files.mismatch(stagedRoster, ProgramDirectory.getRosterFile(programDirectory)) < 0) {

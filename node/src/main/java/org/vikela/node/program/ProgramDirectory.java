@@ -21,13 +21,9 @@ import org.vikela.runtime.store.DirectoryLock;
 import org.vikela.runtime.store.DurableFiles;
 import org.vikela.runtime.store.KeyFile;
 
-/**
- * An open, locked programme directory. Each change takes effect whole or not at all.
- */
+/** An open, locked programme directory. Each change takes effect whole or not at all. */
 public final class ProgramDirectory implements Closeable {
   private static final String KEY_FILE = "program.key";
-
-  
 
   /** Device ids name directories, so they are limited to what every file system accepts. */
   private static final Pattern DEVICE_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
@@ -37,13 +33,18 @@ public final class ProgramDirectory implements Closeable {
 
   private final Path directory;
   private final DirectoryLock lock;
- private final HandsetStaging staging;
+  private final HandsetStaging staging;
 
   private ProgramDirectory(Path directory) throws IOException {
     this.directory = directory;
     staging = new HandsetStaging(directory);
- lock = DirectoryLock.acquire(directory);
- try { staging.resolveDirectories(); } catch (IOException e) { lock.close(); throw e; }
+    lock = DirectoryLock.acquire(directory);
+    try {
+      staging.resolveDirectories();
+    } catch (IOException e) {
+      lock.close();
+      throw e;
+    }
   }
 
   /** Creates a programme, or continues an empty one, and enrols {@code enrolments}. */
@@ -78,9 +79,11 @@ public final class ProgramDirectory implements Closeable {
     return directory.resolve(DataDirectory.ROSTER_FILE);
   }
 
-  static Path getDevicesDirectory(Path directory) { return directory.resolve("devices"); }
+  static Path getDevicesDirectory(Path directory) {
+    return directory.resolve("devices");
+  }
 
- public Roster readRoster() throws IOException {
+  public Roster readRoster() throws IOException {
     return DataDirectory.readRoster(getRosterFile(directory));
   }
 
@@ -96,7 +99,7 @@ public final class ProgramDirectory implements Closeable {
   public List<Member> revokeDevices(List<String> deviceIds) throws IOException {
     ProgramAuthority authority = loadAuthority();
     List<Member> members = deviceIds.stream().map(authority::revoke).toList();
- saveRoster(authority.encodeRoster());
+    saveRoster(authority.encodeRoster());
     return members;
   }
 
@@ -124,9 +127,12 @@ public final class ProgramDirectory implements Closeable {
     for (Enrolment enrolment : enrolments) {
       byte[] seed = KeyFile.generateSeed();
       Member member = change.apply(authority, enrolment, new PrivateKeys(seed).getPublicKeys());
-      String name = enrolment.deviceId() + (member.generation() == 0 ? "" : "@" + (member.generation() + 1));
+      String name =
+          enrolment.deviceId() + (member.generation() == 0 ? "" : "@" + (member.generation() + 1));
       Path path = getDevicesDirectory(directory).resolve(name);
-      if (Files.exists(path)) { throw new FileAlreadyExistsException(path.toString()); }
+      if (Files.exists(path)) {
+        throw new FileAlreadyExistsException(path.toString());
+      }
       handsets.add(new Handset(member, new DataDirectory(path)));
       items.add(new HandsetStaging.Item(name, enrolment.deviceId(), seed));
     }
@@ -139,8 +145,6 @@ public final class ProgramDirectory implements Closeable {
     }
     return handsets;
   }
-
-  
 
   private static void requireValidIds(List<Enrolment> enrolments) {
     Set<String> deviceIds = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);

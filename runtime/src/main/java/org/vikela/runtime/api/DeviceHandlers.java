@@ -21,7 +21,6 @@ import org.vikela.runtime.http.Status;
 
 /** The device's status. */
 final class DeviceHandlers {
-  
 
   private static final long NEIGHBOR_WINDOW_MICROS = 5 * Micros.MINUTE;
 
@@ -30,8 +29,6 @@ final class DeviceHandlers {
   static Response getStatus(Request request) {
     return Response.fromJson(Status.OK, request.getDevice().query(DeviceHandlers::encodeStatus));
   }
-
-  
 
   static ObjectNode encodeStatus(Services services) {
     Kernel kernel = services.kernel();
@@ -43,7 +40,7 @@ final class DeviceHandlers {
             .put("revoked", latest.revoked() || latest.generation() > self.generation())
             .put("incarnation", kernel.getIncarnation())
             .put("roster_version", membership.getVersion());
- ProtocolJson.putStatus(json, membership, services.sessions().getErrorLog());
+    ProtocolJson.putStatus(json, membership, services.sessions().getErrorLog());
     Reading reading = kernel.getClock().getReading();
     json.putObject("battery")
         .put(

@@ -51,11 +51,16 @@ final class Metrics {
       text.append(name + " " + status.requiredAt(metric.statusPointer()).asText() + "\n");
     }
     text.append("# HELP vikela_protocol_errors_total Links closed for an error\n");
- text.append("# TYPE vikela_protocol_errors_total counter\n");
- for (Map.Entry<String, JsonNode> count : status.required("protocol_errors").properties()) {
-   text.append("vikela_protocol_errors_total{cause=\"" + count.getKey() + "\"} " + count.getValue() + "\n");
- }
- return Response.fromBytes(
+    text.append("# TYPE vikela_protocol_errors_total counter\n");
+    for (Map.Entry<String, JsonNode> count : status.required("protocol_errors").properties()) {
+      text.append(
+          "vikela_protocol_errors_total{cause=\""
+              + count.getKey()
+              + "\"} "
+              + count.getValue()
+              + "\n");
+    }
+    return Response.fromBytes(
         Status.OK, "text/plain; version=0.0.4; charset=utf-8", text.toString().getBytes(UTF_8));
   }
 }

@@ -112,16 +112,21 @@ public record DataDirectory(Path path) {
   }
 
   /** Completes the directory of a new handset, which holds its roster already. */
- public void writeEnrolment(String deviceId, byte[] keySeed) throws IOException {
- DurableFiles.restrictToOwner(path);
+  public void writeEnrolment(String deviceId, byte[] keySeed) throws IOException {
+    DurableFiles.restrictToOwner(path);
     KeyFile.writeSeed(getKeyFile(), keySeed);
-    
+
     writeLine(DEVICE_ID_FILE, deviceId);
   }
 
   /** Makes the secrets owner-only again, as after a copy through a USB stick. */
   public void restrictPermissions() throws IOException {
-    for (Path secret : List.of(getKeyFile(), path.resolve(ROSTER_FILE), path.resolve(TOKEN_FILE), getStoreDirectory())) {
+    for (Path secret :
+        List.of(
+            getKeyFile(),
+            path.resolve(ROSTER_FILE),
+            path.resolve(TOKEN_FILE),
+            getStoreDirectory())) {
       DurableFiles.restrictToOwner(secret);
     }
   }

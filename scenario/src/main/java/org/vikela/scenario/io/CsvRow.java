@@ -31,9 +31,11 @@ public final class CsvRow {
     return rowIndex;
   }
 
-  public boolean hasColumn(String column) { return header.columns().contains(column); }
+  public boolean hasColumn(String column) {
+    return header.columns().contains(column);
+  }
 
- public boolean hasValue(String column) {
+  public boolean hasValue(String column) {
     return !getOptionalText(column).isEmpty();
   }
 

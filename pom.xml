@@ -136,6 +136,17 @@
         <version>5.4.4</version>
       </dependency>
       <dependency>
+        <groupId>org.getodk</groupId>
+        <artifactId>javarosa</artifactId>
+        <version>6.0.0</version>
+        <exclusions>
+          <exclusion>
+            <groupId>org.hamcrest</groupId>
+            <artifactId>hamcrest-all</artifactId>
+          </exclusion>
+        </exclusions>
+      </dependency>
+      <dependency>
         <groupId>org.apache.james</groupId>
         <artifactId>apache-mime4j-core</artifactId>
         <version>0.8.15</version>

@@ -14,6 +14,10 @@
       <artifactId>vikela-runtime</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.getodk</groupId>
+      <artifactId>javarosa</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.httpcomponents.client5</groupId>
       <artifactId>httpclient5</artifactId>
     </dependency>

@@ -68,10 +68,19 @@ function describeState(file) {
   return ENDED_STATES[file.file_state] ?? FAILED_REQUESTS[file.request_state] ?? 'On other phones';
 }
 
+function createWarnings(file) {
+  return [
+    file.outdated && 'Outdated: a newer version has not arrived yet',
+    file.unconfirmed && 'May be outdated: not checked since this phone was restored',
+    file.conflicts_with && `Several versions have this name; this one is from ${file.publisher}`,
+  ].filter(Boolean).map((text) => createElement('p', createElement('span.badge.warning', text)));
+}
+
 function createFile(file) {
   const size = 'size_bytes' in file ? `${formatBytes(file.size_bytes)} · ` : '';
   return createElement('li.card',
     createRow([createElement('h3', file.name), createHint(size + describeState(file))], createAction(file)),
+    ...createWarnings(file),
     file.request_state === 'open' && createProgress(file.progress ?? 0));
 }
 
@@ -83,7 +92,7 @@ export async function refreshLibrary() {
   // Custody is left out because a change of it would render a playing video anew.
   files = (await callApi('files')).files
     .filter((file) => !ENDED_STATES[file.file_state] || FAILED_REQUESTS[file.request_state])
-    .map((file) => ({ name: file.sha256, ...file, custody: undefined }))
+    .map((file) => ({ name: file.sha256, ...file, custody: undefined, kept: undefined }))
     .sort((first, second) => first.name.localeCompare(second.name));
   renderFiles();
 }

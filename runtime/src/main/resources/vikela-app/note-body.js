@@ -29,6 +29,7 @@ export function createNoteBody(note) {
     return Object.assign(createElement('p.note-body', text), { dir: 'auto' });
   }
   const bytes = decodeBase64(note.body_base64);
-  const name = /name=([\w.-]+)/.exec(note.content_type)?.[1] ?? note.message_id;
+  const encodedName = /name=[\w.*%+-]+/.exec(note.content_type)?.[0];
+  const name = new URLSearchParams(encodedName).get('name') ?? note.message_id;
   return createButton(`Save attachment (${formatBytes(bytes.length)})`, () => saveBytes(bytes, name));
 }

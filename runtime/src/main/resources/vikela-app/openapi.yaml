@@ -31,7 +31,7 @@ paths:
                 body_base64: {type: string, contentEncoding: base64, description: At most 65536 bytes decoded}
                 priority: {enum: [urgent, routine], default: routine}
                 ttl_s: {type: number, exclusiveMinimum: 0, maximum: 31536000, description: "Default: 3 days if urgent, otherwise 7"}
-                content_type: {type: string, maxLength: 255}
+                content_type: {type: string, maxLength: 2560}
       responses:
         "201":
           description: Saved
@@ -102,7 +102,8 @@ paths:
       parameters:
         - {name: name, in: query, required: true, schema: {type: string, maxLength: 255}}
         - {name: ttl_s, in: query, description: "Default: no expiry", schema: {type: number}}
-        - {name: replaces, in: query, description: The sha256 of the version to end, schema: {type: string}}
+        - {name: replaces, in: query, description: "The sha256 of a version to end, besides this device's under the same name", schema: {type: string}}
+        - {name: reinstate, in: query, description: Publish content that another handset withdrew or replaced, schema: {type: boolean}}
       requestBody:
         required: true
         content: {application/octet-stream: {}}
@@ -114,7 +115,7 @@ paths:
       summary: List the catalog.
       responses:
         "200":
-          description: Every known title
+          description: Each name of each known title
           content:
             application/json:
               schema:
@@ -137,6 +138,8 @@ paths:
     delete:
       operationId: withdrawFile
       summary: Withdraw a title that this device published.
+      parameters:
+        - {name: name, in: query, description: "Default: all its names", schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/File"}
         default: {$ref: "#/components/responses/Problem"}
@@ -173,9 +176,12 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Sha256"
         - {name: Range, in: header, description: One byte range, schema: {type: string}}
+        - {name: If-Match, in: header, description: 412 unless it lists the quoted sha256, schema: {type: string}}
+        - {name: If-None-Match, in: header, schema: {type: string}}
       responses:
         "200": {description: The content, content: {"*/*": {}}}
         "206": {description: The range, content: {"*/*": {}}}
+        "304": {description: If-None-Match lists the quoted sha256}
         default: {$ref: "#/components/responses/Problem"}
   /v1/trips:
     get:
@@ -339,12 +345,16 @@ components:
       properties:
         sha256: {type: string}
         state:
-          description: The request's state while the file is not whole, and otherwise file_state
-          enum: [unknown, available, requested, partial, complete, saved, expired, withdrawn, replaced, undeliverable]
-        file_state: {enum: [unknown, available, partial, complete, saved, expired, withdrawn, replaced]}
+          description: The request's state while the file is not whole, and otherwise unconfirmed or file_state
+          enum: [unknown, available, requested, partial, complete, saved, outdated, unconfirmed, expired, withdrawn, replaced, undeliverable]
+        file_state: {enum: [unknown, available, partial, complete, saved, outdated, expired, withdrawn, replaced]}
         request_state: {enum: [none, open, complete, expired, undeliverable, cancelled]}
         received_bytes: {type: integer}
         custody: {type: boolean}
+        kept: {type: boolean, description: "An ODK form or its media, which is never evicted"}
+        outdated: {type: boolean, description: "Replaced, and served until its successor is whole"}
+        unconfirmed: {type: boolean, description: No peer has updated the catalog since a restore or damage}
+        conflicts_with: {type: array, items: {type: string}, description: Other live content under this name}
         name: {type: string}
         publisher: {type: string}
         size_bytes: {type: integer}

@@ -1,12 +1,16 @@
 package org.vikela.analysis;
 
 import static org.vikela.analysis.HistoryBuilder.CARRIER;
+import static org.vikela.analysis.HistoryBuilder.DESTINATION;
 import static org.vikela.analysis.HistoryBuilder.SENDER;
 import static org.vikela.analysis.HistoryBuilder.TITLE;
 import static org.vikela.analysis.HistoryBuilder.toMicros;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.vikela.analysis.finding.Rule;
+import org.vikela.history.CommitEvent.CustodyChanged;
 import org.vikela.history.CommitEvent.DropReason;
 import org.vikela.history.CommitEvent.Fenced;
 import org.vikela.history.CommitEvent.FileCompleted;
@@ -33,19 +37,42 @@ class FileCheckTest extends CheckFixture {
   }
 
   @Test
-  void acceptsAnEvictionFromAFullCacheSoonAfterTheCustodianWasWiped() {
+  void detectsAnEvictionOfTheLastCopyAfterOneLostDisk() {
+    dropLastCopy(4, new FileDropped(TITLE, DropReason.EVICTED, 10, 11));
+    assertViolation(Rule.COPIES, "deleted the last whole copy");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CORRUPT", "FLASH_FULL"})
+  void detectsALastCopyLostToAFaultThatNobodyInjected(DropReason reason) {
+    dropLastCopy(4, new FileDropped(TITLE, reason, 0, 1));
+    assertViolation(Rule.COPIES, "deleted the last whole copy");
+  }
+
+  @Test
+  void acceptsALastCopyGivenUpOnAFullDisk() {
+    history.addFault(CARRIER, 3, FaultKind.DISK_FULL, 2);
+    dropLastCopy(4, new FileDropped(TITLE, DropReason.FLASH_FULL, 0, 1));
+    assertNoViolation();
+  }
+
+  @Test
+  void acceptsAnEvictionFromAFullCacheSoonAfterBothCustodiansWereWiped() {
+    wipeSecondCustodian();
     dropLastCopy(4, new FileDropped(TITLE, DropReason.EVICTED, 10, 11));
     assertNoViolation();
   }
 
   @Test
   void detectsAnEvictionOfTheLastCopyWithFreeSpace() {
+    wipeSecondCustodian();
     dropLastCopy(4, new FileDropped(TITLE, DropReason.EVICTED, 11, 11));
     assertViolation(Rule.COPIES, "carrier-1: deleted the last whole copy");
   }
 
   @Test
-  void detectsAnEvictionOfTheLastCopyLongAfterTheCustodianWasWiped() {
+  void detectsAnEvictionOfTheLastCopyLongAfterTheCustodiansWereWiped() {
+    wipeSecondCustodian();
     dropLastCopy(235, new FileDropped(TITLE, DropReason.EVICTED, 10, 11));
     assertViolation(Rule.COPIES, "deleted the last whole copy");
   }
@@ -84,6 +111,13 @@ class FileCheckTest extends CheckFixture {
     history.addCommit(CARRIER, 2, new RequestChanged(TITLE, RequestState.OPEN, toMicros(9)));
     history.addCommit(CARRIER, 10, new RequestChanged(TITLE, RequestState.EXPIRED, 0));
     assertViolation(Rule.REPORTING, "was reported expired before");
+  }
+
+  private void wipeSecondCustodian() {
+    history.addCommit(
+        DESTINATION, 2, new FileCompleted(TITLE, TITLE), new CustodyChanged(TITLE, true));
+    history.addFault(DESTINATION, 3, FaultKind.DISK_WIPE, 5);
+    history.addCommit(DESTINATION, 8, new Fenced(9, true));
   }
 
   private void dropLastCopy(double hours, FileDropped drop) {

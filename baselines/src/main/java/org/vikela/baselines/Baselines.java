@@ -2,6 +2,7 @@ package org.vikela.baselines;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.vikela.baselines.caching.CachingBaselines;
 import org.vikela.baselines.listening.ListeningBaselines;
 import org.vikela.baselines.routing.RoutingBaselines;
 import org.vikela.core.PolicySet;
@@ -12,7 +13,10 @@ import org.vikela.core.kernel.Policies;
 public final class Baselines {
   /** The settings of all baselines. */
   public static final List<Parameter> PARAMETERS =
-      Stream.of(RoutingBaselines.PARAMETERS, ListeningBaselines.PARAMETERS)
+      Stream.of(
+              RoutingBaselines.PARAMETERS,
+              ListeningBaselines.PARAMETERS,
+              CachingBaselines.PARAMETERS)
           .flatMap(List::stream)
           .toList();
 
@@ -20,6 +24,9 @@ public final class Baselines {
 
   public static PolicySet selectPolicies(Policies names) {
     return new PolicySet(
-        RoutingBaselines.getFactory(names.routing()), ListeningBaselines::createPolicy, PARAMETERS);
+        RoutingBaselines.getFactory(names.routing()),
+        ListeningBaselines::createPolicy,
+        CachingBaselines.getFactory(names),
+        PARAMETERS);
   }
 }

@@ -14,6 +14,9 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.kernel.StaleStoreException;
 import org.vikela.core.kernel.Timers;
+import org.vikela.core.message.api.NoteEvent;
+import org.vikela.core.message.api.Priority;
+import org.vikela.core.platform.AuditEvent;
 import org.vikela.core.platform.DeviceOutput;
 import org.vikela.core.platform.Platform;
 import org.vikela.core.platform.RadioCommand;
@@ -41,6 +44,11 @@ public final class Device {
   private final DeviceClock clock;
   private final long firstIncarnation;
   private @Nullable Services services;
+  private boolean essentialCommitPending;
+
+  /** Whether the last load evicted files from a full flash, so that a failed call may now fit. */
+  private boolean flashReleased;
+
   private long timersHeldUntilMicros = Long.MIN_VALUE;
 
   /**
@@ -105,7 +113,22 @@ public final class Device {
    * @throws StoreFullException if the transaction did not fit; nothing was saved
    */
   public <T extends @Nullable Object> T call(Reading reading, Function<Services, T> action) {
-    return retryAfterDamage(() -> runTransaction(reading, action));
+    Supplier<T> attempt = () -> runTransaction(reading, action);
+    try {
+      return retryAfterDamage(attempt);
+    } catch (StoreFullException e) {
+      services = retryAfterDamage(this::loadServices);
+      if (!flashReleased) {
+        throw e;
+      }
+      return retryAfterDamage(attempt);
+    }
+  }
+
+  /** Returns whether a note is worth more than a file in custody, if only one of them fits. */
+  private static boolean isEssential(AuditEvent event) {
+    return event instanceof NoteEvent.MessageAppended
+        || (event instanceof NoteEvent.NoteSaved saved && saved.priority() == Priority.URGENT);
   }
 
   private static <T extends @Nullable Object> T retryAfterDamage(Supplier<T> attempt) {
@@ -127,9 +150,11 @@ public final class Device {
     services = null;
     try {
       T result = action.apply(running);
+      essentialCommitPending = running.kernel().getTransaction().hasEvent(Device::isEssential);
       if (running.kernel().commit()) {
         timersHeldUntilMicros = Long.MIN_VALUE;
       }
+      essentialCommitPending = false;
       services = running;
       return result;
     } catch (RequestRejectedException e) {
@@ -155,6 +180,8 @@ public final class Device {
     kernel.submit(new RadioCommand.Reset());
     Services loaded = Services.load(kernel, identity, policies);
     kernel.getTransaction().getLostRows().acknowledgeRecords(kernel.getTransaction());
+    flashReleased = loaded.files().releaseFlash(essentialCommitPending);
+    essentialCommitPending = false;
     kernel.commit();
     return loaded;
   }

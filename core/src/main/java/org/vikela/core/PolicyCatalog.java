@@ -33,7 +33,6 @@ public final class PolicyCatalog {
   /** Throws an {@link IllegalArgumentException} that names the first unknown or invalid setting. */
   public static void validate(Policies policies, List<Parameter> extra) {
 
-    requireKnown("caching", policies.caching(), FileLibrary.POLICY_NAMES);
     requireKnown("crowd", policies.crowd(), List.of(Policies.OWN, "pairwise"));
     Map<String, Parameter> parameters = getParameters(extra);
     policies.overrides().forEach((key, value) -> requireInRange(key, value, parameters.get(key)));

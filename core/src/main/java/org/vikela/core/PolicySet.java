@@ -2,6 +2,7 @@ package org.vikela.core;
 
 import java.util.List;
 import java.util.function.Function;
+import org.vikela.core.cache.CachePolicy;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.discovery.ListeningPolicy;
 import org.vikela.core.kernel.Kernel;
@@ -17,7 +18,9 @@ import org.vikela.core.routing.Routing;
 public record PolicySet(
     Router.Factory routing,
     Function<Kernel, ListeningPolicy> listening,
+    CachePolicy.Factory caching,
     List<Parameter> parameters) {
   public static final PolicySet DEFAULT =
-      new PolicySet(Routing.DEFAULT_ROUTER, Discovery::createPolicy, List.of());
+      new PolicySet(
+          Routing.DEFAULT_ROUTER, Discovery::createPolicy, CachePolicy.Factory.DEFAULT, List.of());
 }

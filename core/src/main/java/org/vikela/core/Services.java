@@ -33,7 +33,8 @@ public record Services(
     sessions.register(Channel.WITNESS, witnesses);
     Routing routing = new Routing(kernel, membership, sessions, policies.routing());
     Messages messages = new Messages(kernel, membership, sessions, discovery, routing);
-    FileLibrary files = new FileLibrary(kernel, membership, sessions, discovery);
+    FileLibrary files =
+        new FileLibrary(kernel, membership, sessions, discovery, policies.caching());
 
     return new Services(
         kernel, membership, sessions, witnesses, discovery, routing, messages, files);

@@ -3,6 +3,7 @@ package org.vikela.core;
 import java.util.ArrayList;
 import java.util.List;
 import org.vikela.core.discovery.Discovery;
+import org.vikela.core.file.storage.CopyMigration;
 import org.vikela.core.platform.Table;
 import org.vikela.core.platform.TableMigration;
 import org.vikela.core.routing.Routing;
@@ -22,6 +23,7 @@ public final class StoreMigrations {
     // Copies and receipts.
 
     // Files.
+    migrations.add(new CopyMigration());
 
     // Listening.
     migrations.add(Discovery.createMigration());

@@ -99,7 +99,9 @@ public sealed interface CommitEvent {
     EVICTED,
     EXPIRED,
     WITHDRAWN,
-    CORRUPT
+    CORRUPT,
+    /** A custodian made room for a note on a full disk. */
+    FLASH_FULL
   }
 
   /** The state of a file request. */

@@ -13,6 +13,8 @@ public final class LastCopyCheck {
   /** A holder is not expected to know of a custodian's loss for this long. */
   private static final long CUSTODIAN_LOSS_WINDOW_MICROS = 7 * Micros.PER_DAY;
 
+  private static final int CUSTODIAN_COUNT = 2;
+
   private LastCopyCheck() {}
 
   public static void checkTitle(TitleHistory title, boolean historyComplete, Findings findings) {
@@ -41,11 +43,16 @@ public final class LastCopyCheck {
   private static boolean isPermittedEnding(TitleHistory title, CopyInterval copy) {
     return switch (copy.ending()) {
       case HELD, DISK_FAULT -> true;
-      case DELETED_WITH_FREE_SPACE -> false;
+      case REPORTED_CORRUPT, DELETED_WITH_FREE_SPACE -> false;
       case DELETED_WHEN_FULL ->
           title.custodianLossMicros().stream()
-              .map(lossMicros -> copy.endMicros() - lossMicros)
-              .anyMatch(ageMicros -> 0 <= ageMicros && ageMicros <= CUSTODIAN_LOSS_WINDOW_MICROS);
+                      .filter(lossMicros -> lossMicros <= copy.endMicros())
+                      .count()
+                  >= CUSTODIAN_COUNT
+              && title.custodianLossMicros().stream()
+                  .map(lossMicros -> copy.endMicros() - lossMicros)
+                  .anyMatch(
+                      ageMicros -> 0 <= ageMicros && ageMicros <= CUSTODIAN_LOSS_WINDOW_MICROS);
     };
   }
 }

@@ -20,7 +20,9 @@ import org.vikela.history.CommitEvent.FileCompleted;
 import org.vikela.history.CommitEvent.FileDropped;
 import org.vikela.history.CommitEvent.FilePublished;
 import org.vikela.history.CommitEvent.PublicationEnded;
+import org.vikela.history.HistoryRecord.FaultInjected;
 import org.vikela.history.HistoryRecord.FileSubmitted;
+import org.vikela.scenario.FaultKind;
 
 /** Follows a device's whole copies, and checks their hashes and a publisher's duties. */
 final class FileTracker implements Tracker {
@@ -144,7 +146,15 @@ final class FileTracker implements Tracker {
   private void applyDrop(FileDropped dropped) {
     TitleState state = getState(dropped.title());
     if (dropped.reason() == DropReason.CORRUPT) {
-      destroyCopy(state, context.timeMicros);
+      // The device's own word is no evidence of a fault, so it excuses no lost title.
+      endCopy(state, context.timeMicros, Ending.REPORTED_CORRUPT);
+      state.publication = null;
+      return;
+    }
+    if (dropped.reason() == DropReason.FLASH_FULL && isDiskFull()) {
+      destroyCustody(state, context.timeMicros);
+      endCopy(state, context.timeMicros, Ending.DISK_FAULT);
+      changedTitles.add(state);
       return;
     }
     boolean full =
@@ -154,6 +164,17 @@ final class FileTracker implements Tracker {
         context.timeMicros,
         full ? Ending.DELETED_WHEN_FULL : Ending.DELETED_WITH_FREE_SPACE);
     changedTitles.add(state);
+  }
+
+  private boolean isDiskFull() {
+    return context
+        .records
+        .streamRecords(FaultInjected.class)
+        .anyMatch(
+            fault ->
+                fault.kind().equals(FaultKind.DISK_FULL.toString())
+                    && fault.timeMicros() <= context.timeMicros
+                    && context.timeMicros <= fault.timeMicros() + fault.durationMicros());
   }
 
   private void endPublication(PublicationEnded ended) {

@@ -28,6 +28,7 @@ public record TitleHistory(
     HELD,
     DISK_FAULT,
     DELETED_WHEN_FULL,
+    REPORTED_CORRUPT,
     DELETED_WITH_FREE_SPACE
   }
 

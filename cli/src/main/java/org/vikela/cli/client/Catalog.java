@@ -11,7 +11,8 @@ import org.vikela.node.client.DeviceClient;
 
 /** Finds and describes the titles of a device's catalog. */
 final class Catalog {
-  private static final Set<String> ENDED_STATES = Set.of("expired", "withdrawn", "replaced");
+  private static final Set<String> ENDED_STATES =
+      Set.of("expired", "withdrawn", "replaced", "outdated");
 
   private Catalog() {}
 
@@ -19,7 +20,7 @@ final class Catalog {
    * Returns the SHA-256 that {@code title} is, or that of the one published file with that name.
    */
   static String resolveTitle(DeviceClient client, String title) throws IOException {
-    if (title.matches("\\p{XDigit}{64}")) {
+    if (isHash(title)) {
       return title.toLowerCase(Locale.ROOT);
     }
     List<String> matches = new ArrayList<>();
@@ -38,6 +39,10 @@ final class Catalog {
               : "several files are named '" + title + "'; give one SHA-256 of " + matches);
     }
     return matches.get(0);
+  }
+
+  static boolean isHash(String title) {
+    return title.matches("\\p{XDigit}{64}");
   }
 
   static String formatFile(JsonNode file) {
@@ -69,6 +74,7 @@ final class Catalog {
   private static String formatState(JsonNode file) {
     boolean partial = file.path("file_state").asText().equals("partial");
     return file.path("state").asText()
-        + (partial ? " " + (int) (100 * file.path("progress").asDouble()) + "%" : "");
+        + (partial ? " " + (int) (100 * file.path("progress").asDouble()) + "%" : "")
+        + (file.has("conflicts_with") ? " (conflicting versions)" : "");
   }
 }

@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
     description = "Publish a file to the whole programme, or replace or withdraw one.",
     footer = {
       "  vikela publish -d devices/clinic handwashing.mp4",
-      "  vikela publish -d devices/clinic referral.xml --replaces referral.xml",
+      "  vikela publish -d devices/clinic chart-2027.pdf --replaces chart-2026.pdf",
       "  vikela publish -d devices/clinic --withdraw handwashing.mp4"
     })
 public final class PublishCommand extends ClientCommand {
@@ -39,8 +39,14 @@ public final class PublishCommand extends ClientCommand {
   @Option(
       names = "--replaces",
       paramLabel = "TITLE",
-      description = "The name or SHA-256 of the version that FILE ends.")
+      description =
+          "The name or SHA-256 of a version that FILE ends. This device's version under the same name always ends.")
   private @Nullable String replacedTitle;
+
+  @Option(
+      names = "--reinstate",
+      description = "Publish FILE although another handset has withdrawn or replaced it.")
+  private boolean reinstate;
 
   @Option(
       names = "--withdraw",
@@ -56,7 +62,12 @@ public final class PublishCommand extends ClientCommand {
           Catalog::formatFile);
     } else if (file == null && withdrawnTitle != null) {
       printResult(
-          client.deleteResource("/v1/files/" + Catalog.resolveTitle(client, withdrawnTitle)),
+          client.deleteResource(
+              "/v1/files/"
+                  + Catalog.resolveTitle(client, withdrawnTitle)
+                  + (Catalog.isHash(withdrawnTitle)
+                      ? ""
+                      : "?name=" + URLEncoder.encode(withdrawnTitle, UTF_8))),
           Catalog::formatFile);
     } else {
       throw new IllegalArgumentException("give either FILE or --withdraw");
@@ -68,6 +79,7 @@ public final class PublishCommand extends ClientCommand {
     return "?name="
         + URLEncoder.encode(name == null ? String.valueOf(source.getFileName()) : name, UTF_8)
         + (ttlSeconds == null ? "" : "&ttl_s=" + ttlSeconds)
+        + (reinstate ? "&reinstate=true" : "")
         + (replacedTitle == null ? "" : "&replaces=" + Catalog.resolveTitle(client, replacedTitle));
   }
 }

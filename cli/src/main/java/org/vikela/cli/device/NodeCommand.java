@@ -9,6 +9,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Policies;
+import org.vikela.core.platform.FileScale;
 import org.vikela.core.platform.RadioProfile;
 import org.vikela.core.routing.Routing;
 import org.vikela.node.LanNode;
@@ -121,7 +122,7 @@ public final class NodeCommand implements Callable<Integer> {
             copyLimit,
             copyLimit,
             cacheBytes,
-            1,
+            FileScale.NONE,
             new Policies(
                 Policies.OWN,
                 listening,

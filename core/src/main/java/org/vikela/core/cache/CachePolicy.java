@@ -4,6 +4,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses what to prefetch and what to evict. Requests, custody and repair do not depend on it. */
 public interface CachePolicy {
+  /** Creates a device's policy. */
+  @FunctionalInterface
+  interface Factory {
+    Factory DEFAULT = UtilityPolicy::new;
+
+    CachePolicy createPolicy(CacheKnowledge knowledge);
+  }
+
   /**
    * Returns the value of prefetching {@code item}, or null if it is not worth its bytes.
    *
@@ -16,7 +24,4 @@ public interface CachePolicy {
 
   /** Returns whether devices other than the publisher protect a title's last copy. */
   boolean usesCustody();
-
-  /** Returns whether a device in a crowd claims titles by the demand of its whole village. */
-  boolean importsForVillage();
 }

@@ -7,8 +7,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.kernel.Parameter;
-import org.vikela.core.kernel.Policies;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
@@ -16,9 +14,10 @@ import org.vikela.core.wire.ByteWriter;
  * The open requests that a device has heard of, and how popular and recently used each title is.
  */
 public final class DemandTable {
-  private static final Parameter LIFETIME_HOURS = new Parameter("caching.demand_hours", 40, 1, 240);
-  private static final Parameter RELAY_COUNT = new Parameter("caching.relayed_demands", 18, 0, 64);
-  static final List<Parameter> PARAMETERS = List.of(LIFETIME_HOURS, RELAY_COUNT);
+  private static final int LIFETIME_MINUTES = 40 * MinuteClock.HOUR;
+
+  /** The limit on other devices' requests in one summary. */
+  private static final int MAX_RELAYED_COUNT = 18;
 
   /** In the choice of what to relay, full urgency outweighs this much age. */
   private static final double HOURS_PER_URGENCY = 24;
@@ -29,19 +28,15 @@ public final class DemandTable {
   private static final int TAGS_FORGOTTEN_DAILY = 2;
 
   private final MinuteClock clock;
-  private final int lifetimeMinutes;
-  private final int relayCount;
   private final ReplicaTable replicas;
   private @Nullable OpenDemand[] openDemands = new OpenDemand[0];
   private long[] requesterMasks = new long[0];
   private int[] referenceMinutes = new int[0];
   private int[] appUseMinutes = new int[0];
 
-  DemandTable(MinuteClock clock, Policies policies, ReplicaTable replicas) {
+  DemandTable(MinuteClock clock, ReplicaTable replicas) {
     this.clock = clock;
     this.replicas = replicas;
-    lifetimeMinutes = (int) (policies.getValue(LIFETIME_HOURS) * MinuteClock.HOUR);
-    relayCount = (int) policies.getValue(RELAY_COUNT);
   }
 
   /** Records {@code demand}, which a peer sent; {@code local} if the peer is of this village. */
@@ -99,7 +94,7 @@ public final class DemandTable {
     }
     demands.removeIf(demand -> demand.ageHours() > Demand.MAX_AGE_HOURS);
     demands.sort(Comparator.comparingDouble(demand -> penalties[demand.slot()]));
-    return demands.subList(0, Math.min(relayCount, demands.size()));
+    return demands.subList(0, Math.min(MAX_RELAYED_COUNT, demands.size()));
   }
 
   /** Records that the title was stored. */
@@ -140,7 +135,7 @@ public final class DemandTable {
     return openDemands[slot];
   }
 
-  int getMinutesSinceReference(int slot) {
+  public int getMinutesSinceReference(int slot) {
     return clock.getMinute() - referenceMinutes[slot];
   }
 
@@ -169,6 +164,6 @@ public final class DemandTable {
 
   private boolean isExpired(OpenDemand demand) {
     int nowMinute = clock.getMinute();
-    return nowMinute - demand.minute() > lifetimeMinutes || demand.isPastDeadline(nowMinute);
+    return nowMinute - demand.minute() > LIFETIME_MINUTES || demand.isPastDeadline(nowMinute);
   }
 }

@@ -15,6 +15,12 @@ final class MinuteClock {
   /** The largest age in a summary; it stands for any greater age too. */
   static final int MAX_AGE_HOURS = 255;
 
+  /** News of another device's copy counts for 7 days, less a margin for the slow age clock. */
+  static final int VALID_HOURS = 167;
+
+  /** A device asks for newer news of a copy once its own is this old. */
+  static final int FRESH_HOURS = 96;
+
   private final DeviceClock clock;
 
   MinuteClock(DeviceClock clock) {

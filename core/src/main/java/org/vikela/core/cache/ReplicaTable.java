@@ -20,8 +20,8 @@ public final class ReplicaTable {
   ReplicaTable() {}
 
   /** Records a session with a member of this village. */
-  public void recordLocalPeer(BitSet heldSlots, BitSet peerConfinedSlots, boolean inCrowd) {
-    if (!inCrowd) {
+  public void recordLocalPeer(BitSet heldSlots, BitSet peerConfinedSlots, boolean habitual) {
+    if (habitual) {
       recordPeer(heldSlots);
     }
     confinedSlots.and(peerConfinedSlots);
@@ -29,8 +29,8 @@ public final class ReplicaTable {
 
   /** Records a session with a peer whose village has custodians of {@code villageSlots}. */
   public void recordForeignPeer(
-      BitSet heldSlots, BitSet villageSlots, BitSet peerConfinedSlots, boolean inCrowd) {
-    if (!inCrowd) {
+      BitSet heldSlots, BitSet villageSlots, BitSet peerConfinedSlots, boolean habitual) {
+    if (habitual) {
       recordPeer(heldSlots);
       foreignShare += SESSION_WEIGHT;
       BitSet suppliedSlots = (BitSet) villageSlots.clone();

@@ -58,20 +58,35 @@ final class UtilityPolicy implements CachePolicy {
   /** The size of a title for which the weights count at face value. */
   private static final double REFERENCE_BYTES = 40e6;
 
-  private final UtilityWeights weights;
+  /** Speculative downloads of a lower gain per megabyte are not started. */
+  private static final double MINIMUM_GAIN = 0.25;
+
+  /** How fast gain falls with the device's rank in the title's placement order. */
+  private static final double PLACEMENT_DECAY = 22;
+
+  /** The gain of a request that is known to be open. */
+  private static final double DEMAND_GAIN = 6;
+
+  /** How fast that gain falls with the rank, while the request is new. */
+  private static final double DEMAND_DECAY = 13;
+
+  /** Multiplies demand for a title that the village lacks. */
+  private static final double IMPORT_FACTOR = 2.3;
+
+  /** Multiplies demand for a title that the villages of recent peers lack. */
+  private static final double EXPORT_FACTOR = 150;
+
+  /** The gain of taking a title out of the only village that has it. */
+  private static final double SPREAD_GAIN = 50;
+
   private final CacheKnowledge knowledge;
   private final DemandTable demand;
   private final ReplicaTable replicas;
-  private final double rankScale;
-  private final double priorRequesters;
 
-  UtilityPolicy(UtilityWeights weights, CacheKnowledge knowledge) {
-    this.weights = weights;
+  UtilityPolicy(CacheKnowledge knowledge) {
     this.knowledge = knowledge;
     demand = knowledge.getDemand();
     replicas = knowledge.getReplicas();
-    priorRequesters = knowledge.isAloneInVillage() ? RELAY_PRIOR_REQUESTERS : PRIOR_REQUESTERS;
-    rankScale = Math.min(1, knowledge.getVillageSize() / FULL_VILLAGE_SIZE);
   }
 
   @Override
@@ -82,12 +97,12 @@ final class UtilityPolicy implements CachePolicy {
     OpenDemand open = demand.findOpenDemand(slot);
     boolean needed =
         confinedAtPeer
-            || (weights.importFactor() > 0 && !knowledge.getEvidence().isKnownInVillage(slot))
+            || !knowledge.getVillageCopies().isKnown(slot)
             || (open != null
                 && ((open.firstHand() && !open.local())
                     || open.computeUrgency(knowledge.getMinute()) == 1));
     if (!needed
-        && priority < weights.minimumGainPerMegabyte()
+        && priority < MINIMUM_GAIN
         && item.filledShare() > UNCONDITIONAL_SHARE
         && !knowledge.canCacheWholeCatalog()) {
       return null;
@@ -111,25 +126,22 @@ final class UtilityPolicy implements CachePolicy {
     return true;
   }
 
-  @Override
-  public boolean importsForVillage() {
-    return true;
-  }
-
   private double computeGain(CacheItem item, boolean confinedAtPeer) {
     int slot = item.slot();
+    double rankScale = Math.min(1, knowledge.getVillageSize() / FULL_VILLAGE_SIZE);
     double rank =
         knowledge.getOwnRank(item.key()) * rankScale / knowledge.getHistory().getRelativeRate();
     double seenCopies = HOLDER_SHARE_DECAY * replicas.getHolderShare(slot);
-    double requesters = priorRequesters + demand.getRequesterCount(slot);
+    double requesters =
+        (knowledge.isAloneInVillage() ? RELAY_PRIOR_REQUESTERS : PRIOR_REQUESTERS)
+            + demand.getRequesterCount(slot);
     double villageFactor = computeVillageFactor(slot, seenCopies);
     // Links between villages are short, and a large title that is cut off is often never completed.
     double firstCopyFactor = villageFactor / Math.sqrt(computeRelativeSize(item));
-    double placementFactor =
-        PLACEMENT_GAIN * StrictMath.exp(-weights.placementDecay() * rank - seenCopies);
+    double placementFactor = PLACEMENT_GAIN * StrictMath.exp(-PLACEMENT_DECAY * rank - seenCopies);
     double gain = requesters * (firstCopyFactor + placementFactor);
     if (confinedAtPeer || replicas.isConfined(slot)) {
-      gain += weights.spreadGain() * (villageFactor + placementFactor);
+      gain += SPREAD_GAIN * (villageFactor + placementFactor);
     }
     if (replicas.isPublishedInVillage(slot)) {
       gain += ORIGIN_GAIN * StrictMath.exp(-seenCopies / 2);
@@ -140,7 +152,7 @@ final class UtilityPolicy implements CachePolicy {
       return gain;
     }
     return gain
-        + weights.demandGain()
+        + DEMAND_GAIN
             * (1 + RARITY_GAIN / (requesters * requesters))
             * ((knowledge.isAloneInVillage() ? 0 : firstCopyFactor)
                 + computeRelayFactor(item, open, rank, seenCopies));
@@ -152,10 +164,10 @@ final class UtilityPolicy implements CachePolicy {
     int nowMinute = knowledge.getMinute();
     // The nearer the deadline, the more devices help, so a request cannot stall behind a high rank.
     double copiesAhead =
-        (seenCopies + (open.firstHand() && !open.local() ? 0 : weights.demandDecay() * rank))
+        (seenCopies + (open.firstHand() && !open.local() ? 0 : DEMAND_DECAY * rank))
             * (1 - URGENCY_DISCOUNT * open.computeUrgency(nowMinute));
     double staleness =
-        open.local() && knowledge.getEvidence().isKnownInVillage(item.slot())
+        open.local() && knowledge.getVillageCopies().isKnown(item.slot())
             ? open.getAgeHours(nowMinute) / DELIVERY_HOURS
             : 0;
     double meeting = knowledge.getHistory().estimateMeeting(item.key(), open.requesterTag());
@@ -168,11 +180,11 @@ final class UtilityPolicy implements CachePolicy {
   /** Returns the weight of the villages, this one or its peers', that lack the title. */
   private double computeVillageFactor(int slot, double seenCopies) {
     double importFactor =
-        knowledge.getEvidence().isKnownInVillage(slot) || knowledge.isAloneInVillage()
+        knowledge.getVillageCopies().isKnown(slot) || knowledge.isAloneInVillage()
             ? 0
-            : weights.importFactor() * StrictMath.exp(-seenCopies);
+            : IMPORT_FACTOR * StrictMath.exp(-seenCopies);
     return importFactor
-        + weights.exportFactor() * Math.max(0, replicas.getForeignLackShare(slot) - CARRIER_SHARE);
+        + EXPORT_FACTOR * Math.max(0, replicas.getForeignLackShare(slot) - CARRIER_SHARE);
   }
 
   private static double computeRelativeSize(CacheItem item) {

@@ -2,7 +2,7 @@ package org.vikela.core.file;
 
 import java.util.List;
 import org.vikela.core.file.model.StoredFile;
-import org.vikela.core.file.storage.Copies;
+import org.vikela.core.file.storage.CopyRecovery;
 import org.vikela.core.platform.StoreReader;
 
 /** Reads the files of a stopped or frozen device's store, without writing to it. */
@@ -10,6 +10,6 @@ public final class FileInspector {
   private FileInspector() {}
 
   public static List<StoredFile> listFiles(StoreReader store) {
-    return Copies.listStored(store);
+    return CopyRecovery.listStored(store);
   }
 }

@@ -1,20 +1,20 @@
 package org.vikela.core.file;
 
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.cache.CachePolicies;
+import org.vikela.core.cache.CachePolicy;
 import org.vikela.core.discovery.Discovery;
-import org.vikela.core.file.local.FileSettings;
+import org.vikela.core.file.local.CacheSpace;
 import org.vikela.core.file.local.LibraryView;
 import org.vikela.core.file.local.LocalFiles;
+import org.vikela.core.file.local.Publisher;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileInfo;
 import org.vikela.core.file.model.LibraryStatus;
 import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.file.model.RequestState;
-import org.vikela.core.file.transfer.BlockExchange;
 import org.vikela.core.file.transfer.FileProtocol;
-import org.vikela.core.file.transfer.UnicastGate;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
@@ -24,20 +24,22 @@ import org.vikela.core.session.Sessions;
 
 /** The app's interface to files. A refused call throws a {@code RequestRejectedException}. */
 public final class FileLibrary {
-  public static final List<String> POLICY_NAMES = CachePolicies.NAMES;
-  public static final List<Parameter> PARAMETERS = FileSettings.listParameters();
+  public static final List<Parameter> PARAMETERS = List.of(CacheSpace.FLASH_RESERVE_BYTES);
   public static final long DEFAULT_REQUEST_TTL_MICROS = 7 * Micros.DAY;
 
   private final LocalFiles files;
   private final LibraryView view;
   private final FileProtocol protocol;
-  private final BlockExchange blockExchange;
 
-  public FileLibrary(Kernel kernel, Membership membership, Sessions sessions, Discovery discovery) {
-    files = new LocalFiles(kernel, membership);
-    view = new LibraryView(files);
-    protocol = new FileProtocol(files, sessions, discovery);
-    blockExchange = new BlockExchange(files);
+  public FileLibrary(
+      Kernel kernel,
+      Membership membership,
+      Sessions sessions,
+      Discovery discovery,
+      CachePolicy.Factory caching) {
+    files = new LocalFiles(kernel, membership, caching);
+    view = files.getView();
+    protocol = new FileProtocol(files, sessions, membership.getSelf(), discovery::getSpareJoules);
     sessions.register(Channel.FILE, protocol);
   }
 
@@ -53,10 +55,10 @@ public final class FileLibrary {
 
   /** Signs and saves the title. After a refusal, abort the upload. */
   public FileInfo finishPublish(long uploadId) {
-    FileId id = files.getPublisher().finishUpload(uploadId);
-    files.settleRequest(id);
+    Publisher.Publication publication = files.getPublisher().finishUpload(uploadId);
+    files.onCopyCompleted(files.getCopies().getOrCreateCopy(publication.title()));
     protocol.announceChange();
-    return view.getFile(id);
+    return view.getOwnFile(publication.title().getId(), publication.name());
   }
 
   /** Deletes what an upload has stored; does nothing for an unknown {@code uploadId}. */
@@ -64,14 +66,19 @@ public final class FileLibrary {
     files.getPublisher().abortUpload(uploadId);
   }
 
-  /** Ends this device's publication of a title. */
+  /** Ends this device's publication of a title, under all its names. */
   public FileInfo withdrawFile(FileId id) {
-    files.getPublisher().withdrawTitle(id);
-    protocol.announceChange();
-    return view.getFile(id);
+    return withdrawFile(id, null);
   }
 
-  /** Returns the catalog, and the titles that were requested by hash. */
+  /** Ends this device's publication of a title under {@code name}, or under all names if null. */
+  public FileInfo withdrawFile(FileId id, @Nullable String name) {
+    files.getPublisher().withdrawTitle(id, name);
+    protocol.announceChange();
+    return name == null ? view.getFile(id) : view.getOwnFile(id, name);
+  }
+
+  /** Returns each name of each title in the catalog, and the titles that were requested by hash. */
   public List<FileInfo> listFiles() {
     return view.listFiles();
   }
@@ -80,18 +87,32 @@ public final class FileLibrary {
     return view.findFile(id);
   }
 
+  /** Returns false from an old, empty or damaged disk until a peer has updated the catalog. */
+  public boolean isCatalogConfirmed() {
+    return files.getCatalog().getConfirmation().isConfirmed();
+  }
+
   /** Opens a request, or extends the open one. The catalog entry may arrive later. */
   public FileInfo requestFile(FileId id, long ttlMicros) {
     files.openRequest(id, ttlMicros);
-    if (files.getRequests().isOpen(id)) {
-      protocol.announceChange();
-    }
-    return view.getFile(id);
+    return announceIfMissing(id);
   }
 
   /** Cancels the open request, if there is one. */
   public FileInfo cancelRequest(FileId id) {
     files.getRequests().endRequest(id, RequestState.CANCELLED);
+    return view.getFile(id);
+  }
+
+  /** Downloads a title in the catalog and each of its later versions, and never evicts them. */
+  public FileInfo keepFile(FileId id) {
+    files.setKept(id, true);
+    return announceIfMissing(id);
+  }
+
+  /** Reverses {@link #keepFile}. */
+  public FileInfo releaseFile(FileId id) {
+    files.setKept(id, false);
     return view.getFile(id);
   }
 
@@ -102,20 +123,39 @@ public final class FileLibrary {
    * @return null if the chunk is corrupt; the file is then partial until it is repaired
    */
   public byte @Nullable [] readContent(FileId id, long offset, int maxLength) {
-    return view.readContent(id, offset, maxLength);
+    return files.readContent(id, offset, maxLength);
   }
 
   public LibraryStatus getStatus() {
     return view.getStatus();
   }
 
-  /** Returns the interface for sending and receiving files by broadcast. */
-  public BlockExchange getBlockExchange() {
-    return blockExchange;
+  /** Returns the first 64 bits of the id of each title in the catalog with an open request. */
+  public List<Long> listRequestedKeys() {
+    return files.getRequests().getOpenIds().stream()
+        .filter(id -> files.getCatalog().findTitle(id) != null)
+        .map(FileId::word0)
+        .collect(Collectors.toList());
   }
 
-  /** Replaces the rule that limits file traffic in sessions. */
-  public void setUnicastGate(UnicastGate gate) {
-    protocol.setGate(gate);
+  /** Returns the first 64 bits of the id of each title that peers can download whole from here. */
+  public List<Long> listHeldKeys() {
+    return files.getCopies().getAll().stream()
+        .filter(copy -> copy.isWhole() && copy.getTitle().isLive())
+        .map(copy -> copy.getTitle().getKey())
+        .collect(Collectors.toList());
+  }
+
+  /** The device calls this when it loads its state. See {@link CacheSpace#releaseFlash}. */
+  public boolean releaseFlash(boolean essential) {
+    return files.getSpace().releaseFlash(essential);
+  }
+
+  private FileInfo announceIfMissing(FileId id) {
+    FileInfo file = view.getFile(id);
+    if (!file.state().isWhole()) {
+      protocol.announceChange();
+    }
+    return file;
   }
 }

@@ -1,29 +1,29 @@
 package org.vikela.core.kernel;
 
+import org.vikela.core.platform.FileScale;
 import org.vikela.core.platform.RadioProfile;
 
 /**
  * A device's configuration.
  *
  * @param cacheBytes the size of the file store, in unscaled bytes
- * @param fileScale the device stores and moves 1/{@code fileScale} of each file's bytes and
- *     accounts for all of them; 1 outside a scaled run
+ * @param fileScale {@link FileScale#NONE}, except in a simulator
  */
 public record DeviceSettings(
     RadioProfile radio,
     int urgentCopyLimit,
     int routineCopyLimit,
     long cacheBytes,
-    int fileScale,
+    FileScale fileScale,
     Policies policies) {
   public static final DeviceSettings DEFAULT =
-      new DeviceSettings(RadioProfile.ANDROID, 48, 48, 2_000_000_000L, 1, Policies.DEFAULT);
+      new DeviceSettings(
+          RadioProfile.ANDROID, 48, 48, 2_000_000_000L, FileScale.NONE, Policies.DEFAULT);
 
   public DeviceSettings {
     requireAtLeast("copy_limit.urgent", urgentCopyLimit, 2);
     requireAtLeast("copy_limit.routine", routineCopyLimit, 2);
     requireAtLeast("cache_bytes", cacheBytes, 0);
-    requireAtLeast("file_scale", fileScale, 1);
   }
 
   private static void requireAtLeast(String key, long value, long minimum) {

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.platform.AuditEvent;
 import org.vikela.core.platform.Store;
@@ -78,6 +79,11 @@ public final class Transaction {
   /** Attaches {@code event} to the next commit, without causing one. */
   public void audit(AuditEvent event) {
     events.add(event);
+  }
+
+  /** Returns whether an event of the next commit satisfies {@code filter}. */
+  public boolean hasEvent(Predicate<AuditEvent> filter) {
+    return !events.isEmpty() && events.stream().anyMatch(filter);
   }
 
   /** Makes the current step commit, deferred writes included. */

@@ -80,7 +80,11 @@ public final class ByteReader {
 
   /** Fills {@code target} from {@code offset} to its end. */
   public void readInto(byte[] target, int offset) {
-    int length = target.length - offset;
+    readInto(target, offset, target.length - offset);
+  }
+
+  /** Copies the next {@code length} bytes to {@code target} at {@code offset}. */
+  public void readInto(byte[] target, int offset, int length) {
     System.arraycopy(buffer, advance(length), target, offset, length);
   }
 

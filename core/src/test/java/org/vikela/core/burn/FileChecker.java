@@ -3,6 +3,7 @@ package org.vikela.core.burn;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,8 @@ final class FileChecker {
   private final Map<TestDevice, Set<FileId>> wholeFiles = new HashMap<>();
   private final Map<TestDevice, Map<FileId, FileState>> checkedStates = new HashMap<>();
 
+  private final List<Long> diskLossMicros = new ArrayList<>();
+
   FileChecker(World world, List<Title> titles) {
     this.world = world;
     this.titles = titles;
@@ -38,6 +41,7 @@ final class FileChecker {
   void onDiskSwapped(TestDevice device) {
     wholeFiles.put(device, listWholeFiles(device));
     checkedStates.remove(device);
+    diskLossMicros.add(world.network.getNowMicros());
   }
 
   void checkCommit(TestDevice device, WriteBatch batch) {
@@ -51,6 +55,11 @@ final class FileChecker {
     for (AuditEvent event : batch.events()) {
       if (event instanceof FileEvent.CustodyChanged changed) {
         world.countEvent(changed.custody() ? "custody taken" : "custody released");
+      } else if (event instanceof FileEvent.CopyLost lost
+          && lost.reason() == FileEvent.LossReason.REPLACED) {
+        titles.stream()
+            .filter(title -> title.id.equals(lost.id()))
+            .forEach(title -> checkReplacement(device, title));
       }
     }
   }
@@ -65,7 +74,7 @@ final class FileChecker {
       }
       world.countEvent("file " + info.state());
       switch (info.state()) {
-        case COMPLETE, SAVED ->
+        case COMPLETE, SAVED, OUTDATED ->
             world.assertTrue(
                 Arrays.equals(readFile(files, title), title.content),
                 "the content differs",
@@ -92,6 +101,18 @@ final class FileChecker {
         && wholeFiles.getOrDefault(device, Set.of()).contains(title.id);
   }
 
+  private void checkReplacement(TestDevice device, Title replaced) {
+    boolean servesSuccessor = false;
+    Title latest = replaced;
+    while (latest.successor != null) {
+      latest = latest.successor;
+      servesSuccessor |=
+          latest.mayHaveEnded || wholeFiles.getOrDefault(device, Set.of()).contains(latest.id);
+    }
+    world.assertTrue(
+        servesSuccessor, "an old version was deleted before a new one was whole", device, replaced);
+  }
+
   private void checkEviction(TestDevice device, Title title, WriteBatch batch) {
     world.countEvent("file evicted");
     List<TestDevice> devices = world.network.getDevices();
@@ -100,11 +121,10 @@ final class FileChecker {
         "the publisher dropped a saved file",
         title);
     world.assertTrue(
-        devices.stream()
-            .anyMatch(
-                other ->
-                    isWhole(other, title) || world.hasLostDiskSince(other, title.publishedMicros)),
-        "the last copy was dropped",
+        devices.stream().anyMatch(other -> isWhole(other, title))
+            || diskLossMicros.stream().filter(micros -> micros >= title.publishedMicros).count()
+                >= 2,
+        "the last copy was dropped although at most one disk was lost",
         device,
         title);
     world.assertTrue(

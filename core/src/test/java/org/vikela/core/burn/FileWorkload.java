@@ -2,13 +2,15 @@ package org.vikela.core.burn;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.PublishOptions;
+import org.vikela.core.identity.Hashes;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 
-/** Publishes, requests and withdraws files that together exceed one cache. */
+/** Publishes, replaces, requests and withdraws files that together exceed one cache. */
 final class FileWorkload {
   static final long CACHE_BYTES = 100_000;
 
@@ -20,11 +22,20 @@ final class FileWorkload {
     final byte[] content;
     final TestDevice publisher;
     final long publishedMicros;
+    String name;
     long endMicros;
+
+    /** Whether it has a lifetime or was withdrawn. */
+    boolean mayHaveEnded;
+
+    /** The version that replaced it, or may have if its publisher crashed in the call. */
+    @Nullable Title successor;
 
     Title(FileId id, byte[] content, TestDevice publisher, long publishedMicros, long ttlMicros) {
       this.id = id;
       this.content = content;
+      name = id.toHex();
+      mayHaveEnded = ttlMicros != PublishOptions.NO_EXPIRY;
       this.publisher = publisher;
       this.publishedMicros = publishedMicros;
       endMicros =
@@ -56,13 +67,16 @@ final class FileWorkload {
   }
 
   void runRandomCall() {
-    int choice = world.random.nextInt(12);
+    int choice = world.random.nextInt(14);
     if (choice < 3 || titles.isEmpty()) {
-      publishFile(world.pickDevice());
+      publishFile(world.pickDevice(), null);
       return;
     }
     Title title = world.pickFrom(titles);
-    if (choice == 3) {
+    if (choice >= 12 && title.successor == null) {
+      publishFile(title.publisher, title);
+    } else if (choice == 3) {
+      title.mayHaveEnded = true;
       title.endMicros = Math.min(title.endMicros, world.network.getNowMicros());
       world.tryCall(title.publisher, services -> services.files().withdrawFile(title.id));
     } else {
@@ -77,7 +91,7 @@ final class FileWorkload {
     world.tryCall(device, services -> services.files().requestFile(title.id, ttlMicros));
   }
 
-  private void publishFile(TestDevice publisher) {
+  private void publishFile(TestDevice publisher, @Nullable Title replaced) {
     byte[] content = new byte[world.random.nextInt(MAX_FILE_BYTES / 4, MAX_FILE_BYTES)];
     world.random.nextBytes(content);
     long ttlMicros =
@@ -86,8 +100,21 @@ final class FileWorkload {
             : world.pickLogUniform(Micros.HOUR, NoteWorkload.MAX_TTL_MICROS);
 
     long nowMicros = world.network.getNowMicros();
+    Title title =
+        new Title(
+            FileId.fromBytes(Hashes.computeSha256(content)),
+            content,
+            publisher,
+            nowMicros,
+            ttlMicros);
+    if (replaced != null) {
+      title.name = replaced.name;
+      replaced.successor = title;
+      replaced.endMicros = Math.min(replaced.endMicros, nowMicros);
+    }
     world
-        .tryCall(publisher, services -> TestApp.publishFile(services, content, ttlMicros))
-        .ifPresent(id -> titles.add(new Title(id, content, publisher, nowMicros, ttlMicros)));
+        .tryCall(
+            publisher, services -> TestApp.publishFile(services, title.name, content, ttlMicros))
+        .ifPresent(id -> titles.add(title));
   }
 }

@@ -8,6 +8,7 @@ import static org.vikela.core.file.FileFixture.assertContent;
 import static org.vikela.core.file.FileFixture.callFiles;
 import static org.vikela.core.file.FileFixture.flipStoredBit;
 import static org.vikela.core.file.FileFixture.getState;
+import static org.vikela.core.file.FileFixture.getStatus;
 import static org.vikela.core.file.FileFixture.listRows;
 
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.vikela.core.file.FileFixture.TestFile;
 import org.vikela.core.file.content.BitSets;
 import org.vikela.core.file.content.FileLayout;
+import org.vikela.core.file.content.Piece;
 import org.vikela.core.file.model.FileEvent;
 import org.vikela.core.file.model.FileState;
 import org.vikela.core.file.model.StoredFile;
@@ -30,11 +32,11 @@ import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
 class CorruptionTest {
-  private static final int DIGEST = 0;
-  private static final int SUMMARY = 6;
-  private static final int FETCH = 9;
-  private static final int CHUNK = 11;
-  private static final int DONE = 13;
+  private static final int DIGEST = 1;
+  private static final int SUMMARY = 8;
+  private static final int FETCH = 11;
+  private static final int PIECE = 14;
+  private static final int DONE = 15;
 
   private final FileFixture fixture = new FileFixture(3);
   private final TestDevice publisher = fixture.getDevice(0);
@@ -121,7 +123,8 @@ class CorruptionTest {
 
   @Test
   void corruptReceivedChunkIsRejectedAndFetchedAgain() {
-    fixture.runContact(requester, publisher, 1_800 * Micros.MILLISECOND);
+    fixture.runContactUntil(
+        requester, publisher, () -> getStatus(requester).usedBytes() >= CHUNK_BYTES);
     holder.call(
         services -> {
           services
@@ -141,19 +144,28 @@ class CorruptionTest {
     int type = message.readByte();
     if (type == DIGEST) {
       session.send(
-          Channel.FILE, new ByteWriter().writeRaw(new byte[] {SUMMARY, 8, 1, 0, 0, 0, 0, 0, 0}));
+          Channel.FILE, new ByteWriter().writeRaw(new byte[] {SUMMARY, 1, 8, 1, 0, 0, 0, 0, 0, 0}));
     } else if (type == FETCH) {
-      message.readRaw(2);
-      BitSet blocks = BitSets.readRuns(message, 4 * FileLayout.BLOCKS_PER_CHUNK);
-      for (int chunkIndex : blocks.stream().map(FileLayout::getChunkIndex).distinct().toArray()) {
+      message.skipBytes(Long.BYTES + 2);
+      BitSet chunks = BitSets.readRuns(message, 4);
+      int start = message.readBounded(FileLayout.CHUNK_BYTES);
+      FileLayout layout = new FileLayout(file.sizeBytes(), FileFixture.FILE_SCALE);
+      for (int chunkIndex : chunks.stream().toArray()) {
         byte[] chunk = Objects.requireNonNull(listRows(holder, CHUNKS).get(chunkIndex).value());
         if (servedChunks.isEmpty()) {
-          chunk[0] ^= 1;
+          chunk[chunk.length - 1] ^= 1;
         }
         servedChunks.add(chunkIndex);
         session.send(
             Channel.FILE,
-            new ByteWriter().writeByte(CHUNK).writeVarint(chunkIndex).writeRaw(chunk));
+            Piece.write(
+                new ByteWriter().writeByte(PIECE),
+                layout,
+                chunkIndex,
+                chunk,
+                start,
+                FileLayout.CHUNK_BYTES));
+        start = 0;
       }
       session.send(Channel.FILE, new ByteWriter().writeByte(DONE).writeBoolean(false).writeByte(0));
     }

@@ -10,17 +10,18 @@ import static org.vikela.core.file.FileFixture.getState;
 import static org.vikela.core.file.FileFixture.requestFile;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.cache.Placement;
 import org.vikela.core.file.FileFixture.TestFile;
 import org.vikela.core.file.model.FileEvent;
 import org.vikela.core.file.model.FileState;
 import org.vikela.core.file.model.StoredFile;
-import org.vikela.core.identity.Enrolment;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.TestDevice;
@@ -106,7 +107,9 @@ class CustodyTest {
 
   @Test
   void giverKeepsCustodyUntilTheTakerHasCommitted() {
-    for (int boundaryIndex : List.of(0, 1, -1)) {
+    Set<List<Boolean>> outcomes = new LinkedHashSet<>();
+    boolean crashHappened = true;
+    for (int boundaryIndex = 0; crashHappened; boundaryIndex++) {
       TestFile file = fixture.publishFile(publisher, 1_000);
       List<TestDevice> byRank = sortByRank(file);
       TestDevice taker = byRank.get(0);
@@ -115,12 +118,15 @@ class CustodyTest {
 
       taker.getStore().scheduleCrash(boundaryIndex);
       network.runSessions(giver, taker);
+      crashHappened = !taker.isRunning();
+      taker.getStore().scheduleCrash(-1);
       taker.boot();
 
-      assertThat(getInfo(giver, file).custody()).isEqualTo(boundaryIndex >= 0);
-      assertThat(getInfo(taker, file).custody()).isEqualTo(boundaryIndex != 0);
+      outcomes.add(List.of(getInfo(giver, file).custody(), getInfo(taker, file).custody()));
       callFiles(publisher, files -> files.withdrawFile(file.id()));
     }
+    assertThat(outcomes)
+        .containsExactly(List.of(true, false), List.of(true, true), List.of(false, true));
   }
 
   @Test
@@ -148,8 +154,11 @@ class CustodyTest {
     assertContent(neighbor, requestFullSizeVideo());
 
     assertThat(fixture.listEvents(neighbor, FileEvent.CopyLost.class))
-        .containsExactly(
-            new FileEvent.CopyLost(form.id(), FileEvent.LossReason.EVICTED, 0, CHUNK_BYTES));
+        .singleElement()
+        .satisfies(
+            loss -> assertThat(loss.id()).isEqualTo(form.id()),
+            loss -> assertThat(loss.reason()).isEqualTo(FileEvent.LossReason.EVICTED),
+            loss -> assertThat(loss.freeBytes()).isLessThan(loss.requiredBytes()));
   }
 
   @Test
@@ -175,40 +184,50 @@ class CustodyTest {
   }
 
   @Test
-  void onlyCopyBesideThePublishersIsKeptOnceThePublisherIsSilentForADay() {
+  void courierKeepsTheOnlyOtherCopyOfAWipedPublishersTitle() {
     TestFile large = fixture.publishFile(publisher, CACHE_BYTES);
     network.runSessions(publisher, neighbor);
-    assertThat(getInfo(neighbor, large).custody()).isFalse();
-    network.runFor(Micros.DAY);
+    assertThat(getInfo(neighbor, large).custody()).isTrue();
+    publisher.restoreDisk(new MemoryStore());
+    publisher.boot();
 
     requestFullSizeVideo();
+    network.runSessions(publisher, neighbor);
 
     assertContent(neighbor, large);
+    assertContent(publisher, large);
   }
 
   @Test
-  void requestEvictsACopyThatThePublisherHeldHoursAgo() {
-    fixture.publishFile(publisher, CACHE_BYTES);
-    network.runSessions(publisher, neighbor);
-    network.runFor(6 * Micros.HOUR);
+  void custodyBeyondTheQuotaEndsOnlyForAnEarlierCustodianInAnyVillage() {
+    TestDevice keeper = otherVillage.get(0);
+    keeper.setSettings(createSettings(10 * CACHE_BYTES));
+    keeper.boot();
+    Set<Boolean> outcomes = new HashSet<>();
+    while (outcomes.size() < 2) {
+      TestFile large = fixture.publishFile(publisher, 8 * CHUNK_BYTES);
+      network.runSessions(publisher, neighbor, keeper, neighbor);
 
-    assertContent(neighbor, requestFullSizeVideo());
+      long key = large.id().word0();
+      boolean expectedCustody =
+          Placement.getRank(key, neighbor.getIndex()) < Placement.getRank(key, keeper.getIndex());
+      assertThat(getInfo(neighbor, large).custody()).isEqualTo(expectedCustody);
+      outcomes.add(expectedCustody);
+      callFiles(publisher, files -> files.withdrawFile(large.id()));
+    }
   }
 
   @Test
-  void copyWithACustodianIsEvictedBeforeOneThatOnlyThePublisherKeeps() {
+  void keptFileIsNotEvictedForARequest() {
     TestFile form = cacheOnNeighbor();
-    requestFile(neighbor, form);
-    network.runFor(2 * Micros.DAY);
-    TestFile large = fixture.publishFile(publisher, 9 * CHUNK_BYTES);
-    network.runSessions(publisher, neighbor);
-    TestFile video = fixture.publishFile(videoPublisher, CHUNK_BYTES);
+    callFiles(neighbor, files -> files.keepFile(form.id()));
 
-    requestFile(neighbor, video);
+    TestFile video = requestFullSizeVideo();
+    assertContent(neighbor, form);
+
+    callFiles(neighbor, files -> files.releaseFile(form.id()));
     network.runSessions(neighbor, videoPublisher);
-
     assertContent(neighbor, video);
-    assertContent(neighbor, large);
   }
 
   @Test
@@ -235,26 +254,6 @@ class CustodyTest {
     }
 
     assertThat(getInfo(neighbor, form).custody()).isTrue();
-  }
-
-  @Test
-  void onlyTheFirstCustodianOutsideAVillageMayExceedTheUsualQuota() {
-    List<Enrolment> enrolments =
-        IntStream.range(0, 60)
-            .mapToObj(
-                index -> new Enrolment("device-" + index, "Device", "village-" + index % 3, true))
-            .toList();
-    FileFixture villages =
-        new FileFixture(
-            new TestNetwork(1, enrolments, createSettings(CACHE_BYTES)), FileFixture.FILE_SCALE);
-    TestDevice origin = villages.getDevice(0);
-    TestFile large = villages.publishFile(origin, 8 * CHUNK_BYTES);
-
-    villages.network.runSessions(origin, villages.getDevice(1), origin, villages.getDevice(2));
-
-    assertContent(villages.getDevice(2), large);
-    assertThat(getInfo(villages.getDevice(1), large).custody()).isTrue();
-    assertThat(getInfo(villages.getDevice(2), large).custody()).isFalse();
   }
 
   @Test

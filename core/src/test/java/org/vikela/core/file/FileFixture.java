@@ -10,19 +10,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.vikela.core.file.content.FileLayout;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileInfo;
-import org.vikela.core.file.model.FileScale;
 import org.vikela.core.file.model.FileState;
 import org.vikela.core.file.model.LibraryStatus;
 import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.identity.Hashes;
 import org.vikela.core.kernel.DeviceSettings;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Policies;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.platform.AuditEvent;
+import org.vikela.core.platform.FileScale;
 import org.vikela.core.platform.Frame;
 import org.vikela.core.platform.RadioProfile;
 import org.vikela.core.platform.Table;
@@ -36,13 +38,15 @@ import org.vikela.core.wire.ByteWriter;
 /** A test network with the file calls of an app, and a record of audit events and air bytes. */
 final class FileFixture implements NetworkObserver {
   /** Large nominal sizes then take little memory. */
-  static final int FILE_SCALE = 1_024;
+  static final FileScale FILE_SCALE = new TestScale(1_024);
 
   static final long CHUNK_BYTES = FileLayout.CHUNK_BYTES;
   static final long TTL_MICROS = FileLibrary.DEFAULT_REQUEST_TTL_MICROS;
   static final Table MANIFESTS = new Table(32, "file_manifest");
   static final Table CHUNKS = new Table(33, "file_chunk");
-  static final Table BLOCKS = new Table(34, "file_block");
+  static final Table PIECES = new Table(39, "file_piece");
+  static final Table PAGES = new Table(30, "catalog_page");
+  static final Table COPIES = new Table(31, "file_copy");
 
   /** A title and its stored content. */
   record TestFile(FileId id, long sizeBytes, byte[] content) {}
@@ -51,7 +55,7 @@ final class FileFixture implements NetworkObserver {
   long payloadBytes;
   long controlBytes;
 
-  private final int fileScale;
+  private final FileScale fileScale;
   private final SplittableRandom random = new SplittableRandom(1);
   private final Map<TestDevice, List<AuditEvent>> events = new HashMap<>();
 
@@ -63,7 +67,7 @@ final class FileFixture implements NetworkObserver {
     this(new TestNetwork(1, deviceCount, settings), settings.fileScale());
   }
 
-  FileFixture(TestNetwork network, int fileScale) {
+  FileFixture(TestNetwork network, FileScale fileScale) {
     this.network = network;
     this.fileScale = fileScale;
     network.addObserver(this);
@@ -150,7 +154,7 @@ final class FileFixture implements NetworkObserver {
   }
 
   TestFile createFile(long sizeBytes) {
-    byte[] content = new byte[(int) FileScale.toStoredBytes(sizeBytes, fileScale)];
+    byte[] content = new byte[(int) fileScale.toStoredBytes(sizeBytes)];
     random.nextBytes(content);
     return new TestFile(FileId.fromBytes(Hashes.computeSha256(content)), sizeBytes, content);
   }
@@ -160,10 +164,18 @@ final class FileFixture implements NetworkObserver {
   }
 
   TestFile publishFile(TestDevice publisher, TestFile file) {
+    return publishFile(publisher, file, file.id() + ".mp4");
+  }
+
+  TestFile publishFile(TestDevice publisher, long sizeBytes, String name) {
+    return publishFile(publisher, createFile(sizeBytes), name);
+  }
+
+  TestFile publishFile(TestDevice publisher, TestFile file, String name) {
     return publishFile(
         publisher,
         file,
-        new PublishOptions("video.mp4", PublishOptions.NO_EXPIRY, file.sizeBytes(), null));
+        new PublishOptions(name, PublishOptions.NO_EXPIRY, file.sizeBytes(), null));
   }
 
   /** Uploads in pieces of random length, one call each. */
@@ -179,12 +191,45 @@ final class FileFixture implements NetworkObserver {
     return file;
   }
 
+  /** Restarts all devices with no Wi-Fi, on links of {@code bytesPerSecond}. */
+  void limitLinkRate(long bytesPerSecond) {
+    network.getRadio().setBaseBytesPerSecond(bytesPerSecond);
+    RadioProfile android = RadioProfile.ANDROID;
+    RadioProfile radio =
+        new RadioProfile(
+            android.advert(),
+            android.scan(),
+            android.cpu(),
+            android.link(),
+            null,
+            android.budget());
+    for (TestDevice device : network.getDevices()) {
+      device.setSettings(
+          new DeviceSettings(radio, 32, 16, 1_000 * CHUNK_BYTES, fileScale, Policies.DEFAULT));
+      device.boot();
+    }
+  }
+
   /** Opens a link and cuts it after {@code durationMicros}. */
   void runContact(TestDevice first, TestDevice second, long durationMicros) {
     network.getRadio().openLink(first, second);
     network.runFor(durationMicros);
     network.getRadio().endContact(first, second);
     network.runUntilLinksClose();
+  }
+
+  /** Runs a session that is cut once {@code condition} holds. */
+  void runContactUntil(TestDevice first, TestDevice second, BooleanSupplier condition) {
+    network.getRadio().openLink(first, second);
+    network.runUntil(condition, Micros.HOUR);
+    network.getRadio().endContact(first, second);
+    network.runUntilLinksClose();
+  }
+
+  /** Runs a session that is cut as soon as content starts to move. */
+  void exchangeCatalogs(TestDevice first, TestDevice second) {
+    long startBytes = payloadBytes;
+    runContactUntil(first, second, () -> payloadBytes > startBytes);
   }
 
   <T extends AuditEvent> List<T> listEvents(TestDevice device, Class<T> type) {

@@ -70,7 +70,12 @@ class PublishTest {
         new FileFixture(
             2,
             new DeviceSettings(
-                RadioProfile.ANDROID, 2, 2, 1_000_000_000, fileScale, Policies.DEFAULT));
+                RadioProfile.ANDROID,
+                2,
+                2,
+                1_000_000_000,
+                new TestScale(fileScale),
+                Policies.DEFAULT));
     TestFile file =
         scaled.publishFile(
             scaled.getDevice(0),
@@ -258,7 +263,7 @@ class PublishTest {
 
   @Test
   void publishingAgainNeverShortensTheLifetime() {
-    TestFile file = fixture.publishFile(publisher, 100);
+    TestFile file = fixture.publishFile(publisher, 100, "form");
 
     fixture.publishFile(publisher, file, new PublishOptions("form", Micros.HOUR, 100, null));
     fixture.network.runFor(Micros.DAY);

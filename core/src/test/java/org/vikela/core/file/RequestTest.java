@@ -21,7 +21,7 @@ import org.vikela.core.kernel.RequestRejectedException.Reason;
 import org.vikela.core.testing.TestDevice;
 
 class RequestTest {
-  private final FileFixture fixture = new FileFixture(2);
+  private final FileFixture fixture = new FileFixture(3);
   private final TestDevice publisher = fixture.getDevice(0);
   private final TestDevice requester = fixture.getDevice(1);
   private final TestFile file = fixture.publishFile(publisher, 10 * CHUNK_BYTES + 1);
@@ -102,6 +102,7 @@ class RequestTest {
   void deliveredFileIsKeptForADayBeforeTheNextRequestEvictsIt() {
     requester.setSettings(createSettings(12 * CHUNK_BYTES));
     requester.boot();
+    fixture.network.runSessions(publisher, fixture.getDevice(2), publisher);
     TestFile second = fixture.publishFile(publisher, 11 * CHUNK_BYTES);
     requestFile(requester, file);
     requestFile(requester, second);

@@ -1,9 +1,10 @@
 package org.vikela.core.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.vikela.core.file.FileFixture.BLOCKS;
 import static org.vikela.core.file.FileFixture.CHUNK_BYTES;
+import static org.vikela.core.file.FileFixture.PIECES;
 import static org.vikela.core.file.FileFixture.assertContent;
+import static org.vikela.core.file.FileFixture.callFiles;
 import static org.vikela.core.file.FileFixture.createSettings;
 import static org.vikela.core.file.FileFixture.getInfo;
 import static org.vikela.core.file.FileFixture.getState;
@@ -32,23 +33,59 @@ class TransferTest {
   private final TestDevice requester = fixture.getDevice(2);
 
   @Test
-  void waitingForTheOppositeDirectionDoesNotMakeALinkCountAsSlow() {
-    FileFixture pair = new FileFixture(2);
-    TestDevice server = pair.getDevice(0);
-    TestDevice requester = pair.getDevice(1);
-    TestFile requested = pair.publishFile(server, 30 * CHUNK_BYTES);
-    pair.publishFile(requester, 30 * CHUNK_BYTES + 1);
-    requestFile(requester, requested);
-    pair.runContact(server, requester, 20 * Micros.SECOND);
-    requester.call(services -> services.files().cancelRequest(requested.id()));
-    pair.resetCounters();
+  void twentySecondContactsAtTwelveKilobytesASecondMakeDurableProgress() {
+    fixture.limitLinkRate(12_000);
+    TestFile file = fixture.publishFile(publisher, CHUNK_BYTES + 500_000);
+    requestFile(requester, file);
 
-    pair.runContact(server, requester, 10 * Micros.SECOND);
+    long receivedBytes = 0;
+    while (receivedBytes < file.sizeBytes()) {
+      fixture.runContact(requester, publisher, 20 * Micros.SECOND);
+      requester.boot();
+      long expectedBytes = Math.min(file.sizeBytes(), receivedBytes + 200_000);
+      receivedBytes = getInfo(requester, file).receivedBytes();
+      assertThat(receivedBytes).isBetween(expectedBytes, expectedBytes + 40_000);
+    }
 
-    assertThat(pair.payloadBytes).isGreaterThan(4 * CHUNK_BYTES);
-    assertThat(pair.controlBytes)
-        .as("control bytes, which block proofs would add to")
-        .isLessThan(2_500);
+    assertContent(requester, file);
+    assertThat(listRows(requester, PIECES)).isEmpty();
+  }
+
+  @Test
+  void urgentNoteWaitsAboutASecondBehindAFileInEitherDirection() {
+    startSlowTransfer();
+
+    for (TestDevice sender : List.of(publisher, requester)) {
+      TestDevice destination = sender.equals(publisher) ? requester : publisher;
+      TestApp.sendNote(sender, destination, "referral", Priority.URGENT);
+      network.runFor(1_500 * Micros.MILLISECOND);
+      assertThat(TestApp.readTexts(destination)).containsExactly("referral");
+    }
+  }
+
+  @Test
+  void newTitleRequestAndWithdrawalTakeEffectDuringALongTransfer() {
+    TestFile video = startSlowTransfer();
+
+    TestFile form = fixture.publishFile(publisher, 20_000);
+    requestFile(requester, form);
+    network.runFor(10 * Micros.SECOND);
+    assertContent(requester, form);
+    long videoBytes = getInfo(requester, video).receivedBytes();
+
+    callFiles(publisher, files -> files.withdrawFile(form.id()));
+    network.runFor(5 * Micros.SECOND);
+    assertThat(getState(requester, form)).isEqualTo(FileState.WITHDRAWN);
+    assertThat(getInfo(requester, video).receivedBytes()).isGreaterThan(videoBytes);
+  }
+
+  private TestFile startSlowTransfer() {
+    fixture.limitLinkRate(12_000);
+    TestFile video = fixture.publishFile(publisher, 2 * CHUNK_BYTES);
+    network.getRadio().openLink(requester, publisher);
+    network.runFor(10 * Micros.SECOND);
+    assertThat(getState(requester, video)).isEqualTo(FileState.PARTIAL);
+    return video;
   }
 
   @Test
@@ -165,7 +202,7 @@ class TransferTest {
     }
 
     assertContent(requester, file);
-    assertThat(listRows(requester, BLOCKS)).isEmpty();
+    assertThat(listRows(requester, PIECES)).isEmpty();
   }
 
   @Test

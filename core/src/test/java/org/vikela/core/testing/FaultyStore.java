@@ -32,6 +32,7 @@ public final class FaultyStore implements Store {
   private @Nullable TestFlash flash;
   private boolean full;
   private boolean fullReported;
+  private boolean fullUntilChunkDeleted;
   private int boundariesUntilCrash = -1;
 
   FaultyStore(Consumer<WriteBatch> commitListener) {
@@ -50,6 +51,13 @@ public final class FaultyStore implements Store {
   public void setFull(boolean full, boolean reported) {
     this.full = full;
     fullReported = full && reported;
+    fullUntilChunkDeleted = false;
+  }
+
+  /** Fills the disk as another app would: commits fail until one deletes a chunk. */
+  public void fillUntilChunkDeleted() {
+    setFull(true, true);
+    fullUntilChunkDeleted = true;
   }
 
   /** Makes {@link #getFreeBytes} return 0, although commits succeed. */
@@ -121,6 +129,12 @@ public final class FaultyStore implements Store {
   @Override
   public void commit(WriteBatch batch) {
     reportDamage();
+    if (fullUntilChunkDeleted
+        && batch.writes().stream()
+            .anyMatch(
+                write -> write.value() == null && write.table().name().equals("file_chunk"))) {
+      setFull(false, false);
+    }
     if (full) {
       throw new StoreFullException("injected full store");
     }

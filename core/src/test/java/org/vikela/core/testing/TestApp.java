@@ -1,6 +1,7 @@
 package org.vikela.core.testing;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.vikela.core.Services;
@@ -69,8 +70,12 @@ public final class TestApp {
 
   /** Publishes {@code content} within one call, and returns its id. */
   public static FileId publishFile(Services services, byte[] content, long ttlMicros) {
+    return publishFile(services, "file-" + Arrays.hashCode(content), content, ttlMicros);
+  }
+
+  public static FileId publishFile(Services services, String name, byte[] content, long ttlMicros) {
     long uploadId =
-        services.files().beginPublish(new PublishOptions("form", ttlMicros, content.length, null));
+        services.files().beginPublish(new PublishOptions(name, ttlMicros, content.length, null));
     services.files().appendPublish(uploadId, content);
     return services.files().finishPublish(uploadId).id();
   }

@@ -140,6 +140,7 @@ public final class TestDevice {
         new PolicySet(
             TestRouters.getFactory(settings.policies().routing()),
             PolicySet.DEFAULT.listening(),
+            PolicySet.DEFAULT.caching(),
             List.of());
     device = new Device(identity, settings, policies, platform, takeReading());
     step();

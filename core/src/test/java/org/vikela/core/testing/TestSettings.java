@@ -4,6 +4,7 @@ import java.util.Map;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Policies;
 import org.vikela.core.message.cursor.CursorPublisher;
+import org.vikela.core.platform.FileScale;
 import org.vikela.core.platform.RadioProfile;
 
 /** Device settings that differ from the defaults in a few values. */
@@ -20,7 +21,7 @@ public final class TestSettings {
         defaults.urgentCopyLimit(),
         defaults.routineCopyLimit(),
         defaults.cacheBytes(),
-        1,
+        FileScale.NONE,
         defaults.policies());
   }
 
@@ -32,6 +33,7 @@ public final class TestSettings {
     // A test network has too few senders for cursor reports at the default threshold.
     Map<String, Double> overrides = Map.of(CursorPublisher.MIN_SENDERS.key(), 1.0);
     Policies policies = new Policies(routing, Policies.OWN, Policies.OWN, Policies.OWN, overrides);
-    return new DeviceSettings(RadioProfile.ANDROID, copyLimit, copyLimit, cacheBytes, 1, policies);
+    return new DeviceSettings(
+        RadioProfile.ANDROID, copyLimit, copyLimit, cacheBytes, FileScale.NONE, policies);
   }
 }

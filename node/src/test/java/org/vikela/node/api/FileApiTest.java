@@ -14,8 +14,10 @@ import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -84,6 +86,55 @@ class FileApiTest {
 
     assertThat(clinic.callApi("GET", path, "Range", "bytes=10-").getStatus()).isEqualTo(416);
     assertThat(clinic.callApi("HEAD", path).getHeader("Content-Length")).isEqualTo("10");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "If-Match,TAG,200",
+    "If-Match,*,200",
+    "If-Match,W/TAG,412",
+    "If-Match,\"other\",412",
+    "If-None-Match,\"other\",200",
+    "If-None-Match,'\"other\", W/TAG',304",
+    "If-None-Match,*,304"
+  })
+  void evaluatesPreconditions(String header, String value, int expectedStatus) throws Exception {
+    String path = clinic.publishFile("a.mp4", new byte[10]) + "/content";
+    String entityTag = clinic.callApi("HEAD", path).getHeader("ETag");
+
+    assertThat(clinic.callApi("GET", path, header, value.replace("TAG", entityTag)).getStatus())
+        .isEqualTo(expectedStatus);
+  }
+
+  @Test
+  void pausedUploadsBlockNoOtherAndCanResume() throws Exception {
+    URI url = clinic.node().getEndpoint().url();
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int index = 0; index < 8; index++) {
+        sockets.add(new Socket(url.getHost(), url.getPort()));
+        String head =
+            "POST /v1/files?name=%d HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n%s\r\n\r\n";
+        OutputStream output = sockets.get(index).getOutputStream();
+        output.write(
+            head.formatted(index, CONTENT.length, String.join(": ", clinic.getAuthorization()))
+                .getBytes(UTF_8));
+        output.write(CONTENT, 0, 3_000_000);
+      }
+
+      assertThat(clinic.callApi("POST", "/v1/files?name=a", CONTENT).getStatus()).isEqualTo(201);
+
+      for (Socket socket : sockets) {
+        socket.getOutputStream().write(CONTENT, 3_000_000, CONTENT.length - 3_000_000);
+        assertThat(socket.getInputStream().readNBytes(12)).asString().endsWith("201");
+      }
+      List<String> hashes = clinic.client().getJson("/v1/files").findValuesAsText("sha256");
+      assertThat(hashes).hasSize(9).containsOnly(hashes.get(0));
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.net.http.HttpRequest;
 import java.security.MessageDigest;
 import java.util.HexFormat;
@@ -16,6 +17,10 @@ import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.vikela.core.identity.Hashes;
+import org.vikela.core.wire.ByteWriter;
 import org.vikela.node.testing.Reply;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
@@ -79,7 +84,8 @@ class OpenRosaTest {
     TestNode clinic = program.startNode("clinic");
     for (String attributes :
         List.of("id='a' version='9'", "id='a' version='10'", "xmlns='urn:b'")) {
-      clinic.publishFile("form.xml", FORM.formatted(attributes).getBytes(UTF_8));
+      clinic.publishFile(
+          attributes.hashCode() + ".xml", FORM.formatted(attributes).getBytes(UTF_8));
     }
 
     assertThat(readTexts(listForms(clinic, ""), LIST, "formID"))
@@ -150,6 +156,122 @@ class OpenRosaTest {
     assertRefused(
         FORM_PART + createPart("a".repeat(300), "image/jpeg", "A") + END, 400, "content_type");
     assertThat(amina.getOutboxCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          </h:html>     | ``                                                  | not valid XML
+          (?s).+        | <data/>                                             | not an XForm
+          <instanceID/> | ``                                                  | instanceID
+          </model>      | <submission action='http://localhost/x'/></model>   | submission action
+          </model>      | <instance id='v' src='jr://file-csv/v.csv'/></model> | referral-media/v.csv
+          </model>      | <bind nodeset='/data/meta' relevant='1 +'/></model> | display condition
+          <h:body/>     | <h:body><input ref='/data/absent'/></h:body>        | /data/absent
+          """)
+  void unusableFormIsRefusedAndTheWorkingOneStays(
+      String pattern, String replacement, String expectedText) throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    String form = FORM.formatted("id='referral'");
+    clinic.publishFile("referral.xml", form.getBytes(UTF_8));
+
+    Reply reply =
+        clinic.callApi(
+            "POST",
+            "/v1/files?name=referral.xml",
+            form.replaceAll(pattern, replacement).getBytes(UTF_8));
+
+    assertThat(reply.getStatus()).isEqualTo(400);
+    assertThat(reply.getField("detail")).contains(expectedText);
+    assertDownload(listForms(clinic, ""), LIST, form.getBytes(UTF_8));
+  }
+
+  @Test
+  void newBytesUnderALiveNameAreTheOnlyVersionListed() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    String form = FORM.formatted("id='referral'");
+    clinic.publishFile("referral.xml", form.getBytes(UTF_8));
+    String mediaPath = clinic.publishFile("referral-media/v.csv", "name,label".getBytes(UTF_8));
+    byte[] revised =
+        form.replace("<meta>", "<village/><meta>")
+            .replace(
+                "</model>",
+                "<instance id='v' src='jr://file-csv/v.csv'/><instance id='last' src='jr://instance/last-saved'/></model>")
+            .replace(
+                "<h:body/>",
+                """
+                <h:body><select1 ref="/data/village"><label>Village</label>
+                  <itemset nodeset="instance('v')/root/item"><value ref="name"/><label ref="label"/></itemset>
+                </select1></h:body>""")
+            .getBytes(UTF_8);
+
+    Reply saved = clinic.callApi("POST", "/v1/files?name=referral.xml", revised);
+
+    assertThat(saved.getStatus()).as(saved.getText()).isEqualTo(201);
+    assertDownload(listForms(clinic, "listAllVersions=true"), LIST, revised);
+    assertThat(clinic.callApi("GET", mediaPath).getField("kept")).isEqualTo("true");
+  }
+
+  @Test
+  void resubmissionSendsAFailedFormAndItsAttachmentsOnceMore() throws Exception {
+    byte[] partHash =
+        Hashes.computeSha256(
+            new ByteWriter()
+                .writeString("uuid:1")
+                .writeString("xml_submission_file")
+                .toByteArray());
+    Reply first =
+        amina.callApi(
+            "POST",
+            "/v1/messages",
+            "{\"destination\":\"clinic\",\"body_base64\":\"AA==\",\"ttl_s\":1}".getBytes(UTF_8),
+            "Idempotency-Key",
+            "odk:" + HexFormat.of().formatHex(partHash));
+    amina.waitForState("/v1/messages/" + first.getField("message_id"), "expired_unconfirmed");
+
+    String body = FORM_PART + createPart("a.jpg", "image/jpeg", "A") + END;
+    assertHeaders(submitBody(body), 201);
+    assertHeaders(submitBody(body), 201);
+
+    assertThat(amina.getOutboxCount()).isEqualTo(3);
+  }
+
+  @Test
+  void urgentFlagInAnyRepeatOrPossiblyInAnEncryptedFormIsUrgent() throws Exception {
+    TestNode clinic = program.startNode("clinic", amina);
+    clinic.publishFile("survey.xml", FORM.formatted("id='survey'").getBytes(UTF_8));
+    clinic.publishFile(
+        "referral.xml",
+        FORM.formatted("id='referral'")
+            .replace("<meta>", "<vikela_priority/><meta>")
+            .getBytes(UTF_8));
+    await().until(() -> readTexts(listForms(amina, ""), LIST, "formID").size() == 2);
+
+    submitBody(FORM_PART.replace("<name>", "<child><vikela_priority/></child><name>") + END);
+    for (String formId : List.of("referral", "unknown", "survey")) {
+      String envelope =
+          "<data id='%s' encrypted='yes'><meta><instanceID>%1$s</instanceID></meta></data>";
+      submitBody(createPart("xml_submission_file", "text/xml", envelope.formatted(formId)) + END);
+    }
+
+    assertThat(amina.client().getJson("/v1/messages").findValuesAsText("priority"))
+        .containsExactly("urgent", "urgent", "urgent", "routine");
+  }
+
+  @Test
+  void largestAttachmentWithTheLongestAmharicNameArrives() throws Exception {
+    String name = "ፎ".repeat(251) + ".jpg";
+
+    assertHeaders(
+        submitBody(FORM_PART + createPart(name, "image/jpeg", "A".repeat(65_536)) + END), 201);
+
+    TestNode clinic = program.startNode("clinic", amina);
+    await().until(() -> clinic.readInboxTexts().size() == 2);
+    assertThat(clinic.client().getJson("/v1/inbox").at("/entries/1/content_type").asText())
+        .endsWith("name=" + URLEncoder.encode(name, UTF_8));
   }
 
   private void assertRefused(String body, int expectedStatus, String expectedText)

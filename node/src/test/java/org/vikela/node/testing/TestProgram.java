@@ -18,6 +18,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Policies;
+import org.vikela.core.platform.FileScale;
 import org.vikela.core.platform.RadioProfile;
 import org.vikela.node.LanNode;
 import org.vikela.node.NodeSettings;
@@ -81,7 +82,7 @@ public final class TestProgram implements BeforeEachCallback, AfterEachCallback 
             32,
             16,
             cacheBytes,
-            1,
+            FileScale.NONE,
             new Policies(
                 Policies.OWN, "always-on", Policies.OWN, Policies.OWN, Map.copyOf(parameters)));
     List<InetSocketAddress> addresses =

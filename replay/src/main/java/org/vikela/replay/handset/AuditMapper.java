@@ -101,6 +101,7 @@ public final class AuditMapper {
   private static CommitEvent.DropReason mapLossReason(FileEvent.LossReason reason) {
     return switch (reason) {
       case EVICTED -> CommitEvent.DropReason.EVICTED;
+      case FLASH_FULL -> CommitEvent.DropReason.FLASH_FULL;
       case CORRUPT -> CommitEvent.DropReason.CORRUPT;
       case EXPIRED -> CommitEvent.DropReason.EXPIRED;
       case WITHDRAWN, REPLACED -> CommitEvent.DropReason.WITHDRAWN;

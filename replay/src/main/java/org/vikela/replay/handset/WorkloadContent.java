@@ -9,10 +9,10 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.vikela.core.file.model.FileId;
-import org.vikela.core.file.model.FileScale;
 import org.vikela.core.identity.Hashes;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.replay.settings.DivisorScale;
 import org.vikela.scenario.DeviceSpec;
 import org.vikela.scenario.Note;
 
@@ -60,7 +60,7 @@ final class WorkloadContent {
   void forEachBlock(String fileId, Consumer<byte[]> consumer) {
     byte[] nameHash = Hashes.computeSha256(fileId.getBytes(StandardCharsets.UTF_8));
     SplittableRandom random = new SplittableRandom(ByteBuffer.wrap(nameHash).getLong());
-    long storedBytes = FileScale.toStoredBytes(getNominalBytes(fileId), fileScale);
+    long storedBytes = new DivisorScale(fileScale).toStoredBytes(getNominalBytes(fileId));
     for (long offset = 0; offset < storedBytes; offset += BLOCK_BYTES) {
       byte[] block = new byte[(int) Math.min(BLOCK_BYTES, storedBytes - offset)];
       random.nextBytes(block);

@@ -4,13 +4,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.vikela.baselines.Baselines;
+import org.vikela.baselines.caching.CachingBaselines;
 import org.vikela.baselines.listening.ListeningBaselines;
 import org.vikela.baselines.routing.RoutingBaselines;
 import org.vikela.core.PolicyCatalog;
-import org.vikela.core.file.FileLibrary;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Parameter;
 import org.vikela.core.kernel.Policies;
+import org.vikela.core.platform.FileScale;
 import org.vikela.core.platform.RadioProfile;
 import org.vikela.scenario.DeviceSpec;
 import org.vikela.scenario.ScenarioException;
@@ -60,7 +61,7 @@ public record RunSettings(
             readCopyLimit(values, "copy_limit.urgent", defaults.urgentCopyLimit()),
             readCopyLimit(values, "copy_limit.routine", defaults.routineCopyLimit()),
             values.readInteger("cache_bytes", defaults.cacheBytes(), 0, MAX_CACHE_BYTES),
-            1,
+            FileScale.NONE,
             readPolicies(values));
     values.readNumber(DECLARED_TRIP_SHARE, 0, 0, 1);
     long commitMicros = radio.readDelayMicros("flash.commit_s", DEFAULT_COMMIT_MICROS);
@@ -80,13 +81,13 @@ public record RunSettings(
   }
 
   public int fileScale() {
-    return device.fileScale();
+    return device.fileScale().getRatio();
   }
 
   public RunSettings withFileScale(int fileScale) {
     return new RunSettings(
         seed,
-        deriveDevice(device.cacheBytes(), fileScale),
+        deriveDevice(device.cacheBytes(), new DivisorScale(fileScale)),
         commitMicros,
         wanderPpm,
         rangeMeters,
@@ -101,7 +102,7 @@ public record RunSettings(
     return deriveDevice(spec.cacheBytes().orElse(device.cacheBytes()), device.fileScale());
   }
 
-  private DeviceSettings deriveDevice(long cacheBytes, int fileScale) {
+  private DeviceSettings deriveDevice(long cacheBytes, FileScale fileScale) {
     return new DeviceSettings(
         device.radio(),
         device.urgentCopyLimit(),
@@ -128,7 +129,7 @@ public record RunSettings(
     return new Policies(
         values.readPolicyName("routing", RoutingBaselines.NAMES),
         values.readPolicyName("listening", ListeningBaselines.NAMES),
-        values.readPolicyName("caching", FileLibrary.POLICY_NAMES),
+        values.readPolicyName("caching", CachingBaselines.NAMES),
         values.readPolicyName("crowd", List.of(Policies.OWN, "pairwise")),
         overrides);
   }

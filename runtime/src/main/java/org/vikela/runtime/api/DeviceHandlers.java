@@ -59,7 +59,7 @@ final class DeviceHandlers {
         .put("commit_count", kernel.getCommitNumber())
         .put("cache_bytes", library.cacheBytes())
         .put("cache_used_bytes", library.usedBytes())
-        .put("file_scale", kernel.getSettings().fileScale())
+        .put("file_scale", kernel.getSettings().fileScale().getRatio())
         .put("title_count", library.titleCount())
         .put("complete_count", library.completeCount())
         .put("custody_count", library.custodyCount())

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileInfo;
-import org.vikela.core.file.model.FileState;
 import org.vikela.runtime.driver.DeviceAccess;
 import org.vikela.runtime.http.HttpException;
 import org.vikela.runtime.http.Json;
@@ -18,7 +17,7 @@ import org.vikela.runtime.http.Request;
 import org.vikela.runtime.http.Response;
 import org.vikela.runtime.http.Status;
 
-/** The verified content of a whole file, read from the device a chunk at a time. */
+/** The verified content of a whole file, read from the device in small parts. */
 public record FileContent(DeviceAccess device, FileId id, FileInfo.Listing listing) {
   /** Types that a browser may display. None can run a script; every other file is a download. */
   private static final Map<String, String> INLINE_TYPES =
@@ -44,14 +43,13 @@ public record FileContent(DeviceAccess device, FileId id, FileInfo.Listing listi
           "jpeg",
           "image/jpeg");
 
-  public static boolean isWhole(FileInfo file) {
-    return file.state() == FileState.COMPLETE || file.state() == FileState.SAVED;
-  }
+  /** The heap that a paused reader holds. The device keeps the verified chunk for the next read. */
+  private static final int READ_BYTES = 128 << 10;
 
   /** Returns the content of {@code file}, or refuses with 409 if it is not whole. */
   public static FileContent fromFile(DeviceAccess device, FileInfo file) {
     FileInfo.Listing listing = file.listing();
-    if (listing == null || !isWhole(file)) {
+    if (listing == null || !file.state().isWhole()) {
       throw new HttpException(
           Status.CONFLICT,
           "the file is not whole on this device; its file_state is "
@@ -64,6 +62,10 @@ public record FileContent(DeviceAccess device, FileId id, FileInfo.Listing listi
   public Response createResponse(Request request) {
     long length = listing.contentBytes();
     String entityTag = "\"" + id + "\"";
+    Optional<Response> conditionalAnswer = Preconditions.evaluateRequest(request, entityTag);
+    if (conditionalAnswer.isPresent()) {
+      return conditionalAnswer.get();
+    }
     Optional<ByteRange> selection =
         request
             .findHeader("Range")
@@ -77,15 +79,12 @@ public record FileContent(DeviceAccess device, FileId id, FileInfo.Listing listi
           .setHeader("Content-Range", "bytes */" + length);
     }
     // The first chunk is verified while the status can still report that it is corrupt.
-    byte[] first = readChunk(range.start(), range.end());
+    readBytes(range.start(), range.start() + 1);
     Response response =
         new Response(
             selection.isPresent() ? Status.PARTIAL_CONTENT : Status.OK,
             range.end() - range.start(),
-            output -> {
-              output.write(first);
-              writeRange(output, range.start() + first.length, range.end());
-            });
+            output -> writeRange(output, range.start(), range.end()));
     if (selection.isPresent()) {
       response.setHeader(
           "Content-Range", "bytes " + range.start() + "-" + (range.end() - 1) + "/" + length);
@@ -113,17 +112,14 @@ public record FileContent(DeviceAccess device, FileId id, FileInfo.Listing listi
 
   private void writeRange(OutputStream output, long start, long end) throws IOException {
     for (long offset = start; offset < end; ) {
-      byte[] bytes = readChunk(offset, end);
+      byte[] bytes = readBytes(offset, end);
       output.write(bytes);
       offset += bytes.length;
     }
   }
 
-  private byte[] readChunk(long offset, long end) {
-    int maxLength = (int) Math.min(Integer.MAX_VALUE, end - offset);
-    if (maxLength == 0) {
-      return new byte[0];
-    }
+  private byte[] readBytes(long offset, long end) {
+    int maxLength = (int) Math.min(READ_BYTES, end - offset);
     return device
         .call(services -> Optional.ofNullable(services.files().readContent(id, offset, maxLength)))
         .filter(bytes -> bytes.length > 0)

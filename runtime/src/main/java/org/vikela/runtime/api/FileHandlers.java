@@ -3,13 +3,14 @@ package org.vikela.runtime.api;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.io.InputStream;
-import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.FileLibrary;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileInfo;
+import org.vikela.core.file.model.FileState;
 import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.file.model.RequestState;
 import org.vikela.core.wire.MalformedDataException;
@@ -20,24 +21,31 @@ import org.vikela.runtime.http.Json;
 import org.vikela.runtime.http.Request;
 import org.vikela.runtime.http.Response;
 import org.vikela.runtime.http.Status;
+import org.vikela.runtime.odk.FormValidator;
 
 /** Publishing, the catalog and requests. */
 final class FileHandlers {
-  private static final int UPLOAD_BUFFER_BYTES = 1 << 20;
+  /** The most heap that a silent client's upload holds here. */
+  private static final int UPLOAD_BUFFER_BYTES = 128 << 10;
 
   private FileHandlers() {}
 
   static Response publishFile(Request request) throws IOException {
     DeviceAccess device = request.getDevice();
-    PublishOptions options = parseOptions(request);
-    long uploadId =
-        device.call(services -> services.files().beginPublish(extendTtl(options, device)));
+    Fields query = request.parseQuery();
+    FileId replaces =
+        query.findText("replaces").map(text -> parseFileId("replaces", text)).orElse(null);
+    FormValidator.Result upload =
+        FormValidator.validateUpload(
+            device, query.getText("name"), replaces, request.exchange().getRequestBody());
+    PublishOptions options = parseOptions(request, replaces, upload.requiredNames());
+    long uploadId = device.call(services -> services.files().beginPublish(options));
     try {
-      InputStream body = request.exchange().getRequestBody();
-      byte[] buffer = new byte[UPLOAD_BUFFER_BYTES];
-      int length;
-      while ((length = body.readNBytes(buffer, 0, buffer.length)) > 0) {
-        byte[] bytes = Arrays.copyOf(buffer, length);
+      while (true) {
+        byte[] bytes = upload.content().readNBytes(UPLOAD_BUFFER_BYTES);
+        if (bytes.length == 0) {
+          break;
+        }
         device.run(services -> services.files().appendPublish(uploadId, bytes));
       }
       FileInfo file = device.call(services -> services.files().finishPublish(uploadId));
@@ -69,12 +77,16 @@ final class FileHandlers {
   }
 
   static Response getContent(Request request) {
-    return FileContent.fromFile(request.getDevice(), waitForFile(request)).createResponse(request);
+    FileInfo file = waitForFile(request);
+    return FileContent.fromFile(request.getDevice(), file)
+        .createResponse(request)
+        .setHeader("Vikela-File-State", summarizeState(file));
   }
 
   static Response withdrawFile(Request request) {
     FileId id = getFileId(request);
-    return changeFile(request, files -> files.withdrawFile(id));
+    String name = request.parseQuery().findText("name").orElse(null);
+    return changeFile(request, files -> files.withdrawFile(id, name));
   }
 
   static Response requestFile(Request request) throws IOException {
@@ -104,16 +116,21 @@ final class FileHandlers {
                 request.parseQuery().findText("key").orElse(""));
   }
 
-  private static PublishOptions parseOptions(Request request) {
+  private static PublishOptions parseOptions(
+      Request request, @Nullable FileId replaces, List<String> requiredNames) {
     Fields query = request.parseQuery();
     // In a scaled run the body holds the stored bytes, so its length is not the nominal size.
     boolean scaled =
-        request.getDevice().query(services -> services.kernel().getSettings().fileScale() > 1);
+        request
+            .getDevice()
+            .query(services -> services.kernel().getSettings().fileScale().getRatio() > 1);
     return new PublishOptions(
         query.getText("name"),
-        query.findMicros("ttl_s").orElse(PublishOptions.NO_EXPIRY),
+        extendTtl(query.findMicros("ttl_s").orElse(PublishOptions.NO_EXPIRY), request.getDevice()),
         request.findContentLength().filter(length -> !scaled).orElse(PublishOptions.UNKNOWN_SIZE),
-        query.findText("replaces").map(text -> parseFileId("replaces", text)).orElse(null));
+        replaces,
+        query.getFlag("reinstate"),
+        requiredNames);
   }
 
   private static FileInfo waitForFile(Request request) {
@@ -132,14 +149,6 @@ final class FileHandlers {
   private static Response changeFile(Request request, Function<FileLibrary, FileInfo> change) {
     FileInfo file = request.getDevice().call(services -> change.apply(services.files()));
     return Response.fromJson(Status.OK, encodeFile(request, file));
-  }
-
-  private static PublishOptions extendTtl(PublishOptions options, DeviceAccess device) {
-    return new PublishOptions(
-        options.name(),
-        extendTtl(options.ttlMicros(), device),
-        options.sizeBytes(),
-        options.replaces());
   }
 
   /** Leaves an infinite or invalid lifetime as it is. */
@@ -174,7 +183,10 @@ final class FileHandlers {
             .put("file_state", Json.formatEnum(file.state()))
             .put("request_state", Json.formatEnum(file.requestState()))
             .put("received_bytes", file.receivedBytes())
-            .put("custody", file.custody());
+            .put("custody", file.custody())
+            .put("kept", file.kept())
+            .put("outdated", file.state() == FileState.OUTDATED)
+            .put("unconfirmed", file.unconfirmed());
     FileInfo.Listing listing = file.listing();
     if (listing != null) {
       json.put("name", listing.name())
@@ -185,8 +197,11 @@ final class FileHandlers {
               listing.sizeBytes() == 0 ? 1 : (double) file.receivedBytes() / listing.sizeBytes());
       Optional.ofNullable(listing.replacedBy())
           .ifPresent(next -> json.put("replaced_by", next.toHex()));
+      listing
+          .concurrentIds()
+          .forEach(other -> json.withArrayProperty("conflicts_with").add(other.toHex()));
     }
-    if (FileContent.isWhole(file)) {
+    if (file.state().isWhole()) {
       String path = getContentPath(sha256);
       json.put("content_path", path + "?key=" + request.target().credentials().deriveKey(path));
     }
@@ -195,7 +210,10 @@ final class FileHandlers {
 
   /** Until a file is whole, the state of the app's request says more than the file's own. */
   private static String summarizeState(FileInfo file) {
-    return switch (FileContent.isWhole(file) ? RequestState.COMPLETE : file.requestState()) {
+    if (file.unconfirmed() && file.state().isWhole()) {
+      return "unconfirmed";
+    }
+    return switch (file.state().isWhole() ? RequestState.COMPLETE : file.requestState()) {
       case OPEN -> "requested";
       case EXPIRED, UNDELIVERABLE -> Json.formatEnum(file.requestState());
       case NONE, COMPLETE, CANCELLED -> Json.formatEnum(file.state());

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.vikela.core.file.model.FileInfo;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.runtime.api.FileContent;
@@ -67,14 +66,14 @@ public final class OpenRosaRoutes {
           && (listedIds.add(formId) || allVersions)) {
         Element element = Xml.appendElement(root, "xform");
         Xml.appendText(element, "formID", formId);
-        Xml.appendText(element, "name", form.definition().title());
+        Xml.appendText(element, "name", form.getDisplayName());
         Xml.appendText(element, "version", form.definition().version());
         appendDownload(element, request, form.file());
         if (!form.mediaByName().isEmpty()) {
           Xml.appendText(
               element,
               "manifestUrl",
-              getServerUrl(request) + "/forms/" + form.file().id() + "/manifest");
+              getServerUrl(request) + "/forms/" + form.file().info().id() + "/manifest");
         }
       }
     }
@@ -102,14 +101,14 @@ public final class OpenRosaRoutes {
     for (FormCatalog.Form form : catalog.listForms()) {
       if (isRequested(request, form.file())) {
         // An XForm is XHTML, so a browser that opens it must not run its scripts.
-        return FileContent.fromFile(device, form.file())
+        return FileContent.fromFile(device, form.file().info())
             .createResponse(request)
             .setHeader("Content-Type", "text/xml")
             .setHeader("Content-Security-Policy", "sandbox");
       }
-      for (FileInfo media : form.mediaByName().values()) {
+      for (NamedFile media : form.mediaByName().values()) {
         if (isRequested(request, media)) {
-          return FileContent.fromFile(device, media).createResponse(request);
+          return FileContent.fromFile(device, media.info()).createResponse(request);
         }
       }
     }
@@ -123,7 +122,8 @@ public final class OpenRosaRoutes {
             .orElseThrow(() -> HttpException.createBadRequest("Content-Type is required"));
     Submission submission =
         Submission.parseParts(
-            Part.parseMultipart(contentType, request.readBody(MAX_REQUEST_BYTES)));
+            Part.parseMultipart(contentType, request.readBody(MAX_REQUEST_BYTES)),
+            catalog::mayBeUrgent);
     try {
       OutboxEntry entry =
           device.call(services -> submission.sendTo(services.messages(), destination));
@@ -144,9 +144,9 @@ public final class OpenRosaRoutes {
     }
   }
 
-  private void appendDownload(Element parent, Request request, FileInfo file) {
+  private void appendDownload(Element parent, Request request, NamedFile file) {
     Xml.appendText(parent, "hash", catalog.computeHash(file));
-    Xml.appendText(parent, "downloadUrl", getServerUrl(request) + "/files/" + file.id());
+    Xml.appendText(parent, "downloadUrl", getServerUrl(request) + "/files/" + file.info().id());
   }
 
   private static Route createRoute(String method, String path, Route.Handler handler) {
@@ -190,8 +190,8 @@ public final class OpenRosaRoutes {
         + getBasePath(request.target().credentials());
   }
 
-  private static boolean isRequested(Request request, FileInfo file) {
-    return file.id().toHex().equals(request.getPathParameter("sha256"));
+  private static boolean isRequested(Request request, NamedFile file) {
+    return file.info().id().toHex().equals(request.getPathParameter("sha256"));
   }
 
   private static HttpException createNotFound() {

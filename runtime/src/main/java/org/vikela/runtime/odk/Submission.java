@@ -3,9 +3,13 @@ package org.vikela.runtime.odk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.regex.Pattern;
 import org.vikela.core.identity.Hashes;
 import org.vikela.core.message.Messages;
 import org.vikela.core.message.api.MessageIds;
@@ -16,7 +20,6 @@ import org.vikela.core.wire.ByteWriter;
 import org.vikela.runtime.http.HttpException;
 import org.vikela.runtime.http.Status;
 import org.w3c.dom.Element;
-import org.w3c.dom.Node;
 import org.xml.sax.SAXException;
 
 /** A filled form and its attachments. */
@@ -26,9 +29,17 @@ record Submission(String instanceId, Priority priority, byte[] document, List<Pa
   /** A client that splits a submission over several requests marks all but the last with this. */
   private static final String INCOMPLETE_PART_NAME = "*isIncomplete*";
 
-  private static final String PRIORITY_FIELD = "vikela_priority";
+  static final String PRIORITY_FIELD = "vikela_priority";
 
-  static Submission parseParts(List<Part> parts) {
+  private static final int MAX_NAME_LENGTH = 255;
+  private static final Pattern MEDIA_TYPE = Pattern.compile("\\p{Graph}{1,127}");
+
+  /**
+   * Parses and checks a request, so that saving it can fail only before its first note.
+   *
+   * @param mayBeUrgent whether an encrypted submission of a form id and version could be urgent
+   */
+  static Submission parseParts(List<Part> parts, BiPredicate<String, String> mayBeUrgent) {
     List<Part> forms = parts.stream().filter(part -> part.name().equals(FORM_PART_NAME)).toList();
     if (forms.size() != 1) {
       throw HttpException.createBadRequest(
@@ -48,36 +59,67 @@ record Submission(String instanceId, Priority priority, byte[] document, List<Pa
         parts.stream()
             .filter(part -> !Set.of(FORM_PART_NAME, INCOMPLETE_PART_NAME).contains(part.name()))
             .toList();
-    return new Submission(instanceId, readPriority(root), document, attachments);
+    requireValidAttachments(attachments);
+    Priority priority = isUrgent(root, mayBeUrgent) ? Priority.URGENT : Priority.ROUTINE;
+    return new Submission(instanceId, priority, document, attachments);
   }
 
-  /** Sends the form, then each attachment, in one transaction. A repeated part saves nothing. */
+  /**
+   * Sends the form, then each attachment, in one transaction. A repeated part saves nothing, unless
+   * its note has expired or was undeliverable.
+   */
   OutboxEntry sendTo(Messages messages, String destination) {
-    OutboxEntry form = messages.send(createNote(destination, FORM_PART_NAME, "text/xml", document));
+    PartNote formNote = PartNote.findAttempt(messages, createKey(FORM_PART_NAME, 0));
+    OutboxEntry form = formNote.sendNote(messages, destination, priority, "text/xml", document);
+    List<Runnable> newSends = new ArrayList<>();
     for (Part attachment : attachments) {
+      PartNote note =
+          PartNote.findAttempt(messages, createKey(attachment.name(), formNote.attemptIndex()));
       String contentType =
-          "%s; submission=%s; name=%s"
-              .formatted(
-                  attachment.mediaType(),
-                  MessageIds.format(form.messageId()),
-                  URLEncoder.encode(attachment.name(), UTF_8));
-      messages.send(createNote(destination, attachment.name(), contentType, attachment.content()));
+          String.format(
+              "%s; submission=%s; name=%s",
+              attachment.mediaType(),
+              MessageIds.format(form.messageId()),
+              URLEncoder.encode(attachment.name(), UTF_8));
+      Runnable send =
+          () -> note.sendNote(messages, destination, priority, contentType, attachment.content());
+      if (note.earlier() == null) {
+        newSends.add(send);
+      } else {
+        // Only a repeat can conflict. A refusal after a write would close the device's sessions.
+        send.run();
+      }
     }
+    newSends.forEach(Runnable::run);
     return form;
   }
 
-  private NoteRequest createNote(
-      String destination, String partName, String contentType, byte[] body) {
-    byte[] partHash =
-        Hashes.computeSha256(
-            new ByteWriter().writeString(instanceId).writeString(partName).toByteArray());
-    return new NoteRequest(
-        destination,
-        body,
-        priority,
-        priority.getDefaultTtlMicros(),
-        contentType,
-        "odk:" + HexFormat.of().formatHex(partHash));
+  /** An attachment names its form's note, so each attempt of the form has its own attachments. */
+  private String createKey(String partName, int formAttemptIndex) {
+    ByteWriter identity = new ByteWriter().writeString(instanceId).writeString(partName);
+    if (formAttemptIndex > 0) {
+      identity.writeVarint(formAttemptIndex);
+    }
+    return "odk:" + HexFormat.of().formatHex(Hashes.computeSha256(identity.toByteArray()));
+  }
+
+  private static void requireValidAttachments(List<Part> attachments) {
+    Set<String> names = new HashSet<>();
+    for (Part part : attachments) {
+      if (part.name().length() > MAX_NAME_LENGTH) {
+        throw HttpException.createBadRequest(
+            "an attachment's name has "
+                + part.name().length()
+                + " characters, and its content_type holds "
+                + MAX_NAME_LENGTH);
+      }
+      if (!MEDIA_TYPE.matcher(part.mediaType()).matches()) {
+        throw HttpException.createBadRequest("'" + part.name() + "' has an invalid Content-Type");
+      }
+      if (!names.add(part.name())) {
+        throw HttpException.createBadRequest("two attachments are named '" + part.name() + "'");
+      }
+    }
   }
 
   private static void requireNoteSize(Part part) {
@@ -97,10 +139,11 @@ record Submission(String instanceId, Priority priority, byte[] document, List<Pa
     }
   }
 
-  private static Priority readPriority(Element root) {
-    Node field = root.getElementsByTagNameNS("*", PRIORITY_FIELD).item(0);
-    return field != null && field.getTextContent().strip().equalsIgnoreCase("urgent")
-        ? Priority.URGENT
-        : Priority.ROUTINE;
+  private static boolean isUrgent(Element root, BiPredicate<String, String> mayBeUrgent) {
+    if (root.getAttribute("encrypted").equals("yes")) {
+      return mayBeUrgent.test(root.getAttribute("id"), root.getAttribute("version"));
+    }
+    return Xml.listDescendants(root, PRIORITY_FIELD).stream()
+        .anyMatch(field -> field.getTextContent().trim().equalsIgnoreCase("urgent"));
   }
 }

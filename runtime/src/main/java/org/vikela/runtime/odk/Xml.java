@@ -3,8 +3,11 @@ package org.vikela.runtime.odk;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.xml.XMLConstants;
 import javax.xml.parsers.DocumentBuilder;
@@ -19,6 +22,7 @@ import org.vikela.runtime.http.Status;
 import org.w3c.dom.Document;
 import org.w3c.dom.Element;
 import org.w3c.dom.Node;
+import org.w3c.dom.NodeList;
 import org.xml.sax.SAXException;
 import org.xml.sax.helpers.DefaultHandler;
 
@@ -42,6 +46,14 @@ final class Xml {
     return Stream.iterate(parent.getFirstChild(), Objects::nonNull, Node::getNextSibling)
         .filter(Element.class::isInstance)
         .map(Element.class::cast);
+  }
+
+  /** Returns the elements below {@code root} with {@code localName}, or all of them for "*". */
+  static List<Element> listDescendants(Element root, String localName) {
+    NodeList nodes = root.getElementsByTagNameNS("*", localName);
+    return IntStream.range(0, nodes.getLength())
+        .mapToObj(index -> (Element) nodes.item(index))
+        .collect(Collectors.toList());
   }
 
   /** Follows the first child with each of {@code localNames}, in any namespace. */

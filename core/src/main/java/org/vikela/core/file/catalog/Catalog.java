@@ -2,12 +2,16 @@ package org.vikela.core.file.catalog;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.model.FileId;
+import org.vikela.core.file.model.FileState;
 import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
@@ -16,7 +20,9 @@ import org.vikela.core.kernel.Timers;
 /** The titles that a device knows of. An ended title stays, so that old news cannot revive it. */
 public final class Catalog {
   private final Kernel kernel;
+  private final int ownIndex;
   private final PublisherLogs logs;
+  private final Confirmation confirmation;
   private final Timers.Timer expiryTimer;
   private final List<Title> titles = new ArrayList<>();
   private final KeyOrder keyOrder = new KeyOrder();
@@ -27,8 +33,11 @@ public final class Catalog {
   public Catalog(Kernel kernel, Membership membership) {
     this.kernel = kernel;
     expiryTimer = kernel.getTimers().createTimer(this::expireTitles);
-    logs = new PublisherLogs(kernel, membership, this::applyPage);
-    logs.loadPages();
+    logs = new PublisherLogs(kernel, membership, page -> applyPages(List.of(page)));
+    kernel.addAgeListener(this::onDowntimeProved);
+    ownIndex = membership.getSelf().index();
+    boolean entriesLost = !logs.loadPages() || kernel.isFencedAtBoot();
+    confirmation = new Confirmation(kernel.getTransaction(), kernel.getClock(), entriesLost);
   }
 
   /** Sets what is called when a title is added, in slot order, or one of its listings changes. */
@@ -59,8 +68,8 @@ public final class Catalog {
     return title != null && title.getId().equals(id) ? title : null;
   }
 
-  public KeyOrder getKeyOrder() {
-    return keyOrder;
+  public Confirmation getConfirmation() {
+    return confirmation;
   }
 
   /** Returns the current titles in key order, which devices with equal logs agree on. */
@@ -71,30 +80,113 @@ public final class Catalog {
     return index;
   }
 
-  /** Lists a title in this device's log for {@code ttlMicros} from now. */
-  public void publishTitle(FileDescriptor descriptor, long ttlMicros) {
-    long expiryMicros =
-        ttlMicros == PublishOptions.NO_EXPIRY
-            ? ttlMicros
-            : kernel.getClock().getAgeMicros() + ttlMicros;
-    logs.appendEntry(new LogEntry(descriptor, ttlMicros, null, expiryMicros));
-  }
-
-  /** Ends this device's listing of {@code title}. */
-  public void withdrawTitle(Title title, @Nullable FileId replacedBy) {
-    logs.appendEntry(new LogEntry(title.getDescriptor(), 0, replacedBy, 0));
-  }
-
-  private void applyPage(LogPage page) {
-    Set<Title> changed = new LinkedHashSet<>();
-    for (LogEntry entry : page.entries()) {
-      Title known = findTitle(entry.descriptor().id().word0());
-      Title title = known != null ? known : addTitle(entry.descriptor());
-      title.applyEntry(page.log(), entry, kernel.getClock().getAgeMicros());
-      scheduleExpiry(title);
-      changed.add(title);
+  /**
+   * Returns the live titles that take the place of {@code replaced}: its latest version, then the
+   * files that this requires. Returns none if that version has expired or was withdrawn.
+   */
+  public List<Title> listSuccessors(Listing replaced) {
+    Set<Listing> visited = new HashSet<>();
+    Listing listing = replaced;
+    while (listing.state() == FileState.REPLACED && visited.add(listing)) {
+      Title next = findTitle(Objects.requireNonNull(listing.replacedBy()));
+      if (next == null) {
+        break;
+      }
+      Listing sameName = next.findListing(listing.getPublisherIndex(), listing.name());
+      listing = sameName != null ? sameName : next.getMainListing();
+      if (listing.isLive()) {
+        List<Title> successors = new ArrayList<>(List.of(next));
+        addRequiredTitles(listing, successors);
+        return successors;
+      }
     }
+    return List.of();
+  }
+
+  /** Lists a title under {@code name} in this device's log for {@code ttlMicros} from now. */
+  public void publishTitle(
+      FileDescriptor descriptor, String name, long ttlMicros, List<String> requiredNames) {
+    List<Long> hashes = requiredNames.stream().map(Listing::hashName).collect(Collectors.toList());
+    logs.appendStatement(
+        new Statement(descriptor, name, getNextRevision(descriptor), ttlMicros, null, hashes));
+  }
+
+  /** Replaces this device's {@code listing}, or withdraws it if {@code replacedBy} is null. */
+  public void retractListing(Title title, Listing listing, @Nullable FileId replacedBy) {
+    FileDescriptor descriptor = title.getDescriptor();
+    long ttlMicros = replacedBy == null ? 0 : getRemainingMicros(listing);
+    logs.appendStatement(
+        new Statement(
+            descriptor,
+            listing.name(),
+            getNextRevision(descriptor),
+            ttlMicros,
+            replacedBy,
+            List.of()));
+  }
+
+  /** Returns at least 1, or {@link PublishOptions#NO_EXPIRY}. */
+  public long getRemainingMicros(Listing listing) {
+    return listing.expiryMicros() == PublishOptions.NO_EXPIRY
+        ? PublishOptions.NO_EXPIRY
+        : Math.max(1, listing.expiryMicros() - kernel.getClock().getAgeMicros());
+  }
+
+  private void addRequiredTitles(Listing dependent, List<Title> required) {
+    if (dependent.requiredNameHashes().isEmpty()) {
+      return;
+    }
+    for (Title title : titles) {
+      for (Listing listing : title.getListings()) {
+        if (listing.isLive()
+            && listing.getPublisherIndex() == dependent.getPublisherIndex()
+            && dependent.requiredNameHashes().contains(Listing.hashName(listing.name()))) {
+          required.add(title);
+        }
+      }
+    }
+  }
+
+  private long getNextRevision(FileDescriptor descriptor) {
+    Title title = findTitle(descriptor.id());
+    long revision = 0;
+    for (Listing listing : title == null ? List.<Listing>of() : title.getListings()) {
+      if (listing.getPublisherIndex() == ownIndex
+          && listing.log().incarnation() == kernel.getIncarnation()) {
+        revision = Math.max(revision, listing.revision());
+      }
+    }
+    return revision + 1;
+  }
+
+  private void onDowntimeProved() {
+    if (nextExpiryMicros != Long.MAX_VALUE) {
+      applyPages(logs.listPages());
+    }
+  }
+
+  private void applyPages(List<LogPage> pages) {
+    Set<Title> changed = new LinkedHashSet<>();
+    pages.forEach(page -> applyPage(page, changed));
     changed.forEach(listener);
+  }
+
+  private void applyPage(LogPage page, Set<Title> changed) {
+    for (LogEntry entry : page.entries()) {
+      Statement statement = entry.statement();
+      if (statement == null) {
+        continue;
+      }
+      Title known = findTitle(statement.descriptor().id().word0());
+      Title title = known != null ? known : addTitle(statement.descriptor());
+      if (title.getDescriptor().hasSameContent(statement.descriptor())) {
+        title.addListing(
+            Listing.fromStatement(page.log(), statement, entry.expiryMicros())
+                .applyExpiry(kernel.getClock().getAgeMicros()));
+        scheduleExpiry(title);
+        changed.add(title);
+      }
+    }
   }
 
   private Title addTitle(FileDescriptor descriptor) {

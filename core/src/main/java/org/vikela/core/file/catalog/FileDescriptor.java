@@ -1,7 +1,7 @@
 package org.vikela.core.file.catalog;
 
 import java.util.Arrays;
-import org.vikela.core.file.content.BlockTree;
+import org.vikela.core.file.content.ChunkHash;
 import org.vikela.core.file.content.Manifest;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.PublishOptions;
@@ -9,23 +9,17 @@ import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.MalformedDataException;
 
-/** What a publisher states about a file. {@code sizeBytes} is nominal. */
-public record FileDescriptor(FileId id, long sizeBytes, byte[] manifestHash, String name) {
+/** What identifies and verifies a file's content. {@code sizeBytes} is nominal. */
+public record FileDescriptor(FileId id, long sizeBytes, byte[] manifestHash) {
   static FileDescriptor read(ByteReader reader) {
     FileId id = FileId.read(reader);
     long sizeBytes = reader.readVarint();
-    byte[] manifestHash = reader.readRaw(BlockTree.HASH_BYTES);
-    String name = reader.readString();
-    if (sizeBytes < 1
-        || sizeBytes > PublishOptions.MAX_SIZE_BYTES
-        || name.length() > PublishOptions.MAX_NAME_LENGTH) {
-      throw new MalformedDataException(
-          "size_bytes " + sizeBytes + " or name length " + name.length() + " is out of range");
+    if (sizeBytes < 1 || sizeBytes > PublishOptions.MAX_SIZE_BYTES) {
+      throw new MalformedDataException("size_bytes " + sizeBytes + " is out of range");
     }
-    return new FileDescriptor(id, sizeBytes, manifestHash, name);
+    return new FileDescriptor(id, sizeBytes, reader.readRaw(ChunkHash.BYTES));
   }
 
-  /** Returns whether {@code other} differs in its name at most. */
   public boolean hasSameContent(FileDescriptor other) {
     return id.equals(other.id)
         && sizeBytes == other.sizeBytes
@@ -36,7 +30,7 @@ public record FileDescriptor(FileId id, long sizeBytes, byte[] manifestHash, Str
     return Arrays.equals(manifestHash, manifest.computeHash());
   }
 
-  ByteWriter write(ByteWriter writer) {
-    return id.write(writer).writeVarint(sizeBytes).writeRaw(manifestHash).writeString(name);
+  byte[] encode() {
+    return id.write(new ByteWriter()).writeVarint(sizeBytes).writeRaw(manifestHash).toByteArray();
   }
 }

@@ -3,28 +3,12 @@ package org.vikela.core.file.catalog;
 import java.util.Arrays;
 
 /** The keys of a catalog in signed order. A title's position is its index in that order. */
-public final class KeyOrder {
+final class KeyOrder {
   private static final int GROWTH_COUNT = 64;
 
   private long[] keys = new long[0];
   private int[] slots = new int[0];
   private int count;
-
-  KeyOrder() {}
-
-  public int getCount() {
-    return count;
-  }
-
-  public long getKey(int position) {
-    return keys[position];
-  }
-
-  /** Returns the position of the least key that is at least {@code key}, or else the count. */
-  public int findCeilingPosition(long key) {
-    int result = Arrays.binarySearch(keys, 0, count, key);
-    return result >= 0 ? result : -result - 1;
-  }
 
   /** Returns a slot or {@link TitleIndex#ABSENT}. */
   int findSlot(long key) {
@@ -42,7 +26,7 @@ public final class KeyOrder {
       keys = Arrays.copyOf(keys, count + GROWTH_COUNT);
       slots = Arrays.copyOf(slots, keys.length);
     }
-    int position = findCeilingPosition(key);
+    int position = -Arrays.binarySearch(keys, 0, count, key) - 1;
     System.arraycopy(keys, position, keys, position + 1, count - position);
     System.arraycopy(slots, position, slots, position + 1, count - position);
     keys[position] = key;

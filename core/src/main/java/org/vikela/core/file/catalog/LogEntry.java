@@ -1,61 +1,59 @@
 package org.vikela.core.file.catalog;
 
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.file.model.FileId;
-import org.vikela.core.file.model.FileState;
 import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.MalformedDataException;
 
 /**
- * A publisher's statement about one title, which overrides its earlier ones.
+ * One entry of a publisher's log.
  *
- * @param ttlMicros the signed lifetime; 0 ends the publication
+ * @param signedBytes the encoded statement, which is stored and relayed unchanged
+ * @param statement null if this release does not know the kind of entry
  * @param expiryMicros the local age clock's value at which the lifetime has certainly passed. It is
  *     not signed: it travels as the remaining time.
  */
-record LogEntry(
-    FileDescriptor descriptor, long ttlMicros, @Nullable FileId replacedBy, long expiryMicros) {
+record LogEntry(byte[] signedBytes, @Nullable Statement statement, long expiryMicros) {
   /** Reads an entry whose expiry was written relative to what is {@code baseMicros} here. */
   static LogEntry read(ByteReader reader, long baseMicros) {
-    FileDescriptor descriptor = FileDescriptor.read(reader);
-    if (!reader.readBoolean()) {
-      return new LogEntry(descriptor, PublishOptions.NO_EXPIRY, null, PublishOptions.NO_EXPIRY);
-    }
-    long ttlMicros = readDuration(reader);
-    FileId replacedBy = reader.readBoolean() ? FileId.read(reader) : null;
-    return new LogEntry(descriptor, ttlMicros, replacedBy, baseMicros + readDuration(reader));
+    byte[] signedBytes = reader.readBytes();
+    FieldReader fields = new FieldReader(signedBytes);
+    return new LogEntry(
+        signedBytes,
+        Statement.read(fields),
+        readExpiry(reader, fields.hasField(Statement.TTL_TAG), baseMicros));
   }
 
-  void write(ByteWriter writer, long baseMicros) {
-    writeSignedFields(writer);
-    if (ttlMicros != PublishOptions.NO_EXPIRY) {
-      writer.writeVarint(Math.max(0, expiryMicros - baseMicros));
-    }
+  static LogEntry readVersion1(ByteReader reader, long baseMicros) {
+    ByteReader start = reader.duplicate();
+    Statement statement = Statement.readVersion1(reader);
+    return new LogEntry(
+        start.readRaw(start.getRemainingBytes() - reader.getRemainingBytes()),
+        statement,
+        readExpiry(reader, statement.ttlMicros() != PublishOptions.NO_EXPIRY, baseMicros));
   }
 
-  ByteWriter writeSignedFields(ByteWriter writer) {
-    descriptor.write(writer).writeBoolean(ttlMicros != PublishOptions.NO_EXPIRY);
-    if (ttlMicros == PublishOptions.NO_EXPIRY) {
-      return writer;
-    }
-    writer.writeVarint(ttlMicros).writeBoolean(replacedBy != null);
-    return replacedBy == null ? writer : replacedBy.write(writer);
-  }
-
-  FileState getStateAt(long ageMicros) {
-    if (ttlMicros == 0) {
-      return replacedBy == null ? FileState.WITHDRAWN : FileState.REPLACED;
-    }
-    return ageMicros < expiryMicros ? FileState.AVAILABLE : FileState.EXPIRED;
-  }
-
-  private static long readDuration(ByteReader reader) {
+  static long readDuration(ByteReader reader) {
     long micros = reader.readVarint();
     if (micros > 2 * PublishOptions.MAX_TTL_MICROS) {
       throw new MalformedDataException("a lifetime of " + micros + " microseconds is out of range");
     }
     return micros;
+  }
+
+  void write(ByteWriter writer, boolean version1, long baseMicros) {
+    if (!version1) {
+      writer.writeVarint(signedBytes.length);
+    }
+    writer.writeRaw(signedBytes);
+    if (expiryMicros != PublishOptions.NO_EXPIRY) {
+      writer.writeVarint(Math.max(0, expiryMicros - baseMicros));
+    }
+  }
+
+  private static long readExpiry(ByteReader reader, boolean expires, long baseMicros) {
+    return expires ? baseMicros + readDuration(reader) : PublishOptions.NO_EXPIRY;
   }
 }

@@ -16,7 +16,7 @@ public record LogHead(int entryCount, byte[] chainHash) {
   }
 
   LogHead appendEntry(LogEntry entry) {
-    ByteWriter link = entry.writeSignedFields(new ByteWriter().writeRaw(chainHash));
+    ByteWriter link = new ByteWriter().writeRaw(chainHash).writeRaw(entry.signedBytes());
     return new LogHead(entryCount + 1, Hashes.computeSha256(link.toByteArray()));
   }
 }

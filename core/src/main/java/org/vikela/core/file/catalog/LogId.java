@@ -1,22 +1,52 @@
 package org.vikela.core.file.catalog;
 
+import java.util.Comparator;
 import org.vikela.core.identity.Member;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.MalformedDataException;
 
-/** Names a log. A fenced publisher starts a new one, so an old disk cannot fork a log. */
-public record LogId(int publisherIndex, long incarnation) implements Comparable<LogId> {
+/**
+ * Names a log. A publisher never appends to a log that it loaded from flash, so neither an old or
+ * damaged disk nor a clone can fork one.
+ *
+ * @param nonce random for each log; 0 for a log of version 1 entries
+ */
+public record LogId(int publisherIndex, long incarnation, long nonce) implements Comparable<LogId> {
+  /** Version 1 has the incarnation at this offset, and no incarnation is 0. */
+  private static final long NONCE_MARKER = 0;
+
+  private static final Comparator<LogId> ORDER =
+      Comparator.comparingInt(LogId::publisherIndex)
+          .thenComparingLong(LogId::incarnation)
+          .thenComparingLong(LogId::nonce);
+
   public static LogId read(ByteReader reader) {
-    return new LogId(reader.readBounded(Member.MAX_VERSION), reader.readVarint());
+    int publisherIndex = reader.readBounded(Member.MAX_VERSION);
+    long incarnation = reader.readVarint();
+    if (incarnation != NONCE_MARKER) {
+      return new LogId(publisherIndex, incarnation, 0);
+    }
+    LogId log = new LogId(publisherIndex, reader.readVarint(), reader.readLong());
+    if (log.isVersion1()) {
+      throw new MalformedDataException("a log's nonce must not be 0");
+    }
+    return log;
   }
 
   public ByteWriter write(ByteWriter writer) {
-    return writer.writeVarint(publisherIndex).writeVarint(incarnation);
+    writer.writeVarint(publisherIndex);
+    return isVersion1()
+        ? writer.writeVarint(incarnation)
+        : writer.writeVarint(NONCE_MARKER).writeVarint(incarnation).writeLong(nonce);
   }
 
   @Override
   public int compareTo(LogId other) {
-    int order = Integer.compare(publisherIndex, other.publisherIndex);
-    return order != 0 ? order : Long.compare(incarnation, other.incarnation);
+    return ORDER.compare(this, other);
+  }
+
+  boolean isVersion1() {
+    return nonce == 0;
   }
 }

@@ -8,7 +8,7 @@ import org.vikela.core.wire.ByteWriter;
 
 /**
  * Consecutive entries of one log, within one aligned run of {@link #MAX_ENTRIES}. It is both a
- * stored row and a message, and fits a broadcast frame.
+ * stored row and a message.
  *
  * @param signature the publisher's signature of the chain hash after the last entry
  */
@@ -23,7 +23,10 @@ record LogPage(LogId log, int firstSequence, List<LogEntry> entries, byte[] sign
     List<LogEntry> entries = new ArrayList<>();
     int entryCount = reader.readBounded(MAX_ENTRIES - firstSequence % MAX_ENTRIES);
     while (entries.size() < entryCount) {
-      entries.add(LogEntry.read(reader, baseMicros));
+      entries.add(
+          log.isVersion1()
+              ? LogEntry.readVersion1(reader, baseMicros)
+              : LogEntry.read(reader, baseMicros));
     }
     return new LogPage(log, firstSequence, entries, reader.readRaw(PublicKeys.SIGNATURE_BYTES));
   }
@@ -31,7 +34,7 @@ record LogPage(LogId log, int firstSequence, List<LogEntry> entries, byte[] sign
   byte[] encode(long baseMicros) {
     ByteWriter writer = log.write(new ByteWriter());
     writer.writeVarint(firstSequence).writeVarint(entries.size());
-    entries.forEach(entry -> entry.write(writer, baseMicros));
+    entries.forEach(entry -> entry.write(writer, log.isVersion1(), baseMicros));
     return writer.writeRaw(signature).toByteArray();
   }
 

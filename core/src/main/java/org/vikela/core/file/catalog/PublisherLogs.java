@@ -7,19 +7,36 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.DamagedItem;
+import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Transaction;
+import org.vikela.core.platform.StoreKey;
 import org.vikela.core.platform.Table;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldReader;
+import org.vikela.core.wire.FieldWriter;
+import org.vikela.core.wire.MalformedDataException;
 
 /**
  * The stored prefix of every publisher's log. No entry is stored or applied before a signature that
  * covers it is verified; one verification covers all the new entries of a page.
  */
 public final class PublisherLogs {
-  private static final Table PAGES = new Table(30, "catalog_page");
+  static final Table PAGES = new Table(30, "catalog_page");
+
+  /** A second copy of this device's own pages, which may exist nowhere else. */
+  private static final Table OWN_PAGES = new Table(38, "catalog_own_page");
+
+  /** Absent from a migrated row, which precedes every recorded outage. */
+  private static final int SAVED_AGE_TAG = 1;
+
   private static final String PURPOSE = "vikela catalog log";
 
   private final Kernel kernel;
@@ -27,6 +44,7 @@ public final class PublisherLogs {
   private final Consumer<LogPage> listener;
   private final Map<LogId, LogHead> heads = new TreeMap<>();
   private long digest;
+  private @Nullable LogId ownLog;
 
   PublisherLogs(Kernel kernel, Membership membership, Consumer<LogPage> listener) {
     this.kernel = kernel;
@@ -43,21 +61,21 @@ public final class PublisherLogs {
     return Collections.unmodifiableMap(heads);
   }
 
+  /** Returns whether {@code log} is the one to which this device appends now. */
+  public boolean isSignedSinceLoad(LogId log) {
+    return log.equals(ownLog);
+  }
+
   public int getEntryCount(LogId log) {
     LogHead head = heads.get(log);
     return head == null ? 0 : head.entryCount();
   }
 
-  /** Returns the encoded pages with the entries of {@code log} from {@code firstSequence} on. */
-  public List<byte[]> exportPages(LogId log, int firstSequence) {
-    List<byte[]> pages = new ArrayList<>();
-    int sequence = firstSequence;
-    while (sequence < getEntryCount(log)) {
-      LogPage page = loadPage(log, sequence);
-      pages.add(page.sliceFrom(sequence).encode(kernel.getClock().getAgeMicros()));
-      sequence = page.getEndSequence();
-    }
-    return pages;
+  /** Writes the rest of the page that has {@code sequence}, and returns the sequence after it. */
+  public int exportPage(LogId log, int sequence, ByteWriter writer) {
+    LogPage page = loadPage(log, sequence);
+    writer.writeRaw(page.sliceFrom(sequence).encode(kernel.getClock().getAgeMicros()));
+    return page.getEndSequence();
   }
 
   /**
@@ -69,39 +87,107 @@ public final class PublisherLogs {
     LogPage received = LogPage.read(encoded, kernel.getClock().getAgeMicros());
     LogId log = received.log();
     int knownCount = getEntryCount(log);
-    Member signer = membership.findHandset(log.publisherIndex(), log.incarnation());
-    if (received.firstSequence() > knownCount
-        || received.getEndSequence() <= knownCount
-        || signer == null
-        || !signer.enrolment().publisher()) {
+    if (received.firstSequence() > knownCount || received.getEndSequence() <= knownCount) {
       return;
     }
     LogPage page = received.sliceFrom(knownCount);
     LogHead head = computeHead(log, page.entries());
-    if (membership.getKeys(signer).verify(PURPOSE, head.chainHash(), page.signature())) {
+    if (isSigned(page, head)) {
       savePage(page, head);
     }
   }
 
-  void loadPages() {
-    kernel
-        .getTransaction()
+  /**
+   * Loads the stored pages, and returns whether all were usable. One that fails verification or
+   * follows a missing page is deleted, so that a peer sends it again.
+   */
+  boolean loadPages() {
+    Transaction transaction = kernel.getTransaction();
+    Map<StoreKey, byte[]> rows = new TreeMap<>();
+    transaction
+        .getCommitted()
+        .scan(PAGES, (key, row) -> rows.put(new StoreKey(PAGES.id(), key), row));
+    transaction
         .getCommitted()
         .scan(
-            PAGES,
+            OWN_PAGES,
             (key, row) -> {
-              LogPage page = LogPage.read(new ByteReader(row), 0);
-              applyPage(page, computeHead(page.log(), page.entries()));
+              if (rows.putIfAbsent(new StoreKey(PAGES.id(), key), row) == null) {
+                transaction.put(PAGES, key, row);
+              }
             });
+    List<byte[]> lostKeys = new ArrayList<>(transaction.getLostRows().listKeys(PAGES));
+    lostKeys.removeIf(key -> rows.containsKey(new StoreKey(PAGES.id(), key)));
+    for (byte[] key : transaction.getLostRows().listKeys(OWN_PAGES)) {
+      transaction.writeDeferred(OWN_PAGES, key, transaction.get(PAGES, key));
+    }
+    rows.forEach(
+        (key, row) -> {
+          if (!applyRow(row)) {
+            transaction.delete(PAGES, key.bytes());
+            transaction.delete(OWN_PAGES, key.bytes());
+            lostKeys.add(key.bytes());
+          }
+        });
+    lostKeys.forEach(this::reportLostPage);
+    return lostKeys.isEmpty();
   }
 
-  /** Signs {@code entry} and appends it to this device's log. */
-  void appendEntry(LogEntry entry) {
-    LogId log = new LogId(membership.getSelf().index(), kernel.getIncarnation());
-    LogHead head = computeHead(log, List.of(entry));
+  /** Returns every stored page, with its present expiries. */
+  List<LogPage> listPages() {
+    List<LogPage> pages = new ArrayList<>();
+    heads.forEach(
+        (log, head) -> {
+          for (int sequence = 0; sequence < head.entryCount(); sequence += LogPage.MAX_ENTRIES) {
+            pages.add(loadPage(log, sequence));
+          }
+        });
+    return pages;
+  }
+
+  /** Signs {@code statement}, whose lifetime starts now, and appends it to this device's log. */
+  void appendStatement(Statement statement) {
+    if (ownLog == null) {
+      long nonce = new ByteReader(kernel.getEntropy().nextBytes(Long.BYTES)).readLong() | 1;
+      ownLog = new LogId(membership.getSelf().index(), kernel.getIncarnation(), nonce);
+    }
+    long expiryMicros =
+        statement.ttlMicros() == PublishOptions.NO_EXPIRY
+            ? PublishOptions.NO_EXPIRY
+            : kernel.getClock().getAgeMicros() + statement.ttlMicros();
+    List<LogEntry> entries = List.of(new LogEntry(statement.encode(), statement, expiryMicros));
+    LogHead head = computeHead(ownLog, entries);
     byte[] signature = membership.getPrivateKeys().sign(PURPOSE, head.chainHash());
-    savePage(new LogPage(log, head.entryCount() - 1, List.of(entry), signature), head);
+    savePage(new LogPage(ownLog, head.entryCount() - 1, entries, signature), head);
     kernel.getTransaction().requireCommit();
+  }
+
+  private void reportLostPage(byte[] key) {
+    Member publisher = membership.findMember(LogId.read(new ByteReader(key)).publisherIndex());
+    String deviceId = publisher == null ? "" : publisher.enrolment().deviceId();
+    kernel.getTransaction().getLostRows().reportItem(DamagedItem.Kind.CATALOG, deviceId, true);
+  }
+
+  private boolean applyRow(byte[] row) {
+    LogPage page;
+    try {
+      page = decodeRow(row);
+    } catch (MalformedDataException e) {
+      return false;
+    }
+    LogHead head = computeHead(page.log(), page.entries());
+    if (page.firstSequence() != getEntryCount(page.log()) || !isSigned(page, head)) {
+      return false;
+    }
+    applyPage(page, head);
+    return true;
+  }
+
+  private boolean isSigned(LogPage page, LogHead head) {
+    Member signer = membership.findHandset(page.log().publisherIndex(), page.log().incarnation());
+    return signer != null
+        && signer.enrolment().publisher()
+        && membership.getKeys(signer).verify(PURPOSE, head.chainHash(), page.signature());
   }
 
   private LogHead computeHead(LogId log, List<LogEntry> newEntries) {
@@ -121,8 +207,15 @@ public final class PublisherLogs {
     }
     int firstSequence = page.firstSequence() - entries.size();
     entries.addAll(page.entries());
-    byte[] row = new LogPage(page.log(), firstSequence, entries, page.signature()).encode(0);
-    kernel.getTransaction().writeDeferred(PAGES, createKey(page.log(), firstSequence), row);
+    byte[] row = encodeRow(new LogPage(page.log(), firstSequence, entries, page.signature()));
+    if (entries.stream().anyMatch(entry -> entry.expiryMicros() != PublishOptions.NO_EXPIRY)) {
+      kernel.requestAnchors();
+    }
+    byte[] key = createKey(page.log(), firstSequence);
+    kernel.getTransaction().writeDeferred(PAGES, key, row);
+    if (page.log().publisherIndex() == membership.getSelf().index()) {
+      kernel.getTransaction().writeDeferred(OWN_PAGES, key, row);
+    }
     applyPage(page, head);
   }
 
@@ -134,7 +227,26 @@ public final class PublisherLogs {
 
   private LogPage loadPage(LogId log, int sequence) {
     byte[] row = kernel.getTransaction().get(PAGES, createKey(log, sequence));
-    return LogPage.read(new ByteReader(Objects.requireNonNull(row)), 0);
+    return decodeRow(Objects.requireNonNull(row));
+  }
+
+  private byte[] encodeRow(LogPage page) {
+    ByteWriter row = new ByteWriter().writeRaw(page.encode(0));
+    return new FieldWriter(row)
+        .writeVarint(SAVED_AGE_TAG, kernel.getClock().getAgeMicros())
+        .toByteArray();
+  }
+
+  /** Brings the expiries forward by the downtime that peers have proved since the row was saved. */
+  private LogPage decodeRow(byte[] row) {
+    ByteReader reader = new ByteReader(row);
+    LogPage page = LogPage.read(reader, 0);
+    DeviceClock clock = kernel.getClock();
+    long outageSeconds =
+        clock.getProvenOutageSeconds(new FieldReader(reader).getVarint(SAVED_AGE_TAG, 0));
+    return outageSeconds == 0
+        ? page
+        : LogPage.read(new ByteReader(row), -outageSeconds * Micros.SECOND);
   }
 
   private static byte[] createKey(LogId log, int sequence) {

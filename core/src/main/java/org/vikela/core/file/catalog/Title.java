@@ -1,30 +1,31 @@
 package org.vikela.core.file.catalog;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.content.FileLayout;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileState;
+import org.vikela.core.platform.FileScale;
 
-/** A file in the catalog. It is live while the listing of any of its publishers is. */
+/** A file's content in the catalog. It is live while any publisher lists it under any name. */
 public final class Title {
-  /** One publisher's latest statement; {@code state} is {@code AVAILABLE} while it is in force. */
-  public record Listing(
-      LogId log, FileState state, long expiryMicros, @Nullable FileId replacedBy) {
-    public boolean isLive() {
-      return state == FileState.AVAILABLE;
-    }
-  }
+  private static final List<FileState> STATE_PRECEDENCE =
+      List.of(FileState.AVAILABLE, FileState.REPLACED, FileState.WITHDRAWN, FileState.EXPIRED);
+
+  private static final Comparator<Listing> LISTING_PRECEDENCE =
+      Comparator.<Listing>comparingInt(listing -> STATE_PRECEDENCE.indexOf(listing.state()))
+          .thenComparing(Listing.ORDER.reversed());
 
   private final int slot;
   private final FileLayout layout;
   private final long key;
+  private final FileDescriptor descriptor;
   private List<Listing> listings = List.of();
   private boolean live;
-  private FileDescriptor descriptor;
 
-  Title(int slot, FileDescriptor descriptor, int fileScale) {
+  Title(int slot, FileDescriptor descriptor, FileScale fileScale) {
     this.slot = slot;
     this.descriptor = descriptor;
     key = descriptor.id().word0();
@@ -61,60 +62,66 @@ public final class Title {
     return live;
   }
 
-  /** Returns a live listing if there is one, and otherwise the one that was received last. */
-  public Listing getMainListing() {
-    for (Listing listing : listings) {
-      if (listing.isLive()) {
-        return listing;
-      }
-    }
-    return listings.get(listings.size() - 1);
+  /** Returns at least one listing: the live ones first, then the replaced ones. */
+  public List<Listing> getListings() {
+    return listings;
   }
 
+  /** Returns the listing that determines the title's state. */
+  public Listing getMainListing() {
+    return listings.get(0);
+  }
+
+  /** Returns the main one of a publisher's listings. */
   public @Nullable Listing findListing(int publisherIndex) {
+    for (int index = 0; index < listings.size(); index++) {
+      if (listings.get(index).getPublisherIndex() == publisherIndex) {
+        return listings.get(index);
+      }
+    }
+    return null;
+  }
+
+  public @Nullable Listing findListing(int publisherIndex, String name) {
     for (Listing listing : listings) {
-      if (listing.log().publisherIndex() == publisherIndex) {
+      if (listing.getPublisherIndex() == publisherIndex && listing.hasName(name)) {
         return listing;
       }
     }
     return null;
   }
 
-  /** Applies {@code entry}, unless it contradicts the descriptor or a later log overrides it. */
-  void applyEntry(LogId log, LogEntry entry, long ageMicros) {
-    Listing previous = findListing(log.publisherIndex());
-    if (descriptor.hasSameContent(entry.descriptor())
-        && (previous == null || previous.log().incarnation() <= log.incarnation())) {
-      descriptor = entry.descriptor();
-      List<Listing> updated = new ArrayList<>(listings);
-      updated.remove(previous);
-      updated.add(
-          new Listing(log, entry.getStateAt(ageMicros), entry.expiryMicros(), entry.replacedBy()));
-      setListings(updated);
+  /** Adds {@code added} unless a later listing covers it, so logs may arrive in any order. */
+  void addListing(Listing added) {
+    List<Listing> updated = new ArrayList<>(List.of(added));
+    for (Listing known : listings) {
+      boolean later = Listing.ORDER.compare(known, added) > 0;
+      if (later && known.coversListing(added)) {
+        return;
+      }
+      if (later || !added.coversListing(known)) {
+        updated.add(known);
+      }
     }
+    setListings(updated);
   }
 
   long getNextExpiryMicros() {
     long expiryMicros = Long.MAX_VALUE;
     for (Listing listing : listings) {
-      if (listing.isLive()) {
-        expiryMicros = Math.min(expiryMicros, listing.expiryMicros());
-      }
+      expiryMicros = Math.min(expiryMicros, listing.expiryMicros());
     }
     return expiryMicros;
   }
 
   void expireListings(long ageMicros) {
     List<Listing> updated = new ArrayList<>(listings);
-    updated.replaceAll(
-        listing ->
-            listing.isLive() && listing.expiryMicros() <= ageMicros
-                ? new Listing(listing.log(), FileState.EXPIRED, listing.expiryMicros(), null)
-                : listing);
+    updated.replaceAll(listing -> listing.applyExpiry(ageMicros));
     setListings(updated);
   }
 
   private void setListings(List<Listing> updated) {
+    updated.sort(LISTING_PRECEDENCE);
     listings = List.copyOf(updated);
     live = getMainListing().isLive();
   }

@@ -44,16 +44,6 @@ public final class TitleIndex {
     return slot < positionsBySlot.length && positionsBySlot[slot] != ABSENT;
   }
 
-  /** Writes the position of {@code slot}, which this index must contain. */
-  public ByteWriter writeSlot(ByteWriter writer, int slot) {
-    return writer.writeVarint(positionsBySlot[slot]);
-  }
-
-  /** Returns a slot or {@link #ABSENT}. */
-  public int readSlot(ByteReader reader) {
-    return slotsByPosition[reader.readBounded(slotsByPosition.length - 1)];
-  }
-
   /** Writes those of {@code slots} that this index contains. */
   public ByteWriter writeSlots(ByteWriter writer, BitSet slots) {
     BitSets.writeSet(writer, translateSet(slots, positionsBySlot));

@@ -12,7 +12,7 @@ public final class BitSets {
 
   private BitSets() {}
 
-  /** Writes a set that consists of few runs, such as the blocks of a partial file. */
+  /** Writes a set that consists of few runs, such as the chunks of a partial file. */
   public static void writeRuns(ByteWriter writer, BitSet set) {
     int end = 0;
     for (int start = set.nextSetBit(0); start >= 0; start = set.nextSetBit(end)) {

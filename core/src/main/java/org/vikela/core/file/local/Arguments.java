@@ -25,6 +25,14 @@ final class Arguments {
       throw new RequestRejectedException(
           Reason.INVALID, "name must not contain control characters");
     }
+    if (options.requiredNames().size() > PublishOptions.MAX_REQUIRED_NAMES) {
+      throw new RequestRejectedException(
+          Reason.INVALID,
+          "a file may require "
+              + PublishOptions.MAX_REQUIRED_NAMES
+              + " others, got "
+              + options.requiredNames().size());
+    }
     if (options.ttlMicros() != PublishOptions.NO_EXPIRY) {
       validateTtl(options.ttlMicros());
     }

@@ -4,51 +4,60 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import org.vikela.core.file.catalog.Title;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.vikela.core.file.model.FileEvent;
 import org.vikela.core.file.storage.Copies;
 import org.vikela.core.file.storage.Copy;
+import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.DeviceSettings;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Parameter;
 
 /** Admits writes to the cache. It evicts only when the write at hand does not fit. */
 public final class CacheSpace {
-  /** The eviction limit of a request or a repair, which may evict any unprotected copy. */
-  static final double EVICT_ANY = Double.POSITIVE_INFINITY;
+  /** The flash that files leave free for notes. */
+  public static final Parameter FLASH_RESERVE_BYTES =
+      new Parameter("caching.flash_reserve_bytes", 128e6, 0, 1e15);
 
-  private record Victim(Copy copy, boolean atRisk, double retentionValue) {}
+  /** The flash that is freed for a note even at the expense of custody. */
+  private static final long ESSENTIAL_FLASH_BYTES = 4 << 20;
 
-  private final FileStore store;
+  private record Victim(Copy copy, double retentionValue) {}
+
+  private final DeviceSettings settings;
+  private final DeviceClock clock;
   private final Copies copies;
   private final Requests requests;
   private final Custody custody;
+  private final DownloadPlanner planner;
+  private final EndedCopies endedCopies;
   private final long reserveBytes;
   private List<Victim> recentRanking = List.of();
   private long rankedMicros = Long.MIN_VALUE;
 
-  CacheSpace(FileStore store, Requests requests, Custody custody) {
-    this.store = store;
+  CacheSpace(
+      Kernel kernel,
+      Copies copies,
+      Requests requests,
+      Custody custody,
+      DownloadPlanner planner,
+      EndedCopies endedCopies) {
+    this.copies = copies;
     this.requests = requests;
     this.custody = custody;
-    copies = store.copies();
-    reserveBytes = (long) store.kernel().getPolicies().getValue(FileSettings.FLASH_RESERVE_BYTES);
+    this.planner = planner;
+    this.endedCopies = endedCopies;
+    settings = kernel.getSettings();
+    clock = kernel.getClock();
+    reserveBytes = (long) settings.policies().getValue(FLASH_RESERVE_BYTES);
   }
 
-  /**
-   * Returns whether the rest of {@code download} fits beside {@code promisedBytes} on their way.
-   */
+  /** Returns whether the rest of {@code download} fits beside {@code promisedBytes} in flight. */
   public boolean canFit(Download download, long promisedBytes) {
-    long requiredBytes = copies.getMissingBytes(download.title()) + promisedBytes;
-    long shortfallBytes = requiredBytes - getFreeBytes();
-    if (shortfallBytes <= 0) {
-      return true;
-    }
-    for (Victim victim : getRecentRanking()) {
-      if (shortfallBytes <= 0) {
-        break;
-      }
-      shortfallBytes -= canEvict(download, victim) ? victim.copy().getHeldBytes() : 0;
-    }
-    return shortfallBytes <= 0;
+    long shortfallBytes = copies.getMissingBytes(download.title()) + promisedBytes - getFreeBytes();
+    return shortfallBytes <= 0
+        || shortfallBytes <= sumBytes(selectVictims(download, getRecentRanking()));
   }
 
   /** Evicts until {@code requiredBytes} of {@code download} fit, and returns whether they do. */
@@ -56,90 +65,167 @@ public final class CacheSpace {
     if (requiredBytes <= getFreeBytes()) {
       return true;
     }
-    List<Victim> victims = rankVictims();
-    victims.removeIf(victim -> !canEvict(download, victim));
-    return evictUntilFree(victims, requiredBytes);
+    long shortfallBytes = copies.getMissingBytes(download.title()) - getFreeBytes();
+    return evictUntilFree(
+        listNecessary(selectVictims(download, rankVictims()), shortfallBytes), requiredBytes);
+  }
+
+  /**
+   * Restores the reserve once notes have used half of it, and returns whether it evicted. A copy
+   * that is not in custody had two custodians at its last review, so it needs no new evidence.
+   *
+   * @param essential whether a note is worth more than custody, if no other copy makes room for it
+   */
+  public boolean releaseFlash(boolean essential) {
+    if (copies.getFreeFlashBytes()
+        >= Math.max(reserveBytes / 2, essential ? ESSENTIAL_FLASH_BYTES : 0)) {
+      return false;
+    }
+    long usedBytes = copies.getUsedBytes();
+    List<Copy> victims =
+        toCopies(rankCopies(copy -> !copy.isPublished() && !copy.hasFlag(Copy.Flag.KEPT)));
+    List<Copy> inCustody = new ArrayList<>(victims);
+    victims.removeIf(Copy::isInCustody);
+    inCustody.removeAll(victims);
+    for (Copy copy : listNecessary(victims, -getFreeBytes())) {
+      evictCopy(copy, FileEvent.LossReason.EVICTED, -getFreeBytes());
+    }
+    long shortfallBytes = ESSENTIAL_FLASH_BYTES - copies.getFreeFlashBytes();
+    if (essential && shortfallBytes > 0 && copies.getUsedBytes() == usedBytes) {
+      // One copy is given up for each failed commit: the one that frees the most.
+      inCustody.stream()
+          .max(Comparator.comparingLong(Copy::getHeldBytes))
+          .ifPresent(copy -> evictCopy(copy, FileEvent.LossReason.FLASH_FULL, shortfallBytes));
+    }
+    return copies.getUsedBytes() < usedBytes;
   }
 
   /** Makes room for an upload, which may evict any unprotected copy. */
   void allocateUploadBytes(long requiredBytes) {
-    evictUntilFree(rankVictims(), requiredBytes);
+    if (requiredBytes > getFreeBytes()) {
+      evictUntilFree(toCopies(rankVictims()), requiredBytes);
+    }
   }
 
-  /** Returns the nominal bytes that are free or that an upload can free. */
-  long getAvailableBytes() {
-    return Math.max(0, getFreeBytes() + sumBytes(rankVictims()));
+  /** Returns how many of {@code requiredBytes} an upload lacks even after all evictions. */
+  long getUploadShortfall(long requiredBytes) {
+    long shortfallBytes = requiredBytes - getFreeBytes();
+    return shortfallBytes <= 0
+        ? 0
+        : Math.max(0, shortfallBytes - sumBytes(toCopies(rankVictims())));
   }
 
-  /** Evicts one copy if notes have used half of their reserve, or the cache is over its size. */
+  /** Evicts if notes have used half of their reserve, or the cache is over its size. */
   void relievePressure() {
-    if (copies.getRows().getFreeFlashBytes() < reserveBytes / 2
-        || copies.getUsedBytes() > store.kernel().getSettings().cacheBytes()) {
-      rankVictims().stream()
-          .findFirst()
-          .ifPresent(victim -> evictCopy(victim.copy(), -getFreeBytes()));
+    if (!releaseFlash(false) && copies.getUsedBytes() > settings.cacheBytes()) {
+      for (Copy copy : listNecessary(toCopies(rankVictims()), -getFreeBytes())) {
+        evictCopy(copy, FileEvent.LossReason.EVICTED, -getFreeBytes());
+      }
     }
   }
 
   /** Returns the nominal bytes that fit in both the cache and the flash; negative if over. */
   private long getFreeBytes() {
-    DeviceSettings settings = store.kernel().getSettings();
-    double flashBytes = (double) (copies.getRows().getFreeFlashBytes() - reserveBytes);
+    long flashBytes = copies.getFreeFlashBytes() - reserveBytes;
+    long storedBytes =
+        Math.min(Math.abs(flashBytes), settings.fileScale().toStoredBytes(settings.cacheBytes()));
     return Math.min(
-        settings.cacheBytes() - copies.getUsedBytes(), (long) (flashBytes * settings.fileScale()));
+        settings.cacheBytes() - copies.getUsedBytes(),
+        Long.signum(flashBytes) * settings.fileScale().toNominalBytes(storedBytes));
   }
 
-  /** Returns the copies that may be evicted, the least valuable first and those at risk last. */
   private List<Victim> rankVictims() {
+    return rankCopies(
+        copy ->
+            !copy.isPinned()
+                && !custody.isProtected(copy)
+                && !requests.isHeldForApp(copy.getTitle().getId()));
+  }
+
+  /** Returns the copies that satisfy {@code filter}, the least valuable first. */
+  private List<Victim> rankCopies(Predicate<Copy> filter) {
     List<Victim> victims = new ArrayList<>();
     for (Copy copy : copies.getAll()) {
-      Title title = copy.getTitle();
-      if (!custody.isProtected(copy) && !requests.isHeldForApp(title.getId())) {
-        victims.add(
-            new Victim(
-                copy,
-                custody.isAtRisk(copy),
-                store.policy().getRetentionValue(store.createCacheItem(title))));
+      if (copy.getHeldBytes() > 0 && filter.test(copy)) {
+        victims.add(new Victim(copy, planner.getRetentionValue(copy.getTitle())));
       }
     }
-    victims.sort(Comparator.comparing(Victim::atRisk).thenComparingDouble(Victim::retentionValue));
+    victims.sort(Comparator.comparingDouble(Victim::retentionValue));
     return victims;
   }
 
   /** One ranking serves all the estimates of a step. An eviction never relies on it. */
   private List<Victim> getRecentRanking() {
-    long nowMicros = store.kernel().getClock().getMonotonicMicros();
-    if (rankedMicros != nowMicros) {
-      rankedMicros = nowMicros;
+    if (rankedMicros != clock.getMonotonicMicros()) {
+      rankedMicros = clock.getMonotonicMicros();
       recentRanking = rankVictims();
     }
     return recentRanking;
   }
 
-  private static boolean canEvict(Download download, Victim victim) {
-    return victim.retentionValue() < download.valuation().evictionLimit()
-        && !victim.copy().getTitle().equals(download.title());
+  /** The version that {@code download} replaces goes last, and only for an explicit request. */
+  private List<Copy> selectVictims(Download download, List<Victim> ranking) {
+    List<Copy> victims = new ArrayList<>();
+    for (Victim victim : ranking) {
+      if (victim.retentionValue() >= download.valuation().evictionLimit()) {
+        break;
+      }
+      if (!victim.copy().getTitle().equals(download.title())
+          && !endedCopies.isReplacedBy(victim.copy(), download.title())) {
+        victims.add(victim.copy());
+      }
+    }
+    if (requests.isOpen(download.title().getId())
+        && copies.getMissingBytes(download.title()) > getFreeBytes() + sumBytes(victims)) {
+      copies.getAll().stream()
+          .filter(copy -> endedCopies.isReplacedBy(copy, download.title()))
+          .forEach(victims::add);
+    }
+    return victims;
   }
 
-  private static long sumBytes(List<Victim> victims) {
-    return victims.stream().mapToLong(victim -> victim.copy().getHeldBytes()).sum();
+  /**
+   * Returns the first {@code victims} that cover the shortfall, less those that it does not need.
+   */
+  private static List<Copy> listNecessary(List<Copy> victims, long shortfallBytes) {
+    List<Copy> necessary = new ArrayList<>();
+    long surplusBytes = -shortfallBytes;
+    for (int index = 0; index < victims.size() && surplusBytes < 0; index++) {
+      necessary.add(victims.get(index));
+      surplusBytes += victims.get(index).getHeldBytes();
+    }
+    for (int index = necessary.size() - 1; index >= 0; index--) {
+      if (necessary.get(index).getHeldBytes() <= surplusBytes) {
+        surplusBytes -= necessary.remove(index).getHeldBytes();
+      }
+    }
+    return necessary;
   }
 
-  private boolean evictUntilFree(List<Victim> victims, long requiredBytes) {
-    Iterator<Victim> remaining = victims.iterator();
+  private static List<Copy> toCopies(List<Victim> victims) {
+    return victims.stream().map(Victim::copy).collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  private static long sumBytes(List<Copy> victims) {
+    long byteCount = 0;
+    for (Copy copy : victims) {
+      byteCount += copy.getHeldBytes();
+    }
+    return byteCount;
+  }
+
+  private boolean evictUntilFree(List<Copy> victims, long requiredBytes) {
+    Iterator<Copy> remaining = victims.iterator();
     while (requiredBytes > getFreeBytes() && remaining.hasNext()) {
-      evictCopy(remaining.next().copy(), requiredBytes);
+      evictCopy(remaining.next(), FileEvent.LossReason.EVICTED, requiredBytes);
     }
     return requiredBytes <= getFreeBytes();
   }
 
-  private void evictCopy(Copy copy, long requiredBytes) {
+  private void evictCopy(Copy copy, FileEvent.LossReason reason, long requiredBytes) {
     copies.deleteCopy(
         copy,
         new FileEvent.CopyLost(
-            copy.getTitle().getId(),
-            FileEvent.LossReason.EVICTED,
-            Math.max(0, getFreeBytes()),
-            requiredBytes));
+            copy.getTitle().getId(), reason, Math.max(0, getFreeBytes()), requiredBytes));
   }
 }

@@ -1,150 +1,144 @@
 package org.vikela.core.file.local;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import org.vikela.core.cache.CustodyEvidence;
+import org.vikela.core.cache.CustodyEvidence.Custodian;
 import org.vikela.core.cache.Placement;
+import org.vikela.core.file.catalog.Catalog;
+import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.storage.Copies;
 import org.vikela.core.file.storage.Copy;
 
 /**
- * Keeps a custodian of each title in each village that it reaches.
+ * Keeps two custodians of each title, so that one lost disk loses none.
  *
- * <p>A custodian releases only on a peer's own statement, sent after its commit, that it is a
- * custodian, and only if that peer is strictly earlier in the title's {@link Placement} order. The
- * peer may have released since, but only in the same way, and the order has no cycle. So neither a
- * crossed nor a stale acknowledgement can release the last custodian.
+ * <p>A holder that knows fewer than two other custodians takes custody. A custodian releases only
+ * when it knows two that are earlier in the title's order. The two earliest devices that ever took
+ * custody therefore keep it, however stale or crossed the evidence is.
  */
 public final class Custody {
-  /** Each handover reads the whole file, and delays the session's notes by that long. */
-  private static final int MAX_HANDOVERS_PER_SESSION = 1;
+  private static final int CUSTODIAN_COUNT = 2;
 
-  /** A device that is alone in its village keeps more of its cache for titles in transit. */
-  private static final double RELAY_QUOTA_FACTOR = 0.2;
-
-  /** The quota for a title that only one other village has, which common titles cannot fill. */
-  private static final double SCARCE_CUSTODY_SHARE = 0.9;
-
-  /** A smaller village cannot spare a carrier whose cache is nearly all custody. */
-  private static final int MIN_SCARCE_VILLAGE_SIZE = 20;
-
-  private final FileStore store;
+  private final Catalog catalog;
   private final Copies copies;
   private final CustodyEvidence evidence;
-  private final double custodyShare;
+  private final PinQuota quota;
+  private final int ownIndex;
+  private final boolean enabled;
 
-  Custody(FileStore store) {
-    this.store = store;
-    copies = store.copies();
-    evidence = store.knowledge().getEvidence();
-    custodyShare =
-        store.kernel().getPolicies().getValue(FileSettings.CUSTODY_SHARE)
-            * (store.knowledge().isAloneInVillage() ? RELAY_QUOTA_FACTOR : 1);
+  Custody(
+      Catalog catalog,
+      Copies copies,
+      CustodyEvidence evidence,
+      PinQuota quota,
+      int ownIndex,
+      boolean enabled) {
+    this.catalog = catalog;
+    this.copies = copies;
+    this.evidence = evidence;
+    this.quota = quota;
+    this.ownIndex = ownIndex;
+    this.enabled = enabled;
   }
 
-  /** Renews the evidence of this device's custody, and takes over where evidence has run out. */
-  public void reviewCopies() {
-    copies.getAll().forEach(this::reviewCopy);
+  /** Returns the copies that only more evidence can make, or keep, evictable. */
+  public BitSet listLackingEvidence() {
+    return copies.listSlots(
+        copy ->
+            enabled
+                && copy.isWhole()
+                && isReleasable(copy)
+                && (copy.isInCustody()
+                    || countCustodians(copy, Custodian::isFresh) < CUSTODIAN_COUNT));
   }
 
-  /** Returns the titles whose custody this device would hand over. A publisher never does. */
-  public BitSet listTransferable() {
-    return copies.listSlots(copy -> copy.isInCustody() && !copy.isPublished());
+  /** Returns the custodians of {@code title} that this device knows, itself included. */
+  public List<Custodian> listCustodians(Title title) {
+    List<Custodian> custodians = evidence.listCustodians(title.getSlot());
+    Copy copy = copies.findCopy(title);
+    if (enabled && copy != null && copy.isInCustody()) {
+      custodians.add(new Custodian(ownIndex, 0));
+    }
+    return custodians;
   }
 
   /**
-   * Takes custody of titles that a peer of this village offers, where this device is earlier in the
-   * order and its copy verifies.
-   *
-   * @return the titles to acknowledge after this step's commit
+   * Returns the custodians that help a peer to release {@code title}. This device becomes one, in
+   * this step's commit, if it is earlier than the peer and its quota has room.
    */
-  public BitSet takeFromPeer(int peerIndex, BitSet offeredSlots) {
-    BitSet takenSlots = new BitSet();
-    for (Copy copy : listWholeCopies(offeredSlots)) {
-      if (takenSlots.cardinality() < MAX_HANDOVERS_PER_SESSION
-          && !copy.isPinned()
-          && isEarlier(store.getOwnIndex(), peerIndex, copy)
-          && fitsQuota(copy)
-          && store.reader().verifyChunks(copy.getTitle())) {
-        copies.setPinned(copy, true);
-        takenSlots.set(copy.getTitle().getSlot());
-      }
-    }
-    return takenSlots;
-  }
-
-  /** Releases the titles of which a peer of this village, earlier in the order, is a custodian. */
-  public void releaseToPeer(int peerIndex, BitSet acknowledgedSlots) {
-    for (Copy copy : listWholeCopies(acknowledgedSlots)) {
-      if (!copy.isPublished() && isEarlier(peerIndex, store.getOwnIndex(), copy)) {
-        copies.setPinned(copy, false);
-      }
-    }
-    acknowledgedSlots.stream().forEach(slot -> evidence.recordInVillage(slot, 0));
-  }
-
-  /** Returns whether {@code copy} may be the last one. That holds beyond the quota too. */
-  boolean isProtected(Copy copy) {
-    return copy.isPinned()
-        || (store.policy().usesCustody()
-            && copy.isWhole()
-            && !store.knowledge().permitsEviction(copy.getTitle().getSlot()));
-  }
-
-  /** Returns whether the loss of the publisher's disk could make {@code copy} the last one. */
-  boolean isAtRisk(Copy copy) {
-    return store.policy().usesCustody()
+  public List<Custodian> relieveCustodian(Title title, int peerIndex) {
+    Copy copy = copies.findCopy(title);
+    if (enabled
+        && copy != null
         && copy.isWhole()
-        && evidence.isAtRisk(copy.getTitle().getSlot());
+        && !copy.isInCustody()
+        && isEarlier(title, ownIndex, peerIndex)
+        && countEarlierCustodians(copy, peerIndex) < CUSTODIAN_COUNT
+        && quota.hasRoomFor(copy)) {
+      copies.commitFlag(copy, Copy.Flag.CUSTODY, true);
+    }
+    List<Custodian> custodians = listCustodians(title);
+    custodians.removeIf(custodian -> !isEarlier(title, custodian.memberIndex(), peerIndex));
+    return custodians;
   }
 
-  void reviewCopy(Copy copy) {
-    if (!store.policy().usesCustody() || !copy.isWhole()) {
+  public void recordCustodian(int slot, Custodian custodian) {
+    if (enabled && custodian.memberIndex() != ownIndex) {
+      Title title = catalog.getTitle(slot);
+      evidence.recordCustodian(slot, custodian, memberIndex -> getRank(title, memberIndex));
+    }
+  }
+
+  /** Takes or releases the custody of {@code copy} as the present evidence requires. */
+  public void reviewCopy(Copy copy) {
+    if (!enabled || !copy.isWhole()) {
       return;
     }
-    int slot = copy.getTitle().getSlot();
-    if (copy.isPublished()) {
-      // A publisher does not count as its village's custodian, so a second device becomes one.
-      evidence.recordOwnPublication(slot);
-    } else if (copy.isPinned() || (!evidence.isKnownInVillage(slot) && fitsQuota(copy))) {
-      copies.setPinned(copy, true);
-      evidence.recordInVillage(slot, 0);
-    }
+    int custodianCount =
+        copy.isInCustody() ? countEarlierCustodians(copy, ownIndex) : countCustodians(copy);
+    copies.commitFlag(
+        copy, Copy.Flag.CUSTODY, !isReleasable(copy) || custodianCount < CUSTODIAN_COUNT);
   }
 
-  private List<Copy> listWholeCopies(BitSet slots) {
-    List<Copy> wholeCopies = new ArrayList<>();
-    for (int slot : slots.stream().toArray()) {
-      Copy copy = copies.findCopy(store.catalog().getTitle(slot));
-      if (copy != null && copy.isWhole()) {
-        wholeCopies.add(copy);
-      }
-    }
-    return wholeCopies;
+  /** Returns whether evicting {@code copy} could leave fewer than two. */
+  boolean isProtected(Copy copy) {
+    return copy.isInCustody()
+        || (enabled && copy.isWhole() && countCustodians(copy) < CUSTODIAN_COUNT);
   }
 
-  private boolean fitsQuota(Copy candidate) {
-    long sharedBytes = store.kernel().getSettings().cacheBytes();
-    long custodyBytes = candidate.getHeldBytes();
-    for (Copy copy : copies.getAll()) {
-      if (copy.isPublished()) {
-        sharedBytes -= copy.getHeldBytes();
-      } else if (copy.isPinned()) {
-        custodyBytes += copy.getHeldBytes();
-      }
-    }
-    int slot = candidate.getTitle().getSlot();
-    boolean scarce =
-        !evidence.isKnownInVillage(slot)
-            && store.knowledge().getReplicas().isConfinedElsewhere(slot)
-            && store.knowledge().getVillageSize() >= MIN_SCARCE_VILLAGE_SIZE;
-    return custodyBytes
-        <= sharedBytes * (scarce ? Math.max(SCARCE_CUSTODY_SHARE, custodyShare) : custodyShare);
+  /** Returns how many other custodians are known. */
+  int countCustodians(Copy copy) {
+    return evidence.listCustodians(copy.getTitle().getSlot()).size();
   }
 
-  private static boolean isEarlier(int memberIndex, int otherIndex, Copy copy) {
-    long key = copy.getTitle().getKey();
-    return Placement.getRank(key, memberIndex) < Placement.getRank(key, otherIndex);
+  private int countCustodians(Copy copy, Predicate<Custodian> filter) {
+    List<Custodian> custodians = evidence.listCustodians(copy.getTitle().getSlot());
+    custodians.removeIf(filter.negate());
+    return custodians.size();
+  }
+
+  private int countEarlierCustodians(Copy copy, int memberIndex) {
+    return countCustodians(
+        copy, custodian -> isEarlier(copy.getTitle(), custodian.memberIndex(), memberIndex));
+  }
+
+  /** A copy that its device keeps in any case costs nothing as a custodian. */
+  private static boolean isReleasable(Copy copy) {
+    return !copy.isPublished() && !copy.hasFlag(Copy.Flag.VILLAGE_COPY);
+  }
+
+  private static boolean isEarlier(Title title, int memberIndex, int otherIndex) {
+    return getRank(title, memberIndex) < getRank(title, otherIndex);
+  }
+
+  /**
+   * Returns a value in [0, 1). Devices that have ever published the title come first, so a catalog
+   * that is behind can only rank a device later than it is, which is the safe error.
+   */
+  private static double getRank(Title title, int memberIndex) {
+    int group = title.findListing(memberIndex) == null ? 1 : 0;
+    return (group + Placement.getRank(title.getKey(), memberIndex)) / 2;
   }
 }

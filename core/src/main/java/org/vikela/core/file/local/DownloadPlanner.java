@@ -6,27 +6,39 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.cache.CacheItem;
-import org.vikela.core.cache.ImportValue;
+import org.vikela.core.cache.CachePolicy;
 import org.vikela.core.cache.Valuation;
 import org.vikela.core.discovery.EnergyUse;
+import org.vikela.core.file.catalog.Catalog;
 import org.vikela.core.file.catalog.Title;
-import org.vikela.core.file.model.FileInterest;
+import org.vikela.core.file.storage.Copies;
 import org.vikela.core.file.storage.Copy;
 
 /**
- * Orders what to download: requests, the shortest first, then repairs, then the policy's choice.
+ * Values titles. Downloads go in this order: the app's, the shortest first, then repairs and new
+ * versions, then the policy's choice.
  */
 public final class DownloadPlanner {
+  /** The eviction limit of a download that may evict any unprotected copy. */
+  private static final double EVICT_ANY = Double.POSITIVE_INFINITY;
+
   private static final double REQUEST_PRIORITY = 2e15;
   private static final double REPAIR_PRIORITY = 1e15;
 
-  private final FileStore store;
+  private final Catalog catalog;
+  private final Copies copies;
   private final Requests requests;
+  private final CachePolicy policy;
+  private final long cacheBytes;
   private final BitSet inconsistentSlots = new BitSet();
 
-  DownloadPlanner(FileStore store, Requests requests) {
-    this.store = store;
+  DownloadPlanner(
+      Catalog catalog, Copies copies, Requests requests, CachePolicy policy, long cacheBytes) {
+    this.catalog = catalog;
+    this.copies = copies;
     this.requests = requests;
+    this.policy = policy;
+    this.cacheBytes = cacheBytes;
   }
 
   /**
@@ -39,52 +51,33 @@ public final class DownloadPlanner {
     for (int slot = offeredSlots.nextSetBit(0);
         slot >= 0;
         slot = offeredSlots.nextSetBit(slot + 1)) {
-      Download download = planDownload(store.catalog().getTitle(slot), confinedSlots.get(slot));
-      if (download != null) {
-        downloads.add(download);
+      Title title = catalog.getTitle(slot);
+      Valuation valuation = evaluateDownload(title, confinedSlots.get(slot));
+      if (valuation != null) {
+        downloads.add(new Download(title, valuation));
       }
     }
     downloads.sort(Comparator.comparingDouble(download -> -download.valuation().priority()));
     return downloads;
   }
 
-  /** Returns null if {@code title} is whole here, cannot be obtained, or is not worth its bytes. */
-  public @Nullable Download planDownload(Title title, boolean confinedAtPeer) {
-    Copy copy = store.copies().findCopy(title);
-    if ((copy != null && copy.isWhole()) || !isObtainable(title)) {
-      return null;
-    }
-    CacheItem item = store.createCacheItem(title);
-    Valuation valuation;
-    if (requests.isOpen(title.getId())) {
-      valuation =
-          new Valuation(
-              EnergyUse.REQUESTED_FILES,
-              REQUEST_PRIORITY - item.missingBytes(),
-              CacheSpace.EVICT_ANY);
-    } else if (copy != null && copy.isPinned()) {
-      valuation =
-          new Valuation(
-              EnergyUse.CUSTODY, REPAIR_PRIORITY - item.missingBytes(), CacheSpace.EVICT_ANY);
-    } else {
-      valuation = store.policy().evaluateDownload(item, confinedAtPeer);
-    }
-    return valuation == null ? null : new Download(title, valuation);
+  /** Returns false once the title has ended or is whole, or the app no longer waits for it. */
+  public boolean isStillUseful(Download download) {
+    Title title = download.title();
+    return isObtainable(title)
+        && !copies.isWhole(title)
+        && (download.valuation().use() != EnergyUse.REQUESTED_FILES || isAwaitedByApp(title));
   }
 
-  /** Describes {@code download} to a scheduler of shared airtime. */
-  public FileInterest describeDownload(Download download) {
-    Title title = download.title();
-    return new FileInterest(
-        title.getKey(),
-        store.copies().getMissingBytes(title),
-        download.valuation().use(),
-        estimateValue(title));
+  boolean isAwaitedByApp(Title title) {
+    Copy copy = copies.findCopy(title);
+    return requests.isOpen(title.getId())
+        || (copy != null && !copy.isWhole() && copy.hasFlag(Copy.Flag.KEPT));
   }
 
   boolean isObtainable(Title title) {
     return title.isLive()
-        && title.getSizeBytes() <= store.kernel().getSettings().cacheBytes()
+        && title.getSizeBytes() <= cacheBytes
         && !inconsistentSlots.get(title.getSlot());
   }
 
@@ -93,14 +86,33 @@ public final class DownloadPlanner {
     inconsistentSlots.set(title.getSlot());
   }
 
-  /** The first copy in a village also serves the village's other and future requests. */
-  public ImportValue estimateValue(Title title) {
-    if (requests.isOpen(title.getId())) {
-      return ImportValue.estimateForRequest(
-          store.knowledge(), title.getSlot(), requests.getElapsedShare(title.getId()));
+  double getRetentionValue(Title title) {
+    return policy.getRetentionValue(createCacheItem(title));
+  }
+
+  private @Nullable Valuation evaluateDownload(Title title, boolean confinedAtPeer) {
+    Copy copy = copies.findCopy(title);
+    if ((copy != null && copy.isWhole()) || !isObtainable(title)) {
+      return null;
     }
-    return store.policy().importsForVillage()
-        ? ImportValue.estimateForVillage(store.knowledge(), title.getSlot(), title.getKey())
-        : new ImportValue(0, 0);
+    CacheItem item = createCacheItem(title);
+    if (isAwaitedByApp(title)) {
+      return new Valuation(
+          EnergyUse.REQUESTED_FILES, REQUEST_PRIORITY - item.missingBytes(), EVICT_ANY);
+    }
+    if (copy != null && copy.isPinned()) {
+      return new Valuation(EnergyUse.CUSTODY, REPAIR_PRIORITY - item.missingBytes(), EVICT_ANY);
+    }
+    return policy.evaluateDownload(item, confinedAtPeer);
+  }
+
+  private CacheItem createCacheItem(Title title) {
+    long missingBytes = copies.getMissingBytes(title);
+    return new CacheItem(
+        title.getSlot(),
+        title.getKey(),
+        title.getSizeBytes(),
+        missingBytes,
+        (double) (copies.getUsedBytes() + missingBytes) / cacheBytes);
   }
 }

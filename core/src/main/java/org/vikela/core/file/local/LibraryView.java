@@ -1,59 +1,75 @@
 package org.vikela.core.file.local;
 
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.file.catalog.Catalog;
+import org.vikela.core.file.catalog.Listing;
 import org.vikela.core.file.catalog.Title;
-import org.vikela.core.file.content.BlockTree;
-import org.vikela.core.file.content.FileLayout;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileInfo;
+import org.vikela.core.file.model.FileNames;
 import org.vikela.core.file.model.FileState;
 import org.vikela.core.file.model.LibraryStatus;
 import org.vikela.core.file.model.RequestState;
 import org.vikela.core.file.storage.Copies;
 import org.vikela.core.file.storage.Copy;
 import org.vikela.core.identity.Member;
-import org.vikela.core.kernel.RequestRejectedException;
+import org.vikela.core.identity.Membership;
 
-/** Answers an app's questions about titles and reads their content. */
+/** Answers an app's questions about titles. */
 public final class LibraryView {
-  private final FileStore store;
+  private final Membership membership;
+  private final Catalog catalog;
+  private final Copies copies;
   private final Requests requests;
+  private final long cacheBytes;
 
-  public LibraryView(LocalFiles files) {
-    store = files.getStore();
-    requests = files.getRequests();
+  LibraryView(
+      Membership membership, Catalog catalog, Copies copies, Requests requests, long cacheBytes) {
+    this.membership = membership;
+    this.catalog = catalog;
+    this.copies = copies;
+    this.requests = requests;
+    this.cacheBytes = cacheBytes;
   }
 
+  /** Returns an entry for each name of each title, and for each request that has no title. */
   public List<FileInfo> listFiles() {
-    Set<FileId> ids = new TreeSet<>(requests.getOpenIds());
-    ids.addAll(requests.getEndedIds());
-    store.catalog().getTitles().forEach(title -> ids.add(title.getId()));
-    return ids.stream().map(this::getFile).collect(Collectors.toList());
+    Map<String, Set<FileId>> liveIdsByName = indexLiveNames();
+    List<FileInfo> files = new ArrayList<>();
+    Set<FileId> unlistedIds = new TreeSet<>(requests.getOpenIds());
+    unlistedIds.addAll(requests.getEndedIds());
+    for (Title title : catalog.getTitles()) {
+      unlistedIds.remove(title.getId());
+      Set<String> names = new HashSet<>();
+      for (Listing listing : title.getListings()) {
+        if (names.add(FileNames.toKey(listing.name()))) {
+          files.add(describeListing(title, listing, liveIdsByName));
+        }
+      }
+    }
+    unlistedIds.forEach(id -> files.add(describeRequest(id)));
+    files.sort(Comparator.comparing(FileInfo::id));
+    return files;
   }
 
+  /** Describes a title under its main name. */
   public @Nullable FileInfo findFile(FileId id) {
-    Title title = store.catalog().findTitle(id);
-    RequestState requestState = requests.getState(id);
+    Title title = catalog.findTitle(id);
     if (title == null) {
-      return requestState == RequestState.NONE
-          ? null
-          : new FileInfo(id, FileState.UNKNOWN, null, 0, false, requestState);
+      return requests.getState(id) == RequestState.NONE ? null : describeRequest(id);
     }
-    Copy copy = store.copies().findCopy(title);
-    return new FileInfo(
-        id,
-        getState(title, copy),
-        describeListing(title),
-        copy == null ? 0 : copy.getHeldBytes(),
-        copy != null && copy.isInCustody(),
-        requestState);
+    List<Listing> listings = new ArrayList<>(title.getListings());
+    listings.sort(Comparator.comparing(listing -> !getState(title, listing).isWhole()));
+    return describeListing(title, listings.get(0), indexLiveNames());
   }
 
   public FileInfo getFile(FileId id) {
@@ -64,56 +80,77 @@ public final class LibraryView {
     return info;
   }
 
-  public byte @Nullable [] readContent(FileId id, long offset, int maxLength) {
-    Title title = store.catalog().findTitle(id);
-    if (title == null || !store.copies().isWhole(title)) {
-      throw new RequestRejectedException(
-          RequestRejectedException.Reason.CONFLICT,
-          "the file is not whole on this device; its state is "
-              + getFile(id).state().name().toLowerCase(Locale.ROOT));
-    }
-    FileLayout layout = title.getLayout();
-    Arguments.validateRange(offset, maxLength, layout.getContentBytes());
-    if (offset == layout.getContentBytes()) {
-      return new byte[0];
-    }
-    store.knowledge().getDemand().recordAppUse(title.getSlot());
-    int chunkIndex = layout.findChunkAt(offset);
-    BlockTree tree = store.reader().readChunk(title, chunkIndex);
-    if (tree == null) {
-      return null;
-    }
-    byte[] chunk = tree.getChunk();
-    int start = (int) (offset - layout.getStoredOffset(FileLayout.getFirstBlock(chunkIndex)));
-    return Arrays.copyOfRange(chunk, start, start + Math.min(maxLength, chunk.length - start));
+  /** Describes a title under a {@code name} that this device has given it. */
+  public FileInfo getOwnFile(FileId id, String name) {
+    Title title = Objects.requireNonNull(catalog.findTitle(id));
+    Listing listing = Objects.requireNonNull(title.findListing(membership.getSelf().index(), name));
+    return describeListing(title, listing, indexLiveNames());
   }
 
   public LibraryStatus getStatus() {
-    Copies copies = store.copies();
     return new LibraryStatus(
-        store.kernel().getSettings().cacheBytes(),
+        cacheBytes,
         copies.getUsedBytes(),
-        (int) store.catalog().getTitles().stream().filter(Title::isLive).count(),
+        (int) catalog.getTitles().stream().filter(Title::isLive).count(),
         copies.listSlots(Copy::isWhole).cardinality(),
         copies.listSlots(Copy::isInCustody).cardinality(),
         requests.getOpenIds().size());
   }
 
-  private FileInfo.Listing describeListing(Title title) {
-    Title.Listing listing = title.getMainListing();
-    Member publisher =
-        Objects.requireNonNull(store.membership().findMember(listing.log().publisherIndex()));
-    return new FileInfo.Listing(
-        title.getDescriptor().name(),
-        publisher.enrolment().deviceId(),
-        title.getSizeBytes(),
-        title.getLayout().getContentBytes(),
-        listing.replacedBy());
+  private Map<String, Set<FileId>> indexLiveNames() {
+    Map<String, Set<FileId>> idsByName = new HashMap<>();
+    for (Title title : catalog.getTitles()) {
+      for (Listing listing : title.getListings()) {
+        if (listing.isLive()) {
+          idsByName
+              .computeIfAbsent(FileNames.toKey(listing.name()), name -> new TreeSet<>())
+              .add(title.getId());
+        }
+      }
+    }
+    return idsByName;
   }
 
-  private static FileState getState(Title title, @Nullable Copy copy) {
+  private FileInfo describeRequest(FileId id) {
+    return new FileInfo(id, FileState.UNKNOWN, null, 0, false, false, false, requests.getState(id));
+  }
+
+  private FileInfo describeListing(
+      Title title, Listing listing, Map<String, Set<FileId>> liveIdsByName) {
+    List<FileId> concurrentIds = new ArrayList<>();
+    if (listing.isLive()) {
+      concurrentIds.addAll(liveIdsByName.getOrDefault(FileNames.toKey(listing.name()), Set.of()));
+      concurrentIds.remove(title.getId());
+    }
+    Member publisher = Objects.requireNonNull(membership.findMember(listing.getPublisherIndex()));
+    Copy copy = copies.findCopy(title);
+    return new FileInfo(
+        title.getId(),
+        getState(title, listing),
+        new FileInfo.Listing(
+            listing.name(),
+            publisher.enrolment().deviceId(),
+            title.getSizeBytes(),
+            title.getLayout().getContentBytes(),
+            listing.replacedBy(),
+            concurrentIds),
+        copy == null ? 0 : copy.getHeldBytes(),
+        copy != null && copy.isInCustody(),
+        copy != null && copy.hasFlag(Copy.Flag.KEPT),
+        !catalog.getConfirmation().isConfirmed()
+            && !catalog.getLogs().isSignedSinceLoad(listing.log()),
+        requests.getState(title.getId()));
+  }
+
+  private FileState getState(Title title, Listing listing) {
+    Copy copy = copies.findCopy(title);
     if (copy == null || copy.getHeldBytes() == 0) {
-      return title.getMainListing().state();
+      return listing.state();
+    }
+    if (!listing.isLive()) {
+      return copy.isWhole() && !catalog.listSuccessors(listing).stream().allMatch(copies::isWhole)
+          ? FileState.OUTDATED
+          : listing.state();
     }
     if (!copy.isWhole()) {
       return FileState.PARTIAL;

@@ -1,46 +1,104 @@
 package org.vikela.core.file.local;
 
+import java.util.Arrays;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.cache.CacheKnowledge;
+import org.vikela.core.cache.CachePolicy;
 import org.vikela.core.cache.Demand;
 import org.vikela.core.cache.DemandTable;
+import org.vikela.core.file.catalog.Catalog;
+import org.vikela.core.file.catalog.Listing;
 import org.vikela.core.file.catalog.Title;
+import org.vikela.core.file.content.FileLayout;
 import org.vikela.core.file.model.FileEvent;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.RequestState;
+import org.vikela.core.file.storage.ContentReader;
 import org.vikela.core.file.storage.ContentWriter;
+import org.vikela.core.file.storage.Copies;
 import org.vikela.core.file.storage.Copy;
+import org.vikela.core.file.storage.CopyRecovery;
+import org.vikela.core.file.storage.Upload;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.RequestRejectedException;
+import org.vikela.core.kernel.Transaction;
 
 /** Loads a device's files, and keeps copies and requests consistent with the catalog. */
 public final class LocalFiles implements ContentWriter.Listener {
-  private final FileStore store;
+  private final Transaction transaction;
+  private final Membership membership;
+  private final Catalog catalog;
+  private final Copies copies;
+  private final CacheKnowledge knowledge;
+  private final ContentReader reader;
+  private final ContentWriter writer;
   private final Requests requests;
   private final Custody custody;
-  private final CacheSpace space;
+  private final VillageCache villageCache;
+  private final EndedCopies endedCopies;
   private final DownloadPlanner planner;
-  private final ContentWriter writer;
+  private final CacheSpace space;
   private final Publisher publisher;
+  private final LibraryView view;
   private final Maintenance maintenance;
   private int registeredTitleCount;
-  private long completedCopyCount;
+  private long changeCount;
 
-  public LocalFiles(Kernel kernel, Membership membership) {
-    store = FileStore.load(kernel, membership);
-    requests = new Requests(store);
-    custody = new Custody(store);
-    space = new CacheSpace(store, requests, custody);
-    planner = new DownloadPlanner(store, requests);
-    writer = new ContentWriter(store.copies(), store.reader(), this);
-    publisher = new Publisher(store, space);
-    maintenance = new Maintenance(store, space);
-    store.catalog().getTitles().forEach(this::onTitleChanged);
-    store.catalog().setListener(this::onTitleChanged);
+  public LocalFiles(Kernel kernel, Membership membership, CachePolicy.Factory policyFactory) {
+    this.membership = membership;
+    transaction = kernel.getTransaction();
+    int ownIndex = membership.getSelf().index();
+    long cacheBytes = kernel.getSettings().cacheBytes();
+    catalog = new Catalog(kernel, membership);
+    copies = new Copies(kernel, catalog);
+    knowledge = new CacheKnowledge(kernel.getClock(), membership, cacheBytes);
+    CachePolicy policy = policyFactory.createPolicy(knowledge);
+    reader = new ContentReader(copies);
+    writer = new ContentWriter(kernel, copies, reader, this);
+    requests = new Requests(kernel, catalog, ownIndex);
+    PinQuota quota = new PinQuota(copies, knowledge, cacheBytes);
+    custody =
+        new Custody(
+            catalog, copies, knowledge.getEvidence(), quota, ownIndex, policy.usesCustody());
+    villageCache =
+        new VillageCache(
+            copies, knowledge.getVillageCopies(), quota, ownIndex, policy.usesCustody());
+    endedCopies = new EndedCopies(catalog, copies, requests);
+    planner = new DownloadPlanner(catalog, copies, requests, policy, cacheBytes);
+    space = new CacheSpace(kernel, copies, requests, custody, planner, endedCopies);
+    publisher = new Publisher(kernel, membership, catalog, copies, reader, space);
+    view = new LibraryView(membership, catalog, copies, requests, cacheBytes);
+    maintenance = new Maintenance(kernel, catalog, copies, reader, knowledge);
+
+    Upload.deleteInterrupted(transaction, copies);
+    catalog.getTitles().forEach(this::registerTitle);
     maintenance.loadKnowledge();
+    new CopyRecovery(transaction, catalog, copies, writer).recoverCopies();
+    catalog.getTitles().forEach(this::onTitleChanged);
+    catalog.setListener(this::onTitleChanged);
   }
 
-  public FileStore getStore() {
-    return store;
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  public Copies getCopies() {
+    return copies;
+  }
+
+  public CacheKnowledge getKnowledge() {
+    return knowledge;
+  }
+
+  public ContentReader getReader() {
+    return reader;
+  }
+
+  public ContentWriter getWriter() {
+    return writer;
   }
 
   public Requests getRequests() {
@@ -51,6 +109,10 @@ public final class LocalFiles implements ContentWriter.Listener {
     return custody;
   }
 
+  public VillageCache getVillageCache() {
+    return villageCache;
+  }
+
   public CacheSpace getSpace() {
     return space;
   }
@@ -59,96 +121,143 @@ public final class LocalFiles implements ContentWriter.Listener {
     return planner;
   }
 
-  public ContentWriter getWriter() {
-    return writer;
-  }
-
   public Publisher getPublisher() {
     return publisher;
   }
 
-  public Maintenance getMaintenance() {
-    return maintenance;
+  public LibraryView getView() {
+    return view;
   }
 
-  /** Returns how many downloads have completed since start-up. */
-  public long getCompletedCopyCount() {
-    return completedCopyCount;
+  /**
+   * Returns how many copies were completed, and how many titles the app asked for, since start-up.
+   */
+  public long getChangeCount() {
+    return changeCount;
   }
 
+  /** Opens a request. A whole copy completes it only if it still verifies. */
   public void openRequest(FileId id, long ttlMicros) {
     Arguments.validateTtl(ttlMicros);
+    Title title = catalog.findTitle(id);
+    if (title != null && copies.isWhole(title)) {
+      reader.verifyChunks(copies.getOrCreateCopy(title));
+    }
     requests.openRequest(id, ttlMicros);
-    settleRequest(id);
+    if (title != null) {
+      settleRequest(title);
+    }
+    changeCount += requests.isOpen(id) ? 1 : 0;
   }
 
-  /** Ends the open request for {@code id} if its file is whole or cannot be obtained. */
-  public void settleRequest(FileId id) {
-    Title title = requests.isOpen(id) ? store.catalog().findTitle(id) : null;
+  /** Exempts a title from eviction and downloads it, or ends that. */
+  public void setKept(FileId id, boolean kept) {
+    Title title = catalog.findTitle(id);
     if (title == null) {
-      return;
+      throw Arguments.createNotFound(id);
     }
-    DemandTable demand = store.knowledge().getDemand();
-    demand.countRequester(
-        Demand.createOwn(title.getSlot(), title.getKey(), store.getOwnIndex(), 0, 0));
-    if (store.copies().isWhole(title)) {
-      requests.endRequest(id, RequestState.COMPLETE);
-      demand.recordAppUse(title.getSlot());
-    } else if (!planner.isObtainable(title)) {
-      requests.endRequest(id, RequestState.UNDELIVERABLE);
+    Copy copy = kept && title.isLive() ? copies.getOrCreateCopy(title) : copies.findCopy(title);
+    if (copy != null) {
+      changeCount += kept && !copy.isWhole() ? 1 : 0;
+      copies.commitFlag(copy, Copy.Flag.KEPT, kept);
     }
+  }
+
+  /** Reads verified content for the app, or returns null if its chunk is corrupt. */
+  public byte @Nullable [] readContent(FileId id, long offset, int maxLength) {
+    Title title = catalog.findTitle(id);
+    if (title == null || !copies.isWhole(title)) {
+      throw new RequestRejectedException(
+          RequestRejectedException.Reason.CONFLICT,
+          "the file is not whole on this device; its state is "
+              + view.getFile(id).state().name().toLowerCase(Locale.ROOT));
+    }
+    FileLayout layout = title.getLayout();
+    Arguments.validateRange(offset, maxLength, layout.getContentBytes());
+    if (offset == layout.getContentBytes()) {
+      return new byte[0];
+    }
+    knowledge.getDemand().recordAppUse(title.getSlot());
+    int chunkIndex = layout.findChunkAt(offset);
+    byte[] chunk = reader.readChunk(title, chunkIndex);
+    int start = (int) (offset - layout.getStoredOffset(chunkIndex));
+    return chunk == null
+        ? null
+        : Arrays.copyOfRange(chunk, start, start + Math.min(maxLength, chunk.length - start));
+  }
+
+  /** Commits partial downloads, and acts on the evidence that the session brought. */
+  public void onSessionClosed() {
+    writer.commitProgress();
+    reader.clearCache();
+    copies.getAll().forEach(custody::reviewCopy);
+    space.relievePressure();
+    maintenance.runDueTasks();
   }
 
   @Override
-  public void onBytesStored(Title title, long nominalBytes) {
+  public void onChunkVerified(Title title, long nominalBytes) {
     requests.countReceivedBytes(title.getId(), nominalBytes);
-    store.knowledge().getDemand().recordReference(title.getSlot());
+    knowledge.getDemand().recordReference(title.getSlot());
   }
 
   @Override
   public void onCopyCompleted(Copy copy) {
-    completedCopyCount++;
-    custody.reviewCopy(copy);
-    settleRequest(copy.getTitle().getId());
+    changeCount++;
+    knowledge.getDemand().recordReference(copy.getTitle().getSlot());
+    villageCache.reviewCopy(copy);
+    settleRequest(copy.getTitle());
+    endedCopies.reviewCopies(copy.getTitle());
   }
 
   @Override
   public void onHashMismatch(Copy copy) {
     planner.markInconsistent(copy.getTitle());
-    deleteCopy(copy, FileEvent.LossReason.CORRUPT);
-    settleRequest(copy.getTitle().getId());
+    copies.deleteCopy(copy, FileEvent.LossReason.CORRUPT);
+    settleRequest(copy.getTitle());
   }
 
   private void onTitleChanged(Title title) {
-    if (title.getSlot() == registeredTitleCount) {
-      registerTitle(title);
+    while (registeredTitleCount < catalog.getTitles().size()) {
+      registerTitle(catalog.getTitle(registeredTitleCount));
     }
-    Copy copy = store.copies().findCopy(title);
-    Title.Listing own = title.findListing(store.getOwnIndex());
-    if (own != null && own.isLive() && store.policy().usesCustody()) {
+    Copy copy = copies.findCopy(title);
+    Listing own = title.findListing(membership.getSelf().index());
+    if (own != null && own.isLive()) {
       // A publisher that lost its disk learns its titles from peers, and downloads them again.
-      store.copies().setPinned(store.copies().markPublished(title), true);
-    } else if (own != null && !own.isLive() && copy != null && copy.isPublished()) {
-      store.copies().endPublication(copy, own.state());
+      copies.commitFlag(copies.getOrCreateCopy(title), Copy.Flag.PUBLISHED, true);
+      copies.commitFlag(copies.getOrCreateCopy(title), Copy.Flag.CUSTODY, true);
+    } else if (own != null && copy != null && copy.isPublished()) {
+      copies.commitFlag(copy, Copy.Flag.PUBLISHED, false);
+      transaction.audit(new FileEvent.PublicationEnded(title.getId(), own.state()));
     }
-    if (copy != null && !title.isLive()) {
-      deleteCopy(copy, FileEvent.LossReason.valueOf(title.getMainListing().state().name()));
+    endedCopies.reviewCopies(title);
+    settleRequest(title);
+  }
+
+  /** Ends the open request for {@code title} if its file is whole or cannot be obtained. */
+  private void settleRequest(Title title) {
+    if (!requests.isOpen(title.getId())) {
+      return;
     }
-    settleRequest(title.getId());
+    DemandTable demand = knowledge.getDemand();
+    demand.countRequester(
+        Demand.createOwn(title.getSlot(), title.getKey(), membership.getSelf().index(), 0, 0));
+    if (copies.isWhole(title)) {
+      requests.endRequest(title.getId(), RequestState.COMPLETE);
+      demand.recordAppUse(title.getSlot());
+    } else if (!planner.isObtainable(title)) {
+      requests.endRequest(title.getId(), RequestState.UNDELIVERABLE);
+    }
   }
 
   private void registerTitle(Title title) {
     registeredTitleCount++;
-    store.knowledge().addTitle(title.getSlot(), title.getSizeBytes());
-    Member origin = store.membership().findMember(title.getMainListing().log().publisherIndex());
-    boolean local =
-        origin != null && origin.villageIndex() == store.membership().getSelf().villageIndex();
-    if (local && store.policy().usesCustody()) {
-      store.knowledge().getReplicas().markPublishedInVillage(title.getSlot());
+    copies.attachUnlistedCopy(title);
+    knowledge.addTitle(title.getSlot(), title.getSizeBytes());
+    Member origin = membership.findMember(title.getMainListing().getPublisherIndex());
+    if (origin != null && origin.villageIndex() == membership.getSelf().villageIndex()) {
+      knowledge.getReplicas().markPublishedInVillage(title.getSlot());
     }
-  }
-
-  private void deleteCopy(Copy copy, FileEvent.LossReason reason) {
-    store.copies().deleteCopy(copy, new FileEvent.CopyLost(copy.getTitle().getId(), reason, 0, 0));
   }
 }

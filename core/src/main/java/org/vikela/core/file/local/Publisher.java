@@ -1,39 +1,58 @@
 package org.vikela.core.file.local;
 
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.file.catalog.Catalog;
 import org.vikela.core.file.catalog.FileDescriptor;
+import org.vikela.core.file.catalog.Listing;
 import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.model.FileEvent;
 import org.vikela.core.file.model.FileId;
+import org.vikela.core.file.model.FileState;
 import org.vikela.core.file.model.PublishOptions;
+import org.vikela.core.file.storage.ContentReader;
+import org.vikela.core.file.storage.Copies;
 import org.vikela.core.file.storage.Copy;
 import org.vikela.core.file.storage.Upload;
 import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.kernel.RequestRejectedException.Reason;
 
 /** Publishes, replaces and withdraws titles. A title and its whole copy appear in one commit. */
 public final class Publisher {
-  /** Each upload keeps a chunk on the heap. */
-  static final int MAX_OPEN_UPLOADS = 4;
-
-  private static final int UPLOAD_COUNTER_BITS = 20;
-
-  private final FileStore store;
   private final Kernel kernel;
+  private final Membership membership;
+  private final Catalog catalog;
+  private final Copies copies;
+  private final ContentReader reader;
   private final CacheSpace space;
-  private final Map<Long, Upload> uploads = new HashMap<>();
-  private int uploadCount;
+  private final Uploads uploads;
+  private final int ownIndex;
 
-  Publisher(FileStore store, CacheSpace space) {
-    this.store = store;
+  /** A title, and the name under which it was just published. */
+  public record Publication(Title title, String name) {}
+
+  Publisher(
+      Kernel kernel,
+      Membership membership,
+      Catalog catalog,
+      Copies copies,
+      ContentReader reader,
+      CacheSpace space) {
+    this.kernel = kernel;
+    this.membership = membership;
+    this.catalog = catalog;
+    this.copies = copies;
+    this.reader = reader;
     this.space = space;
-    kernel = store.kernel();
+    uploads = new Uploads(kernel, copies);
+    ownIndex = membership.getSelf().index();
   }
 
   public long beginUpload(PublishOptions options) {
@@ -42,20 +61,12 @@ public final class Publisher {
     if (options.replaces() != null) {
       getOwnTitle(options.replaces());
     }
-    if (uploads.size() >= MAX_OPEN_UPLOADS) {
-      throw new RequestRejectedException(
-          Reason.UNAVAILABLE,
-          MAX_OPEN_UPLOADS + " uploads are in progress; retry when one has ended");
-    }
     requireSpace(options.sizeBytes());
-    // The commit number keeps an id from before a restart from naming a later upload.
-    long uploadId = (kernel.getCommitNumber() << UPLOAD_COUNTER_BITS) + uploadCount++;
-    uploads.put(uploadId, new Upload(kernel, store.copies(), options));
-    return uploadId;
+    return uploads.openUpload(options);
   }
 
   public void appendBytes(long uploadId, byte[] bytes) {
-    Upload upload = getUpload(uploadId);
+    Upload upload = uploads.resumeUpload(uploadId);
     if (upload.getUploadedBytes() + bytes.length > upload.getMaxContentBytes()) {
       throw new RequestRejectedException(
           Reason.TOO_LARGE, "the content is longer than " + upload.getMaxContentBytes() + " bytes");
@@ -64,98 +75,138 @@ public final class Publisher {
     requireSpace(requiredBytes);
     space.allocateUploadBytes(requiredBytes);
     upload.appendBytes(bytes);
+    uploads.spillIdleBuffers();
   }
 
-  public FileId finishUpload(long uploadId) {
-    Upload upload = getUpload(uploadId);
+  public Publication finishUpload(long uploadId) {
+    Upload upload = uploads.resumeUpload(uploadId);
+    PublishOptions options = upload.getOptions();
     Arguments.validateUploadedLength(upload);
+    Title known = catalog.findTitle(upload.getId().word0());
+    if (known != null && !options.reinstate()) {
+      requireNotRetracted(known);
+    }
     FileDescriptor descriptor = upload.finishContent();
-    Title known = store.catalog().findTitle(descriptor.id().word0());
     if (known != null && !known.getDescriptor().hasSameContent(descriptor)) {
       throw new RequestRejectedException(
           Reason.CONFLICT,
           "the catalog lists sha256 " + known.getId() + " with another size or manifest");
     }
-    long ttlMicros = Math.max(upload.getOptions().ttlMicros(), getRemainingMicros(known));
-    store.catalog().publishTitle(descriptor, ttlMicros);
+    // Publishing a title again never shortens the lifetime that was confirmed before.
+    Listing previous = known == null ? null : known.findListing(ownIndex, options.name());
+    long ttlMicros = Math.max(options.ttlMicros(), getRemainingMicros(previous));
+    Listing longest = known == null ? null : findLongestListing(known);
     kernel
         .getTransaction()
-        .audit(new FileEvent.Published(descriptor.id(), descriptor.sizeBytes(), ttlMicros));
-    uploads.remove(uploadId);
-    keepContent(upload, descriptor.id());
-    FileId replacedId = upload.getOptions().replaces();
-    if (replacedId != null && !replacedId.equals(descriptor.id())) {
-      store.catalog().withdrawTitle(getOwnTitle(replacedId), descriptor.id());
+        .audit(
+            new FileEvent.Published(
+                descriptor.id(),
+                descriptor.sizeBytes(),
+                Math.max(ttlMicros, getRemainingMicros(longest))));
+    catalog.publishTitle(descriptor, options.name(), ttlMicros, options.requiredNames());
+    Title title = getOwnTitle(descriptor.id());
+    uploads.removeUpload(uploadId);
+    Copy copy = copies.getOrCreateCopy(title);
+    if (copy.isWhole() && reader.verifyChunks(copy)) {
+      upload.discardContent();
+    } else {
+      upload.convertToCopy(title);
     }
-    return descriptor.id();
+    replaceVersions(title, options);
+    return new Publication(title, options.name());
   }
 
   public void abortUpload(long uploadId) {
-    Upload upload = uploads.remove(uploadId);
+    Upload upload = uploads.removeUpload(uploadId);
     if (upload != null) {
       upload.discardContent();
     }
   }
 
-  /** Ends this device's listing of {@code id}; does nothing if that has ended already. */
-  public void withdrawTitle(FileId id) {
+  /** Ends this device's listings of {@code id} under {@code name}, or under any name if null. */
+  public void withdrawTitle(FileId id, @Nullable String name) {
     requirePublishingRight();
     Title title = getOwnTitle(id);
-    if (store.findOwnLiveListing(title) != null) {
-      store.catalog().withdrawTitle(title, null);
+    if (name != null && title.findListing(ownIndex, name) == null) {
+      throw new RequestRejectedException(
+          Reason.NOT_FOUND,
+          "this device has not published sha256 " + id + " under name '" + name + "'");
+    }
+    for (Listing listing : listOwnListings(title)) {
+      if ((listing.isLive() || listing.state() == FileState.REPLACED)
+          && (name == null || listing.hasName(name))) {
+        catalog.retractListing(title, listing, null);
+      }
     }
   }
 
-  private void keepContent(Upload upload, FileId id) {
-    Title title = getOwnTitle(id);
-    if (store.copies().isWhole(title) && store.reader().verifyChunks(title)) {
-      upload.discardContent();
-    } else {
-      upload.convertToCopy(title, id);
+  /** Ends this device's other versions under the new title's name, and the one that it replaces. */
+  private void replaceVersions(Title successor, PublishOptions options) {
+    for (Title title : catalog.getTitles()) {
+      List<Listing> live = listOwnListings(title);
+      live.removeIf(listing -> !listing.isLive() || title.equals(successor));
+      boolean renamed =
+          title.getId().equals(options.replaces())
+              && live.stream().noneMatch(listing -> listing.hasName(options.name()));
+      for (Listing listing : live) {
+        if (renamed || listing.hasName(options.name())) {
+          catalog.retractListing(title, listing, successor.getId());
+        }
+      }
     }
-    Copy copy = store.copies().markPublished(title);
-    if (store.policy().usesCustody()
-        || kernel.getPolicies().isEnabled(FileSettings.PINNED_PUBLISHER)) {
-      store.copies().setPinned(copy, true);
-    }
-    store.knowledge().getDemand().recordReference(title.getSlot());
   }
 
-  /** Publishing a title again never shortens the lifetime that was confirmed before. */
-  private long getRemainingMicros(@Nullable Title title) {
-    Title.Listing listing = title == null ? null : store.findOwnLiveListing(title);
-    if (listing == null) {
-      return 0;
+  /** Only the handset that ended a title can be assumed to know why it did. */
+  private void requireNotRetracted(Title title) {
+    for (Listing listing : title.getListings()) {
+      boolean own =
+          listing.getPublisherIndex() == ownIndex
+              && listing.log().incarnation() == kernel.getIncarnation();
+      if (!title.isLive() && listing.isRetracted() && !own) {
+        Member publisher =
+            Objects.requireNonNull(membership.findMember(listing.getPublisherIndex()));
+        throw new RequestRejectedException(
+            Reason.CONFLICT,
+            String.format(
+                "this content was %s as '%s' by device '%s'; set reinstate to publish it again",
+                listing.replacedBy() == null ? "withdrawn" : "replaced",
+                listing.name(),
+                publisher.enrolment().deviceId()));
+      }
     }
-    return listing.expiryMicros() == PublishOptions.NO_EXPIRY
-        ? PublishOptions.NO_EXPIRY
-        : listing.expiryMicros() - kernel.getClock().getAgeMicros();
+  }
+
+  private List<Listing> listOwnListings(Title title) {
+    List<Listing> listings = new ArrayList<>(title.getListings());
+    listings.removeIf(listing -> listing.getPublisherIndex() != ownIndex);
+    return listings;
+  }
+
+  private @Nullable Listing findLongestListing(Title title) {
+    return listOwnListings(title).stream()
+        .max(Comparator.comparingLong(this::getRemainingMicros))
+        .orElse(null);
+  }
+
+  private long getRemainingMicros(@Nullable Listing listing) {
+    return listing != null && listing.isLive() ? catalog.getRemainingMicros(listing) : 0;
   }
 
   private Title getOwnTitle(FileId id) {
-    Title title = store.catalog().findTitle(id);
+    Title title = catalog.findTitle(id);
     if (title == null) {
       throw Arguments.createNotFound(id);
     }
-    if (title.findListing(store.getOwnIndex()) == null) {
+    if (title.findListing(ownIndex) == null) {
       throw new RequestRejectedException(
           Reason.FORBIDDEN, "sha256 " + id + " was published by another device");
     }
     return title;
   }
 
-  private Upload getUpload(long uploadId) {
-    Upload upload = uploads.get(uploadId);
-    if (upload == null) {
-      throw new RequestRejectedException(
-          Reason.UNAVAILABLE, "upload " + uploadId + " was interrupted; publish the file again");
-    }
-    return upload;
-  }
-
   private void requirePublishingRight() {
-    Member self = store.membership().getSelf();
-    Member latest = Objects.requireNonNull(store.membership().findMember(self.index()));
+    Member self = membership.getSelf();
+    Member latest = Objects.requireNonNull(membership.findMember(ownIndex));
     if (!latest.enrolment().publisher()
         || latest.revoked()
         || latest.generation() != self.generation()) {
@@ -168,8 +219,8 @@ public final class Publisher {
   }
 
   private void requireSpace(long requiredBytes) {
-    long availableBytes = space.getAvailableBytes();
-    if (requiredBytes > availableBytes) {
+    long shortfallBytes = space.getUploadShortfall(requiredBytes);
+    if (requiredBytes > 0 && shortfallBytes > 0) {
       throw new RequestRejectedException(
           Reason.NO_SPACE,
           String.format(
@@ -177,7 +228,7 @@ public final class Publisher {
               "the file needs %d more bytes and %d are available: the rest of cache_bytes (%d)"
                   + " holds files that may not be evicted, or the flash is reserved for notes",
               requiredBytes,
-              availableBytes,
+              Math.max(0, requiredBytes - shortfallBytes),
               kernel.getSettings().cacheBytes()));
     }
   }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.vikela.core.cache.Demand;
+import org.vikela.core.file.catalog.Catalog;
 import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.model.FileEvent;
 import org.vikela.core.file.model.FileId;
@@ -22,6 +23,8 @@ import org.vikela.core.kernel.Transaction;
 import org.vikela.core.platform.Table;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldReader;
+import org.vikela.core.wire.FieldWriter;
 
 /** The app's requests. Each ends exactly once, in the commit that stores its final state. */
 public final class Requests {
@@ -31,13 +34,23 @@ public final class Requests {
   private static final int MAX_ANNOUNCED_COUNT = 32;
   private static final Table TABLE = new Table(36, "file_request");
 
+  /** Absent from a migrated row, which precedes every recorded outage. */
+  private static final int RENEWED_TAG = 1;
+
   /** A delivered file is not evicted for this long, so that the app can read it. */
   private static final long DELIVERY_HOLD_MICROS = Micros.DAY;
 
-  /** Times are values of the age clock. The expiry of an ended request is when it ended. */
-  private record Request(RequestState state, long openedMicros, long expiryMicros) {}
+  /**
+   * Times are values of the age clock. The expiry of an ended request is when it ended.
+   *
+   * @param renewedMicros when the expiry was set; downtime after this brings it forward
+   */
+  private record Request(
+      RequestState state, long openedMicros, long expiryMicros, long renewedMicros) {}
 
-  private final FileStore store;
+  private final Kernel kernel;
+  private final Catalog catalog;
+  private final int ownIndex;
   private final Transaction transaction;
   private final DeviceClock clock;
   private final Timers.Timer expiryTimer;
@@ -46,12 +59,14 @@ public final class Requests {
   private final Runnable byteAuditor = this::auditReceivedBytes;
   private long unauditedBytes;
 
-  Requests(FileStore store) {
-    this.store = store;
-    Kernel kernel = store.kernel();
+  Requests(Kernel kernel, Catalog catalog, int ownIndex) {
+    this.kernel = kernel;
+    this.catalog = catalog;
+    this.ownIndex = ownIndex;
     transaction = kernel.getTransaction();
     clock = kernel.getClock();
     expiryTimer = kernel.getTimers().createTimer(this::expireRequests);
+    kernel.addAgeListener(this::scheduleExpiry);
     transaction.getCommitted().scan(TABLE, this::loadRequest);
     if (kernel.isFencedAtBoot()) {
       openRequests.forEach(this::auditOpening);
@@ -72,15 +87,15 @@ public final class Requests {
     List<Demand> demands = new ArrayList<>();
     openRequests.forEach(
         (id, request) -> {
-          Title title = store.catalog().findTitle(id);
+          Title title = catalog.findTitle(id);
           if (title != null && demands.size() < MAX_ANNOUNCED_COUNT) {
             demands.add(
                 Demand.createOwn(
                     title.getSlot(),
                     title.getKey(),
-                    store.getOwnIndex(),
+                    ownIndex,
                     clock.getAgeMicros() - request.openedMicros(),
-                    request.expiryMicros() - clock.getAgeMicros()));
+                    getDueMicros(request) - clock.getAgeMicros()));
           }
         });
     return demands;
@@ -95,7 +110,9 @@ public final class Requests {
     if (endedRequests.size() >= MAX_ENDED_COUNT) {
       deleteOldestEnded();
     }
-    saveRequest(id, new Request(state, request.openedMicros(), clock.getAgeMicros()));
+    saveRequest(
+        id,
+        new Request(state, request.openedMicros(), clock.getAgeMicros(), request.renewedMicros()));
     transaction.audit(new FileEvent.RequestEnded(id, state));
     return true;
   }
@@ -136,14 +153,16 @@ public final class Requests {
     long nowMicros = clock.getAgeMicros();
     Request request =
         previous == null
-            ? new Request(RequestState.OPEN, nowMicros, nowMicros + ttlMicros)
+            ? new Request(RequestState.OPEN, nowMicros, nowMicros + ttlMicros, nowMicros)
             : new Request(
                 RequestState.OPEN,
                 previous.openedMicros(),
-                Math.max(previous.expiryMicros(), nowMicros + ttlMicros));
+                Math.max(getDueMicros(previous), nowMicros + ttlMicros),
+                nowMicros);
     endedRequests.remove(id);
     saveRequest(id, request);
     auditOpening(id, request);
+    kernel.requestAnchors();
   }
 
   void countReceivedBytes(FileId id, long byteCount) {
@@ -160,8 +179,7 @@ public final class Requests {
 
   private void auditOpening(FileId id, Request request) {
     transaction.audit(
-        new FileEvent.RequestOpened(
-            id, Math.max(0, request.expiryMicros() - clock.getAgeMicros())));
+        new FileEvent.RequestOpened(id, Math.max(0, getDueMicros(request) - clock.getAgeMicros())));
   }
 
   private void loadRequest(byte[] key, byte[] row) {
@@ -169,12 +187,16 @@ public final class Requests {
     indexRequest(
         FileId.fromBytes(key),
         new Request(
-            RequestState.valueOf(reader.readString()), reader.readVarint(), reader.readVarint()));
+            RequestState.valueOf(reader.readString()),
+            reader.readVarint(),
+            reader.readVarint(),
+            new FieldReader(reader).getVarint(RENEWED_TAG, 0)));
   }
 
   private void saveRequest(FileId id, Request request) {
     ByteWriter row = new ByteWriter().writeString(request.state().name());
     row.writeVarint(request.openedMicros()).writeVarint(request.expiryMicros());
+    new FieldWriter(row).writeVarint(RENEWED_TAG, request.renewedMicros());
     transaction.put(TABLE, id.toBytes(), row.toByteArray());
     indexRequest(id, request);
     scheduleExpiry();
@@ -198,18 +220,20 @@ public final class Requests {
     new LinkedHashMap<>(openRequests)
         .forEach(
             (id, request) -> {
-              if (request.expiryMicros() <= clock.getAgeMicros()) {
+              if (getDueMicros(request) <= clock.getAgeMicros()) {
                 endRequest(id, RequestState.EXPIRED);
               }
             });
     scheduleExpiry();
   }
 
+  private long getDueMicros(Request request) {
+    return request.expiryMicros()
+        - clock.getProvenOutageSeconds(request.renewedMicros()) * Micros.SECOND;
+  }
+
   private void scheduleExpiry() {
     expiryTimer.scheduleAtAge(
-        openRequests.values().stream()
-            .mapToLong(Request::expiryMicros)
-            .min()
-            .orElse(Long.MAX_VALUE));
+        openRequests.values().stream().mapToLong(this::getDueMicros).min().orElse(Long.MAX_VALUE));
   }
 }

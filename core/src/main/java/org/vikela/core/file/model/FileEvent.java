@@ -10,6 +10,8 @@ public sealed interface FileEvent extends AuditEvent {
   /** Why a whole copy is gone. */
   enum LossReason {
     EVICTED,
+    /** A custodian deleted its copy because an urgent note did not fit on the flash. */
+    FLASH_FULL,
     /** A stored chunk failed verification; the other chunks stay. */
     CORRUPT,
     EXPIRED,

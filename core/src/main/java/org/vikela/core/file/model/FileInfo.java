@@ -1,13 +1,17 @@
 package org.vikela.core.file.model;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A title as an app sees it.
+ * A title, under one of its names, as an app sees it.
  *
  * @param listing null while the state is {@link FileState#UNKNOWN}
- * @param receivedBytes the verified nominal bytes that are stored here
- * @param custody whether this device may not evict its copy
+ * @param receivedBytes the nominal bytes that are stored here
+ * @param custody whether other devices rely on this copy
+ * @param kept whether the app has exempted the title from eviction
+ * @param unconfirmed whether the catalog comes from an old or damaged disk and has not been
+ *     compared with a peer's since, so that the title may have ended
  */
 public record FileInfo(
     FileId id,
@@ -15,19 +19,23 @@ public record FileInfo(
     @Nullable Listing listing,
     long receivedBytes,
     boolean custody,
+    boolean kept,
+    boolean unconfirmed,
     RequestState requestState) {
   /**
-   * What the publisher signed.
+   * What the catalog states.
    *
    * @param publisher the publisher's device id
    * @param sizeBytes the nominal size
-   * @param contentBytes the length of the content that can be read; {@code sizeBytes} at scale 1
-   * @param replacedBy the next version, if the state is {@link FileState#REPLACED}
+   * @param contentBytes the length of the content that can be read; {@code sizeBytes} on a handset
+   * @param replacedBy the next version, if the state is {@code OUTDATED} or {@code REPLACED}
+   * @param concurrentIds other content that is live under the same name
    */
   public record Listing(
       String name,
       String publisher,
       long sizeBytes,
       long contentBytes,
-      @Nullable FileId replacedBy) {}
+      @Nullable FileId replacedBy,
+      List<FileId> concurrentIds) {}
 }

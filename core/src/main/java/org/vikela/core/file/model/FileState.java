@@ -11,7 +11,14 @@ public enum FileState {
   COMPLETE,
   /** The file is whole, and this device publishes it. */
   SAVED,
+  /** The file is whole but was replaced. It is served until its successor is whole here. */
+  OUTDATED,
   EXPIRED,
   WITHDRAWN,
-  REPLACED
+  REPLACED;
+
+  /** Returns whether the content can be read. */
+  public boolean isWhole() {
+    return this == COMPLETE || this == SAVED || this == OUTDATED;
+  }
 }

@@ -1,5 +1,6 @@
 package org.vikela.core.file.model;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Micros;
 
@@ -8,12 +9,21 @@ import org.vikela.core.kernel.Micros;
  *
  * @param ttlMicros how long the title stays published, or {@link #NO_EXPIRY}
  * @param sizeBytes the nominal size, or {@link #UNKNOWN_SIZE}. If it is known, the app uploads
- *     exactly {@link FileScale#toStoredBytes} of it. Otherwise the nominal size is the uploaded
- *     size times the file scale.
- * @param replaces a title of this publisher that ends in the commit that publishes the new one
+ *     exactly {@link FileScale#toStoredBytes} of it.
+ * @param replaces a title of this publisher that ends in the commit that publishes the new one. Its
+ *     titles that are live under {@code name} always do.
+ * @param reinstate whether to publish content that another handset has withdrawn or replaced
+ * @param requiredNames this publisher's files without which the new one is unusable. A device
+ *     serves the replaced version until these are whole too.
  */
 public record PublishOptions(
-    String name, long ttlMicros, long sizeBytes, @Nullable FileId replaces) {
+    String name,
+    long ttlMicros,
+    long sizeBytes,
+    @Nullable FileId replaces,
+    boolean reinstate,
+    List<String> requiredNames) {
+  public static final int MAX_REQUIRED_NAMES = 1_000;
   public static final long NO_EXPIRY = Long.MAX_VALUE;
   public static final long UNKNOWN_SIZE = -1;
   public static final int MAX_NAME_LENGTH = 255;
@@ -21,4 +31,8 @@ public record PublishOptions(
 
   /** The limit on any finite lifetime of a title or a request: 100 years. */
   public static final long MAX_TTL_MICROS = 36_500 * Micros.DAY;
+
+  public PublishOptions(String name, long ttlMicros, long sizeBytes, @Nullable FileId replaces) {
+    this(name, ttlMicros, sizeBytes, replaces, false, List.of());
+  }
 }

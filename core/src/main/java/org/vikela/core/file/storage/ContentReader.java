@@ -1,41 +1,58 @@
 package org.vikela.core.file.storage;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.catalog.Title;
-import org.vikela.core.file.content.BlockTree;
+import org.vikela.core.file.content.ChunkHash;
 import org.vikela.core.file.content.FileLayout;
 import org.vikela.core.file.content.Manifest;
-import org.vikela.core.file.model.FileEvent;
 import org.vikela.core.wire.ByteWriter;
 
 /**
- * Reads content and verifies it each time. A corrupt chunk is deleted, and its copy becomes partial
- * and pinned, so that it is repaired from the next holder.
+ * Reads content and verifies it each time it comes from flash. A corrupt chunk is deleted, and its
+ * copy becomes partial, so that it is repaired from the next holder.
  */
 public final class ContentReader {
+  /** Sessions and apps read a chunk in pieces. They share this many, whatever their number. */
+  private static final int MAX_CACHED_CHUNKS = 4;
+
+  private record CachedChunk(Copy copy, int chunkIndex, byte[] bytes) {}
+
   private final Copies copies;
   private final ContentRows rows;
+
+  /** The most recently used first. */
+  private final List<CachedChunk> cache = new ArrayList<>();
 
   public ContentReader(Copies copies) {
     this.copies = copies;
     rows = copies.getRows();
   }
 
-  /** Returns the verified chunk, or null if it is missing or corrupt. */
-  public @Nullable BlockTree readChunk(Title title, int chunkIndex) {
+  /** Returns the verified chunk, which the caller must not modify, or null if it is unavailable. */
+  public byte @Nullable [] readChunk(Title title, int chunkIndex) {
     Copy copy = copies.findCopy(title);
-    if (copy == null || !copy.hasManifest() || !copy.hasChunk(chunkIndex)) {
+    if (copy == null || !copy.hasChunk(chunkIndex)) {
       return null;
     }
-    BlockTree tree = hashChunk(copy, chunkIndex);
-    if (tree != null && matchesManifest(copy, chunkIndex, tree.getRoot())) {
-      return tree;
+    for (int index = 0; index < cache.size(); index++) {
+      if (cache.get(index).copy().equals(copy) && cache.get(index).chunkIndex() == chunkIndex) {
+        cache.add(0, cache.remove(index));
+        return cache.get(0).bytes();
+      }
     }
-    if (copy.hasManifest()) {
-      markCorrupt(copy);
-      copies.deleteChunk(copy, chunkIndex);
+    byte[] chunk = loadChunk(copy, chunkIndex);
+    if (chunk != null) {
+      cache.add(0, new CachedChunk(copy, chunkIndex, chunk));
+      cache.subList(Math.min(MAX_CACHED_CHUNKS, cache.size()), cache.size()).clear();
     }
-    return null;
+    return chunk;
+  }
+
+  /** Frees the heap that verified chunks take. */
+  public void clearCache() {
+    cache.clear();
   }
 
   /** Returns the verified manifest. A corrupt one is rebuilt from the content if that is intact. */
@@ -53,56 +70,62 @@ public final class ContentReader {
       copies.saveManifest(copy, rebuilt);
       return rebuilt;
     }
-    markCorrupt(copy);
+    copies.markCorrupt(copy);
     copies.deleteManifest(copy);
     return null;
   }
 
-  /** Reads every chunk of {@code title}, and returns whether all are intact. */
-  public boolean verifyChunks(Title title) {
+  /** Reads every chunk of {@code copy} from flash, and returns whether all are intact. */
+  public boolean verifyChunks(Copy copy) {
     boolean intact = true;
-    for (int chunkIndex = 0; chunkIndex < title.getLayout().getChunkCount(); chunkIndex++) {
-      intact &= readChunk(title, chunkIndex) != null;
+    for (int chunkIndex = 0;
+        chunkIndex < copy.getTitle().getLayout().getChunkCount();
+        chunkIndex++) {
+      intact &= copy.hasChunk(chunkIndex) && loadChunk(copy, chunkIndex) != null;
     }
     return intact;
   }
 
   /** On a mismatch, either side may be the corrupt one, so only then is the manifest verified. */
-  boolean matchesManifest(Copy copy, int chunkIndex, byte[] root) {
-    if (rows.getCachedManifest(copy.getStorageId()).hasRoot(chunkIndex, root)) {
+  boolean matchesManifest(Copy copy, int chunkIndex, byte[] chunk) {
+    byte[] hash = hashChunk(copy, chunkIndex, chunk);
+    if (rows.getCachedManifest(copy.getStorageId()).hasChunkHash(chunkIndex, hash)) {
       return true;
     }
     Manifest verified = readManifest(copy.getTitle());
-    return verified != null && verified.hasRoot(chunkIndex, root);
+    return verified != null && verified.hasChunkHash(chunkIndex, hash);
+  }
+
+  private byte @Nullable [] loadChunk(Copy copy, int chunkIndex) {
+    if (!copy.hasManifest()) {
+      return null;
+    }
+    byte[] chunk = rows.getChunk(copy.getStorageId(), chunkIndex);
+    if (matchesManifest(copy, chunkIndex, chunk)) {
+      return chunk;
+    }
+    if (copy.hasManifest()) {
+      copies.markCorrupt(copy);
+      copies.deleteChunk(copy, chunkIndex);
+    }
+    return null;
   }
 
   private Manifest rebuildManifest(Copy copy) {
-    ByteWriter roots = new ByteWriter();
+    ByteWriter hashes = new ByteWriter();
     for (int chunkIndex = 0;
         chunkIndex < copy.getTitle().getLayout().getChunkCount();
         chunkIndex++) {
-      BlockTree tree = hashChunk(copy, chunkIndex);
-      if (tree != null) {
-        roots.writeRaw(tree.getRoot());
-      }
+      hashes.writeRaw(hashChunk(copy, chunkIndex, rows.getChunk(copy.getStorageId(), chunkIndex)));
     }
-    return new Manifest(roots.toByteArray());
+    return new Manifest(hashes.toByteArray());
   }
 
-  private @Nullable BlockTree hashChunk(Copy copy, int chunkIndex) {
+  /** Returns no bytes if {@code chunk} has the wrong length. */
+  private static byte[] hashChunk(Copy copy, int chunkIndex, byte[] chunk) {
     FileLayout layout = copy.getTitle().getLayout();
-    byte[] chunk = rows.getChunk(copy.getStorageId(), chunkIndex);
     return chunk.length == layout.getStoredChunkBytes(chunkIndex)
-        ? new BlockTree(layout, chunkIndex, chunk)
-        : null;
-  }
-
-  private void markCorrupt(Copy copy) {
-    if (copy.isWhole()) {
-      copies.markPartial(
-          copy,
-          new FileEvent.CopyLost(copy.getTitle().getId(), FileEvent.LossReason.CORRUPT, 0, 0));
-      copies.setPinned(copy, true);
-    }
+        ? ChunkHash.computeHash(layout, chunkIndex, chunk)
+        : new byte[0];
   }
 }

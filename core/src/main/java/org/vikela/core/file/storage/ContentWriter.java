@@ -1,26 +1,31 @@
 package org.vikela.core.file.storage;
 
 import java.security.MessageDigest;
-import java.util.List;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import org.vikela.core.file.catalog.Title;
-import org.vikela.core.file.content.Block;
-import org.vikela.core.file.content.BlockTree;
-import org.vikela.core.file.content.FileLayout;
 import org.vikela.core.file.content.Manifest;
+import org.vikela.core.file.content.Piece;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.identity.Hashes;
-import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.kernel.DeviceClock;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Transaction;
 
 /**
- * Verifies and stores received content. A copy becomes whole only after its stored content has been
- * read back and its SHA-256 equals the title's id.
+ * Stores received pieces, and verifies each chunk that they complete. A copy becomes whole only
+ * after its stored content has been read back and its SHA-256 equals the title's id.
  */
 public final class ContentWriter {
+  /** Bounds the transfer time that a crash loses. A cut loses only the piece in flight. */
+  private static final long COMMIT_INTERVAL_MICROS = 10 * Micros.SECOND;
+
   /** What became of received content. */
   public enum Result {
     STORED,
-    /** It is stored already, or its copy or manifest is gone. */
+    /** It does not continue what is stored, or its copy or manifest is gone. */
     IGNORED,
     /** The cache has no space for it. */
     NOT_ADMITTED,
@@ -29,7 +34,7 @@ public final class ContentWriter {
 
   /** Observes downloads, inside the transaction that stores them. */
   public interface Listener {
-    void onBytesStored(Title title, long nominalBytes);
+    void onChunkVerified(Title title, long nominalBytes);
 
     void onCopyCompleted(Copy copy);
 
@@ -37,130 +42,104 @@ public final class ContentWriter {
     void onHashMismatch(Copy copy);
   }
 
+  private final Transaction transaction;
+  private final DeviceClock clock;
   private final Copies copies;
-  private final ContentRows rows;
   private final ContentReader reader;
   private final Listener listener;
+  private final Set<Copy> uncommittedCopies = new LinkedHashSet<>();
+  private long commitDueMicros;
 
-  public ContentWriter(Copies copies, ContentReader reader, Listener listener) {
+  public ContentWriter(Kernel kernel, Copies copies, ContentReader reader, Listener listener) {
     this.copies = copies;
     this.reader = reader;
     this.listener = listener;
-    rows = copies.getRows();
+    transaction = kernel.getTransaction();
+    clock = kernel.getClock();
   }
 
   public Result storeManifest(Title title, Manifest manifest) {
-    if (!title.isLive() || copies.hasManifest(title)) {
-      return Result.IGNORED;
-    }
     if (!title.getDescriptor().matchesManifest(manifest)) {
       return Result.CORRUPT;
     }
-    Copy copy = copies.getOrCreateCopy(title);
+    Copy copy = title.isLive() ? copies.getOrCreateCopy(title) : null;
+    if (copy == null || copy.hasManifest()) {
+      return Result.IGNORED;
+    }
     copies.saveManifest(copy, manifest);
     completeIfFull(copy);
     return Result.STORED;
   }
 
-  /** Stores a chunk if it verifies and {@code allocator} then finds room for its nominal size. */
-  public Result storeChunk(Title title, int chunkIndex, byte[] chunk, LongPredicate allocator) {
+  /** Stores {@code piece} if {@code allocator} finds room for its nominal size. */
+  public Result storePiece(Title title, Piece piece, LongPredicate allocator) {
     Copy copy = copies.findCopy(title);
-    if (copy == null || !copy.hasManifest() || copy.hasChunk(chunkIndex)) {
+    int chunkIndex = piece.chunkIndex();
+    if (copy == null
+        || !copy.hasManifest()
+        || copy.hasChunk(chunkIndex)
+        || piece.start() != copy.getResumeOffset(chunkIndex)) {
       return Result.IGNORED;
     }
-    FileLayout layout = title.getLayout();
-    if (!reader.matchesManifest(
-        copy, chunkIndex, new BlockTree(layout, chunkIndex, chunk).getRoot())) {
-      return Result.CORRUPT;
-    }
-    int firstBlock = FileLayout.getFirstBlock(chunkIndex);
-    int endBlock = layout.getEndBlock(chunkIndex);
-    long addedBytes = 0;
-    for (int blockIndex = firstBlock; blockIndex < endBlock; blockIndex++) {
-      addedBytes +=
-          copy.getBlocks().get(blockIndex) ? 0 : layout.getNominalBytes(blockIndex, blockIndex + 1);
-    }
-    if (!allocator.test(addedBytes)) {
+    if (!allocator.test(piece.end() - piece.start())) {
       return Result.NOT_ADMITTED;
     }
-    copies.deleteChunk(copy, chunkIndex);
-    rows.putChunk(copy.getStorageId(), chunkIndex, chunk);
-    copies.setBlocks(copy, firstBlock, endBlock, true);
-    return finishWrite(copy, addedBytes);
+    if (uncommittedCopies.isEmpty()) {
+      commitDueMicros = clock.getMonotonicMicros() + COMMIT_INTERVAL_MICROS;
+    }
+    uncommittedCopies.add(copy);
+    ChunkPrefix prefix = copies.appendPiece(copy, piece);
+    boolean intact =
+        piece.end() < title.getLayout().getChunkBytes(chunkIndex) || storeChunk(copy, prefix);
+    if (clock.getMonotonicMicros() >= commitDueMicros) {
+      commitProgress();
+    }
+    return intact ? Result.STORED : Result.CORRUPT;
   }
 
-  /**
-   * Stores blocks of one chunk: at once if they are the whole chunk in order, which needs a third
-   * of the hashes, and otherwise each by its proof.
-   */
-  public void storeBlocks(
-      Title title, int chunkIndex, List<Block> blocks, LongPredicate allocator) {
-    int chunkBytes = title.getLayout().getStoredChunkBytes(chunkIndex);
-    if (blocks.stream().mapToLong(block -> block.data().length).sum() == chunkBytes) {
-      ByteWriter chunk = new ByteWriter(chunkBytes);
-      blocks.forEach(block -> chunk.writeRaw(block.data()));
-      if (storeChunk(title, chunkIndex, chunk.toByteArray(), allocator) == Result.STORED) {
-        return;
+  /** Makes this step commit the pieces that were received since the last call. */
+  public void commitProgress() {
+    for (Copy copy : uncommittedCopies) {
+      ChunkPrefix prefix = copy.getPrefix();
+      if (prefix != null) {
+        prefix.savePieces();
       }
+      transaction.requireCommit();
     }
-    blocks.forEach(block -> storeBlock(title, block, allocator));
+    uncommittedCopies.clear();
   }
 
-  /** Stores a block if it verifies and {@code allocator} then finds room for its nominal size. */
-  public Result storeBlock(Title title, Block block, LongPredicate allocator) {
-    Copy copy = copies.findCopy(title);
-    if (copy == null || !copy.hasManifest() || copy.getBlocks().get(block.index())) {
-      return Result.IGNORED;
-    }
-    int chunkIndex = FileLayout.getChunkIndex(block.index());
-    if (!reader.matchesManifest(copy, chunkIndex, BlockTree.computeRoot(block))) {
-      return Result.CORRUPT;
-    }
-    long addedBytes = title.getLayout().getNominalBytes(block.index(), block.index() + 1);
-    if (!allocator.test(addedBytes)) {
-      return Result.NOT_ADMITTED;
-    }
-    rows.putBlock(copy.getStorageId(), block);
-    copies.setBlocks(copy, block.index(), block.index() + 1, true);
-    if (copy.hasChunk(chunkIndex)) {
-      joinBlocks(copy, chunkIndex);
-    }
-    return finishWrite(copy, addedBytes);
-  }
-
-  private void joinBlocks(Copy copy, int chunkIndex) {
-    FileLayout layout = copy.getTitle().getLayout();
-    ByteWriter chunk = new ByteWriter(layout.getStoredChunkBytes(chunkIndex));
-    int endBlock = layout.getEndBlock(chunkIndex);
-    for (int blockIndex = FileLayout.getFirstBlock(chunkIndex);
-        blockIndex < endBlock;
-        blockIndex++) {
-      chunk.writeRaw(rows.removeBlock(copy.getStorageId(), blockIndex));
-    }
-    rows.putChunk(copy.getStorageId(), chunkIndex, chunk.toByteArray());
-  }
-
-  private Result finishWrite(Copy copy, long addedBytes) {
-    listener.onBytesStored(copy.getTitle(), addedBytes);
-    completeIfFull(copy);
-    return Result.STORED;
-  }
-
-  private void completeIfFull(Copy copy) {
+  /** Makes {@code copy} whole if it has every chunk and the title's hash. */
+  void completeIfFull(Copy copy) {
     Title title = copy.getTitle();
     if (copy.getHeldBytes() < title.getSizeBytes()) {
       return;
     }
     MessageDigest digest = Hashes.createSha256();
     for (int chunkIndex = 0; chunkIndex < title.getLayout().getChunkCount(); chunkIndex++) {
-      digest.update(rows.getChunk(copy.getStorageId(), chunkIndex));
+      digest.update(copies.getRows().getChunk(copy.getStorageId(), chunkIndex));
     }
     FileId hash = FileId.fromBytes(digest.digest());
     if (hash.equals(title.getId())) {
+      uncommittedCopies.remove(copy);
       copies.markWhole(copy, hash);
       listener.onCopyCompleted(copy);
-    } else if (reader.verifyChunks(title)) {
+    } else if (reader.verifyChunks(copy)) {
       listener.onHashMismatch(copy);
     }
+  }
+
+  private boolean storeChunk(Copy copy, ChunkPrefix prefix) {
+    int chunkIndex = prefix.getChunkIndex();
+    byte[] chunk = prefix.assembleChunk();
+    copies.deletePrefix(copy);
+    if (!reader.matchesManifest(copy, chunkIndex, chunk)) {
+      return false;
+    }
+    copies.getRows().putChunk(copy.getStorageId(), chunkIndex, chunk);
+    copies.setChunks(copy, chunkIndex, chunkIndex + 1, true);
+    listener.onChunkVerified(copy.getTitle(), prefix.getEnd());
+    completeIfFull(copy);
+    return true;
   }
 }

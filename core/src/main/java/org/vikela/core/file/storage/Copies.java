@@ -5,85 +5,96 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.catalog.Catalog;
 import org.vikela.core.file.catalog.Title;
-import org.vikela.core.file.content.BitSets;
-import org.vikela.core.file.content.FileLayout;
 import org.vikela.core.file.content.Manifest;
+import org.vikela.core.file.content.Piece;
 import org.vikela.core.file.model.FileEvent;
 import org.vikela.core.file.model.FileId;
-import org.vikela.core.file.model.FileState;
-import org.vikela.core.file.model.StoredFile;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Transaction;
-import org.vikela.core.platform.StoreReader;
-import org.vikela.core.platform.Table;
-import org.vikela.core.wire.ByteReader;
-import org.vikela.core.wire.ByteWriter;
 
 /** The index of a device's copies. It writes their rows and audits each change of state. */
 public final class Copies {
-  private static final Table TABLE = new Table(31, "file_copy");
-
   private final Transaction transaction;
   private final ContentRows rows;
   private final List<Copy> allCopies = new ArrayList<>();
   private final Set<Copy> unsavedCopies = new LinkedHashSet<>();
   private final Runnable rowWriter = this::writeRows;
+
+  /** The copies whose catalog page was lost. Each is used again once a peer has sent that. */
+  private final Map<FileId, CopyRow> unlistedRows = new TreeMap<>();
+
   private @Nullable Copy[] copiesBySlot = new Copy[0];
   private long usedBytes;
   private long nextStorageId;
 
   public Copies(Kernel kernel, Catalog catalog) {
     transaction = kernel.getTransaction();
-    rows = new ContentRows(kernel);
+    rows = new ContentRows(transaction);
+    Map<Long, Copy> copiesByStorageId = new HashMap<>();
     transaction
         .getCommitted()
         .scan(
-            TABLE,
-            (key, row) ->
-                loadCopy(
-                    Objects.requireNonNull(catalog.findTitle(FileId.fromBytes(key))),
-                    new ByteReader(row)));
+            CopyRow.TABLE,
+            (key, value) -> {
+              CopyRow row = CopyRow.decode(value);
+              reserveStorageId(row.storageId());
+              Title title = catalog.findTitle(FileId.fromBytes(key));
+              if (title == null) {
+                unlistedRows.put(FileId.fromBytes(key), row);
+                usedBytes += row.chunkBytes();
+              } else {
+                copiesByStorageId.put(row.storageId(), indexCopy(title, row));
+              }
+            });
+    transaction
+        .getCommitted()
+        .scan(ContentRows.PIECES, (key, row) -> loadPiece(copiesByStorageId, key, row));
     if (kernel.isFencedAtBoot()) {
       // An old disk can only add copies and custodians, so it keeps them all.
-      getAll().stream()
+      allCopies.stream()
           .filter(Copy::isWhole)
           .forEach(copy -> auditGain(copy, copy.getTitle().getId()));
     }
-  }
-
-  /** Lists the copies in {@code store} without loading the catalog. */
-  public static List<StoredFile> listStored(StoreReader store) {
-    List<StoredFile> files = new ArrayList<>();
-    store.scan(
-        TABLE,
-        (key, row) -> {
-          int flags = new ByteReader(row).readByte();
-          boolean whole = Copy.Flag.WHOLE.isSetIn(flags);
-          files.add(
-              new StoredFile(
-                  FileId.fromBytes(key), whole, whole && Copy.Flag.PINNED.isSetIn(flags)));
-        });
-    return files;
-  }
-
-  public ContentRows getRows() {
-    return rows;
   }
 
   public Collection<Copy> getAll() {
     return Collections.unmodifiableCollection(allCopies);
   }
 
+  public @Nullable Copy findCopy(int slot) {
+    return slot < copiesBySlot.length ? copiesBySlot[slot] : null;
+  }
+
   public @Nullable Copy findCopy(Title title) {
-    return title.getSlot() < copiesBySlot.length ? copiesBySlot[title.getSlot()] : null;
+    return findCopy(title.getSlot());
+  }
+
+  /** Returns the copy of {@code title}, which may be empty. */
+  public Copy getOrCreateCopy(Title title) {
+    Copy copy = findCopy(title);
+    return copy != null ? copy : createCopy(title, allocateStorageId());
+  }
+
+  /** Indexes the stored copy of a title that has just entered the catalog, if there is one. */
+  public void attachUnlistedCopy(Title title) {
+    CopyRow row = unlistedRows.remove(title.getId());
+    if (row != null) {
+      usedBytes -= row.chunkBytes();
+      Copy copy = indexCopy(title, row);
+      if (copy.isWhole()) {
+        auditGain(copy, title.getId());
+      }
+    }
   }
 
   public boolean isWhole(Title title) {
@@ -91,22 +102,17 @@ public final class Copies {
     return copy != null && copy.isWhole();
   }
 
-  public boolean hasManifest(Title title) {
-    Copy copy = findCopy(title);
-    return copy != null && copy.hasManifest();
-  }
-
   public long getMissingBytes(Title title) {
     Copy copy = findCopy(title);
     return title.getSizeBytes() - (copy == null ? 0 : copy.getHeldBytes());
   }
 
-  public BitSet listMissingBlocks(Title title) {
+  public BitSet listMissingChunks(Title title) {
     BitSet missing = new BitSet();
-    missing.set(0, title.getLayout().getBlockCount());
+    missing.set(0, title.getLayout().getChunkCount());
     Copy copy = findCopy(title);
     if (copy != null) {
-      missing.andNot(copy.getBlocks());
+      missing.andNot(copy.toRow().chunks());
     }
     return missing;
   }
@@ -123,23 +129,23 @@ public final class Copies {
     return usedBytes;
   }
 
-  public void setPinned(Copy copy, boolean pinned) {
-    if (copy.isWhole() && copy.isPinned() != pinned) {
-      transaction.audit(new FileEvent.CustodyChanged(copy.getTitle().getId(), pinned));
+  /** Returns the flash that will be free after the next commit. */
+  public long getFreeFlashBytes() {
+    return rows.getFreeFlashBytes();
+  }
+
+  /** Changes a flag in this step's commit. */
+  public void commitFlag(Copy copy, Copy.Flag flag, boolean value) {
+    if (copy.hasFlag(flag) == value) {
+      return;
     }
-    commitFlag(copy, Copy.Flag.PINNED, pinned);
-  }
-
-  /** Records that this device publishes {@code title}, and returns its copy, which may be empty. */
-  public Copy markPublished(Title title) {
-    Copy copy = getOrCreateCopy(title);
-    commitFlag(copy, Copy.Flag.PUBLISHED, true);
-    return copy;
-  }
-
-  public void endPublication(Copy copy, FileState state) {
-    commitFlag(copy, Copy.Flag.PUBLISHED, false);
-    transaction.audit(new FileEvent.PublicationEnded(copy.getTitle().getId(), state));
+    boolean hadCustody = copy.isInCustody();
+    copy.setFlag(flag, value);
+    markUnsaved(copy);
+    transaction.requireCommit();
+    if (copy.isInCustody() != hadCustody) {
+      transaction.audit(new FileEvent.CustodyChanged(copy.getTitle().getId(), !hadCustody));
+    }
   }
 
   /** Deletes {@code copy}; {@code loss} is audited if it was whole. */
@@ -148,19 +154,27 @@ public final class Copies {
     deletePartialCopy(copy);
   }
 
-  Copy getOrCreateCopy(Title title) {
-    Copy copy = findCopy(title);
-    return copy != null ? copy : createCopy(title, allocateStorageId());
+  /** Deletes {@code copy} for a reason other than an eviction. */
+  public void deleteCopy(Copy copy, FileEvent.LossReason reason) {
+    deleteCopy(copy, new FileEvent.CopyLost(copy.getTitle().getId(), reason, 0, 0));
   }
 
-  /** Creates an empty copy, in place of a partial one if there is one. */
+  ContentRows getRows() {
+    return rows;
+  }
+
+  Collection<CopyRow> getUnlistedRows() {
+    return unlistedRows.values();
+  }
+
+  /** Creates an empty copy. It takes the place, and the flags, of a partial one. */
   Copy createCopy(Title title, long storageId) {
     Copy previous = findCopy(title);
     if (previous != null) {
       deletePartialCopy(previous);
     }
-    Copy copy = new Copy(title, storageId, 0, new BitSet());
-    indexCopy(copy);
+    int flags = previous == null ? 0 : previous.toRow().flags();
+    Copy copy = indexCopy(title, new CopyRow(flags, storageId, new BitSet(), 0));
     markUnsaved(copy);
     return copy;
   }
@@ -169,15 +183,41 @@ public final class Copies {
     return nextStorageId++;
   }
 
+  void reserveStorageId(long storageId) {
+    nextStorageId = Math.max(nextStorageId, storageId + 1);
+  }
+
   void addUsedBytes(long byteCount) {
     usedBytes += byteCount;
   }
 
-  void setBlocks(Copy copy, int firstBlock, int endBlock, boolean stored) {
+  void setChunks(Copy copy, int firstIndex, int endIndex, boolean stored) {
     usedBytes -= copy.getHeldBytes();
-    copy.setBlocks(firstBlock, endBlock, stored);
+    copy.setChunks(firstIndex, endIndex, stored);
     usedBytes += copy.getHeldBytes();
     markUnsaved(copy);
+  }
+
+  /** Appends {@code piece} at its chunk's resume offset. It discards another chunk's prefix. */
+  ChunkPrefix appendPiece(Copy copy, Piece piece) {
+    ChunkPrefix prefix = copy.getPrefix();
+    if (prefix == null || prefix.getChunkIndex() != piece.chunkIndex()) {
+      deletePrefix(copy);
+      prefix = new ChunkPrefix(rows, copy, piece.chunkIndex());
+      copy.setPrefix(prefix);
+    }
+    prefix.appendPiece(piece);
+    usedBytes += piece.end() - piece.start();
+    return prefix;
+  }
+
+  void deletePrefix(Copy copy) {
+    ChunkPrefix prefix = copy.getPrefix();
+    if (prefix != null) {
+      usedBytes -= prefix.getEnd();
+      prefix.deleteRows();
+      copy.setPrefix(null);
+    }
   }
 
   void saveManifest(Copy copy, Manifest manifest) {
@@ -191,72 +231,76 @@ public final class Copies {
     commitFlag(copy, Copy.Flag.HAS_MANIFEST, false);
   }
 
-  /** Deletes the chunk's row, or the rows of its blocks. */
   void deleteChunk(Copy copy, int chunkIndex) {
-    FileLayout layout = copy.getTitle().getLayout();
-    int firstBlock = FileLayout.getFirstBlock(chunkIndex);
-    int endBlock = layout.getEndBlock(chunkIndex);
-    if (copy.hasChunk(chunkIndex)) {
-      rows.deleteChunk(copy.getStorageId(), chunkIndex, layout);
-    } else {
-      for (int blockIndex = firstBlock; blockIndex < endBlock; blockIndex++) {
-        if (copy.getBlocks().get(blockIndex)) {
-          rows.removeBlock(copy.getStorageId(), blockIndex);
-        }
-      }
-    }
-    setBlocks(copy, firstBlock, endBlock, false);
+    rows.deleteChunk(
+        copy.getStorageId(),
+        chunkIndex,
+        copy.getTitle().getLayout().getStoredChunkBytes(chunkIndex));
+    setChunks(copy, chunkIndex, chunkIndex + 1, false);
   }
 
   void markWhole(Copy copy, FileId verifiedHash) {
-    commitFlag(copy, Copy.Flag.WHOLE, true);
     auditGain(copy, verifiedHash);
+    commitFlag(copy, Copy.Flag.WHOLE, true);
+    commitFlag(copy, Copy.Flag.NEEDED, false);
   }
 
-  void markPartial(Copy copy, FileEvent.CopyLost loss) {
+  /** Makes a whole copy partial, so that it is repaired from the next holder. */
+  void markCorrupt(Copy copy) {
+    if (copy.isWhole()) {
+      markPartial(
+          copy,
+          new FileEvent.CopyLost(copy.getTitle().getId(), FileEvent.LossReason.CORRUPT, 0, 0));
+      commitFlag(copy, Copy.Flag.NEEDED, true);
+    }
+  }
+
+  private void markPartial(Copy copy, FileEvent.CopyLost loss) {
     if (copy.isWhole()) {
       transaction.audit(loss);
-    }
-    if (copy.isInCustody()) {
-      transaction.audit(new FileEvent.CustodyChanged(loss.id(), false));
     }
     commitFlag(copy, Copy.Flag.WHOLE, false);
   }
 
-  private void indexCopy(Copy copy) {
-    int slot = copy.getTitle().getSlot();
-    if (slot >= copiesBySlot.length) {
-      copiesBySlot = Arrays.copyOf(copiesBySlot, slot + 1);
+  private Copy indexCopy(Title title, CopyRow row) {
+    Copy copy = new Copy(title, row.storageId(), row.flags(), row.chunks());
+    if (title.getSlot() >= copiesBySlot.length) {
+      copiesBySlot = Arrays.copyOf(copiesBySlot, title.getSlot() + 1);
     }
-    copiesBySlot[slot] = copy;
+    copiesBySlot[title.getSlot()] = copy;
     allCopies.add(copy);
+    usedBytes += copy.getHeldBytes();
+    return copy;
+  }
+
+  private void loadPiece(Map<Long, Copy> copiesByStorageId, byte[] encodedKey, byte[] row) {
+    ContentRows.Key key = ContentRows.Key.decode(encodedKey);
+    Copy copy = copiesByStorageId.get(key.storageId());
+    long previousBytes = copy == null ? 0 : copy.getHeldBytes();
+    if (copy != null && ChunkPrefix.loadRow(rows, copy, key.index(), row)) {
+      usedBytes += copy.getHeldBytes() - previousBytes;
+    } else {
+      rows.deletePiece(key.storageId(), key.index());
+    }
   }
 
   private void deletePartialCopy(Copy copy) {
-    Title title = copy.getTitle();
-    for (int chunkIndex = 0; chunkIndex < title.getLayout().getChunkCount(); chunkIndex++) {
+    for (int chunkIndex : copy.toRow().chunks().stream().toArray()) {
       deleteChunk(copy, chunkIndex);
     }
+    deletePrefix(copy);
     deleteManifest(copy);
-    copiesBySlot[title.getSlot()] = null;
+    copiesBySlot[copy.getTitle().getSlot()] = null;
     allCopies.remove(copy);
     unsavedCopies.remove(copy);
-    transaction.delete(TABLE, title.getId().toBytes());
+    transaction.delete(CopyRow.TABLE, copy.getTitle().getId().toBytes());
   }
 
   private void auditGain(Copy copy, FileId verifiedHash) {
     Title title = copy.getTitle();
     transaction.audit(new FileEvent.CopyGained(title.getId(), verifiedHash, title.getSizeBytes()));
-    if (copy.isPinned()) {
+    if (copy.isInCustody()) {
       transaction.audit(new FileEvent.CustodyChanged(title.getId(), true));
-    }
-  }
-
-  private void commitFlag(Copy copy, Copy.Flag flag, boolean value) {
-    if (flag.isSetIn(copy.getFlags()) != value) {
-      copy.setFlag(flag, value);
-      markUnsaved(copy);
-      transaction.requireCommit();
     }
   }
 
@@ -266,21 +310,10 @@ public final class Copies {
     }
   }
 
-  private void loadCopy(Title title, ByteReader row) {
-    int flags = row.readByte();
-    long storageId = row.readVarint();
-    Copy copy =
-        new Copy(title, storageId, flags, BitSets.readRuns(row, title.getLayout().getBlockCount()));
-    indexCopy(copy);
-    usedBytes += copy.getHeldBytes();
-    nextStorageId = Math.max(nextStorageId, storageId + 1);
-  }
-
   private void writeRows() {
     for (Copy copy : unsavedCopies) {
-      ByteWriter row = new ByteWriter().writeByte(copy.getFlags()).writeVarint(copy.getStorageId());
-      BitSets.writeRuns(row, copy.getBlocks());
-      transaction.writeDeferred(TABLE, copy.getTitle().getId().toBytes(), row.toByteArray());
+      transaction.writeDeferred(
+          CopyRow.TABLE, copy.getTitle().getId().toBytes(), copy.toRow().encode());
     }
     unsavedCopies.clear();
   }

@@ -1,33 +1,37 @@
 package org.vikela.core.file.transfer;
 
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.cache.Placement;
 import org.vikela.core.file.catalog.LogId;
 import org.vikela.core.file.catalog.PublisherLogs;
 import org.vikela.core.file.content.BitSets;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
-import org.vikela.core.wire.MalformedDataException;
 
 /**
  * Reconciles two catalogs whose digests differ. Logs are hashed into buckets, and only the logs of
- * buckets that differ are listed, so one change among n logs costs O(sqrt n) bytes.
+ * buckets that differ are listed, so one change among n logs costs O(sqrt n) bytes. Pages travel in
+ * batches, after notes.
  */
 final class CatalogSync {
   private static final int MAX_BUCKETS = 1_024;
   private static final int MAX_LISTED_LOGS = 1 << 16;
 
-  /** A larger difference is reconciled over several sessions. */
-  private static final int MAX_PAGE_BYTES_PER_SESSION = 1 << 20;
-
   private final PublisherLogs logs;
   private final FileChannel channel;
+
+  /** The next sequence number to send, for each log that is shorter at the peer. */
+  private final NavigableMap<LogId, Integer> unsentSequences = new TreeMap<>();
+
+  private @Nullable Runnable afterPages;
   private int bucketCount = 1;
-  private int sentPageBytes;
 
   CatalogSync(PublisherLogs logs, FileChannel channel) {
     this.logs = logs;
@@ -36,69 +40,73 @@ final class CatalogSync {
 
   void sendBuckets() {
     bucketCount = Math.min(MAX_BUCKETS, 1 + (int) (2 * Math.sqrt(logs.getHeads().size())));
-    ByteWriter message = MessageType.BUCKETS.createMessage().writeVarint(bucketCount - 1L);
+    ByteWriter record = RecordType.BUCKETS.createRecord().writeVarint(bucketCount - 1L);
     for (int digest : computeBucketDigests()) {
-      message.writeInt(digest);
+      record.writeInt(digest);
     }
-    channel.sendControl(message);
+    channel.sendControl(record);
   }
 
   /** Answers with the length of each log in the buckets that differ. */
-  void onBuckets(ByteReader message) {
-    bucketCount = 1 + message.readBounded(MAX_BUCKETS - 1);
+  void onBuckets(ByteReader record) {
+    bucketCount = 1 + record.readBounded(MAX_BUCKETS - 1);
     int[] digests = computeBucketDigests();
     BitSet buckets = new BitSet();
     for (int bucket = 0; bucket < bucketCount; bucket++) {
-      buckets.set(bucket, message.readInt() != digests[bucket]);
+      buckets.set(bucket, record.readInt() != digests[bucket]);
     }
-    ByteWriter reply = MessageType.HEADS.createMessage();
+    ByteWriter reply = RecordType.HEADS.createRecord();
     BitSets.writeSet(reply, buckets);
-    listLogs(buckets).forEach(log -> writeLength(reply, log));
-    channel.sendControl(reply);
+    channel.sendControl(writeLengths(reply, listLogs(buckets)));
   }
 
-  /** Sends the entries that the peer lacks, and asks for those that only it has. */
-  void onHeads(ByteReader message) {
-    BitSet buckets = BitSets.readSet(message, bucketCount);
-    Map<LogId, Integer> peerLengths = readLengths(message);
-    listLogs(buckets).forEach(log -> sendPages(log, peerLengths.getOrDefault(log, 0)));
-    ByteWriter reply = MessageType.PULL.createMessage();
-    peerLengths.forEach(
-        (log, peerLength) -> {
-          if (peerLength > logs.getEntryCount(log)) {
-            writeLength(reply, log);
-          }
-        });
-    channel.sendControl(reply);
+  /** Queues the entries that the peer lacks, and then asks for those that only it has. */
+  void onHeads(ByteReader record) {
+    BitSet buckets = BitSets.readSet(record, bucketCount);
+    Map<LogId, Integer> peerLengths = readLengths(record);
+    listLogs(buckets).forEach(log -> unsentSequences.put(log, peerLengths.getOrDefault(log, 0)));
+    peerLengths.entrySet().removeIf(head -> head.getValue() <= logs.getEntryCount(head.getKey()));
+    afterPages =
+        () ->
+            channel.sendControl(writeLengths(RecordType.PULL.createRecord(), peerLengths.keySet()));
   }
 
-  void onPull(ByteReader message) {
-    readLengths(message).forEach(this::sendPages);
+  /** Queues the entries that the peer asks for, and runs {@code next} once they are sent. */
+  void onPull(ByteReader record, Runnable next) {
+    unsentSequences.putAll(readLengths(record));
+    unsentSequences.keySet().retainAll(logs.getHeads().keySet());
+    afterPages = next;
   }
 
-  private void sendPages(LogId log, int firstSequence) {
-    if (sentPageBytes >= MAX_PAGE_BYTES_PER_SESSION) {
-      return;
-    }
-    for (byte[] page : logs.exportPages(log, firstSequence)) {
-      if (sentPageBytes < MAX_PAGE_BYTES_PER_SESSION) {
-        sentPageBytes += page.length;
-        channel.sendControl(MessageType.PAGE.createMessage().writeRaw(page));
+  /** Sends a batch of queued pages, and returns whether there were any. */
+  boolean sendPages() {
+    int sentBytes = 0;
+    while (!unsentSequences.isEmpty() && sentBytes < channel.getSession().getBatchBytes()) {
+      Map.Entry<LogId, Integer> next = unsentSequences.pollFirstEntry();
+      if (next.getValue() < logs.getEntryCount(next.getKey())) {
+        ByteWriter record = RecordType.PAGE.createRecord();
+        unsentSequences.put(next.getKey(), logs.exportPage(next.getKey(), next.getValue(), record));
+        sentBytes += record.size();
+        channel.sendControl(record);
       }
     }
+    if (unsentSequences.isEmpty() && afterPages != null) {
+      afterPages.run();
+      afterPages = null;
+    }
+    return sentBytes > 0;
   }
 
-  private void writeLength(ByteWriter writer, LogId log) {
-    log.write(writer).writeVarint(logs.getEntryCount(log));
+  private ByteWriter writeLengths(ByteWriter writer, Collection<LogId> listedLogs) {
+    writer.writeVarint(listedLogs.size());
+    listedLogs.forEach(log -> log.write(writer).writeVarint(logs.getEntryCount(log)));
+    return writer;
   }
 
   private static Map<LogId, Integer> readLengths(ByteReader reader) {
     Map<LogId, Integer> lengths = new TreeMap<>();
-    while (reader.hasRemaining()) {
+    for (int remaining = reader.readBounded(MAX_LISTED_LOGS); remaining > 0; remaining--) {
       lengths.put(LogId.read(reader), reader.readBounded(Integer.MAX_VALUE));
-      if (lengths.size() > MAX_LISTED_LOGS) {
-        throw new MalformedDataException("a message lists more than " + MAX_LISTED_LOGS + " logs");
-      }
     }
     return lengths;
   }
@@ -116,6 +124,7 @@ final class CatalogSync {
   }
 
   private int getBucket(LogId log) {
-    return (int) (Placement.getRank(log.incarnation(), log.publisherIndex()) * bucketCount);
+    return (int)
+        (Placement.getRank(log.incarnation() + log.nonce(), log.publisherIndex()) * bucketCount);
   }
 }

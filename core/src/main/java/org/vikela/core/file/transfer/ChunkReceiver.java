@@ -4,68 +4,66 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
-import org.vikela.core.cache.CustodyEvidence;
 import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.file.catalog.Title;
-import org.vikela.core.file.catalog.TitleIndex;
-import org.vikela.core.file.content.Block;
 import org.vikela.core.file.content.FileLayout;
 import org.vikela.core.file.content.Manifest;
+import org.vikela.core.file.content.Piece;
+import org.vikela.core.file.local.CacheSpace;
+import org.vikela.core.file.local.Custody;
 import org.vikela.core.file.local.Download;
-import org.vikela.core.file.local.FileSettings;
+import org.vikela.core.file.local.DownloadPlanner;
 import org.vikela.core.file.local.LocalFiles;
 import org.vikela.core.file.storage.ContentWriter;
-import org.vikela.core.kernel.DeviceClock;
-import org.vikela.core.kernel.Kernel;
-import org.vikela.core.kernel.Micros;
+import org.vikela.core.file.storage.Copies;
+import org.vikela.core.file.storage.Copy;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.MalformedDataException;
 
-/** Keeps enough fetches outstanding that the peer never waits, and stores what they bring. */
+/** Fetches one session's downloads, a whole file at a time, and stores what they bring. */
 final class ChunkReceiver {
-  /** A fetch may queue behind one batch of this end, while two of the peer's are under way. */
-  private static final int PIPELINE_BATCHES = 3;
+  /** The next file is fetched once less than this is outstanding, so that the peer never waits. */
+  private static final long PIPELINE_BYTES = 4L * FileLayout.CHUNK_BYTES;
 
-  /** A link is slow if a chunk takes longer than this, since a cut then loses too much. */
-  private static final long SLOW_CHUNK_MICROS = 8 * Micros.SECOND;
-
-  /** After this many corrupt pieces from one peer, the rest wait for another session. */
+  /** After this many fetches with a corrupt chunk, the rest wait for another session. */
   private static final int MAX_REFETCHES = 4;
 
-  private final TransferContext context;
-  private final LocalFiles files;
-  private final DeviceClock clock;
   private final FileChannel channel;
-  private final TitleIndex index;
-  private final ChunkSender sender;
-  private final FetchQueue queue;
-  private final Deque<FetchQueue.Pending> outstanding = new ArrayDeque<>();
-  private final double pipelineBytes;
-  private final long startMicros;
-  private long receivedBytes;
+  private final Copies copies;
+  private final ContentWriter writer;
+  private final DownloadPlanner planner;
+  private final CacheSpace space;
+  private final Custody custody;
+  private final BitSet claimedSlots;
+  private final Deque<Download> planned = new ArrayDeque<>();
+  private final Deque<Pending> outstanding = new ArrayDeque<>();
   private int completedCount;
   private int refetchCount;
 
-  ChunkReceiver(
-      TransferContext context,
-      FileChannel channel,
-      TitleIndex index,
-      ChunkSender sender,
-      List<Download> downloads) {
-    this.sender = sender;
-    this.context = context;
+  /** A fetch that has not had its {@code DONE}. */
+  private static final class Pending {
+    final Download download;
+    long remainingBytes;
+    boolean cancelled;
+    boolean corrupt;
+
+    Pending(Download download, long remainingBytes) {
+      this.download = download;
+      this.remainingBytes = remainingBytes;
+    }
+  }
+
+  /**
+   * {@code claimedSlots} is shared by all sessions, so that no title comes from two peers at once.
+   */
+  ChunkReceiver(FileChannel channel, LocalFiles files, BitSet claimedSlots) {
     this.channel = channel;
-    this.index = index;
-    files = context.getFiles();
-    Kernel kernel = files.getStore().kernel();
-    clock = kernel.getClock();
-    queue = new FetchQueue(context, channel.getSession(), downloads);
-    pipelineBytes =
-        PIPELINE_BATCHES
-            * kernel.getPolicies().getValue(FileSettings.BATCH_SECONDS)
-            * kernel.getSettings().radio().link().bytesPerSecond();
-    startMicros = clock.getMonotonicMicros();
-    fillPipeline();
+    this.claimedSlots = claimedSlots;
+    copies = files.getCopies();
+    writer = files.getWriter();
+    planner = files.getPlanner();
+    space = files.getSpace();
+    custody = files.getCustody();
   }
 
   boolean isWaiting() {
@@ -74,7 +72,7 @@ final class ChunkReceiver {
 
   /** Returns whether the current fetch is of a class above {@code use}; never true at both ends. */
   boolean isReceivingAbove(EnergyUse use) {
-    return isWaiting() && getOldest().fetch().use().compareTo(use) < 0;
+    return isWaiting() && getOldest().download.valuation().use().compareTo(use) < 0;
   }
 
   /** Returns how many copies this session has made whole. */
@@ -82,140 +80,137 @@ final class ChunkReceiver {
     return completedCount;
   }
 
-  void onManifest(ByteReader message) {
-    Manifest manifest = new Manifest(message.readRaw(message.getRemainingBytes()));
-    if (files.getWriter().storeManifest(getOldest().download().title(), manifest)
+  long getBacklogBytes() {
+    long byteCount = 0;
+    for (Pending pending : outstanding) {
+      byteCount += pending.cancelled ? 0 : Math.max(0, pending.remainingBytes);
+    }
+    return byteCount;
+  }
+
+  /** Replaces the plan. A download for the app interrupts the fetches of lower classes. */
+  void setPlan(List<Download> downloads) {
+    planned.clear();
+    planned.addAll(downloads);
+    if (isWaiting()
+        && downloads.stream()
+            .anyMatch(
+                download ->
+                    download.valuation().use() == EnergyUse.REQUESTED_FILES
+                        && canStart(download, 0))) {
+      outstanding.stream()
+          .filter(pending -> pending.download.valuation().use() != EnergyUse.REQUESTED_FILES)
+          .forEach(this::cancelFetch);
+    }
+    fillPipeline();
+  }
+
+  void onManifest(ByteReader record) {
+    Title title = getOldest().download.title();
+    if (writer.storeManifest(title, new Manifest(record.readBytes()))
         == ContentWriter.Result.CORRUPT) {
       throw new MalformedDataException("the manifest does not have the signed hash");
     }
   }
 
-  void onChunk(ByteReader message) {
-    Title title = getOldest().download().title();
-    FileLayout layout = title.getLayout();
-    int chunkIndex = message.readBounded(layout.getChunkCount() - 1);
-    byte[] chunk = message.readRaw(layout.getStoredChunkBytes(chunkIndex));
-    onContent(
-        files.getWriter().storeChunk(title, chunkIndex, chunk, this::allocateBytes),
-        FileLayout.getFirstBlock(chunkIndex),
-        layout.getEndBlock(chunkIndex));
-  }
-
-  void onBlock(ByteReader message) {
-    Title title = getOldest().download().title();
-    Block block = Block.read(message, title.getLayout());
-    onContent(
-        files.getWriter().storeBlock(title, block, this::allocateBytes),
-        block.index(),
-        block.index() + 1);
-  }
-
-  void onDone(ByteReader message) {
-    Fetch fetch = getOldest().fetch();
-    if (message.readBoolean()) {
-      // The peer cannot afford this energy class, nor any lower one.
-      queue.dropDownloads(download -> download.valuation().use().compareTo(fetch.use()) >= 0);
+  void onPiece(ByteReader record) {
+    Pending pending = getOldest();
+    Download download = pending.download;
+    Piece piece = Piece.read(record, download.title().getLayout());
+    pending.remainingBytes -= piece.end() - piece.start();
+    ContentWriter.Result result =
+        writer.storePiece(
+            download.title(), piece, byteCount -> space.allocateBytes(download, byteCount));
+    pending.corrupt |= result == ContentWriter.Result.CORRUPT;
+    if (result == ContentWriter.Result.STORED && copies.isWhole(download.title())) {
+      completedCount++;
+    } else if (result == ContentWriter.Result.IGNORED
+        || result == ContentWriter.Result.NOT_ADMITTED
+        || !canContinue(download)) {
+      cancelFetch(pending);
     }
-    files
-        .getStore()
-        .knowledge()
-        .getEvidence()
-        .recordAnywhere(fetch.title().getSlot(), message.readBounded(CustodyEvidence.MAX_CODE));
-    outstanding.remove();
-    measureLink();
     fillPipeline();
-    if (outstanding.isEmpty()) {
-      queue.releaseClaims();
+  }
+
+  void onDone(ByteReader record) {
+    Pending pending = getOldest();
+    Title title = pending.download.title();
+    if (record.readBoolean()) {
+      // The peer cannot afford this energy class, nor any lower one.
+      EnergyUse refusedUse = pending.download.valuation().use();
+      planned.removeIf(download -> download.valuation().use().compareTo(refusedUse) >= 0);
+    } else if (pending.corrupt && refetchCount++ < MAX_REFETCHES) {
+      planned.addFirst(pending.download);
     }
+    CustodianCodec.readCustodians(record, title.getSlot(), custody);
+    Copy copy = copies.findCopy(title);
+    if (copy != null) {
+      custody.reviewCopy(copy);
+      if (copy.isInCustody()) {
+        channel.sendControl(RecordType.CUSTODY.createRecord().writeLong(title.getKey()));
+      }
+    }
+    claimedSlots.clear(outstanding.remove().download.title().getSlot());
+    fillPipeline();
   }
 
   void onClosed() {
-    if (isWaiting()) {
-      queue.releaseClaims();
-      measureLink();
-    }
+    outstanding.forEach(pending -> claimedSlots.clear(pending.download.title().getSlot()));
   }
 
-  private void onContent(ContentWriter.Result result, int firstBlock, int endBlock) {
-    FetchQueue.Pending pending = getOldest();
-    Title title = pending.download().title();
-    pending.fetch().blocks().clear(firstBlock, endBlock);
-    receivedBytes += title.getLayout().getNominalBytes(firstBlock, endBlock);
-    if (result == ContentWriter.Result.CORRUPT) {
-      refetchBlocks(pending, firstBlock, endBlock);
-    } else if (result == ContentWriter.Result.NOT_ADMITTED) {
-      queue.dropDownloads(pending.download()::equals);
-    } else if (result == ContentWriter.Result.STORED && files.getStore().copies().isWhole(title)) {
-      completedCount++;
-    }
-    fillPipeline();
-  }
-
-  private void refetchBlocks(FetchQueue.Pending pending, int firstBlock, int endBlock) {
-    if (refetchCount++ < MAX_REFETCHES) {
-      BitSet blocks = new BitSet();
-      blocks.set(firstBlock, endBlock);
-      Fetch failed = pending.fetch();
-      sendFetch(
-          new FetchQueue.Pending(
-              pending.download(),
-              new Fetch(failed.title(), failed.use(), false, failed.singleBlocks(), blocks)));
-    }
-  }
-
-  private void sendFetch(FetchQueue.Pending pending) {
-    outstanding.add(pending);
-    channel.sendControl(pending.fetch().encode(index));
-  }
-
-  private boolean allocateBytes(long requiredBytes) {
-    return files.getSpace().allocateBytes(getOldest().download(), requiredBytes);
-  }
-
+  /** Waits for cancelled fetches to end, since the plan may name their titles again. */
   private void fillPipeline() {
-    long outstandingBytes = 0;
-    for (FetchQueue.Pending pending : outstanding) {
-      outstandingBytes += getRemainingBytes(pending.fetch());
-    }
-    double targetBytes = context.isLinkSlow() ? FileLayout.CHUNK_BYTES / 2.0 : pipelineBytes;
-    if (outstandingBytes >= targetBytes) {
-      return;
-    }
-    // Each frame of fetches costs the peer a step, so the pipeline is refilled to twice its size.
-    while (outstandingBytes < 2 * targetBytes
-        && outstanding.size() < Fetch.MAX_OUTSTANDING - MAX_REFETCHES) {
-      FetchQueue.Pending next = queue.pollFetch(outstandingBytes);
-      if (next == null) {
-        return;
+    long backlogBytes = getBacklogBytes();
+    while (!planned.isEmpty()
+        && backlogBytes < PIPELINE_BYTES
+        && outstanding.size() < Fetch.MAX_OUTSTANDING
+        && outstanding.stream().noneMatch(pending -> pending.cancelled)) {
+      Download download = planned.remove();
+      if (canStart(download, backlogBytes)) {
+        backlogBytes += sendFetch(download);
       }
-
-      outstandingBytes += getRemainingBytes(next.fetch());
-      sendFetch(next);
     }
   }
 
-  /**
-   * Counts both directions, since this one may have been waiting for the other. A link that was cut
-   * before its first chunk counts as slow too.
-   */
-  private void measureLink() {
-    double slowChunkCount = (clock.getMonotonicMicros() - startMicros) / (double) SLOW_CHUNK_MICROS;
-    long movedBytes = receivedBytes + sender.getSentBytes();
-    if (isWaiting() && movedBytes == 0) {
-      context.setLinkSlow(true);
-    } else if (slowChunkCount >= 1 || movedBytes >= FileLayout.CHUNK_BYTES) {
-      context.setLinkSlow(movedBytes < slowChunkCount * FileLayout.CHUNK_BYTES);
+  private boolean canStart(Download download, long promisedBytes) {
+    return !claimedSlots.get(download.title().getSlot())
+        && canContinue(download)
+        && space.canFit(download, promisedBytes);
+  }
+
+  private boolean canContinue(Download download) {
+    return planner.isStillUseful(download) && channel.allowsContent(download.valuation().use());
+  }
+
+  private long sendFetch(Download download) {
+    Title title = download.title();
+    Copy copy = copies.findCopy(title);
+    BitSet chunks = copies.listMissingChunks(title);
+    Fetch fetch =
+        new Fetch(
+            title,
+            download.valuation().use(),
+            copy == null || !copy.hasManifest(),
+            chunks,
+            copy == null ? 0 : copy.getResumeOffset(chunks.nextSetBit(0)));
+    claimedSlots.set(title.getSlot());
+    outstanding.add(new Pending(download, fetch.countNominalBytes()));
+    channel.sendControl(fetch.encode());
+    return fetch.countNominalBytes();
+  }
+
+  private void cancelFetch(Pending pending) {
+    if (!pending.cancelled) {
+      pending.cancelled = true;
+      channel.sendControl(
+          RecordType.CANCEL.createRecord().writeLong(pending.download.title().getKey()));
     }
   }
 
-  private FetchQueue.Pending getOldest() {
+  private Pending getOldest() {
     if (outstanding.isEmpty()) {
       throw new MalformedDataException("the peer sent file content that was not fetched");
     }
     return outstanding.element();
-  }
-
-  private static long getRemainingBytes(Fetch fetch) {
-    return fetch.title().getLayout().getNominalBytes(fetch.blocks());
   }
 }

@@ -1,65 +1,36 @@
 package org.vikela.core.file.transfer;
 
+import java.util.function.ToDoubleFunction;
+import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Session;
 import org.vikela.core.wire.ByteWriter;
 
-/**
- * The file messages of one session. It also tells when the other channels have finished talking: a
- * round trip about notes that queued behind batches of chunks would take seconds.
- */
+/** The file records of one session, and the energy that they may spend. */
 final class FileChannel {
   private final Session session;
-  private long observedSentCount;
+  private final ToDoubleFunction<EnergyUse> spareJoules;
 
-  /** The session's sent count just after the latest message of another channel. */
-  private long barrierCount;
-
-  private boolean pingOutstanding;
-
-  FileChannel(Session session) {
+  FileChannel(Session session, ToDoubleFunction<EnergyUse> spareJoules) {
     this.session = session;
+    this.spareJoules = spareJoules;
   }
 
   Session getSession() {
     return session;
   }
 
-  void sendControl(ByteWriter message) {
-    sendContent(message, 0, 0);
+  /** Returns whether this end may send or receive content for {@code use} now. */
+  boolean allowsContent(EnergyUse use) {
+    return session.getPlan().allows(use) && spareJoules.applyAsDouble(use) > 0;
   }
 
-  /** Sends a message with {@code storedBytes} of content that stand for {@code nominalBytes}. */
-  void sendContent(ByteWriter message, int nominalBytes, int storedBytes) {
-    updateBarrier();
-    session.send(Channel.FILE, message, nominalBytes, nominalBytes - storedBytes);
-    observedSentCount++;
+  void sendControl(ByteWriter record) {
+    session.send(Channel.FILE, record);
   }
 
-  /**
-   * Returns whether the peer has handled, and so answered, every message of the other channels. If
-   * not, it makes sure that a frame will come back, upon which the session polls again.
-   */
-  boolean pollOtherChannelsIdle() {
-    updateBarrier();
-    if (session.getAcknowledgedCount() >= barrierCount) {
-      return true;
-    }
-    if (!pingOutstanding) {
-      pingOutstanding = true;
-      sendControl(MessageType.PING.createMessage());
-    }
-    return false;
-  }
-
-  void onPong() {
-    pingOutstanding = false;
-  }
-
-  private void updateBarrier() {
-    if (session.getSentCount() != observedSentCount) {
-      observedSentCount = session.getSentCount();
-      barrierCount = observedSentCount;
-    }
+  /** Sends a record with {@code storedBytes} of content that represent {@code nominalBytes}. */
+  void sendContent(ByteWriter record, int nominalBytes, int storedBytes) {
+    session.send(Channel.FILE, record, nominalBytes, nominalBytes - storedBytes);
   }
 }

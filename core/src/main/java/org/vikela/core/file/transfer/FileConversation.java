@@ -1,158 +1,195 @@
 package org.vikela.core.file.transfer;
 
-import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
 import org.vikela.core.file.catalog.Catalog;
 import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.catalog.TitleIndex;
+import org.vikela.core.file.local.LocalFiles;
 import org.vikela.core.session.Conversation;
-import org.vikela.core.session.Session;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
-import org.vikela.core.wire.MalformedDataException;
 
 /**
- * The file part of one session: catalogs are reconciled, both ends agree on a numbering of titles,
- * exchange summaries, and then each fetches what it wants.
+ * The file part of one session. In a round, the catalogs are reconciled, both ends agree on a
+ * numbering of titles and exchange summaries; each then fetches what it needs. A change at either
+ * end starts another round, so a long transfer delays neither a withdrawal nor a request.
  */
 final class FileConversation implements Conversation {
   /** A peer with another catalog is told the keys of this many live titles at most. */
   private static final int MAX_LISTED_KEYS = 1 << 16;
 
-  private final TransferContext context;
+  /** What a conversation leaves for later sessions. */
+  @FunctionalInterface
+  interface CloseListener {
+    /**
+     * Reports the end of a session.
+     *
+     * @param peerMissedChange whether this end changed after its last summary
+     * @param gainedNews whether the session brought a whole copy or a catalog entry
+     */
+    void onClosed(boolean peerMissedChange, boolean gainedNews);
+  }
+
+  private final LocalFiles files;
   private final Catalog catalog;
   private final FileChannel channel;
   private final CatalogSync catalogSync;
+  private final SummaryExchange summaries;
   private final ChunkSender sender;
-  private final IntConsumer closeListener;
+  private final ChunkReceiver receiver;
+  private final CloseListener closeListener;
   private TitleIndex index;
+  private boolean roundOpen = true;
   private boolean reconciled;
-  private @Nullable SummaryExchange summaries;
-  private @Nullable ChunkReceiver receiver;
+  private boolean refreshRequested;
 
-  /** {@code closeListener} gets the number of copies that the session made whole. */
-  FileConversation(TransferContext context, Session session, IntConsumer closeListener) {
-    this.context = context;
+  /** How much this session's pages have changed the catalog's digest. */
+  private long importedDigest;
+
+  private long statedVersion;
+
+  FileConversation(
+      LocalFiles files,
+      FileChannel channel,
+      boolean sameVillage,
+      BitSet claimedSlots,
+      CloseListener closeListener) {
+    this.files = files;
+    this.channel = channel;
     this.closeListener = closeListener;
-    catalog = context.getFiles().getStore().catalog();
-    channel = new FileChannel(session);
+    catalog = files.getCatalog();
     catalogSync = new CatalogSync(catalog.getLogs(), channel);
-    sender = new ChunkSender(context, channel);
+    summaries = new SummaryExchange(channel, files, sameVillage);
+    sender = new ChunkSender(channel, files.getReader(), files.getCustody());
+    receiver = new ChunkReceiver(channel, files, claimedSlots);
     index = catalog.getIndex();
-    if (session.isInitiator()) {
+    statedVersion = computeVersion();
+    if (channel.getSession().isInitiator()) {
       sendDigest();
     }
   }
 
   @Override
-  public void onMessage(ByteReader message) {
-    switch (MessageType.read(message)) {
-      case DIGEST -> onDigest(message.readLong(), message.readBoolean());
-      case BUCKETS -> catalogSync.onBuckets(message);
-      case HEADS -> catalogSync.onHeads(message);
-      case PAGE -> catalog.getLogs().importPage(message);
-      case PULL -> {
-        catalogSync.onPull(message);
-        sendDigest();
+  public void onMessage(ByteReader record) {
+    RecordType type = RecordType.findType(record.readByte());
+    if (type == null) {
+      return;
+    }
+    switch (type) {
+      case DIGEST -> onDigest(record.readLong(), record.readBoolean());
+      case BUCKETS -> catalogSync.onBuckets(record);
+      case HEADS -> catalogSync.onHeads(record);
+      case PAGE -> importPage(record);
+      case PULL -> catalogSync.onPull(record, this::sendDigest);
+      case KEYS -> index = TitleIndex.readKeys(record.readSection(), catalog);
+      case NO_TITLES -> closeRound(record.readBoolean());
+      case SUMMARY -> {
+        closeRound(record.readBoolean());
+        receiver.setPlan(summaries.onSummary(record, index));
       }
-      case KEYS -> setIndex(TitleIndex.readKeys(message, catalog));
-      case SUMMARY -> onSummary(message);
-      case EVIDENCE -> requireStarted(summaries).onEvidence(message);
-      case CUSTODY -> requireStarted(summaries).onCustody(message);
-      case FETCH -> sender.onFetch(Fetch.read(message, index, catalog));
-      case MANIFEST -> requireStarted(receiver).onManifest(message);
-      case CHUNK -> requireStarted(receiver).onChunk(message);
-      case BLOCK -> requireStarted(receiver).onBlock(message);
-      case DONE -> requireStarted(receiver).onDone(message);
-      case PING -> channel.sendControl(MessageType.PONG.createMessage());
-      case PONG -> channel.onPong();
+      case EVIDENCE -> summaries.onEvidence(record);
+      case REFRESH -> refreshRequested = true;
+      case FETCH -> sender.onFetch(Fetch.read(record, catalog));
+      case CANCEL -> sender.onCancel(record.readLong());
+      case MANIFEST -> receiver.onManifest(record);
+      case PIECE -> receiver.onPiece(record);
+      case DONE -> receiver.onDone(record);
+      case CUSTODY -> summaries.onCustody(record.readLong());
     }
   }
 
   @Override
   public boolean sendBulk() {
-    return sender.sendBatch(use -> receiver != null && receiver.isReceivingAbove(use));
+    if (!roundOpen && (refreshRequested || statedVersion != computeVersion())) {
+      openRound();
+    }
+    return catalogSync.sendPages() || sender.sendBatch(receiver::isReceivingAbove);
   }
 
   /** An idle receiver would acknowledge each batch, which costs the sender a step. */
   @Override
   public boolean isBusy() {
-    return receiver != null && receiver.isWaiting();
+    return receiver.isWaiting();
+  }
+
+  @Override
+  public long getBacklogBytes() {
+    return sender.getBacklogBytes() + receiver.getBacklogBytes();
   }
 
   @Override
   public void onClosed(boolean acknowledged) {
-    if (receiver != null) {
-      receiver.onClosed();
+    receiver.onClosed();
+    closeListener.onClosed(
+        statedVersion != computeVersion(), receiver.getCompletedCount() > 0 || importedDigest != 0);
+  }
+
+  /** Returns a value that changes with whatever the peer has not learned through this session. */
+  private long computeVersion() {
+    return catalog.getLogs().getDigest()
+        - importedDigest
+        + files.getChangeCount()
+        - receiver.getCompletedCount();
+  }
+
+  private void openRound() {
+    roundOpen = true;
+    refreshRequested = false;
+    statedVersion = computeVersion();
+    if (channel.getSession().isInitiator()) {
+      sendDigest();
+    } else {
+      channel.sendControl(RecordType.REFRESH.createRecord());
     }
-    closeListener.accept(receiver == null ? 0 : receiver.getCompletedCount());
+  }
+
+  private void closeRound(boolean peerConfirmed) {
+    roundOpen = false;
+    reconciled = false;
+    catalog.getConfirmation().recordReconciliation(peerConfirmed);
+  }
+
+  private void importPage(ByteReader record) {
+    long previousDigest = catalog.getLogs().getDigest();
+    catalog.getLogs().importPage(record);
+    importedDigest += catalog.getLogs().getDigest() - previousDigest;
   }
 
   private void sendDigest() {
-    setIndex(catalog.getIndex());
+    index = catalog.getIndex();
     channel.sendControl(
-        MessageType.DIGEST
-            .createMessage()
+        RecordType.DIGEST
+            .createRecord()
             .writeLong(catalog.getLogs().getDigest())
-            .writeBoolean(needsSummaries()));
+            .writeBoolean(catalog.getConfirmation().isConfirmed()));
   }
 
-  private boolean needsSummaries() {
-    return context.getGate().needsSummaries(channel.getSession());
-  }
-
-  private void onDigest(long peerDigest, boolean peerNeedsSummaries) {
+  private void onDigest(long peerDigest, boolean peerConfirmed) {
+    roundOpen = true;
     boolean equal = peerDigest == catalog.getLogs().getDigest();
     if (!equal && !reconciled) {
       reconciled = true;
       catalogSync.sendBuckets();
-    } else if (!catalog.getTitles().isEmpty() && (peerNeedsSummaries || needsSummaries())) {
-      if (equal) {
-        setIndex(catalog.getIndex());
-      } else {
-        sendKeys();
-      }
-      startSummaries().sendOpening();
+    } else if (catalog.getTitles().isEmpty()) {
+      closeRound(peerConfirmed);
+      channel.sendControl(
+          RecordType.NO_TITLES
+              .createRecord()
+              .writeBoolean(catalog.getConfirmation().isConfirmed()));
+    } else {
+      index = equal ? catalog.getIndex() : sendKeys();
+      summaries.sendOpening(index);
     }
   }
 
   /** Catalogs still differ if one changed meanwhile, or if an end could not verify a page. */
-  private void sendKeys() {
-    ByteWriter writer = new ByteWriter();
+  private TitleIndex sendKeys() {
+    ByteWriter keys = new ByteWriter();
     catalog.getTitles().stream()
         .filter(Title::isLive)
         .limit(MAX_LISTED_KEYS)
-        .forEach(title -> writer.writeLong(title.getKey()));
-    byte[] keys = writer.toByteArray();
-    setIndex(TitleIndex.readKeys(new ByteReader(keys), catalog));
-    channel.sendControl(MessageType.KEYS.createMessage().writeRaw(keys));
-  }
-
-  private void setIndex(TitleIndex agreed) {
-    if (summaries != null) {
-      throw new MalformedDataException("the peer renumbers titles after the summaries");
-    }
-    index = agreed;
-  }
-
-  private SummaryExchange startSummaries() {
-    summaries = new SummaryExchange(context, channel, index);
-
-    return summaries;
-  }
-
-  private void onSummary(ByteReader message) {
-    if (receiver != null) {
-      throw new MalformedDataException("the peer sent a second file summary");
-    }
-    SummaryExchange exchange = summaries != null ? summaries : startSummaries();
-    receiver = new ChunkReceiver(context, channel, index, sender, exchange.onSummary(message));
-  }
-
-  private static <T> T requireStarted(@Nullable T stage) {
-    if (stage == null) {
-      throw new MalformedDataException("a file message arrived before the summaries");
-    }
-    return stage;
+        .forEach(title -> keys.writeLong(title.getKey()));
+    channel.sendControl(RecordType.KEYS.createRecord().writeSection(keys));
+    return TitleIndex.readKeys(new ByteReader(keys.toByteArray()), catalog);
   }
 }

@@ -1,8 +1,10 @@
 package org.vikela.core.file.transfer;
 
-import java.util.function.IntPredicate;
-import org.vikela.core.discovery.Discovery;
+import java.util.BitSet;
+import java.util.function.ToDoubleFunction;
+import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.file.local.LocalFiles;
+import org.vikela.core.identity.Member;
 import org.vikela.core.session.Conversation;
 import org.vikela.core.session.Protocol;
 import org.vikela.core.session.Reopening;
@@ -11,51 +13,40 @@ import org.vikela.core.session.Sessions;
 
 /** Opens the file conversation of each session, and asks for new sessions when there is news. */
 public final class FileProtocol implements Protocol {
-
   private final LocalFiles files;
   private final Sessions sessions;
-  private final TransferContext context;
-  private long appChangeCount;
+  private final int villageIndex;
+  private final ToDoubleFunction<EnergyUse> spareJoules;
+  private final BitSet claimedSlots = new BitSet();
 
-  public FileProtocol(LocalFiles files, Sessions sessions, Discovery discovery) {
+  public FileProtocol(
+      LocalFiles files, Sessions sessions, Member self, ToDoubleFunction<EnergyUse> spareJoules) {
     this.files = files;
     this.sessions = sessions;
-    context = new TransferContext(files, sessions, discovery);
-  }
-
-  public void setGate(UnicastGate gate) {
-    context.setGate(gate);
+    this.spareJoules = spareJoules;
+    villageIndex = self.villageIndex();
   }
 
   /** Tells the neighbors in range that the app has published, withdrawn or requested a title. */
   public void announceChange() {
-    appChangeCount++;
+    sessions.getOpenSessions().forEach(Session::requestPoll);
     sessions.reopen(index -> true, Reopening.PREFERRED);
   }
 
   @Override
   public Conversation open(Session session) {
-    long changeCountAtOpen = getChangeCount();
+    Member peer = session.getPeer();
     return new FileConversation(
-        context,
-        session,
-        completedCount -> onSessionClosed(session, changeCountAtOpen, completedCount));
-  }
-
-  /** The peer missed what happened outside its session; other neighbors missed what it brought. */
-  private void onSessionClosed(Session session, long changeCountAtOpen, int completedCount) {
-    files.getMaintenance().runDueTasks();
-    long changeCount = getChangeCount() - changeCountAtOpen;
-    if (changeCount == 0) {
-      return;
-    }
-    IntPredicate missedChange =
-        index ->
-            index == session.getPeer().index() ? changeCount > completedCount : completedCount > 0;
-    sessions.reopen(missedChange, Reopening.ROUTINE);
-  }
-
-  private long getChangeCount() {
-    return appChangeCount + files.getCompletedCopyCount();
+        files,
+        new FileChannel(session, spareJoules),
+        peer.villageIndex() == villageIndex,
+        claimedSlots,
+        (peerMissedChange, gainedNews) -> {
+          files.onSessionClosed();
+          if (peerMissedChange || gainedNews) {
+            sessions.reopen(
+                index -> index == peer.index() ? peerMissedChange : gainedNews, Reopening.ROUTINE);
+          }
+        });
   }
 }

@@ -7,27 +7,29 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.vikela.core.cache.Demand;
-import org.vikela.core.cache.HomeRegion;
 import org.vikela.core.file.catalog.TitleIndex;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
 /**
- * What each end of a session states once. All sets are of local slots.
+ * What each end of a session states in a round. All sets are of local slots.
  *
  * @param held the titles that the sender serves
- * @param inVillage the titles with a custodian in the sender's village: by fresh evidence if the
- *     receiver is of that village, and by any valid evidence otherwise
- * @param custody the titles whose custody the sender has and would hand over within its village
- * @param confined the titles of the sender's village that have no known custodian outside it
+ * @param custody the titles of which it is a custodian
+ * @param lackingEvidence the titles for which it asks for evidence of other custodians
+ * @param inVillage the titles of which its village keeps a copy: by fresh news if the receiver is
+ *     of that village, and by any valid news otherwise
+ * @param villageCopies those that the sender keeps itself, if the receiver is of its village
+ * @param confined the titles of the sender's village that have no known copy outside it
  * @param demands open requests, of which only the first for each title is sent
  */
 record FileSummary(
     BitSet held,
-    BitSet inVillage,
     BitSet custody,
+    BitSet lackingEvidence,
+    BitSet inVillage,
+    BitSet villageCopies,
     BitSet confined,
-    HomeRegion.News region,
     List<Demand> demands) {
   /** News of a request that the peer has listed is sent back only if it is this much newer. */
   private static final int MIN_NEWER_HOURS = 4;
@@ -39,7 +41,8 @@ record FileSummary(
             index.readSlots(reader),
             index.readSlots(reader),
             index.readSlots(reader),
-            new HomeRegion.News(reader.readBounded(Integer.MAX_VALUE), reader.readByte()),
+            index.readSlots(reader),
+            index.readSlots(reader),
             new ArrayList<>());
     for (int slot : index.readOrderedSlots(reader)) {
       int bits = (int) reader.readFixed(Short.BYTES);
@@ -66,14 +69,15 @@ record FileSummary(
                   && demand.ageHours() > 0
                   && demand.ageHours() + MIN_NEWER_HOURS > known.ageHours());
     }
-    return new FileSummary(held, differences, custody, confined, region, news);
+    return new FileSummary(
+        held, custody, lackingEvidence, differences, villageCopies, confined, news);
   }
 
   ByteWriter write(ByteWriter writer, TitleIndex index) {
-    for (BitSet slots : List.of(held, inVillage, custody, confined)) {
+    for (BitSet slots :
+        List.of(held, custody, lackingEvidence, inVillage, villageCopies, confined)) {
       index.writeSlots(writer, slots);
     }
-    writer.writeVarint(region.label()).writeByte(region.ageHours());
     BitSet demandedSlots = new BitSet();
     Map<Integer, Demand> demandsBySlot = new HashMap<>();
     for (Demand demand : demands) {

@@ -1,175 +1,240 @@
 package org.vikela.core.file.transfer;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.cache.CustodyEvidence;
+import org.vikela.core.cache.CacheKnowledge;
+import org.vikela.core.cache.CustodyEvidence.Custodian;
 import org.vikela.core.cache.Demand;
 import org.vikela.core.cache.DemandTable;
 import org.vikela.core.cache.ReplicaTable;
+import org.vikela.core.cache.VillageCopies;
+import org.vikela.core.file.catalog.Catalog;
+import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.catalog.TitleIndex;
+import org.vikela.core.file.local.Custody;
 import org.vikela.core.file.local.Download;
-import org.vikela.core.file.local.FileStore;
+import org.vikela.core.file.local.DownloadPlanner;
 import org.vikela.core.file.local.LocalFiles;
-import org.vikela.core.identity.Member;
+import org.vikela.core.file.local.Requests;
+import org.vikela.core.file.local.VillageCache;
+import org.vikela.core.file.storage.Copies;
+import org.vikela.core.file.storage.Copy;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldReader;
+import org.vikela.core.wire.FieldWriter;
 
-/** Exchanges holdings, demand, evidence of custodians and custody itself with one peer. */
+/** Exchanges holdings, demand, and evidence of other copies with one peer. */
 final class SummaryExchange {
+  /** Ages of village copies are rounded up to this, so that many titles share one. */
   private static final int VILLAGE_STEP_HOURS = 8;
-  private static final int ANYWHERE_STEP_HOURS = 24;
 
-  private final LocalFiles files;
-  private final FileStore store;
-  private final CustodyEvidence evidence;
+  private static final int CUSTODIANS_TAG = 1;
+  private static final int VILLAGE_AGE_TAG = 2;
+  private static final int TAKEN_TAG = 3;
+
   private final FileChannel channel;
-  private final TitleIndex index;
+  private final Catalog catalog;
+  private final Copies copies;
+  private final Requests requests;
+  private final Custody custody;
+  private final VillageCache villageCache;
+  private final CacheKnowledge knowledge;
+  private final DownloadPlanner planner;
   private final int peerIndex;
   private final boolean sameVillage;
-  private final boolean inCrowd;
+  private final boolean crowded;
+  private TitleIndex index;
   private @Nullable BitSet openingInVillage;
+  private boolean peerCounted;
 
-  SummaryExchange(TransferContext context, FileChannel channel, TitleIndex index) {
-    files = context.getFiles();
-    inCrowd = context.isInCrowd();
+  SummaryExchange(FileChannel channel, LocalFiles files, boolean sameVillage) {
     this.channel = channel;
-    this.index = index;
-    store = files.getStore();
-    evidence = store.knowledge().getEvidence();
-    Member peer = channel.getSession().getPeer();
-    peerIndex = peer.index();
-    sameVillage = peer.villageIndex() == store.membership().getSelf().villageIndex();
+    this.sameVillage = sameVillage;
+    catalog = files.getCatalog();
+    copies = files.getCopies();
+    requests = files.getRequests();
+    custody = files.getCustody();
+    villageCache = files.getVillageCache();
+    knowledge = files.getKnowledge();
+    planner = files.getPlanner();
+    peerIndex = channel.getSession().getPeer().index();
+    crowded = channel.getSession().getPlan().crowded();
+    index = catalog.getIndex();
   }
 
-  /** Opens the exchange. The other end answers when it gets this summary. */
-  void sendOpening() {
+  /** Sends the first summary of a round. The other end answers with its own. */
+  void sendOpening(TitleIndex agreedIndex) {
+    index = agreedIndex;
     FileSummary summary = createSummary();
     openingInVillage = summary.inVillage();
     sendSummary(summary);
   }
 
-  private void sendSummary(FileSummary summary) {
-    channel.sendControl(summary.write(MessageType.SUMMARY.createMessage(), index));
-  }
-
-  private FileSummary createSummary() {
-    files.getCustody().reviewCopies();
-    List<Demand> demands = files.getRequests().listDemands();
-    BitSet inVillage = sameVillage ? evidence.listFreshInVillage() : evidence.listKnownInVillage();
-    // Another village can help only with the titles that this one lacks.
-    demands.addAll(
-        store.knowledge().getDemand().listRelayed(sameVillage ? new BitSet() : inVillage));
-    return new FileSummary(
-        // Two damaged copies can repair each other.
-        store.copies().listSlots(copy -> copy.isWhole() || (copy.isPinned() && copy.hasManifest())),
-        inVillage,
-        sameVillage ? files.getCustody().listTransferable() : new BitSet(),
-        store.knowledge().getReplicas().listConfined(),
-        store.knowledge().getRegion().getNews(),
-        demands);
-  }
-
   /** Learns from the peer's summary, answers it, and returns what to download from the peer. */
-  List<Download> onSummary(ByteReader message) {
-    FileSummary summary = FileSummary.read(message, index);
+  List<Download> onSummary(ByteReader record, TitleIndex agreedIndex) {
+    index = agreedIndex;
+    FileSummary summary = FileSummary.read(record, index);
     if (openingInVillage == null) {
       sendSummary(sameVillage ? createSummary().subtractOpening(summary) : createSummary());
     } else if (sameVillage) {
       summary.inVillage().xor(openingInVillage);
     }
-    if (!inCrowd) {
-      store.knowledge().getHistory().recordSession(peerIndex);
+    openingInVillage = null;
+    recordDemands(summary);
+    FieldWriter evidence = new FieldWriter();
+    if (sameVillage) {
+      exchangeVillageCopies(summary, evidence);
     }
-    DemandTable demand = store.knowledge().getDemand();
-    if (inCrowd && !sameVillage) {
+    exchangeCustodians(summary, evidence);
+    if (evidence.size() > 0) {
+      channel.sendControl(RecordType.EVIDENCE.createRecord().writeRaw(evidence.toByteArray()));
+    }
+    return planner.planDownloads(summary.held(), recordReplicas(summary));
+  }
+
+  void onEvidence(ByteReader record) {
+    FieldReader fields = new FieldReader(record);
+    if (fields.hasField(CUSTODIANS_TAG)) {
+      ByteReader custodians = fields.getSection(CUSTODIANS_TAG);
+      for (int slot : index.readOrderedSlots(custodians)) {
+        CustodianCodec.readCustodians(custodians, slot, custody);
+      }
+    }
+    if (!sameVillage) {
+      return;
+    }
+    for (byte[] bytes : fields.listBytes(VILLAGE_AGE_TAG)) {
+      ByteReader group = new ByteReader(bytes);
+      int ageHours = group.readByte();
+      index.readSlots(group).stream()
+          .forEach(slot -> knowledge.getVillageCopies().recordCopy(slot, ageHours));
+    }
+    if (fields.hasField(TAKEN_TAG)) {
+      villageCache.releaseToPeer(peerIndex, index.readSlots(fields.getSection(TAKEN_TAG)));
+    }
+  }
+
+  /** Records that the peer has taken custody of a title that it has just received. */
+  void onCustody(long titleKey) {
+    Title title = catalog.findTitle(titleKey);
+    if (title != null) {
+      custody.recordCustodian(title.getSlot(), new Custodian(peerIndex, 0));
+    }
+  }
+
+  private void sendSummary(FileSummary summary) {
+    ByteWriter record =
+        RecordType.SUMMARY.createRecord().writeBoolean(catalog.getConfirmation().isConfirmed());
+    channel.sendControl(summary.write(record, index));
+  }
+
+  private FileSummary createSummary() {
+    BitSet ownVillageCopies = villageCache.reviewCopies();
+    VillageCopies villageCopies = knowledge.getVillageCopies();
+    BitSet inVillage = sameVillage ? villageCopies.listFresh() : villageCopies.listKnown();
+    List<Demand> demands = requests.listDemands();
+    // Another village can help only with the titles that this one lacks.
+    demands.addAll(knowledge.getDemand().listRelayed(sameVillage ? new BitSet() : inVillage));
+    return new FileSummary(
+        // Two damaged copies can repair each other.
+        copies.listSlots(copy -> copy.isWhole() || (copy.isPinned() && copy.hasManifest())),
+        copies.listSlots(Copy::isInCustody),
+        custody.listLackingEvidence(),
+        inVillage,
+        sameVillage ? ownVillageCopies : new BitSet(),
+        knowledge.getReplicas().listConfined(),
+        demands);
+  }
+
+  private void recordDemands(FileSummary summary) {
+    DemandTable demand = knowledge.getDemand();
+    if (crowded && !sameVillage) {
       // This device is unlikely to meet the peer's village again in time to help.
       summary.demands().forEach(demand::countRequester);
     } else {
       summary.demands().forEach(news -> demand.recordDemand(news, sameVillage));
     }
-    demand.removeSatisfied(
-        peerIndex, summary.held(), slot -> store.catalog().getTitle(slot).getKey());
-    return sameVillage ? onLocalSummary(summary) : onForeignSummary(summary);
+    demand.removeSatisfied(peerIndex, summary.held(), slot -> catalog.getTitle(slot).getKey());
   }
 
-  void onEvidence(ByteReader message) {
-    boolean inVillage = message.readBoolean() && sameVillage;
-    while (message.hasRemaining()) {
-      int code = message.readBounded(CustodyEvidence.MAX_CODE);
-      for (int slot : index.readSlots(message).stream().toArray()) {
-        if (inVillage) {
-          evidence.recordInVillage(slot, code);
-        } else {
-          evidence.recordAnywhere(slot, code);
-        }
+  /** Returns the titles that only the peer's village is known to have. */
+  private BitSet recordReplicas(FileSummary summary) {
+    ReplicaTable replicas = knowledge.getReplicas();
+    boolean habitual = !crowded && !peerCounted;
+    peerCounted = true;
+    if (habitual) {
+      knowledge.getHistory().recordSession(peerIndex);
+    }
+    if (sameVillage) {
+      // The peer's silence about a title that it cannot name says nothing.
+      replicas.listConfined().stream()
+          .filter(slot -> !index.containsSlot(slot))
+          .forEach(summary.confined()::set);
+      replicas.recordLocalPeer(summary.held(), summary.confined(), habitual);
+      return new BitSet();
+    }
+    replicas.recordForeignPeer(summary.held(), summary.inVillage(), summary.confined(), habitual);
+    summary.confined().andNot(knowledge.getVillageCopies().listKnown());
+    return summary.confined();
+  }
+
+  private void exchangeVillageCopies(FileSummary summary, FieldWriter evidence) {
+    VillageCopies villageCopies = knowledge.getVillageCopies();
+    BitSet staleAtPeer = villageCopies.listRelayed();
+    staleAtPeer.andNot(summary.inVillage());
+    Map<Integer, BitSet> slotsByAge = new TreeMap<>();
+    for (int slot : staleAtPeer.stream().toArray()) {
+      int ageHours = villageCopies.getAgeHours(slot);
+      slotsByAge
+          .computeIfAbsent(
+              ageHours + Math.floorMod(-ageHours, VILLAGE_STEP_HOURS), key -> new BitSet())
+          .set(slot);
+    }
+    slotsByAge.forEach(
+        (ageHours, slots) ->
+            evidence.writeBytes(
+                VILLAGE_AGE_TAG,
+                index.writeSlots(new ByteWriter().writeByte(ageHours), slots).toByteArray()));
+    villageCopies.recordFresh(summary.inVillage());
+    villageCache.releaseToPeer(peerIndex, summary.villageCopies());
+    BitSet takenSlots = villageCache.takeFromPeer(peerIndex, summary.villageCopies());
+    if (!takenSlots.isEmpty()) {
+      evidence.writeBytes(TAKEN_TAG, index.writeSlots(new ByteWriter(), takenSlots).toByteArray());
+    }
+    // The peer may release its duplicates, which it can do only with evidence.
+    BitSet duplicateSlots = villageCache.listCopies();
+    duplicateSlots.and(summary.villageCopies());
+    summary.lackingEvidence().or(duplicateSlots);
+  }
+
+  private void exchangeCustodians(FileSummary summary, FieldWriter evidence) {
+    BitSet answeredSlots = new BitSet();
+    Map<Integer, List<Custodian>> custodiansBySlot = new HashMap<>();
+    for (int slot : summary.lackingEvidence().stream().toArray()) {
+      Title title = catalog.getTitle(slot);
+      List<Custodian> custodians =
+          summary.custody().get(slot)
+              ? custody.relieveCustodian(title, peerIndex)
+              : custody.listCustodians(title);
+      if (!custodians.isEmpty()) {
+        answeredSlots.set(slot);
+        custodiansBySlot.put(slot, custodians);
       }
     }
-  }
-
-  void onCustody(ByteReader message) {
-    if (sameVillage) {
-      files.getCustody().releaseToPeer(peerIndex, index.readSlots(message));
+    if (!answeredSlots.isEmpty()) {
+      ByteWriter field = new ByteWriter();
+      for (int slot : index.writeOrderedSlots(field, answeredSlots)) {
+        CustodianCodec.writeCustodians(field, Objects.requireNonNull(custodiansBySlot.get(slot)));
+      }
+      evidence.writeBytes(CUSTODIANS_TAG, field.toByteArray());
     }
-  }
-
-  private List<Download> onLocalSummary(FileSummary summary) {
-    BitSet staleAtPeer = evidence.listRelayedInVillage();
-    staleAtPeer.andNot(summary.inVillage());
-    sendEvidence(staleAtPeer, true);
-    BitSet unprotectedAtPeer = listUnprotectedAtPeer(summary);
-    unprotectedAtPeer.andNot(evidence.listKnownInVillage());
-    sendEvidence(unprotectedAtPeer, false);
-    store.knowledge().getRegion().recordNews(summary.region());
-    evidence.recordFreshInVillage(summary.inVillage());
-    files.getCustody().releaseToPeer(peerIndex, summary.custody());
-    BitSet takenSlots = files.getCustody().takeFromPeer(peerIndex, summary.custody());
-    if (!takenSlots.isEmpty()) {
-      channel.sendControl(index.writeSlots(MessageType.CUSTODY.createMessage(), takenSlots));
-    }
-    ReplicaTable replicas = store.knowledge().getReplicas();
-    // The peer's silence about a title that it cannot name says nothing.
-    replicas.listConfined().stream()
-        .filter(slot -> !index.containsSlot(slot))
-        .forEach(summary.confined()::set);
-    replicas.recordLocalPeer(summary.held(), summary.confined(), inCrowd);
-    return files.getPlanner().planDownloads(summary.held(), new BitSet());
-  }
-
-  private List<Download> onForeignSummary(FileSummary summary) {
-    sendEvidence(listUnprotectedAtPeer(summary), false);
-    store
-        .knowledge()
-        .getReplicas()
-        .recordForeignPeer(summary.held(), summary.inVillage(), summary.confined(), inCrowd);
-    summary.confined().andNot(evidence.listKnownInVillage());
-    return files.getPlanner().planDownloads(summary.held(), summary.confined());
-  }
-
-  /** Returns the peer's copies that it could evict only with this device's evidence. */
-  private BitSet listUnprotectedAtPeer(FileSummary summary) {
-    BitSet slots = evidence.listKnownAnywhere();
-    slots.and(summary.held());
-    slots.andNot(summary.inVillage());
-    return slots;
-  }
-
-  /** Sends the titles grouped by the age of their evidence, rounded up. */
-  private void sendEvidence(BitSet slots, boolean inVillage) {
-    Map<Integer, BitSet> slotsByAge = new TreeMap<>();
-    for (int slot : slots.stream().toArray()) {
-      int code =
-          inVillage
-              ? evidence.getVillageAgeHours(slot, VILLAGE_STEP_HOURS)
-              : evidence.encodeAnywhere(slot, ANYWHERE_STEP_HOURS);
-      slotsByAge.computeIfAbsent(code, key -> new BitSet()).set(slot);
-    }
-    if (!slotsByAge.isEmpty()) {
-      ByteWriter message = MessageType.EVIDENCE.createMessage().writeBoolean(inVillage);
-      slotsByAge.forEach((code, group) -> index.writeSlots(message.writeVarint(code), group));
-      channel.sendControl(message);
-    }
+    Custodian peer = new Custodian(peerIndex, 0);
+    summary.custody().stream().forEach(slot -> custody.recordCustodian(slot, peer));
   }
 }

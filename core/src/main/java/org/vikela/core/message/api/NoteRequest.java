@@ -20,7 +20,7 @@ public record NoteRequest(
     @Nullable String idempotencyKey) {
   public static final int MAX_BODY_BYTES = 64 << 10;
   public static final long MAX_TTL_MICROS = 365 * Micros.DAY;
-  public static final int MAX_CONTENT_TYPE_LENGTH = 255;
+  public static final int MAX_CONTENT_TYPE_LENGTH = 2_560;
   public static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
 
   /** Returns this request with a longer time to live, of at most {@link #MAX_TTL_MICROS}. */

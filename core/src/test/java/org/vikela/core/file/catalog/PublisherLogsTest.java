@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.vikela.core.file.content.BlockTree;
+import org.vikela.core.file.content.ChunkHash;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.identity.Enrolment;
@@ -19,6 +19,8 @@ import org.vikela.core.platform.Platform;
 import org.vikela.core.platform.Reading;
 import org.vikela.core.testing.TestProgram;
 import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldWriter;
 import org.vikela.core.wire.MalformedDataException;
 
 class PublisherLogsTest {
@@ -46,10 +48,20 @@ class PublisherLogsTest {
     for (int titleIndex = 0; titleIndex < 2; titleIndex++) {
       FileId id = new FileId(titleIndex, 0, 0, 0);
       catalog.publishTitle(
-          new FileDescriptor(id, 100, new byte[BlockTree.HASH_BYTES], "form"),
-          PublishOptions.NO_EXPIRY);
+          new FileDescriptor(id, 100, new byte[ChunkHash.BYTES]),
+          "form",
+          PublishOptions.NO_EXPIRY,
+          List.of());
     }
-    return catalog.getLogs().exportPages(new LogId(memberIndex, 1), firstSequence).get(0);
+    return exportPage(catalog, firstSequence);
+  }
+
+  private static byte[] exportPage(Catalog catalog, int firstSequence) {
+    ByteWriter page = new ByteWriter();
+    catalog
+        .getLogs()
+        .exportPage(catalog.getLogs().getHeads().keySet().iterator().next(), firstSequence, page);
+    return page.toByteArray();
   }
 
   private int countImportedTitles(byte[] page) {
@@ -60,6 +72,28 @@ class PublisherLogsTest {
       assertThat(catalog.getLogs().getHeads()).isEmpty();
     }
     return catalog.getTitles().size();
+  }
+
+  @Test
+  void relaysAnEntryOfAnUnknownKindUnchanged() {
+    LogId log = new LogId(PUBLISHER, 1, 7);
+    LogEntry entry =
+        new LogEntry(
+            new FieldWriter().writeString(30, "later").toByteArray(),
+            null,
+            PublishOptions.NO_EXPIRY);
+    byte[] signature =
+        program
+            .getIdentity(PUBLISHER)
+            .keys()
+            .sign("vikela catalog log", LogHead.createEmpty(log).appendEntry(entry).chainHash());
+    byte[] page = new LogPage(log, 0, List.of(entry), signature).encode(0);
+    Catalog relay = createCatalog(WORKER);
+
+    relay.getLogs().importPage(new ByteReader(page));
+
+    assertThat(relay.getTitles()).isEmpty();
+    assertThat(exportPage(relay, 0)).isEqualTo(page);
   }
 
   @Test

@@ -1,0 +1,36 @@
+package org.vikela.core.file.content;
+
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+
+/**
+ * A range of one chunk, which is the unit of transfer. It is verified when its chunk is complete.
+ *
+ * @param start the nominal offset in the chunk, inclusive
+ * @param end the nominal offset in the chunk, exclusive
+ * @param data a view of the stored bytes
+ */
+public record Piece(int chunkIndex, int start, int end, ByteReader data) {
+  /** An upper bound on the encoded size without the data. */
+  public static final int MAX_HEADER_BYTES = 9;
+
+  /** Reads a piece of a file with {@code layout}, and leaves any later bytes unread. */
+  public static Piece read(ByteReader reader, FileLayout layout) {
+    int chunkIndex = reader.readBounded(layout.getChunkCount() - 1);
+    int start = reader.readBounded(layout.getChunkBytes(chunkIndex) - 1);
+    int end = start + 1 + reader.readBounded(layout.getChunkBytes(chunkIndex) - start - 1);
+    int length = layout.getStoredBytes(chunkIndex, end) - layout.getStoredBytes(chunkIndex, start);
+    return new Piece(chunkIndex, start, end, reader.readSlice(length));
+  }
+
+  /** Writes the piece of {@code chunk} from {@code start} until {@code end}. */
+  public static ByteWriter write(
+      ByteWriter writer, FileLayout layout, int chunkIndex, byte[] chunk, int start, int end) {
+    int offset = layout.getStoredBytes(chunkIndex, start);
+    return writer
+        .writeVarint(chunkIndex)
+        .writeVarint(start)
+        .writeVarint(end - start - 1L)
+        .writeRaw(chunk, offset, layout.getStoredBytes(chunkIndex, end) - offset);
+  }
+}

@@ -1,0 +1,72 @@
+package org.vikela.core.file.local;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.vikela.core.file.catalog.Catalog;
+import org.vikela.core.file.catalog.Title;
+import org.vikela.core.file.model.FileEvent;
+import org.vikela.core.file.model.RequestState;
+import org.vikela.core.file.storage.Copies;
+import org.vikela.core.file.storage.Copy;
+
+/**
+ * Deletes the copies of titles that have ended. A whole copy of a replaced title stays, as
+ * outdated, until its successors are whole on this device.
+ */
+final class EndedCopies {
+  private final Catalog catalog;
+  private final Copies copies;
+  private final Requests requests;
+  private final Set<Title> endedTitles = new LinkedHashSet<>();
+
+  EndedCopies(Catalog catalog, Copies copies, Requests requests) {
+    this.catalog = catalog;
+    this.copies = copies;
+    this.requests = requests;
+  }
+
+  /** Call this when the listings of {@code changed} have changed, or its copy has become whole. */
+  void reviewCopies(Title changed) {
+    if (!changed.isLive()) {
+      endedTitles.add(changed);
+    }
+    endedTitles.removeIf(title -> !retainOrDelete(title));
+  }
+
+  /** Returns whether {@code copy} is served in place of {@code title}. */
+  boolean isReplacedBy(Copy copy, Title title) {
+    return !copy.getTitle().isLive() && listSuccessors(copy.getTitle()).contains(title);
+  }
+
+  private boolean retainOrDelete(Title title) {
+    Copy copy = copies.findCopy(title);
+    if (copy == null || title.isLive()) {
+      return false;
+    }
+    boolean inUse = copy.isPinned() || requests.getState(title.getId()) == RequestState.COMPLETE;
+    boolean retained = false;
+    for (Title successor : listSuccessors(title)) {
+      if (copy.hasFlag(Copy.Flag.KEPT)) {
+        copies.commitFlag(copies.getOrCreateCopy(successor), Copy.Flag.KEPT, true);
+      }
+      if (!copies.isWhole(successor)) {
+        retained = copy.isWhole();
+        if (inUse) {
+          copies.commitFlag(copies.getOrCreateCopy(successor), Copy.Flag.NEEDED, true);
+        }
+      }
+    }
+    if (!retained) {
+      copies.deleteCopy(copy, FileEvent.LossReason.valueOf(title.getMainListing().state().name()));
+    }
+    return retained;
+  }
+
+  private List<Title> listSuccessors(Title title) {
+    List<Title> successors = new ArrayList<>();
+    title.getListings().forEach(listing -> successors.addAll(catalog.listSuccessors(listing)));
+    return successors;
+  }
+}

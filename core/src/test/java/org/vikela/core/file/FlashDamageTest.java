@@ -1,0 +1,147 @@
+package org.vikela.core.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.vikela.core.file.FileFixture.CHUNKS;
+import static org.vikela.core.file.FileFixture.CHUNK_BYTES;
+import static org.vikela.core.file.FileFixture.PIECES;
+import static org.vikela.core.file.FileFixture.assertContent;
+import static org.vikela.core.file.FileFixture.callFiles;
+import static org.vikela.core.file.FileFixture.flipStoredBit;
+import static org.vikela.core.file.FileFixture.getInfo;
+import static org.vikela.core.file.FileFixture.getState;
+import static org.vikela.core.file.FileFixture.getStatus;
+import static org.vikela.core.file.FileFixture.listRows;
+import static org.vikela.core.file.FileFixture.requestFile;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.file.FileFixture.TestFile;
+import org.vikela.core.file.model.FileState;
+import org.vikela.core.file.model.RequestState;
+import org.vikela.core.file.model.StoredFile;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.Priority;
+import org.vikela.core.platform.StoreFullException;
+import org.vikela.core.platform.Table;
+import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestNetwork;
+
+class FlashDamageTest {
+  private final FileFixture fixture = new FileFixture(3);
+  private final TestNetwork network = fixture.network;
+  private final TestDevice publisher = fixture.getDevice(0);
+  private final TestDevice custodian = fixture.getDevice(1);
+  private final TestDevice holder = fixture.getDevice(2);
+  private final TestFile video = fixture.publishFile(publisher, 4 * CHUNK_BYTES);
+
+  @BeforeEach
+  void replicateFile() {
+    network.runSessions(publisher, custodian, holder);
+    fixture.resetCounters();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedCatalogPageIsFetchedAgainAndCostsNoContent(boolean detectedByStore) {
+    List<TestFile> forms =
+        IntStream.range(0, 70).mapToObj(index -> fixture.publishFile(publisher, 100)).toList();
+    network.runSessions(publisher, holder);
+    fixture.resetCounters();
+    if (detectedByStore) {
+      loseRow(holder, FileFixture.PAGES, 0);
+    } else {
+      flipStoredBit(holder, FileFixture.PAGES, 0);
+    }
+    holder.boot();
+    callFiles(holder, files -> assertThat(files.isCatalogConfirmed()).isFalse());
+
+    callFiles(publisher, files -> files.withdrawFile(forms.get(69).id()));
+    network.runSessions(publisher, holder);
+
+    assertThat(getState(holder, forms.get(69))).isEqualTo(FileState.WITHDRAWN);
+    assertThat(getStatus(holder).completeCount()).isEqualTo(70);
+    assertContent(holder, video);
+    assertThat(fixture.payloadBytes).isZero();
+  }
+
+  @Test
+  void publisherKeepsATitleWhoseOnlyCatalogPageIsDamaged() {
+    TestFile unsent = fixture.publishFile(publisher, 100);
+
+    loseRow(publisher, FileFixture.PAGES, 0);
+    publisher.boot();
+
+    assertThat(getState(publisher, unsent)).isEqualTo(FileState.SAVED);
+  }
+
+  @Test
+  void requestForACopyWithALostChunkStaysOpenUntilItIsRepaired() {
+    loseRow(custodian, CHUNKS, 2);
+
+    assertThat(requestFile(custodian, video).requestState()).isEqualTo(RequestState.OPEN);
+    assertThat(FileInspector.listFiles(custodian.getStore()))
+        .containsExactly(new StoredFile(video.id(), false, false));
+
+    network.runSessions(custodian, holder);
+    assertThat(getInfo(custodian, video).requestState()).isEqualTo(RequestState.COMPLETE);
+    assertThat(fixture.payloadBytes).isEqualTo(CHUNK_BYTES);
+  }
+
+  @Test
+  void lostCopyRowIsRebuiltFromTheManifest() {
+    loseRow(publisher, FileFixture.COPIES, 0);
+    publisher.boot();
+
+    assertThat(getState(publisher, video)).isEqualTo(FileState.SAVED);
+    assertContent(publisher, video);
+  }
+
+  @Test
+  void lostPieceOfAPartialChunkIsFetchedAgain() {
+    fixture.limitLinkRate(50_000);
+    TestFile file = fixture.publishFile(publisher, 400_000);
+    fixture.runContact(holder, publisher, 2 * Micros.SECOND);
+    fixture.runContact(holder, publisher, 2 * Micros.SECOND);
+
+    loseRow(holder, PIECES, 0);
+    holder.boot();
+    network.runSessions(holder, publisher);
+
+    assertContent(holder, file);
+    assertThat(listRows(holder, PIECES)).isEmpty();
+  }
+
+  @Test
+  void anyNoteEvictsACachedCopyFromAFullDisk() {
+    holder.getStore().fillUntilChunkDeleted();
+
+    TestApp.sendNote(holder, publisher, "report", Priority.ROUTINE);
+
+    assertThat(getState(holder, video)).isEqualTo(FileState.AVAILABLE);
+  }
+
+  @Test
+  void onlyAnUrgentNoteEvictsACopyInCustodyAndNoneAPublication() {
+    custodian.getStore().fillUntilChunkDeleted();
+    publisher.getStore().fillUntilChunkDeleted();
+
+    assertThatThrownBy(() -> TestApp.sendNote(publisher, holder, "referral", Priority.URGENT))
+        .isInstanceOf(StoreFullException.class);
+    assertThatThrownBy(() -> TestApp.sendNote(custodian, holder, "report", Priority.ROUTINE))
+        .isInstanceOf(StoreFullException.class);
+    assertContent(custodian, video);
+
+    TestApp.sendNote(custodian, holder, "referral", Priority.URGENT);
+    assertThat(getState(custodian, video)).isEqualTo(FileState.AVAILABLE);
+  }
+
+  private static void loseRow(TestDevice device, Table table, int rowIndex) {
+    device.getStore().loseRow(table, listRows(device, table).get(rowIndex).key());
+  }
+}

@@ -1,0 +1,133 @@
+package org.vikela.runtime.odk;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.ServiceLoader;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.file.model.FileId;
+import org.vikela.core.file.model.FileNames;
+import org.vikela.runtime.driver.DeviceAccess;
+import org.vikela.runtime.http.HttpException;
+import org.vikela.runtime.http.Status;
+import org.xml.sax.SAXException;
+
+/** Refuses to publish an XForm that ODK Collect could not open, or could not submit as a note. */
+public final class FormValidator {
+  /** Recognizes an XForm that is too damaged to be parsed. */
+  private static final Pattern FORM_START =
+      Pattern.compile("<\\w+:html\\b|www\\.w3\\.org/2002/xforms");
+
+  /**
+   * An upload that may be published.
+   *
+   * @param content all of its bytes
+   * @param requiredNames the catalog names of the media that it refers to
+   */
+  public record Result(InputStream content, List<String> requiredNames) {}
+
+  private FormValidator() {}
+
+  /** Validates {@code body} if it is an XForm or would replace one, and refuses it with 400. */
+  public static Result validateUpload(
+      DeviceAccess device, String name, @Nullable FileId replaces, InputStream body)
+      throws IOException {
+    if (!FormNames.isFormName(name)) {
+      if (replaces != null && replacesForm(device, name, replaces)) {
+        throw createRefusal(name, "it replaces a form, so its name must end in .xml");
+      }
+      return new Result(body, List.of());
+    }
+    byte[] document = body.readNBytes(FormNames.MAX_FORM_BYTES + 1);
+    return new Result(
+        new SequenceInputStream(new ByteArrayInputStream(document), body),
+        validateDocument(device, name, replaces, document));
+  }
+
+  /** A parsed form takes several times its size on the heap, so only one is parsed at a time. */
+  private static synchronized List<String> validateDocument(
+      DeviceAccess device, String name, @Nullable FileId replaces, byte[] document) {
+    Optional<FormDefinition> parsed = parseDefinition(name, document);
+    if (!parsed.isPresent()) {
+      if (replacesForm(device, name, replaces)) {
+        throw createRefusal(name, "it replaces a form, but is not an XForm");
+      }
+      return List.of();
+    }
+    String defect = parsed.get().defect();
+    if (defect != null) {
+      throw createRefusal(name, defect);
+    }
+    Set<String> published =
+        NamedFile.findMedia(name, getDeviceId(device), NamedFile.listFiles(device)).keySet();
+    List<String> requiredNames = new ArrayList<>();
+    for (String mediaName : parsed.get().mediaNames()) {
+      String requiredName = FormNames.getMediaPrefix(name) + mediaName;
+      if (!published.contains(FileNames.toKey(mediaName))) {
+        throw createRefusal(
+            name,
+            FormNames.isMediaName(mediaName)
+                ? "its media file is missing; first publish '" + requiredName + "'"
+                : "its media file '" + mediaName + "' does not have a plain file name");
+      }
+      requiredNames.add(requiredName);
+    }
+    for (FormEngine engine : ServiceLoader.load(FormEngine.class)) {
+      Optional<String> error = engine.findError(document);
+      if (error.isPresent()) {
+        throw createRefusal(name, error.get());
+      }
+    }
+    return requiredNames;
+  }
+
+  private static Optional<FormDefinition> parseDefinition(String name, byte[] document) {
+    boolean startsAsForm =
+        FORM_START.matcher(new String(document, StandardCharsets.ISO_8859_1)).find();
+    if (document.length > FormNames.MAX_FORM_BYTES) {
+      if (startsAsForm) {
+        throw new HttpException(
+            Status.CONTENT_TOO_LARGE,
+            "'" + name + "' exceeds a form's limit of " + FormNames.MAX_FORM_BYTES + " bytes");
+      }
+      return Optional.empty();
+    }
+    try {
+      return FormDefinition.parseForm(Xml.parseRoot(document));
+    } catch (SAXException e) {
+      if (startsAsForm) {
+        throw createRefusal(name, "it is not valid XML: " + e.getMessage());
+      }
+      return Optional.empty();
+    }
+  }
+
+  private static synchronized boolean replacesForm(
+      DeviceAccess device, String name, @Nullable FileId replaces) {
+    String deviceId = getDeviceId(device);
+    return NamedFile.listFiles(device).stream()
+        .filter(
+            file ->
+                file.mayBeForm() && file.isWhole() && file.listing().publisher().equals(deviceId))
+        .filter(
+            file ->
+                file.info().id().equals(replaces)
+                    || FileNames.toKey(file.listing().name()).equals(FileNames.toKey(name)))
+        .anyMatch(file -> file.parseDefinition(device).isPresent());
+  }
+
+  private static String getDeviceId(DeviceAccess device) {
+    return device.query(services -> services.membership().getSelf().enrolment().deviceId());
+  }
+
+  private static HttpException createRefusal(String name, String reason) {
+    return HttpException.createBadRequest("'" + name + "' is not a usable form: " + reason);
+  }
+}

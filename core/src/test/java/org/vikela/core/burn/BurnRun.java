@@ -58,6 +58,12 @@ final class BurnRun {
     }
   }
 
+  /** Ends all faults, and returns the run's notes. */
+  NoteWorkload stopFaults() {
+    faults.stopFaults();
+    return notes;
+  }
+
   /** Returns a digest of every commit and frame of the run. */
   byte[] verifyProgress() {
     faults.stopFaults();

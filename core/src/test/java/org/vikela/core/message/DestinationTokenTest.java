@@ -10,8 +10,6 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteEvent.CopyHeld;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.testing.TestApp;
-import org.vikela.core.testing.TestDevice;
-import org.vikela.core.testing.TestSettings;
 
 class DestinationTokenTest extends NoteFixture {
   @Test
@@ -66,12 +64,5 @@ class DestinationTokenTest extends NoteFixture {
     assertThat(TestApp.getStatistics(destination).heldBackCount()).isOne();
     assertThat(List.of(carrier, secondCarrier))
         .allMatch(device -> TestApp.getStatistics(device).relayedCount() == 0);
-  }
-
-  private void setCopyLimit(int copyLimit) {
-    for (TestDevice device : network.getDevices()) {
-      device.setSettings(TestSettings.create(TestSettings.SPRAY_AND_WAIT, copyLimit));
-      device.boot();
-    }
   }
 }

@@ -56,6 +56,13 @@ abstract class NoteFixture {
     }
   }
 
+  void setCopyLimit(int copyLimit) {
+    for (TestDevice device : network.getDevices()) {
+      device.setSettings(TestSettings.create(TestSettings.SPRAY_AND_WAIT, copyLimit));
+      device.boot();
+    }
+  }
+
   int countTokens(long messageId) {
     return network.getDevices().stream()
         .mapToInt(device -> TestApp.getTokenCount(device, messageId))

@@ -3,13 +3,40 @@ package org.vikela.core.message;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.vikela.core.testing.TestApp.getStatistics;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.platform.WriteBatch;
+import org.vikela.core.testing.NetworkObserver;
 import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestDevice;
 
 class PriorityInheritanceTest extends NoteFixture {
+  @Test
+  void promotionOfABacklogWritesFewRowsAndSurvivesARestart() {
+    int backlogCount = 1_000;
+    for (int index = 0; index < backlogCount; index++) {
+      sendNote("routine");
+    }
+    List<Integer> writeCounts = new ArrayList<>();
+    network.addObserver(
+        new NetworkObserver() {
+          @Override
+          public void onCommit(TestDevice device, WriteBatch batch) {
+            writeCounts.add(batch.writes().size());
+          }
+        });
+
+    TestApp.sendNote(sender, destination, "urgent", Priority.URGENT);
+    sender.boot();
+
+    assertThat(writeCounts).isNotEmpty().allMatch(count -> count < 20);
+    assertThat(TestApp.getStatistics(sender).urgentCount()).isEqualTo(backlogCount + 1);
+  }
+
   @Test
   void senderPromotesOnlyPredecessorsInTheSameStream() {
     sendNote("predecessor");

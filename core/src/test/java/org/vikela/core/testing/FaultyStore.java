@@ -33,6 +33,7 @@ public final class FaultyStore implements Store {
   private boolean full;
   private boolean fullReported;
   private boolean fullUntilChunkDeleted;
+  private long maxFreeBytes = Long.MAX_VALUE;
   private int boundariesUntilCrash = -1;
 
   FaultyStore(Consumer<WriteBatch> commitListener) {
@@ -63,6 +64,10 @@ public final class FaultyStore implements Store {
   /** Makes {@link #getFreeBytes} return 0, although commits succeed. */
   public void setLowOnSpace(boolean low) {
     fullReported = low;
+  }
+
+  public void setMaxFreeBytes(long byteCount) {
+    maxFreeBytes = byteCount;
   }
 
   /**
@@ -151,7 +156,7 @@ public final class FaultyStore implements Store {
 
   @Override
   public long getFreeBytes() {
-    return fullReported ? 0 : getBackend().getFreeBytes();
+    return fullReported ? 0 : Math.min(maxFreeBytes, getBackend().getFreeBytes());
   }
 
   private Store getBackend() {

@@ -4,10 +4,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.kernel.DamagedItem;
 import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.LostRows;
 import org.vikela.core.kernel.Transaction;
+import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.NoteEvent.CopyHeld;
 import org.vikela.core.message.api.NoteEvent.CopyHeld.Cause;
 import org.vikela.core.message.note.IdIndex;
@@ -15,6 +20,8 @@ import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.message.note.StreamId;
 import org.vikela.core.platform.StoreReader;
+import org.vikela.core.platform.Table;
+import org.vikela.core.wire.ByteReader;
 
 /**
  * The device's own and relayed copies. Each has at least one token. A sealed note is written once
@@ -50,6 +57,7 @@ public final class CopyBuffer {
     this.changes = changes;
     inheritance = new PriorityInheritance(this, priorityInherited);
     List<Copy> stored = readCopies(transaction.getCommitted());
+    dropIncompleteCopies(stored);
     stored.sort(SortedCopies::compareCopies);
     inheritance.restoreUrgency(stored);
     stored.forEach(this::index);
@@ -63,6 +71,40 @@ public final class CopyBuffer {
         }
       }
     }
+  }
+
+  /** Destroys what is left of each copy that lost its row or its body; no token is revived. */
+  private void dropIncompleteCopies(List<Copy> stored) {
+    LostRows lostRows = transaction.getLostRows();
+    if (!lostRows.affectsAny(MessageTables.COPY, MessageTables.SEALED_NOTE)) {
+      return;
+    }
+    Set<Long> incompleteIds = new TreeSet<>();
+    if (lostRows.hasUnknownRows()) {
+      transaction
+          .getCommitted()
+          .scan(MessageTables.SEALED_NOTE, (key, row) -> incompleteIds.add(decodeKey(key)));
+      for (Copy copy : stored) {
+        if (!incompleteIds.remove(copy.getMessageId())) {
+          incompleteIds.add(copy.getMessageId());
+        }
+      }
+    }
+    for (Table table : List.of(MessageTables.COPY, MessageTables.SEALED_NOTE)) {
+      lostRows.listKeys(table).forEach(key -> incompleteIds.add(decodeKey(key)));
+    }
+    for (long messageId : incompleteIds) {
+      transaction.delete(MessageTables.COPY, MessageTables.encodeKey(messageId));
+      transaction.delete(MessageTables.SEALED_NOTE, MessageTables.encodeKey(messageId));
+      transaction.audit(new CopyHeld(messageId, 0, Cause.DROPPED, CopyHeld.NO_PEER));
+    }
+    for (Copy copy : stored) {
+      if (!isOwn(copy) && incompleteIds.contains(copy.getMessageId())) {
+        lostRows.reportItem(
+            DamagedItem.Kind.RELAYED_NOTE, MessageIds.format(copy.getMessageId()), true);
+      }
+    }
+    stored.removeIf(copy -> incompleteIds.contains(copy.getMessageId()));
   }
 
   public static List<Copy> readCopies(StoreReader store) {
@@ -255,6 +297,10 @@ public final class CopyBuffer {
     } else {
       quota.updateUsage(copy, sign);
     }
+  }
+
+  private static long decodeKey(byte[] key) {
+    return new ByteReader(key).readLong();
   }
 
   private static byte[] encodeKey(Copy copy) {

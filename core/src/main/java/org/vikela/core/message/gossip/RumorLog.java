@@ -1,7 +1,9 @@
 package org.vikela.core.message.gossip;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,9 @@ public final class RumorLog {
 
   /** The only peer that each rumor may still be offered to, so that a scan loads few rumors. */
   private int[] recipients = {};
+
+  /** The keys of the stored rows, oldest first. After a lost row, serials do not reveal them. */
+  private final Deque<Long> rowKeys = new ArrayDeque<>();
 
   private long firstSerial;
   private long storedEndSerial;
@@ -172,7 +177,9 @@ public final class RumorLog {
         rumorsById.remove(rumor.getId());
       }
       if (rumor.lastInRow) {
-        kernel.getTransaction().writeDeferred(table, MessageTables.encodeKey(firstSerial), null);
+        kernel
+            .getTransaction()
+            .writeDeferred(table, MessageTables.encodeKey(rowKeys.remove()), null);
       }
     }
     oldest.clear();
@@ -189,6 +196,7 @@ public final class RumorLog {
     rumors.subList(startIndex, rumors.size()).forEach(rumor -> rumor.writeForStore(row));
     rumors.get(rumors.size() - 1).lastInRow = true;
     storedEndSerial = getEndSerial();
+    rowKeys.add(storedEndSerial);
     kernel.getTransaction().put(table, MessageTables.encodeKey(storedEndSerial), row.toByteArray());
   }
 
@@ -202,6 +210,7 @@ public final class RumorLog {
       index(rumor);
     }
     storedEndSerial = new ByteReader(key).readLong();
+    rowKeys.add(storedEndSerial);
   }
 
   private boolean isOlderThan(Rumor rumor, long minutes) {

@@ -1,7 +1,6 @@
 package org.vikela.core.message;
 
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.identity.Membership;
@@ -12,7 +11,6 @@ import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.QueueStatistics;
-import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.cursor.CursorPublisher;
 import org.vikela.core.message.exchange.MessageProtocol;
@@ -88,16 +86,6 @@ public final class Messages {
   /** Returns up to {@code limit} entries with an index above {@code afterIndex}, oldest first. */
   public List<InboxEntry> readInbox(long afterIndex, int limit) {
     return relay.inbox().getLog().readEntries(afterIndex, limit);
-  }
-
-  /** Returns the copies and receipts, for the device's other features. An app does not use it. */
-  public Relay getRelay() {
-    return relay;
-  }
-
-  /** Calls {@code listener} for each copy that is new here, gains tokens or becomes urgent. */
-  public void setCopyListener(Consumer<Copy> listener) {
-    protocol.setCopyListener(listener);
   }
 
   /** Passes this step's changes to the sessions. Only the device calls this. */

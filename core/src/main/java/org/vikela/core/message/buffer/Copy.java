@@ -34,9 +34,6 @@ public final class Copy implements RoutedNote {
   private boolean urgent;
   private int tokenCount;
 
-  /** The latest change in the {@link OfferLog}, and the peer that caused it. */
-  private int changeSerial;
-
   private int sourceIndex;
   private boolean queued;
 
@@ -152,15 +149,6 @@ public final class Copy implements RoutedNote {
     return tokenCount;
   }
 
-  /**
-   * Returns whether {@code peerIndex}, offered the changes up to {@code offeredSerial}, has missed
-   * one.
-   */
-  public boolean isNewTo(int peerIndex, int offeredSerial) {
-    return offeredSerial == OfferLog.NEVER_OFFERED
-        || (changeSerial > offeredSerial && sourceIndex != peerIndex);
-  }
-
   /** Returns the peer that caused the latest change, or -1 if this device did. */
   public int getSourceIndex() {
     return sourceIndex;
@@ -169,10 +157,6 @@ public final class Copy implements RoutedNote {
   /** Returns whether a later note or a repair request set the copy's urgency. */
   public boolean hasInheritedUrgency() {
     return urgent != sentUrgent || priorityStartMicros != createdMicros;
-  }
-
-  void markChanged(int serial) {
-    changeSerial = serial;
   }
 
   /** Returns false if the copy is already in the {@link ChangeQueue}. */

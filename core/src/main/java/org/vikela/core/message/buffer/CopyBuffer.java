@@ -38,7 +38,6 @@ public final class CopyBuffer {
   private final int selfIndex;
   private final IdIndex<Copy> copiesById = new IdIndex<>(Copy::getMessageId);
   private final SortedCopies sorted = new SortedCopies();
-  private final OfferLog offerLog = new OfferLog();
   private final RelayQuota quota = new RelayQuota();
   private final ChangeQueue changes;
   private final PriorityInheritance inheritance;
@@ -261,10 +260,6 @@ public final class CopyBuffer {
 
   private void saveDeferred(Copy copy) {
     transaction.writeDeferred(MessageTables.COPY, encodeKey(copy), copy.encodeRow());
-  }
-
-  public OfferLog getOfferLog() {
-    return offerLog;
   }
 
   public int getOwnCount() {

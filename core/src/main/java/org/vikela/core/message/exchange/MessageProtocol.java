@@ -4,7 +4,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.vikela.core.discovery.Discovery;
@@ -35,7 +34,7 @@ public final class MessageProtocol implements Protocol {
   private final KeyCache keys = new KeyCache();
   private final Map<Integer, PeerExchange> exchangesByPeer = new LinkedHashMap<>();
   private final Reconnector reconnector;
-  private Consumer<Copy> copyListener = copy -> {};
+
   private boolean carryingUrgent;
 
   public MessageProtocol(
@@ -61,10 +60,6 @@ public final class MessageProtocol implements Protocol {
         .getNeighborhood()
         .addContactListener(
             neighbor -> reconnector.onContactStarted(neighbor.getMember().index(), relay.buffer()));
-  }
-
-  public void setCopyListener(Consumer<Copy> listener) {
-    copyListener = listener;
   }
 
   @Override
@@ -96,8 +91,6 @@ public final class MessageProtocol implements Protocol {
       List<Rumor> rumors = relay.changes().drainRumors();
       exchangesByPeer.values().forEach(exchange -> exchange.offerChanges(copies, rumors));
       reconnector.onChanges(copies, rumors, this::hasNoSession);
-      copies.forEach(relay.buffer().getOfferLog()::recordChange);
-      copies.forEach(copyListener);
     }
   }
 

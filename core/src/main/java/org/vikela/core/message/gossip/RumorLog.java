@@ -52,20 +52,6 @@ public final class RumorLog {
     rumors.forEach(rumor -> rumor.serial += (int) firstSerial);
   }
 
-  /** Lists up to {@code limit} distinct rumors that are still forwarded, the newest first. */
-  public List<Rumor> listRecent(int limit) {
-    List<Rumor> recent = new ArrayList<>();
-    for (int index = rumors.size() - 1;
-        index >= 0 && recent.size() < limit && !isOlderThan(rumors.get(index), FORWARDING_MINUTES);
-        index--) {
-      Rumor rumor = rumors.get(index);
-      if (rumor.equals(find(rumor.getId()))) {
-        recent.add(rumor);
-      }
-    }
-    return recent;
-  }
-
   /** Returns a view of the rumors learned in the last {@code windowMicros}, oldest first. */
   public List<Rumor> listLearnedWithin(long windowMicros) {
     int start = rumors.size();

@@ -114,7 +114,7 @@ final class PeerExchange implements Conversation {
     return senders != null && senders.transfers().isRetryPending();
   }
 
-  /** Returns the size of the notes that wait for the link. */
+  @Override
   public long getBacklogBytes() {
     return senders == null
         ? 0

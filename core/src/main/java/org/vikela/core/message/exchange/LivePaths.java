@@ -7,10 +7,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Timers;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
@@ -24,6 +26,10 @@ final class LivePaths {
 
   private static final int MAX_METRIC_SECONDS = 180;
   private static final long HOP_PENALTY_MICROS = 15 * Micros.SECOND;
+
+  /** A path that had no new evidence for this long may be broken. */
+  private static final long DOUBT_MICROS = 2 * HOP_PENALTY_MICROS;
+
   private static final int MAX_ADVERTISED_PATHS = 64;
   private static final int MAX_PATHS = 1_024;
 
@@ -37,10 +43,22 @@ final class LivePaths {
   /** Those of {@link #paths} that had a session with this device, which an advert cannot prove. */
   private final Set<Integer> linkedDevices = new HashSet<>();
 
-  /** The next hops of the paths to devices that had none, since the last drain. */
+  /**
+   * The next hops of the paths to devices that had none or a doubtful one, since the last drain.
+   */
   private Set<Integer> changeSources = new HashSet<>();
 
-  LivePaths(DeviceClock clock, int selfIndex) {
+  /** For each device, the neighbors whose path to it lost to one that may have just broken. */
+  private final Map<Integer, Set<Integer>> alternativesByDevice = new HashMap<>();
+
+  private final Timers.Timer recheckTimer;
+
+  /** Each change of the topology allows one recheck, so that a static network comes to rest. */
+  private boolean recheckAllowed;
+
+  /** {@code sessionRequester} is given the neighbors whose paths should be read again. */
+  LivePaths(DeviceClock clock, Timers timers, int selfIndex, IntConsumer sessionRequester) {
+    recheckTimer = timers.createTimer(() -> recheckAlternatives(sessionRequester));
     this.clock = clock;
     this.selfIndex = selfIndex;
   }
@@ -53,7 +71,7 @@ final class LivePaths {
 
   /** Records that a session with {@code peerIndex} works at this instant. */
   void recordLink(int peerIndex) {
-    linkedDevices.add(peerIndex);
+    recheckAllowed |= linkedDevices.add(peerIndex);
     addPath(new Path(peerIndex, peerIndex, clock.getMonotonicMicros()));
   }
 
@@ -105,16 +123,52 @@ final class LivePaths {
 
   private boolean addPath(Path path) {
     Path known = paths.get(path.deviceIndex());
-    boolean better =
-        known == null ? paths.size() < MAX_PATHS : path.originMicros() > known.originMicros();
-    if (!better || !isLive(path) || path.deviceIndex() == selfIndex) {
+    if (!isLive(path)
+        || path.deviceIndex() == selfIndex
+        || (known == null && paths.size() >= MAX_PATHS)) {
       return false;
     }
+    long gainMicros = Long.MAX_VALUE;
     if (known == null || !isLive(known)) {
+      recheckAllowed = true;
+    } else {
+      gainMicros = path.originMicros() - known.originMicros();
+      if (known.nextHop() == path.nextHop()) {
+        gainMicros = Math.min(DOUBT_MICROS, gainMicros);
+      } else {
+        addAlternative(gainMicros > 0 ? known : path);
+      }
+    }
+    if (gainMicros > DOUBT_MICROS) {
       changeSources.add(path.nextHop());
     }
-    paths.put(path.deviceIndex(), path);
-    return true;
+    if (gainMicros > 0) {
+      paths.put(path.deviceIndex(), path);
+    }
+    return gainMicros > 0;
+  }
+
+  private void addAlternative(Path path) {
+    if (recheckAllowed) {
+      alternativesByDevice
+          .computeIfAbsent(path.deviceIndex(), index -> new HashSet<>())
+          .add(path.nextHop());
+      if (!recheckTimer.isScheduled()) {
+        recheckTimer.scheduleAfter(2 * DOUBT_MICROS);
+      }
+    }
+  }
+
+  private void recheckAlternatives(IntConsumer sessionRequester) {
+    alternativesByDevice.forEach(
+        (deviceIndex, neighbors) -> {
+          Path path = paths.get(deviceIndex);
+          if (path == null || clock.getMonotonicMicros() - path.originMicros() > DOUBT_MICROS) {
+            neighbors.forEach(sessionRequester::accept);
+          }
+        });
+    alternativesByDevice.clear();
+    recheckAllowed = false;
   }
 
   private boolean isLive(Path path) {

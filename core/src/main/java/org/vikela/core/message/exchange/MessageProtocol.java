@@ -17,6 +17,7 @@ import org.vikela.core.message.relay.Relay;
 import org.vikela.core.routing.Routing;
 import org.vikela.core.session.Conversation;
 import org.vikela.core.session.Protocol;
+import org.vikela.core.session.Reopening;
 import org.vikela.core.session.Session;
 import org.vikela.core.session.Sessions;
 
@@ -50,7 +51,12 @@ public final class MessageProtocol implements Protocol {
     this.routing = routing;
     this.relay = relay;
     intake = new NoteIntake(kernel, membership, relay);
-    paths = new LivePaths(kernel.getClock(), membership.getSelf().index());
+    paths =
+        new LivePaths(
+            kernel.getClock(),
+            kernel.getTimers(),
+            membership.getSelf().index(),
+            index -> sessions.reopen(index, Reopening.ROUTINE));
     settlement = new Settlement(intake);
     reconnector = new Reconnector(kernel.getClock(), sessions, paths);
     sessions

@@ -2,9 +2,10 @@ import { UNAUTHORIZED, callApi } from './api.js';
 import { refreshCompose } from './compose.js';
 import { refreshDevice } from './device.js';
 import { getElement, showText } from './dom.js';
-import { countUnread, refreshInbox } from './inbox.js';
+import { refreshInbox } from './inbox.js';
 import { refreshLibrary } from './library.js';
 import { refreshOutbox, refreshOverdue } from './outbox.js';
+import { listUnreadIndexes, refreshUnread } from './read-state.js';
 import { saveValue } from './storage.js';
 import { refreshTrips } from './trip.js';
 
@@ -38,7 +39,10 @@ function renderHeader(status) {
   showText('device-name', status.name);
   showText('device-village', status.village);
   showText('nearby-count', `${status.neighbors.length} nearby`);
-  showText('unread-count', countUnread(status) > 0 && String(countUnread(status)));
+  const unreadCount = listUnreadIndexes().length;
+  showText('unread-count', unreadCount > 0 && String(unreadCount));
+  showText('clone-banner', status.clone_detected &&
+    "A copy of this phone's data is running on another phone. Ask your coordinator to replace one.");
   showText('connection-error', status.revoked && 'This phone has been removed from the programme.');
 }
 
@@ -47,7 +51,8 @@ async function refreshPage() {
     const status = await callApi('status');
     const viewName = getViewName();
     signedIn = true;
-    await refreshOverdue(status, viewName !== 'outbox');
+    await refreshUnread(status);
+    await refreshOverdue(viewName !== 'outbox');
     await VIEWS.get(viewName)(status);
     renderHeader(status);
   } catch (error) {

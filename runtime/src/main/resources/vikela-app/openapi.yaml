@@ -58,6 +58,9 @@ paths:
                 type: object
                 required: [device_incarnation, last_index, messages]
                 properties:
+                  program_id: {type: string}
+                  device_id: {type: string}
+                  after: {type: integer}
                   device_incarnation: {type: integer}
                   last_index: {type: integer}
                   messages: {type: array, items: {$ref: "#/components/schemas/Message"}}
@@ -80,6 +83,10 @@ paths:
       summary: Read the append-only inbox. wait_s waits for a first entry.
       parameters:
         - $ref: "#/components/parameters/After"
+        - name: after_epoch
+          in: query
+          description: The device_epoch of entry "after". If the inbox lacks that entry, it is listed from the start.
+          schema: {type: integer, minimum: 0}
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/Wait"
       responses:
@@ -89,11 +96,25 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [device_incarnation, last_index, entries]
+                required: [program_id, device_id, device_incarnation, after, last_index, entries]
                 properties:
+                  program_id: {type: string}
+                  device_id: {type: string}
+                  after: {type: integer, description: The index after which the list starts}
                   device_incarnation: {type: integer, description: Indexes may be reused when this changes}
                   last_index: {type: integer}
                   entries: {type: array, items: {$ref: "#/components/schemas/InboxEntry"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/inbox/{index}/accept:
+    post:
+      operationId: acceptQuarantined
+      summary: Append a quarantined note again, as a message. A repeated call returns the same entry.
+      parameters:
+        - {name: index, in: path, required: true, schema: {type: integer, minimum: 1}}
+      responses:
+        "200":
+          description: The new entry
+          content: {application/json: {schema: {$ref: "#/components/schemas/InboxEntry"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/files:
     post:
@@ -309,7 +330,7 @@ components:
         incarnation: {type: integer}
         sequence: {type: integer}
         state: {$ref: "#/components/schemas/MessageState"}
-        reason: {enum: [destination_reset, destination_replaced, destination_revoked, sender_revoked]}
+        reason: {enum: [destination_reset, destination_replaced, destination_revoked, sender_revoked, damaged]}
         overdue: {type: boolean, description: Urgent and in need of escalation by other means}
         index: {type: integer}
         destination: {type: string}
@@ -317,7 +338,9 @@ components:
         priority: {enum: [urgent, routine]}
         size_bytes: {type: integer}
         ttl_s: {type: integer}
-        age_s: {type: integer, description: A lower bound}
+        age_s: {type: integer, description: The best estimate}
+        min_age_s: {type: integer, description: "A lower bound, which decides expiry"}
+        age_uncertain: {type: boolean, description: The estimate may be wrong by more than an hour}
         saved_at: {type: string, format: date-time, description: By the handset's clock}
         content_type: {type: string}
         body_base64: {type: string}
@@ -326,17 +349,29 @@ components:
       required: [index, kind, sender, incarnation, sequence, message_id, body_base64]
       properties:
         index: {type: integer, minimum: 1}
-        kind: {enum: [message, gap]}
+        kind: {enum: [message, gap, quarantined]}
+        reason: {enum: [expired, damaged], description: Of a gap}
         sender: {type: string}
         sender_name: {type: string}
-        incarnation: {type: integer, description: The sender's; each is ordered separately}
+        sender_status: {enum: [enrolled, replaced, revoked, unverified], description: Of the handset that wrote the note}
+        incarnation: {type: integer, description: The sender's}
+        epoch: {type: integer, description: The sender's; a sequence is unique within it}
         sequence: {type: integer}
         last_sequence: {type: integer, description: The last note that a gap stands for}
         device_incarnation: {type: integer, description: This device's when it appended the entry}
+        device_epoch: {type: integer, description: This device's at that time; an index is unique within it}
+        recovered: {type: boolean, description: The device has been restored or reset since}
         received_at: {type: string, format: date-time, description: By the handset's clock}
         message_id: {type: [string, "null"]}
         priority: {enum: [urgent, routine]}
-        delay_s: {type: integer, description: A lower bound on the time since it was sent}
+        sent_at: {type: string, format: date-time, description: The best estimate of when it was written}
+        delay_s: {type: integer, description: The best estimate of its age at received_at}
+        min_delay_s: {type: integer, description: A lower bound on that age}
+        age_uncertain: {type: boolean, description: The estimate may be wrong by more than an hour}
+        late: {type: boolean, description: delay_s exceeds its time to live}
+        accepted_as: {type: integer, description: The entry that accepting this quarantined one appended}
+        accepted_from: {type: integer, description: The quarantined entry that this one repeats}
+        quarantined_body_base64: {type: string, description: "The body of a quarantined note, whose body_base64 is null"}
         content_type: {type: string}
         body_base64: {type: [string, "null"]}
     File:
@@ -381,7 +416,10 @@ components:
         village: {type: string}
         publisher: {type: boolean}
         revoked: {type: boolean}
+        program_id: {type: string}
         incarnation: {type: integer}
+        epoch: {type: integer, description: Random for each start}
+        clone_detected: {type: boolean, description: Another copy of this data directory ran in the last week}
         roster_version: {type: integer}
         roster_current: {type: boolean, description: False after a wipe or restore until a push or two peers have supplied the roster}
         protocol_errors: {type: object, additionalProperties: {type: integer}, description: "Links closed for an error since the start, by cause"}

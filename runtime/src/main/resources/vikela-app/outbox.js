@@ -8,9 +8,6 @@ import { createNoteBody, decodeText } from './note-body.js';
 import { createPager } from './paging.js';
 import { loadValue, saveValue } from './storage.js';
 
-/** How many of the latest notes are searched for overdue ones at each refresh. */
-const OVERDUE_SEARCH_COUNT = 1000;
-
 const STATES = {
   saved: ['warning', 'Saved', 'No receipt yet'],
   delivered: ['success', 'Delivered', 'It reached their inbox'],
@@ -22,6 +19,7 @@ const REASONS = {
   destination_replaced: 'Their phone was replaced',
   destination_revoked: 'Their phone has left the programme',
   sender_revoked: 'This phone has left the programme',
+  damaged: "This phone's storage was damaged",
 };
 
 const getAfterIndex = createPager('outbox-more');
@@ -29,7 +27,7 @@ const bodiesByMessageId = new Map();
 let overdueNotes = [];
 
 function dismissPrompt(note) {
-  saveValue('escalated', [...loadValue('escalated', []), note.message_id].slice(-OVERDUE_SEARCH_COUNT));
+  saveValue('escalated', [...loadValue('escalated', []), note.message_id]);
   dispatchEvent(new Event('refresh'));
 }
 
@@ -47,6 +45,8 @@ function createNote(note) {
   return createElement(urgent ? 'li.card.urgent' : 'li.card',
     createRow(createElement('h3', `To ${note.destination_name}`), createBadge(tone, label)),
     note.body_base64 && createNoteBody(note),
+    note.state === 'saved' && note.age_uncertain &&
+      createHint('This phone was switched off or its clock changed, so the age of this note is uncertain.'),
     note.prompted && createElement('p.banner',
       'This note is overdue. Do not wait for it: call, send someone, or go yourself.'),
     note.prompted && createButton('I have reached them another way', () => dismissPrompt(note)),
@@ -60,13 +60,12 @@ async function addBody(note) {
   if (note.state !== 'delivered' && !bodiesByMessageId.has(note.message_id)) {
     bodiesByMessageId.set(note.message_id, (await callApi(`messages/${note.message_id}`)).body_base64);
   }
-  return { ...note, age_s: undefined, body_base64: bodiesByMessageId.get(note.message_id) };
+  return { ...note, age_s: undefined, min_age_s: undefined, body_base64: bodiesByMessageId.get(note.message_id) };
 }
 
 /** Finds the overdue notes, and points to them from every view but the outbox. */
-export async function refreshOverdue(status, bannerVisible) {
-  const afterIndex = Math.max(0, status.queues.outbox_count - OVERDUE_SEARCH_COUNT);
-  const { messages } = await callApi(`messages?overdue=true&after=${afterIndex}`);
+export async function refreshOverdue(bannerVisible) {
+  const { messages } = await callApi('messages?overdue=true');
   const escalatedIds = new Set(loadValue('escalated', []));
   overdueNotes = messages.filter((note) => !escalatedIds.has(note.message_id));
   showText('overdue-banner', bannerVisible && overdueNotes.length > 0 &&

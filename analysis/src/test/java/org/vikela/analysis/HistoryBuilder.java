@@ -143,7 +143,14 @@ final class HistoryBuilder {
     addCommit(
         DESTINATION,
         hours,
-        new NoteShown(inboxIndex, messageId, SENDER, 1, messageId, BODY_DIGEST));
+        new NoteShown(
+            inboxIndex,
+            messageId,
+            SENDER,
+            1,
+            messageId,
+            BODY_DIGEST,
+            CommitEvent.StatedAge.UNKNOWN));
   }
 
   void reportOutcome(long messageId, double hours, OutboxState state) {

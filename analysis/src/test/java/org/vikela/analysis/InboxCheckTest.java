@@ -10,6 +10,7 @@ import static org.vikela.analysis.HistoryBuilder.toMicros;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.vikela.analysis.finding.Rule;
+import org.vikela.history.CommitEvent;
 import org.vikela.history.CommitEvent.Fenced;
 import org.vikela.history.CommitEvent.GapReleased;
 import org.vikela.history.CommitEvent.NoteSaved;
@@ -52,13 +53,17 @@ class InboxCheckTest extends CheckFixture {
 
   @Test
   void detectsAnAlteredBody() {
-    history.addCommit(DESTINATION, 2, new NoteShown(1, 1, SENDER, 1, 1, BODY_DIGEST + 1));
+    history.addCommit(
+        DESTINATION,
+        2,
+        new NoteShown(1, 1, SENDER, 1, 1, BODY_DIGEST + 1, CommitEvent.StatedAge.UNKNOWN));
     assertViolation(Rule.AT_MOST_ONCE, "different id or body");
   }
 
   @Test
   void detectsANoteShownOnAnotherDevice() {
-    history.addCommit(CARRIER, 2, new NoteShown(1, 1, SENDER, 1, 1, BODY_DIGEST));
+    history.addCommit(
+        CARRIER, 2, new NoteShown(1, 1, SENDER, 1, 1, BODY_DIGEST, CommitEvent.StatedAge.UNKNOWN));
     assertViolation(Rule.AT_MOST_ONCE, "never saved for this device");
   }
 

@@ -2,9 +2,13 @@ package org.vikela.analysis;
 
 import static org.vikela.analysis.HistoryBuilder.SENDER;
 
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.vikela.analysis.finding.Rule;
+import org.vikela.history.CommitEvent;
 import org.vikela.history.CommitEvent.OutboxState;
 import org.vikela.scenario.FaultKind;
 
@@ -57,7 +61,22 @@ class ReportingCheckTest extends CheckFixture {
   void detectsAShownNoteReportedUndeliverable() {
     history.showNote(1, 2, 1);
     history.reportOutcome(1, 3, OutboxState.UNDELIVERABLE);
-    assertViolation(Rule.REPORTING, "was shown, but reported undeliverable");
+    assertViolation(Rule.REPORTING, "its destination had not been reset");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, true", "4, false", ", false"})
+  void requiresAResetBeforeAReportOfUndeliverable(@Nullable Double resetHours, boolean valid) {
+    if (resetHours != null) {
+      history.addFault(HistoryBuilder.DESTINATION, resetHours, FaultKind.DISK_WIPE, 0);
+      history.addCommit(HistoryBuilder.DESTINATION, resetHours, new CommitEvent.Fenced(2, true));
+    }
+    history.reportOutcome(1, 3, OutboxState.UNDELIVERABLE);
+    if (valid) {
+      assertNoViolation();
+    } else {
+      assertViolation(Rule.REPORTING, "its destination had not been reset");
+    }
   }
 
   @Test

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.file.storage.CopyMigration;
+import org.vikela.core.message.inbox.InboxMigration;
+import org.vikela.core.message.outbox.OutboxMigration;
 import org.vikela.core.platform.Table;
 import org.vikela.core.platform.TableMigration;
 import org.vikela.core.routing.Routing;
@@ -16,6 +18,8 @@ public final class StoreMigrations {
   public static List<TableMigration> listMigrations() {
     List<TableMigration> migrations = new ArrayList<>();
     // Kernel, inbox and outbox.
+    migrations.add(new InboxMigration());
+    migrations.add(new OutboxMigration());
 
     // Roster and sessions.
     migrations.add(TableMigration.dropTables(new Table(3, "peer")));

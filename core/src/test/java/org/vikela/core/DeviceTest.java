@@ -41,8 +41,11 @@ class DeviceTest {
           }
         });
     network.runFor(Micros.HOUR);
-    commit();
-
+    device.call(
+        services -> {
+          services.kernel().getTransaction().requireCommit();
+          return services;
+        });
     network.runFor(20 * Micros.HOUR);
 
     assertThat(commitMicros)

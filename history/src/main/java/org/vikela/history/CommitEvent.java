@@ -42,9 +42,29 @@ public sealed interface CommitEvent {
    */
   record BodiesStored(int bodyCount) implements CommitEvent {}
 
+  /** The sender sealed a saved note again. The tokens of the new form have {@code sealedId}. */
+  record NoteResealed(long messageId, long sealedId, long destinationIncarnation, long sequence)
+      implements CommitEvent {}
+
+  /**
+   * What a destination states about a note's age.
+   *
+   * @param estimateSeconds above {@code minimumSeconds} exactly if a holder had an outage
+   * @param unmeasured whether it admits that the estimate omits an outage
+   */
+  record StatedAge(long minimumSeconds, long estimateSeconds, boolean unmeasured) {
+    public static final StatedAge UNKNOWN = new StatedAge(0, 0, true);
+  }
+
   /** A note entered the inbox. */
   record NoteShown(
-      long inboxIndex, long messageId, int sender, long incarnation, long sequence, int bodyDigest)
+      long inboxIndex,
+      long messageId,
+      int sender,
+      long incarnation,
+      long sequence,
+      int bodyDigest,
+      StatedAge age)
       implements CommitEvent {}
 
   /** The inbox skipped an inclusive range of sequence numbers. */

@@ -50,7 +50,8 @@ public final class HistoryFormat {
               CommitEvent.CustodyChanged.class,
               CommitEvent.RequestChanged.class,
               CommitEvent.RequestedBytesReceived.class,
-              CommitEvent.BodiesStored.class));
+              CommitEvent.BodiesStored.class,
+              CommitEvent.NoteResealed.class));
 
   private HistoryFormat() {}
 

@@ -26,7 +26,7 @@ import java.util.TreeMap;
 public record RunManifest(int version, RunInfo run, int hostIndex, List<DeviceInfo> devices) {
 
   /** Increment when a history needs other checks than that of the previous release. */
-  public static final int CURRENT_VERSION = 2;
+  public static final int CURRENT_VERSION = 3;
 
   private static final String VERSION_FIELD = "version";
   private static final String FILE_NAME = "run.json";

@@ -1,8 +1,10 @@
 package org.vikela.analysis.check;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +12,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinTask;
-import java.util.stream.Collectors;
+import java.util.function.Consumer;
 import org.vikela.analysis.check.CopyCheck.CopyCounts;
 import org.vikela.analysis.finding.Findings;
 import org.vikela.analysis.load.DeviceRecords;
@@ -21,6 +23,7 @@ import org.vikela.analysis.scan.NoteTraces;
 import org.vikela.analysis.scan.OutboxNote;
 import org.vikela.analysis.scan.ScannedDevice;
 import org.vikela.analysis.scan.StreamKey;
+import org.vikela.history.CommitEvent.NoteSaved;
 import org.vikela.history.RunManifest.RunInfo;
 
 /** A history after every check that needs no other machine. */
@@ -42,6 +45,9 @@ public final class CheckedHistory {
     checked.scanDevices();
     checked.checkCopies();
     checked.checkStreams();
+    checked.getDevices().parallelStream()
+        .map(ScannedDevice::outbox)
+        .forEach(new AgeCheck(checked)::checkOutbox);
     return checked;
   }
 
@@ -137,13 +143,18 @@ public final class CheckedHistory {
   }
 
   private void addStreamHalves(ScannedDevice device) {
-    device.outbox().stream()
-        .collect(
-            Collectors.groupingBy(
-                OutboxNote::getStreamKey, Collectors.mapping(SentNote::of, Collectors.toList())))
-        .forEach(
-            (key, notes) ->
-                streams.merge(key, new NoteStream(key, notes, List.of()), NoteStream::concat));
+    Map<StreamKey, List<SentNote>> sent = new HashMap<>();
+    for (OutboxNote note : device.outbox()) {
+      Consumer<NoteSaved> addAddress =
+          address ->
+              sent.computeIfAbsent(note.getStreamKey(address), key -> new ArrayList<>())
+                  .add(SentNote.of(note, address));
+      note.getFormerAddresses().forEach(addAddress);
+      addAddress.accept(note.getSaved());
+    }
+    sent.forEach(
+        (key, notes) ->
+            streams.merge(key, new NoteStream(key, notes, List.of()), NoteStream::concat));
     device
         .inbox()
         .forEach(

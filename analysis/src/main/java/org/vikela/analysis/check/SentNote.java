@@ -1,9 +1,10 @@
 package org.vikela.analysis.check;
 
+import static org.vikela.history.HistoryRecord.NEVER;
+
 import org.vikela.analysis.scan.InboxEntry;
 import org.vikela.analysis.scan.OutboxNote;
 import org.vikela.history.CommitEvent.NoteSaved;
-import org.vikela.history.CommitEvent.OutboxState;
 
 /**
  * What the stream check and the wait figures need from a note's sender.
@@ -11,6 +12,7 @@ import org.vikela.history.CommitEvent.OutboxState;
  * @param submittedMicros {@code NEVER} for an outside client's note, which is checked but not
  *     scored
  * @param receiptMicros when the sender reported delivery, or {@code NEVER}
+ * @param undeliverableMicros when it reported the note undeliverable, or {@code NEVER}
  */
 public record SentNote(
     long sequence,
@@ -20,18 +22,24 @@ public record SentNote(
     boolean urgent,
     int fingerprint,
     long receiptMicros,
-    boolean undeliverable) {
-  static SentNote of(OutboxNote note) {
-    NoteSaved saved = note.getSaved();
+    long undeliverableMicros) {
+  /**
+   * Describes {@code note} under one of its addresses. The last is scored; the first answers for a
+   * report of undeliverable, as a restored sender may know no other.
+   */
+  static SentNote of(OutboxNote note, NoteSaved address) {
+    boolean last = address.equals(note.getSaved());
+    boolean first =
+        note.getFormerAddresses().isEmpty() || address.equals(note.getFormerAddresses().get(0));
     return new SentNote(
-        saved.sequence(),
-        note.getSubmittedMicros(),
+        address.sequence(),
+        last ? note.getSubmittedMicros() : NEVER,
         note.getSavedMicros(),
-        saved.ttlMicros(),
-        saved.urgent(),
-        InboxEntry.computeFingerprint(saved.messageId(), saved.bodyDigest()),
-        note.getReceiptMicros(),
-        note.getState() == OutboxState.UNDELIVERABLE);
+        address.ttlMicros(),
+        address.urgent(),
+        InboxEntry.computeFingerprint(address.messageId(), address.bodyDigest()),
+        last ? note.getReceiptMicros() : NEVER,
+        first ? note.getUndeliverableMicros() : NEVER);
   }
 
   long getExpiryMicros() {

@@ -13,6 +13,7 @@ import org.vikela.analysis.finding.Violation;
 import org.vikela.analysis.scan.DeviceResult;
 import org.vikela.analysis.scan.InboxEntry;
 import org.vikela.analysis.scan.Labels;
+import org.vikela.scenario.Micros;
 
 /** Compares what a destination showed with what the sender saved and reported. */
 public final class StreamCheck {
@@ -123,16 +124,25 @@ public final class StreamCheck {
               note.sequence(),
               "was reported delivered before it was shown"));
     }
-    if (note.undeliverable() && shownMicros != NEVER && destination.fenceCount() == 0) {
+    if (note.undeliverableMicros() != NEVER && !wasResetBy(note.undeliverableMicros())) {
       findings.addInferredViolation(
           destination.complete(),
           createViolation(
               Rule.REPORTING,
               sender,
-              shownMicros,
+              note.undeliverableMicros(),
               note.sequence(),
-              "was shown, but reported undeliverable"));
+              "was reported undeliverable, but its destination had not been reset"));
     }
+  }
+
+  /** A reduced history has rounded {@code timeMicros} down to a second. */
+  private boolean wasResetBy(long timeMicros) {
+    return destination.fences().stream()
+        .anyMatch(
+            fence ->
+                fence.incarnation() > stream.key().destinationIncarnation()
+                    && fence.timeMicros() < timeMicros + Micros.PER_SECOND);
   }
 
   private Violation createEntryViolation(Rule rule, InboxEntry entry, String problem) {

@@ -5,18 +5,19 @@ import static org.vikela.history.HistoryRecord.NEVER;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import org.vikela.analysis.finding.Rule;
 import org.vikela.analysis.finding.Violation;
 import org.vikela.analysis.scan.Downtime;
 import org.vikela.analysis.scan.Labels;
-import org.vikela.analysis.scan.NoteTrace.Holding;
+import org.vikela.analysis.scan.NoteTrace;
 import org.vikela.analysis.scan.OutboxNote;
-import org.vikela.analysis.scan.StreamKey;
 import org.vikela.scenario.Micros;
 
 /**
- * Checks that no carrier keeps an expired note and that no destination holds one back after all of
- * its predecessors expired. It needs the whole run: any holder's downtime delays a note's age.
+ * Checks that no carrier keeps or delivers an expired note, and that no destination holds one back
+ * after all of its predecessors expired. It needs the whole run: any holder's downtime delays a
+ * note's age.
  */
 final class StuckCopyCheck {
   /** No promise says when a carrier frees an expired copy; one this old counts as leaked. */
@@ -29,56 +30,83 @@ final class StuckCopyCheck {
   }
 
   void checkOutbox(List<OutboxNote> outbox) {
-    Map<StreamKey, Long> streamDeadlines = new HashMap<>();
+    Map<Integer, Long> deadlinesByDestination = new HashMap<>();
     for (OutboxNote note : outbox) {
       long deadlineMicros =
           Downtime.computeFaultFreeDeadline(note.getSavedMicros(), note.getSaved().ttlMicros());
       long streamDeadlineMicros =
-          streamDeadlines.merge(
-              note.getStreamKey(),
-              deadlineMicros + computeLostMicros(note.getSender(), note),
+          deadlinesByDestination.merge(
+              note.getSaved().destination(),
+              deadlineMicros
+                  + checked
+                      .getDevice(note.getSender())
+                      .downtime()
+                      .computeLostMicros(note.getSavedMicros()),
               Math::max);
+      long shownMicros = checked.getTrace(note.getSaved().messageId()).getShownMicros();
+      boolean held =
+          note.getSealedIds().stream()
+              .anyMatch(sealedId -> checked.getCopyCounts(sealedId).finalCount() > 0);
       if (deadlineMicros < checked.getRun().durationMicros()
-          && checked.getCopyCounts(note.getSaved().messageId()).finalCount() > 0) {
-        checkNote(note, deadlineMicros + CARRIER_CLEANUP_MICROS, streamDeadlineMicros);
+          && (held || (shownMicros != NEVER && shownMicros > deadlineMicros))) {
+        checkNote(note, shownMicros, deadlineMicros, streamDeadlineMicros);
       }
     }
   }
 
   private void checkNote(
-      OutboxNote note, long carrierDeadlineMicros, long destinationDeadlineMicros) {
-    long messageId = note.getSaved().messageId();
+      OutboxNote note, long shownMicros, long deadlineMicros, long streamDeadlineMicros) {
+    int destination = note.getSaved().destination();
     long endMicros = checked.getRun().durationMicros();
-    List<Holding> holdings = checked.getTrace(messageId).listHoldings();
-    long lostMicros =
-        holdings.stream()
-            .mapToInt(Holding::device)
-            .distinct()
-            .mapToLong(device -> computeLostMicros(device, note))
-            .sum();
-    for (Holding holding : holdings) {
-      long deadlineMicros =
-          holding.device() == note.getSaved().destination()
-              ? destinationDeadlineMicros
-              : carrierDeadlineMicros;
-      if (holding.endMicros() == NEVER && deadlineMicros + lostMicros < endMicros) {
-        checked
-            .getFindings()
-            .addInferredViolation(
-                checked.getDevice(holding.device()).result().complete(),
-                new Violation(
-                    Rule.REPORTING,
-                    holding.device(),
-                    endMicros,
-                    "still holds "
-                        + Labels.formatNote(messageId)
-                        + ", which expired at "
-                        + Labels.formatTime(note.getExpiryMicros())));
+    List<NoteTrace.Holding> holdings =
+        note.getSealedIds().stream()
+            .flatMap(sealedId -> checked.getTrace(sealedId).listHoldings().stream())
+            .toList();
+    Downtime downtime =
+        Downtime.combine(
+            holdings.stream()
+                .map(NoteTrace.Holding::device)
+                .distinct()
+                .map(device -> checked.getDevice(device).downtime())
+                .toList());
+    LongUnaryOperator extend =
+        micros -> downtime.extendNoteDeadline(note.getSavedMicros(), micros, NEVER, NEVER);
+    long arrivalMicros = shownMicros;
+    for (NoteTrace.Holding holding : holdings) {
+      boolean heldBack = holding.device() == destination;
+      if (heldBack) {
+        arrivalMicros = Math.min(arrivalMicros, holding.startMicros());
       }
+      if (holding.endMicros() == NEVER
+          && extend.applyAsLong(
+                  heldBack ? streamDeadlineMicros : deadlineMicros + CARRIER_CLEANUP_MICROS)
+              < endMicros) {
+        report(holding.device(), endMicros, "still holds ", note);
+      }
+    }
+    if (arrivalMicros != NEVER
+        && arrivalMicros
+            > extend.applyAsLong(deadlineMicros)
+                + checked
+                    .getDevice(destination)
+                    .downtime()
+                    .computeLostMicros(arrivalMicros - Micros.PER_HOUR)) {
+      report(destination, arrivalMicros, "received ", note);
     }
   }
 
-  private long computeLostMicros(int device, OutboxNote note) {
-    return checked.getDevice(device).downtime().computeLostMicros(note.getSavedMicros());
+  private void report(int device, long timeMicros, String action, OutboxNote note) {
+    checked
+        .getFindings()
+        .addInferredViolation(
+            checked.getDevice(device).result().complete(),
+            new Violation(
+                Rule.REPORTING,
+                device,
+                timeMicros,
+                action
+                    + Labels.formatNote(note.getSaved().messageId())
+                    + ", which expired at "
+                    + Labels.formatTime(note.getExpiryMicros())));
   }
 }

@@ -85,7 +85,7 @@ public final class Summary {
         .findings()
         .unchecked()
         .forEach(item -> unchecked.add(item.count() + " " + item.subject()));
-    summary.put("fence_count", streamDevices().mapToInt(DeviceResult::fenceCount).sum());
+    summary.put("fence_count", streamDevices().mapToInt(device -> device.fences().size()).sum());
     summary.put(
         "unexplained_fence_count",
         streamDevices().mapToInt(DeviceResult::unexplainedFenceCount).sum());

@@ -41,7 +41,7 @@ final class StreamCodec {
       long submissionDelaySeconds,
       long ttlSeconds,
       boolean urgent,
-      boolean undeliverable) {
+      long undeliverableSeconds) {
     static CompactNote of(SentNote note) {
       long savedSeconds = toSeconds(note.savedMicros());
       return new CompactNote(
@@ -54,7 +54,7 @@ final class StreamCodec {
               : Math.max(0, savedSeconds - toSeconds(note.submittedMicros())),
           toSeconds(note.ttlMicros()),
           note.urgent(),
-          note.undeliverable());
+          toSeconds(note.undeliverableMicros()));
     }
 
     SentNote toSentNote() {
@@ -68,7 +68,7 @@ final class StreamCodec {
           urgent,
           fingerprint,
           toMicros(receiptSeconds),
-          undeliverable);
+          toMicros(undeliverableSeconds));
     }
   }
 

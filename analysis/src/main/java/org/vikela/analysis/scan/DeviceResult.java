@@ -1,5 +1,6 @@
 package org.vikela.analysis.scan;
 
+import java.util.List;
 import org.vikela.history.HistoryRecord.DeviceTotals;
 import org.vikela.history.RunManifest.DeviceInfo;
 
@@ -15,12 +16,15 @@ public record DeviceResult(
     DeviceTotals totals,
     double maxPeriodJoules,
     boolean complete,
-    int fenceCount,
+    List<Fence> fences,
     int unexplainedFenceCount,
     int erasedNoteCount,
     long debitedTokenCount,
     long creditedTokenCount,
     int commitDigest) {
+  /** The device took {@code incarnation}. */
+  public record Fence(long timeMicros, long incarnation) {}
+
   public int getDevice() {
     return totals.device();
   }

@@ -3,6 +3,7 @@ package org.vikela.analysis.scan;
 import static org.vikela.history.HistoryRecord.NEVER;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -40,7 +41,7 @@ public final class DeviceScanner {
   private final NavigableMap<Long, Long> requestedBytes = new TreeMap<>();
   private long incarnation = CommitEvent.FIRST_INCARNATION;
   private long lastFenceMicros;
-  private int fenceCount;
+  private final List<DeviceResult.Fence> fences = new ArrayList<>();
   private int unexplainedFenceCount;
   private long commitDigest;
 
@@ -90,7 +91,7 @@ public final class DeviceScanner {
             context.records.getTotals(),
             maxPeriodJoules,
             context.complete,
-            fenceCount,
+            fences,
             unexplainedFenceCount,
             outbox.countErasedNotes(),
             tokens.getDebitedCount(),
@@ -171,7 +172,7 @@ public final class DeviceScanner {
     trackers.forEach(tracker -> tracker.discardLostState(lossMicros, events));
     incarnation = fenced.incarnation();
     lastFenceMicros = context.timeMicros;
-    fenceCount++;
+    fences.add(new DeviceResult.Fence(context.timeMicros, incarnation));
   }
 
   private Stream<FaultInjected> streamDiskFaults(long firstMicros, long lastMicros) {

@@ -2,6 +2,7 @@ package org.vikela.analysis.scan;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.vikela.history.HistoryRecord.Commit;
 import org.vikela.history.HistoryRecord.FaultInjected;
@@ -16,22 +17,84 @@ public final class Downtime {
   private static final long GRACE_MICROS = Micros.PER_HOUR;
   private static final int DRIFT_DIVISOR = 100;
 
+  /** A device that holds a note commits every 30 minutes. */
+  private static final long MAX_UNSAVED_NOTE_MICROS = 2_100 * Micros.PER_SECOND;
+
+  private final List<FaultInjected> faults;
+
+  /** In order of their starts. */
   private final List<Outage> outages = new ArrayList<>();
 
-  private record Outage(long endMicros, long lostMicros) {}
+  /**
+   * The clock loses the time from {@code startMicros}, or from {@code noteStartMicros} if the
+   * device holds a note.
+   */
+  private record Outage(long startMicros, long noteStartMicros, long faultMicros, long endMicros) {}
 
   Downtime(List<FaultInjected> faults, List<Commit> commits) {
+    this.faults = faults;
     long[] commitMicros = commits.stream().mapToLong(Commit::timeMicros).toArray();
     for (FaultInjected fault : faults) {
       long endMicros = fault.timeMicros() + fault.durationMicros();
       if (hasKind(fault, FaultKind.PAUSE) || hasKind(fault, FaultKind.DISK_FULL)) {
-        outages.add(new Outage(endMicros, fault.durationMicros()));
+        outages.add(
+            new Outage(
+                fault.timeMicros(),
+                fault.timeMicros() - MAX_UNSAVED_NOTE_MICROS,
+                fault.timeMicros(),
+                endMicros));
       } else if (!hasKind(fault, FaultKind.RADIO_OFF) && !hasKind(fault, FaultKind.CLOCK_STEP)) {
         long snapshotMicros = fault.timeMicros() - Math.max(0, fault.valueMicros());
+        long lastCommitMicros = findLastBefore(commitMicros, snapshotMicros);
         outages.add(
-            new Outage(endMicros, endMicros - findLastBefore(commitMicros, snapshotMicros)));
+            new Outage(
+                lastCommitMicros,
+                Math.max(lastCommitMicros, snapshotMicros - MAX_UNSAVED_NOTE_MICROS),
+                fault.timeMicros(),
+                endMicros));
       }
     }
+    outages.sort(Comparator.comparingLong(Outage::noteStartMicros));
+  }
+
+  /** Returns the outages that a note can suffer on its way through the devices of {@code parts}. */
+  public static Downtime combine(List<Downtime> parts) {
+    Downtime combined = new Downtime(List.of(), List.of());
+    parts.forEach(part -> combined.outages.addAll(part.outages));
+    combined.outages.sort(Comparator.comparingLong(Outage::noteStartMicros));
+    return combined;
+  }
+
+  public boolean hasFaultBetween(long startMicros, long endMicros) {
+    return faults.stream()
+        .anyMatch(
+            fault ->
+                fault.timeMicros() <= endMicros
+                    && fault.timeMicros() + fault.durationMicros() >= startMicros);
+  }
+
+  /** Returns whether the device has crashed, and had no other fault. */
+  public boolean hasOnlyCrashes() {
+    return !faults.isEmpty() && faults.stream().allMatch(fault -> hasKind(fault, FaultKind.CRASH));
+  }
+
+  /**
+   * Adds to the deadline of a note that was saved at {@code savedMicros} each outage that begins
+   * before it. A peer has proved the length of those between the last two arguments.
+   */
+  public long extendNoteDeadline(
+      long savedMicros, long deadlineMicros, long provenFromMicros, long provenUntilMicros) {
+    long extendedMicros = deadlineMicros;
+    for (Outage outage : outages) {
+      boolean proven =
+          outage.faultMicros() > provenFromMicros && outage.endMicros() <= provenUntilMicros;
+      if (!proven
+          && outage.endMicros() >= savedMicros
+          && outage.noteStartMicros() <= extendedMicros) {
+        extendedMicros += outage.endMicros() - outage.noteStartMicros();
+      }
+    }
+    return extendedMicros;
   }
 
   public static boolean hasKind(FaultInjected fault, FaultKind kind) {
@@ -47,7 +110,8 @@ public final class Downtime {
   public long computeLostMicros(long startMicros) {
     long lostMicros = 0;
     for (Outage outage : outages) {
-      lostMicros += outage.endMicros() >= startMicros ? outage.lostMicros() : 0;
+      lostMicros +=
+          outage.endMicros() >= startMicros ? outage.endMicros() - outage.startMicros() : 0;
     }
     return lostMicros;
   }

@@ -38,7 +38,7 @@ final class InboxTracker implements Tracker {
         context.reportViolation(
             Rule.AT_MOST_ONCE, Labels.formatNote(shown.messageId()) + " was shown twice");
       }
-      traces.getTrace(shown.messageId()).markShown(context.timeMicros);
+      traces.getTrace(shown.messageId()).markShown(context.timeMicros, shown.age());
       int fingerprint = InboxEntry.computeFingerprint(shown.messageId(), shown.bodyDigest());
       appendEntry(
           shown.inboxIndex(),

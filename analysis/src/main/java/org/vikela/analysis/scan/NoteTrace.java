@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.vikela.history.CommitEvent;
 
 /** Everything that local devices committed about one note. A token change takes 16 bytes. */
 public final class NoteTrace {
@@ -24,6 +25,7 @@ public final class NoteTrace {
   private long[] packedChanges = {};
   private @Nullable OutboxNote note;
   private long shownMicros = NEVER;
+  private CommitEvent.StatedAge statedAge = CommitEvent.StatedAge.UNKNOWN;
 
   /** Where the tokens of a change come from or go to. */
   public enum Kind {
@@ -61,8 +63,15 @@ public final class NoteTrace {
     return true;
   }
 
-  synchronized void markShown(long timeMicros) {
-    shownMicros = Math.min(shownMicros, timeMicros);
+  synchronized void markShown(long timeMicros, CommitEvent.StatedAge age) {
+    if (timeMicros < shownMicros) {
+      shownMicros = timeMicros;
+      statedAge = age;
+    }
+  }
+
+  public synchronized CommitEvent.StatedAge getStatedAge() {
+    return statedAge;
   }
 
   /** Returns the sender's record, or null if no local device saved the note. */

@@ -2,7 +2,10 @@ package org.vikela.analysis.scan;
 
 import static org.vikela.history.HistoryRecord.NEVER;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.vikela.history.CommitEvent;
 import org.vikela.history.CommitEvent.NoteSaved;
 import org.vikela.history.CommitEvent.OutboxState;
 
@@ -10,12 +13,16 @@ import org.vikela.history.CommitEvent.OutboxState;
 public final class OutboxNote {
   private final int sender;
   private final long savedMicros;
-  private final NoteSaved saved;
+  private NoteSaved saved;
+  private List<Long> sealedIds;
+  private List<NoteSaved> formerAddresses = List.of();
 
   long submittedMicros = NEVER;
   long reportedMicros = NEVER;
   long receiptMicros = NEVER;
   long erasedMicros = NEVER;
+  long firstErasedMicros = NEVER;
+  long undeliverableMicros = NEVER;
   @Nullable OutboxState state;
 
   /** One bit per {@link OutboxState} that was reported since the last fence. */
@@ -25,6 +32,45 @@ public final class OutboxNote {
     this.sender = sender;
     this.savedMicros = savedMicros;
     this.saved = saved;
+    sealedIds = List.of(saved.messageId());
+  }
+
+  void applyResealing(CommitEvent.NoteResealed resealed) {
+    sealedIds = Stream.concat(sealedIds.stream(), Stream.of(resealed.sealedId())).toList();
+    if (resealed.destinationIncarnation() != saved.destinationIncarnation()) {
+      formerAddresses = Stream.concat(formerAddresses.stream(), Stream.of(saved)).toList();
+      saved =
+          new NoteSaved(
+              saved.messageId(),
+              saved.destination(),
+              saved.incarnation(),
+              resealed.destinationIncarnation(),
+              resealed.sequence(),
+              saved.urgent(),
+              saved.ttlMicros(),
+              saved.copyLimit(),
+              saved.bodyDigest());
+    }
+  }
+
+  /** Returns the id of each sealed form; the first is the note's message id. */
+  public List<Long> getSealedIds() {
+    return sealedIds;
+  }
+
+  /** Returns the note as it was before each time that it was readdressed. */
+  public List<NoteSaved> getFormerAddresses() {
+    return formerAddresses;
+  }
+
+  /** Returns when the note first had an outcome or was erased, or {@code NEVER}. */
+  public long getFirstEndMicros() {
+    return Math.min(reportedMicros, firstErasedMicros);
+  }
+
+  /** Returns when the sender first reported the note undeliverable, or {@code NEVER}. */
+  public long getUndeliverableMicros() {
+    return undeliverableMicros;
   }
 
   public int getSender() {
@@ -69,7 +115,11 @@ public final class OutboxNote {
   }
 
   public StreamKey getStreamKey() {
+    return getStreamKey(saved);
+  }
+
+  public StreamKey getStreamKey(NoteSaved address) {
     return new StreamKey(
-        sender, saved.incarnation(), saved.destination(), saved.destinationIncarnation());
+        sender, address.incarnation(), address.destination(), address.destinationIncarnation());
   }
 }

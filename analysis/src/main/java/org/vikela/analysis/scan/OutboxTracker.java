@@ -5,9 +5,12 @@ import static org.vikela.history.HistoryRecord.NEVER;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.vikela.analysis.finding.Rule;
 import org.vikela.history.CommitEvent;
 import org.vikela.history.CommitEvent.NoteSaved;
@@ -24,6 +27,7 @@ final class OutboxTracker implements Tracker {
   private final NoteTraces traces;
   private final TokenTracker tokens;
   private final Map<Long, OutboxNote> notes = new LinkedHashMap<>();
+  private final Map<Long, OutboxNote> notesByResealedId = new HashMap<>();
   private final List<OutboxNote> changedNotes = new ArrayList<>();
 
   OutboxTracker(ScanContext context, NoteTraces traces, TokenTracker tokens) {
@@ -44,7 +48,7 @@ final class OutboxTracker implements Tracker {
   @Override
   public void applyEvent(CommitEvent event) {
     if (event instanceof TokensChanged change) {
-      OutboxNote note = change.tokens() > 0 ? null : notes.get(change.messageId());
+      OutboxNote note = change.tokens() > 0 ? null : findBySealedId(change.messageId());
       if (note != null) {
         changedNotes.add(note);
       }
@@ -56,6 +60,8 @@ final class OutboxTracker implements Tracker {
       }
       notes.putIfAbsent(saved.messageId(), note);
       changedNotes.add(note);
+    } else if (event instanceof CommitEvent.NoteResealed resealed) {
+      applyResealing(resealed);
     } else if (event instanceof OutboxChanged change) {
       applyOutcome(change);
     }
@@ -66,7 +72,7 @@ final class OutboxTracker implements Tracker {
     for (OutboxNote note : changedNotes) {
       long messageId = note.getSaved().messageId();
       if (isPending(note)
-          && !tokens.isHeld(messageId)
+          && note.getSealedIds().stream().noneMatch(tokens::isHeld)
           && context.timeMicros < note.getExpiryMicros()) {
         context.reportInferredViolation(
             Rule.DURABILITY,
@@ -89,9 +95,10 @@ final class OutboxTracker implements Tracker {
     for (OutboxNote note : notes.values()) {
       note.reportedStates = 0;
       note.erasedMicros =
-          keptNotes.contains(note.getSaved().messageId())
+          !Collections.disjoint(keptNotes, note.getSealedIds())
               ? NEVER
               : Math.min(note.erasedMicros, lossMicros);
+      note.firstErasedMicros = Math.min(note.firstErasedMicros, note.erasedMicros);
     }
   }
 
@@ -114,11 +121,24 @@ final class OutboxTracker implements Tracker {
       }
     }
     for (long messageId : tokens.getCreatedNotes()) {
-      if (!notes.containsKey(messageId)) {
+      if (findBySealedId(messageId) == null) {
         context.reportInferredViolation(
             Rule.COPIES,
             "created tokens for " + Labels.formatNote(messageId) + ", which it did not save");
       }
+    }
+  }
+
+  private @Nullable OutboxNote findBySealedId(long sealedId) {
+    return notes.getOrDefault(sealedId, notesByResealedId.get(sealedId));
+  }
+
+  private void applyResealing(CommitEvent.NoteResealed resealed) {
+    OutboxNote note = notes.get(resealed.messageId());
+    if (note != null) {
+      note.applyResealing(resealed);
+      notesByResealedId.put(resealed.sealedId(), note);
+      traces.getTrace(resealed.sealedId()).setNoteIfAbsent(note);
     }
   }
 
@@ -165,6 +185,8 @@ final class OutboxTracker implements Tracker {
     note.reportedMicros = Math.min(note.reportedMicros, context.timeMicros);
     if (change.state() == OutboxState.DELIVERED) {
       note.receiptMicros = Math.min(note.receiptMicros, context.timeMicros);
+    } else if (change.state() == OutboxState.UNDELIVERABLE) {
+      note.undeliverableMicros = Math.min(note.undeliverableMicros, context.timeMicros);
     }
   }
 

@@ -9,7 +9,10 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.vikela.node.client.DeviceClient;
 import org.vikela.node.client.InboxCursor;
@@ -56,10 +59,25 @@ public final class InboxCommand extends ClientCommand {
               + " sets the Authorization header.")
   private @Nullable String webhookUrl;
 
+  @Option(
+      names = "--accept",
+      paramLabel = "INDEX",
+      description = "Accept a quarantined note. It is appended again, as a message.")
+  private @Nullable Long acceptedIndex;
+
   @Override
   protected int runCommand(DeviceClient client) throws IOException, InterruptedException {
     if (afterIndex < 0) {
       throw new IllegalArgumentException("--after must be at least 0, got " + afterIndex);
+    }
+    if (acceptedIndex != null) {
+      if (follow || cursorFile != null || webhookUrl != null || afterIndex != 0) {
+        throw new IllegalArgumentException(
+            "--accept cannot be combined with --after, --follow, --cursor or --webhook");
+      }
+      printResult(
+          client.postAction("/v1/inbox/" + acceptedIndex + "/accept"), InboxCommand::formatEntry);
+      return 0;
     }
     Retrier retrier = new Retrier(Duration.ofSeconds(1), this::printNotice);
     ListPrinter printer = new ListPrinter(this, "entries", InboxCommand::formatEntry);
@@ -92,7 +110,8 @@ public final class InboxCommand extends ClientCommand {
     return entry -> {
       webhook.postEntry(entry);
       // A forwarder's output is a log, so it holds no note's body.
-      printer.handleEntry(((ObjectNode) entry).without("body_base64"));
+      printer.handleEntry(
+          ((ObjectNode) entry).without(List.of("body_base64", "quarantined_body_base64")));
     };
   }
 
@@ -111,16 +130,49 @@ public final class InboxCommand extends ClientCommand {
       return heading
           + "GAP: "
           + (first == last ? "note " + first : "notes " + first + " to " + last)
-          + " expired on the way";
+          + (entry.path("reason").asText().equals("damaged")
+              ? " was lost to damaged storage"
+              : " expired on the way");
     }
-    heading += entry.path("priority").asText();
-    return entry.has("body_base64")
-        ? heading + "\n" + formatBody(entry).indent(4).stripTrailing()
-        : heading;
+    heading += String.join(", ", listLabels(entry));
+    JsonNode body =
+        entry.has("quarantined_body_base64")
+            ? entry.path("quarantined_body_base64")
+            : entry.path("body_base64");
+    return body.isMissingNode()
+        ? heading
+        : heading + "\n" + formatBody(body).indent(4).stripTrailing();
   }
 
-  private static String formatBody(JsonNode entry) {
-    byte[] body = Base64.getDecoder().decode(entry.path("body_base64").asText());
+  private static List<String> listLabels(JsonNode entry) {
+    List<String> labels = new ArrayList<>(List.of(entry.path("priority").asText()));
+    labels.add(
+        "written %s (%s before)"
+            .formatted(
+                entry.path("sent_at").asText(), Terminal.formatSeconds(entry.path("delay_s"))));
+    if (entry.path("age_uncertain").asBoolean()) {
+      labels.add("AGE UNCERTAIN");
+    }
+    if (entry.path("late").asBoolean()) {
+      labels.add("LATE: past its lifetime");
+    }
+    if (entry.path("recovered").asBoolean()) {
+      labels.add("recovered");
+    }
+    if (!entry.path("sender_status").asText().equals("enrolled")) {
+      labels.add(
+          "sender's handset " + entry.path("sender_status").asText().toUpperCase(Locale.ROOT));
+    }
+    if (entry.has("accepted_as")) {
+      labels.add("accepted as #" + entry.path("accepted_as"));
+    } else if (entry.path("kind").asText().equals("quarantined")) {
+      labels.add("QUARANTINED: check with the sender, then use --accept " + entry.path("index"));
+    }
+    return labels;
+  }
+
+  private static String formatBody(JsonNode bodyBase64) {
+    byte[] body = Base64.getDecoder().decode(bodyBase64.asText());
     try {
       return UTF_8.newDecoder().decode(ByteBuffer.wrap(body)).toString();
     } catch (CharacterCodingException e) {

@@ -81,7 +81,8 @@ public final class OutboxCommand extends ClientCommand {
         note.path("message_id").asText(),
         "to " + note.path("destination").asText(),
         note.path("priority").asText(),
-        Terminal.formatSeconds(note.path("age_s")) + " old",
+        Terminal.formatSeconds(note.path("age_s"))
+            + (note.path("age_uncertain").asBoolean() ? " old (uncertain)" : " old"),
         formatState(note));
   }
 }

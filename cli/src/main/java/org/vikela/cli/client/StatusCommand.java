@@ -44,7 +44,10 @@ public final class StatusCommand extends ClientCommand {
                         status.path("village").asText(),
                         status.path("incarnation").asLong(),
                         status.path("roster_version").asLong(),
-                        status.path("revoked").asBoolean() ? ", REVOKED" : "")),
+                        (status.path("revoked").asBoolean() ? ", REVOKED" : "")
+                            + (status.path("clone_detected").asBoolean()
+                                ? ", CLONED: another copy of this data directory is running; stop it"
+                                : ""))),
             List.of(
                 "Battery",
                 !battery.path("limited").asBoolean()

@@ -3,10 +3,12 @@ package org.vikela.core.identity;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.kernel.Transaction;
+import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.MalformedDataException;
 
 /** A device's view of the programme: who it is, who else is enrolled, and their group key. */
@@ -48,6 +50,12 @@ public final class Membership {
     return latest != null && (latest.revoked() || latest.generation() > handset.generation())
         ? log.getEntry(latest.version())
         : null;
+  }
+
+  /** Returns 16 hexadecimal digits that tell this programme from any other. */
+  public String getProgramId() {
+    return String.format(
+        Locale.ROOT, "%016x", new ByteReader(log.getProgramKeys().signingKey()).readLong());
   }
 
   public PrivateKeys getPrivateKeys() {

@@ -124,7 +124,8 @@ public final class DeviceClock {
     // The next proof overlaps this one by the request's round trip, which this clock undercounts.
     long overlapMarginMicros = 2 * (nowMicros - secondRequestMicros) / DRIFT_MARGIN_DIVISOR;
     long missedMicros = elapsedMicros - (nowMicros - firstRequestMicros) - overlapMarginMicros;
-    return outages.addProof(firstRequestMicros, secondRequestMicros, missedMicros / Micros.SECOND);
+    long endMicros = hasOutageSince(secondRequestMicros) ? nowMicros : secondRequestMicros;
+    return outages.addProof(firstRequestMicros, endMicros, missedMicros / Micros.SECOND);
   }
 
   Checkpoint createCheckpoint() {
@@ -138,6 +139,9 @@ public final class DeviceClock {
 
   /** Returns a monotonic time by which the age clock has reached {@code ageMicros}. */
   long toMonotonicMicros(long ageMicros) {
+    if (ageMicros <= getAgeMicros()) {
+      return getMonotonicMicros();
+    }
     long sinceStartMicros = ageMicros - startAgeMicros;
     return startMonotonicMicros
         + sinceStartMicros

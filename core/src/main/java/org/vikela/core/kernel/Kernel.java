@@ -34,6 +34,7 @@ public final class Kernel {
   private final SplittableRandom random;
   private final Epochs epochs;
   private final List<Runnable> ageListeners = new ArrayList<>();
+  private final List<Runnable> commitListeners = new ArrayList<>();
   private final long incarnation;
   private final boolean fencedAtBoot;
   private List<RadioCommand> commands = new ArrayList<>();
@@ -220,6 +221,11 @@ public final class Kernel {
         : baseNumber + random.nextLong(Math.min(lag, MAX_RANDOM_COMMIT_NUMBERS));
   }
 
+  /** Runs {@code listener} after each commit. It may schedule timers, and must write nothing. */
+  public void addCommitListener(Runnable listener) {
+    commitListeners.add(listener);
+  }
+
   /** Returns the number of the last durable commit. */
   public long getCommitNumber() {
     return commitNumber;
@@ -252,6 +258,7 @@ public final class Kernel {
     committedEpoch = getEpoch();
     committedAgeMicros = clock.getAgeMicros();
     platform.counter().write(commitNumber);
+    commitListeners.forEach(Runnable::run);
     return true;
   }
 

@@ -96,7 +96,7 @@ public final class Timers {
     public void scheduleAt(long monotonicMicros) {
       cancel();
       if (monotonicMicros != Long.MAX_VALUE) {
-        addTimer(this, monotonicMicros);
+        addTimer(this, Math.max(clock.getMonotonicMicros(), monotonicMicros));
       }
     }
 

@@ -88,6 +88,28 @@ public final class Messages {
     return relay.inbox().getLog().readEntries(afterIndex, limit);
   }
 
+  /** Returns the overdue notes among the {@code limit} indexes after {@code afterIndex}. */
+  public List<OutboxEntry> listOverdue(long afterIndex, int limit) {
+    return outboxLog.listOverdue(afterIndex, limit);
+  }
+
+  /**
+   * Returns this device's epoch when it appended inbox entry {@code index}, or 0 if there is none.
+   */
+  public long findInboxEpoch(long index) {
+    return relay.inbox().getLog().findEpoch(index);
+  }
+
+  /**
+   * Appends the quarantined inbox entry {@code index} as a message, and returns that. A repeated
+   * call returns the same entry.
+   *
+   * @throws org.vikela.core.kernel.RequestRejectedException if no such entry is quarantined
+   */
+  public InboxEntry acceptQuarantined(long index) {
+    return relay.inbox().getLog().acceptQuarantined(index);
+  }
+
   /** Passes this step's changes to the sessions. Only the device calls this. */
   public void drainChanges() {
     protocol.drainChanges();

@@ -4,7 +4,7 @@ package org.vikela.core.platform;
  * What the handset's own sensors show at the start of a step.
  *
  * @param monotonicMicros raw hardware clock, which should count suspend; never decreases under one
- *     {@code bootId}, has an arbitrary origin, and is at most 400 ppm fast
+ *     {@code bootId}, has an arbitrary origin, and is within 400 ppm of true time
  * @param wallMillis wall clock, which may jump or reset; never used for a promise
  * @param remainingJoules what the radio may still spend before the next charge
  * @param microsUntilCharge time until the radio budget is refilled

@@ -3,25 +3,33 @@ package org.vikela.core.burn;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.vikela.core.message.Messages;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.testing.TestDevice;
 
 /** Promises 2 and 3, from what each destination's app reads; the app survives a disk fault. */
 final class InboxChecker {
-  private record Position(TestDevice destination, long destinationIncarnation, long index) {}
+  private record Position(TestDevice destination, long epoch, long index) {}
 
-  private record Stream(
-      TestDevice destination, long destinationIncarnation, int sender, long incarnation) {}
+  private record Stream(long destinationIncarnation, int sender, long incarnation, long epoch) {}
+
+  /** What one device's present inbox has resolved, up to {@code entryCount}. */
+  private static final class Log {
+    final Map<Stream, Long> lastSequences = new HashMap<>();
+    final Set<Submission> shown = new HashSet<>();
+    final Set<Submission> gaps = new HashSet<>();
+    final Set<Submission> overtaken = new HashSet<>();
+    int entryCount;
+  }
 
   private final World world;
   private final List<Submission> submissions;
   private final Map<Position, List<Long>> seenEntries = new HashMap<>();
-  private final Map<Stream, Long> lastSequences = new HashMap<>();
-  private final Map<Stream, Integer> lastSerials = new HashMap<>();
-  private final Map<TestDevice, Integer> entryCounts = new HashMap<>();
+  private final Map<TestDevice, Log> logs = new HashMap<>();
 
   InboxChecker(World world, List<Submission> submissions) {
     this.world = world;
@@ -29,82 +37,129 @@ final class InboxChecker {
   }
 
   void onDiskSwapped(TestDevice device) {
-    entryCounts.remove(device);
+    logs.remove(device);
   }
 
   void checkInbox(TestDevice device, Messages messages) {
     List<InboxEntry> entries = messages.readInbox(0, Integer.MAX_VALUE);
-    world.assertTrue(
-        entries.size() >= entryCounts.getOrDefault(device, 0), "the inbox shrank", device);
-    entryCounts.put(device, entries.size());
+    Log log = logs.computeIfAbsent(device, key -> new Log());
+    if (world.restoredWithCounter.remove(device)) {
+      submissions.stream()
+          .filter(note -> note.destination.equals(device))
+          .forEach(note -> note.mayRepeat = note.shown);
+    }
+    world.assertTrue(entries.size() >= log.entryCount, "the inbox shrank", device);
     for (InboxEntry entry : entries) {
       InboxEntry.Message message = entry.message();
       List<Long> identity = List.of(entry.sequence(), message == null ? 0 : message.messageId());
       List<Long> earlier =
-          seenEntries.put(
-              new Position(device, entry.destinationIncarnation(), entry.index()), identity);
-      if (earlier != null) {
-        world.assertTrue(earlier.equals(identity), "an inbox entry changed", device, entry);
-        continue;
+          seenEntries.put(new Position(device, entry.destinationEpoch(), entry.index()), identity);
+      world.assertTrue(
+          earlier == null ? entry.index() > log.entryCount : earlier.equals(identity),
+          "an inbox entry changed",
+          device,
+          entry);
+      if (entry.index() > log.entryCount) {
+        Submission note =
+            message == null
+                ? checkGap(device, log, entry)
+                : checkMessage(device, log, entry, message, earlier == null);
+        checkOrder(log, entry, note);
       }
-      checkSequence(device, entry);
-      if (message == null) {
-        checkGap(device, entry);
-      } else {
-        checkMessage(device, entry, message.content().body());
+    }
+    log.entryCount = entries.size();
+  }
+
+  private void checkOrder(Log log, InboxEntry entry, Submission note) {
+    Long previous =
+        log.lastSequences.put(
+            new Stream(
+                entry.destinationIncarnation(),
+                entry.sender().index(),
+                entry.incarnation(),
+                entry.epoch()),
+            entry.lastSequence());
+    world.assertTrue(
+        previous == null || entry.sequence() == previous + 1,
+        "a sequence was skipped without a gap",
+        entry);
+    for (Submission ancestor = note.parent; ancestor != null; ancestor = ancestor.parent) {
+      boolean resolved = log.shown.contains(ancestor) || log.gaps.contains(ancestor);
+      world.assertTrue(
+          resolved || !isAddressedTo(ancestor, entry.destinationIncarnation()),
+          "a note was skipped without a gap",
+          ancestor,
+          entry);
+      if (!resolved && !isReaddressedOnALostBranch(ancestor)) {
+        log.overtaken.add(ancestor);
       }
     }
   }
 
-  private void checkSequence(TestDevice device, InboxEntry entry) {
-    Stream stream =
-        new Stream(
-            device, entry.destinationIncarnation(), entry.sender().index(), entry.incarnation());
-    Long previous = lastSequences.put(stream, entry.lastSequence());
-    world.assertTrue(
-        previous == null
-            ? entry.sequence() == 1 || world.hasLostDiskSince(device, 0)
-            : entry.sequence() == previous + 1,
-        "a sequence was skipped without a gap",
-        device,
-        String.valueOf(previous),
-        entry);
+  private boolean isAddressedTo(Submission note, long destinationIncarnation) {
+    return note.forms.stream()
+        .limit(isReaddressedOnALostBranch(note) ? 1 : Long.MAX_VALUE)
+        .anyMatch(form -> form.destinationIncarnation() == destinationIncarnation);
   }
 
-  private void checkMessage(TestDevice device, InboxEntry entry, byte[] body) {
+  /** A restored sender may know only a note's first form, so its later notes wait for no other. */
+  private boolean isReaddressedOnALostBranch(Submission note) {
+    return note.forms.size() > 1 && world.hasLostDiskSince(note.sender, note.submittedMicros);
+  }
+
+  private Submission checkMessage(
+      TestDevice device, Log log, InboxEntry entry, InboxEntry.Message message, boolean unread) {
+    byte[] body = message.content().body();
     Submission note = submissions.get(ByteBuffer.wrap(body).getInt());
     world.assertTrue(
         Arrays.equals(body, note.request.body())
             && note.destination.equals(device)
-            && note.sender.getIndex() == entry.sender().index(),
+            && note.sender.getIndex() == entry.sender().index()
+            && note.forms.get(0).sealedId() == message.messageId(),
         "the message differs from what was sent",
         note,
         entry);
-    world.assertTrue(!note.shown, "a message was shown twice", note);
-    note.shown = true;
-    Integer previous =
-        lastSerials.put(
-            new Stream(device, 0, entry.sender().index(), entry.incarnation()), note.serial);
     world.assertTrue(
-        previous == null || previous < note.serial, "a message was shown out of order", note);
-    world.countEvent("inbox message");
+        log.shown.add(note) && (!unread || !note.shown || note.mayRepeat),
+        "a message was shown twice",
+        note);
+    world.assertTrue(!log.overtaken.contains(note), "a message was shown out of order", note);
+    if (unread) {
+      note.shown = true;
+      note.mayRepeat = false;
+      world.assertTrue(
+          note.isAtLeastAsOldAs(message.delay(), world.network.getNowMicros()),
+          "the lower bound exceeds the delay",
+          note,
+          entry);
+      world.countEvent("inbox " + entry.kind());
+    }
+    return note;
   }
 
-  private void checkGap(TestDevice device, InboxEntry gap) {
-    long expiredCount =
+  private Submission checkGap(TestDevice device, Log log, InboxEntry gap) {
+    List<Submission> expired =
         submissions.stream()
             .filter(
                 note ->
                     note.destination.equals(device)
-                        && note.sender.getIndex() == gap.sender().index())
-            .filter(note -> !note.shown && note.getExpiryMicros() <= world.network.getNowMicros())
+                        && note.sender.getIndex() == gap.sender().index()
+                        && note.epoch == gap.epoch())
             .filter(
                 note ->
-                    note.entry != null
-                        && note.entry.incarnation() == gap.incarnation()
-                        && note.entry.sequence() == gap.sequence())
-            .count();
-    world.assertTrue(expiredCount == 1, "a gap does not stand for an expired note", device, gap);
+                    !log.shown.contains(note)
+                        && note.getExpiryMicros() <= world.network.getNowMicros())
+            .filter(
+                note ->
+                    note.forms.stream()
+                        .anyMatch(
+                            form ->
+                                form.destinationIncarnation() == gap.destinationIncarnation()
+                                    && form.sequence() == gap.sequence()))
+            .toList();
+    world.assertTrue(expired.size() == 1, "a gap does not stand for an expired note", device, gap);
     world.countEvent("inbox gap");
+    log.gaps.add(expired.get(0));
+    return expired.get(0);
   }
 }

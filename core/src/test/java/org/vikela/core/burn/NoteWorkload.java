@@ -4,6 +4,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.vikela.core.Services;
+import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxEntry;
@@ -52,11 +54,31 @@ final class NoteWorkload {
         new Submission(serial, sender, destination, request, world.network.getNowMicros());
     submissions.add(submission);
     Optional<OutboxEntry> answer =
-        world.tryCall(sender, services -> services.messages().send(request));
+        world.tryCall(sender, services -> saveNote(services, submission));
     if (answer.isPresent() && submission.entry == null) {
       submission.entry = answer.get();
       submission.observedMicros = submission.submittedMicros;
     }
     return submission;
+  }
+
+  private OutboxEntry saveNote(Services services, Submission note) {
+    note.epoch = services.kernel().getEpoch();
+    note.parent =
+        submissions.stream()
+            .filter(
+                other ->
+                    other.sender.equals(note.sender)
+                        && other.destination.equals(note.destination)
+                        && !other.forms.isEmpty())
+            .filter(
+                other ->
+                    Member.getGenerationOf(other.forms.get(0).incarnation())
+                        == services.membership().getSelf().generation())
+            .filter(
+                other -> services.messages().findOutboxEntry(other.forms.get(0).sealedId()) != null)
+            .reduce((first, second) -> second)
+            .orElse(null);
+    return services.messages().send(note.request);
   }
 }

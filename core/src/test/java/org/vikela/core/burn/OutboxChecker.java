@@ -1,15 +1,17 @@
 package org.vikela.core.burn;
 
-import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.vikela.core.message.Messages;
-import org.vikela.core.message.api.NoteContent;
+import org.vikela.core.message.api.NoteEvent;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.UndeliverableReason;
+import org.vikela.core.platform.AuditEvent;
+import org.vikela.core.platform.WriteBatch;
 import org.vikela.core.testing.TestDevice;
 
 /** Promises 1 and 5: a saved note stays stored until a true outcome is reported, once. */
@@ -17,11 +19,38 @@ final class OutboxChecker {
   private final World world;
   private final List<Submission> submissions;
   private final CopyChecker copies;
+  private final Map<Long, Submission> notesById = new HashMap<>();
 
   OutboxChecker(World world, List<Submission> submissions, CopyChecker copies) {
     this.world = world;
     this.submissions = submissions;
     this.copies = copies;
+  }
+
+  /** Records the sealed forms that a commit created. Only the latest call can have saved a note. */
+  void recordCommit(WriteBatch batch) {
+    for (AuditEvent event : batch.events()) {
+      if (event instanceof NoteEvent.NoteSaved saved) {
+        Submission note = submissions.get(submissions.size() - 1);
+        notesById.put(saved.messageId(), note);
+        note.forms.add(
+            new Submission.SealedForm(
+                saved.messageId(),
+                saved.incarnation(),
+                saved.destinationIncarnation(),
+                saved.sequence()));
+      } else if (event instanceof NoteEvent.NoteResealed resealed) {
+        List<Submission.SealedForm> forms =
+            Objects.requireNonNull(notesById.get(resealed.messageId())).forms;
+        forms.add(
+            new Submission.SealedForm(
+                resealed.sealedId(),
+                forms.get(0).incarnation(),
+                resealed.destinationIncarnation(),
+                resealed.sequence()));
+        world.countEvent("note readdressed");
+      }
+    }
   }
 
   void checkOutbox(TestDevice sender, Messages messages) {
@@ -43,8 +72,7 @@ final class OutboxChecker {
     }
     // The rest were saved by calls that a crash left unanswered.
     for (OutboxEntry entry : entries.values()) {
-      NoteContent content = Objects.requireNonNull(messages.findOutboxContent(entry.messageId()));
-      Submission note = submissions.get(ByteBuffer.wrap(content.body()).getInt());
+      Submission note = Objects.requireNonNull(notesById.get(entry.messageId()));
       world.assertTrue(note.entry == null, "one call saved two notes", note, entry);
       checkEntry(note, entry);
     }
@@ -66,12 +94,17 @@ final class OutboxChecker {
     note.observedMicros = world.network.getNowMicros();
     boolean truthful =
         switch (entry.state()) {
-          case SAVED -> copies.isHeld(note.sender, entry.messageId());
+          case SAVED ->
+              note.forms.stream().anyMatch(form -> copies.isHeld(note.sender, form.sealedId()));
           case DELIVERED -> note.shown;
           case EXPIRED_UNCONFIRMED -> note.observedMicros >= note.getExpiryMicros();
           case UNDELIVERABLE -> hasCause(note, Objects.requireNonNull(entry.reason()));
         };
     world.assertTrue(truthful, "the outbox state is wrong", note);
+    world.assertTrue(
+        note.isAtLeastAsOldAs(entry.age(), note.observedMicros),
+        "the lower bound exceeds the age",
+        note);
   }
 
   private boolean hasCause(Submission note, UndeliverableReason reason) {
@@ -79,6 +112,7 @@ final class OutboxChecker {
       case DESTINATION_RESET -> world.hasLostDiskSince(note.destination, 0);
       case DESTINATION_REPLACED -> world.replaced.contains(note.destination);
       case DESTINATION_REVOKED -> hasRosterChange(note.destination);
+      case DAMAGED -> false;
       case SENDER_REVOKED -> hasRosterChange(note.sender);
     };
   }

@@ -36,6 +36,7 @@ final class PromiseMonitor implements NetworkObserver {
   @Override
   public void onCommit(TestDevice device, WriteBatch batch) {
     copies.checkCommit(device, batch, markLoaded(device));
+    outboxes.recordCommit(batch);
     files.checkCommit(device, batch);
     changed.add(device);
     world.countEvent("commit");
@@ -65,6 +66,9 @@ final class PromiseMonitor implements NetworkObserver {
           services -> {
             inboxes.checkInbox(device, services.messages());
             outboxes.checkOutbox(device, services.messages());
+            if (services.kernel().getClock().getProvenOutageSeconds(0) > 0) {
+              world.countEvent("commit after a proven outage");
+            }
             files.checkContent(device, services.files());
             if (services.sessions().getOpenSessions().stream()
                 .anyMatch(session -> session.getPlan().crowded())) {

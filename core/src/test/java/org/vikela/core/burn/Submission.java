@@ -1,6 +1,10 @@
 package org.vikela.core.burn;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.kernel.Age;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
@@ -8,6 +12,8 @@ import org.vikela.core.testing.TestDevice;
 
 /** A note that an app tried to send, and what has been observed of it. */
 final class Submission {
+  record SealedForm(long sealedId, long incarnation, long destinationIncarnation, long sequence) {}
+
   final int serial;
   final TestDevice sender;
   final TestDevice destination;
@@ -19,6 +25,19 @@ final class Submission {
 
   long observedMicros;
   boolean shown;
+
+  /** The last note to the same destination in the sender's outbox, which must come first. */
+  @Nullable Submission parent;
+
+  long epoch;
+
+  /** Each sealed form of the note, oldest first. */
+  final List<SealedForm> forms = new ArrayList<>();
+
+  /**
+   * Whether its showing was erased by a restore of both store and counter. No device can know that.
+   */
+  boolean mayRepeat;
 
   /** Whether a disk fault removed the note from the sender's outbox. */
   boolean erased;
@@ -38,6 +57,11 @@ final class Submission {
 
   long getExpiryMicros() {
     return submittedMicros + request.ttlMicros();
+  }
+
+  /** The tolerance is for the microsecond by which the age clock marks each outage. */
+  boolean isAtLeastAsOldAs(Age age, long nowMicros) {
+    return age.minimumMicros() <= nowMicros - submittedMicros + Micros.MILLISECOND;
   }
 
   boolean hasState(OutboxState state) {

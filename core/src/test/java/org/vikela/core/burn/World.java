@@ -46,6 +46,9 @@ final class World {
   /** Devices whose disk was swapped and which have not loaded it yet. */
   final Set<TestDevice> unloaded = new HashSet<>();
 
+  /** Devices that were restored with their counter, and whose inbox has not been read since. */
+  final Set<TestDevice> restoredWithCounter = new HashSet<>();
+
   final Set<TestDevice> revoked = new HashSet<>();
   final Set<TestDevice> replaced = new HashSet<>();
 

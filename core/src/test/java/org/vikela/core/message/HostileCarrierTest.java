@@ -17,6 +17,7 @@ import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.incarnation.Announcement;
 import org.vikela.core.message.note.IdIndex;
 import org.vikela.core.message.note.NoteCipher;
+import org.vikela.core.message.note.NoteEnvelope;
 import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.ReceiptHash;
 import org.vikela.core.message.note.SealedNote;
@@ -59,7 +60,7 @@ class HostileCarrierTest extends NoteFixture {
   void carrierCannotSealNoteInSendersName() {
     NoteHeader header =
         SealedNote.decode(ScriptedPeer.readSealedNote(sender, sendNote(TEXT))).header();
-    byte[] content = new NoteContent("", new byte[1]).encode();
+    byte[] content = new NoteEnvelope(new NoteContent("", new byte[1]), 0, null).encode();
     SealedNote forged =
         createCipher(carrier).seal(header, destination.getIdentity().getMember(), content);
     new ScriptedPeer(network, carrier).addTransfer(forged.bytes(), 0).runSession(destination);
@@ -88,6 +89,7 @@ class HostileCarrierTest extends NoteFixture {
   @Test
   void carrierCannotForgeAnnouncement() {
     long messageId = sendNote(TEXT);
+    network.runSessions(sender, secondCarrier);
     byte[] claim =
         new ByteWriter().writeVarint(destination.getIndex()).writeVarint(7).toByteArray();
     for (TestDevice signer : List.of(carrier, destination)) {

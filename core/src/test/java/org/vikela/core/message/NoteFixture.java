@@ -101,4 +101,14 @@ abstract class NoteFixture {
     device.restoreDisk(snapshot);
     device.boot();
   }
+
+  /** Returns an action that restores the present store and counter, and boots the device. */
+  static Runnable backUpWithCounter(TestDevice device) {
+    MemoryStore snapshot = device.getStore().takeSnapshot();
+    long counter = device.getCounter().read();
+    return () -> {
+      device.getCounter().write(counter);
+      restoreAndBoot(device, snapshot);
+    };
+  }
 }

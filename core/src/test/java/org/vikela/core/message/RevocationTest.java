@@ -2,14 +2,18 @@ package org.vikela.core.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.vikela.core.testing.TestApp.getTokenCount;
 import static org.vikela.core.testing.TestApp.readTexts;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.Services;
+import org.vikela.core.message.api.InboxEntry;
+import org.vikela.core.message.api.SenderStatus;
 import org.vikela.core.message.api.UndeliverableReason;
 import org.vikela.core.platform.Frame;
+import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
@@ -47,11 +51,71 @@ class RevocationTest extends NoteFixture {
   }
 
   @Test
-  void destinationRefusesNoteOfRevokedSender() {
-    byte[] note = ScriptedPeer.readSealedNote(sender, sendNote("from a stolen handset"));
-    authority.revokeDevice(sender, destination);
-    new ScriptedPeer(network, carrier).addTransfer(note, 0).runSession(destination);
-    assertThat(readTexts(destination)).isEmpty();
+  void noteOfRevokedHandsetIsQuarantinedUntilAPersonAcceptsIt() {
+    long messageId = sendNote("referral");
+    network.runSessions(sender, carrier);
+    authority.revokeDevice(sender, carrier);
+    authority.replaceHandset(sender);
+    network.runSessions(sender, carrier, secondCarrier, destination);
+    assertThat(TestApp.readInbox(destination))
+        .extracting(InboxEntry::kind, InboxEntry::senderStatus)
+        .containsExactly(tuple(InboxEntry.Kind.QUARANTINED, SenderStatus.REVOKED));
+
+    assertThat(acceptEntry(1).index()).isEqualTo(2);
+    destination.boot();
+    assertThat(acceptEntry(1).index()).isEqualTo(2);
+
+    assertThat(TestApp.readInbox(destination))
+        .extracting("kind", "message.messageId", "message.linkedIndex")
+        .containsExactly(
+            tuple(InboxEntry.Kind.QUARANTINED, messageId, 2L),
+            tuple(InboxEntry.Kind.MESSAGE, messageId, 1L));
+    assertThatThrownBy(() -> acceptEntry(2)).hasMessageContaining("is not quarantined");
+    assertThatThrownBy(() -> acceptEntry(0)).hasMessageContaining("no entry");
+  }
+
+  @Test
+  void noteOfReplacedHandsetArrivesMarked() {
+    sendNote("from the broken handset");
+    network.runSessions(sender, carrier);
+    authority.replaceHandset(sender);
+    sendNote("from the new handset");
+
+    network.runSessions(sender, carrier, secondCarrier, destination);
+
+    assertThat(TestApp.readInbox(destination))
+        .extracting(InboxEntry::kind, InboxEntry::senderStatus)
+        .containsExactlyInAnyOrder(
+            tuple(InboxEntry.Kind.MESSAGE, SenderStatus.REPLACED),
+            tuple(InboxEntry.Kind.MESSAGE, SenderStatus.ENROLLED));
+  }
+
+  @Test
+  void withdrawnHandsetReportsItsNotesAndRefusesNewOnes() {
+    long messageId = sendNote("referral");
+    authority.revokeDevice(sender, sender);
+
+    assertThat(TestApp.getOutboxEntry(sender, messageId).reason())
+        .isEqualTo(UndeliverableReason.SENDER_REVOKED);
+    assertThatThrownBy(() -> sendNote("another")).hasMessageContaining("revoked or replaced");
+  }
+
+  @Test
+  void wipedDestinationDoesNotVouchForASenderUntilAnotherPeerHas() {
+    authority.revokeDevice(sender, carrier);
+    network.runSessions(carrier, destination);
+    restoreAndBoot(destination, new MemoryStore());
+    sendNote("from a stolen handset");
+
+    network.runSessions(sender, destination);
+    assertThat(TestApp.readInbox(destination))
+        .extracting(InboxEntry::senderStatus)
+        .containsExactly(SenderStatus.UNVERIFIED);
+
+    network.runSessions(carrier, destination);
+    assertThat(TestApp.readInbox(destination))
+        .extracting(InboxEntry::senderStatus)
+        .containsExactly(SenderStatus.REVOKED);
   }
 
   @Test
@@ -88,5 +152,9 @@ class RevocationTest extends NoteFixture {
     network.runSessions(sender, peer, sender);
     assertThat(frames).map(frame -> frame.bytes().length).containsExactly(expectedFrameSizes);
     assertThat(getTokenCount(sender, messageId)).isEqualTo(COPY_LIMIT);
+  }
+
+  private InboxEntry acceptEntry(long index) {
+    return destination.call(services -> services.messages().acceptQuarantined(index));
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.kernel.Epochs;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.incarnation.Announcement;
 import org.vikela.core.message.note.MessageTables;
@@ -31,6 +32,7 @@ final class ScriptedPeer {
   private static final int CURSORS = 9;
   private static final int TOKENS = 10;
   private static final int ALL_HEADER_FIELDS = 0b1011_1110;
+  private static final int ALL_SOURCE_FIELDS = 0b1111;
 
   private final TestNetwork network;
   private final TestDevice device;
@@ -63,8 +65,12 @@ final class ScriptedPeer {
     message.writeRaw(sealedNote, 0, SealedNote.HEADER_OFFSET);
     message.writeByte(ALL_HEADER_FIELDS | (header.priority() == Priority.URGENT ? 1 : 0));
     message.writeVarint(stream.destination()).writeVarint(stream.sender());
-    message.writeVarint(stream.senderIncarnation()).writeVarint(stream.destinationIncarnation());
-    message.writeVarint(header.firstSequence()).writeVarint(header.sequence());
+    message
+        .writeByte(ALL_SOURCE_FIELDS)
+        .writeVarint(stream.senderIncarnation())
+        .writeVarint(stream.destinationIncarnation());
+    message.writeFixed(header.epoch(), Epochs.BYTES).writeVarint(header.firstSequence());
+    message.writeBytes(header.extension().fields()).writeVarint(header.sequence());
     header.predecessors().write(message.writeVarint(header.ttlSeconds()), header.sequence());
     script.add(message.writeRaw(sealedNote, note.associatedBytes(), ciphertextBytes));
     if (tokenCount > 0) {
@@ -86,7 +92,7 @@ final class ScriptedPeer {
   }
 
   ScriptedPeer addAnnouncement(Announcement announcement) {
-    script.add(announcement.write(new ByteWriter().writeByte(ANNOUNCEMENT)));
+    script.add(announcement.write(new ByteWriter().writeByte(ANNOUNCEMENT)).writeVarint(0));
     return this;
   }
 

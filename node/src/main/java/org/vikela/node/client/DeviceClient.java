@@ -52,6 +52,10 @@ public final class DeviceClient {
     return createCall("PUT", path, Map.of()).sendJson(body).readJson();
   }
 
+  public JsonNode postAction(String path) throws IOException {
+    return createCall("POST", path, Map.of()).sendJson(Json.createObject()).readJson();
+  }
+
   public JsonNode deleteResource(String path) throws IOException {
     return createCall("DELETE", path, Map.of()).readJson();
   }

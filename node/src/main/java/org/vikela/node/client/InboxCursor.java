@@ -2,73 +2,115 @@ package org.vikela.node.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.vikela.runtime.store.DurableFiles;
 
-/** The last inbox entry that a reader has handled, optionally kept in a file. */
+/**
+ * The inbox entries that a reader has handled, optionally kept in a file. A wiped or restored
+ * device reuses indexes, but never within an epoch, so the cursor has the highest index of each
+ * epoch.
+ */
 public final class InboxCursor {
+  /** The epoch of a position that a user gave as an index alone. */
+  static final long UNKNOWN_EPOCH = -1;
+
   private static final long SAVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A cursor of release 0.3.0: index, incarnation and device id. */
+  private static final Pattern FORMAT_1 = Pattern.compile("(\\d{1,18}) (\\d{1,18}) (.+)");
+
+  private static final ObjectMapper MAPPER =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(
+              DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,
+              DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .build();
+
+  /** An entry up to which the inbox has been read. It identifies every entry before it. */
+  record Position(long index, long epoch) {}
+
+  private record Stored(
+      String programId, String deviceId, Position position, Map<Long, Long> indexesByEpoch) {}
+
   private final @Nullable Path file;
+  private final Map<Long, Long> indexesByEpoch = new LinkedHashMap<>();
+  private String programId = "";
   private String deviceId = "";
-  private long incarnation;
-  private long index;
+  private Position position;
   private boolean unsaved;
   private long savedNanos;
 
   /** Resumes from {@code file} if it exists, and otherwise starts after {@code initialIndex}. */
   public InboxCursor(@Nullable Path file, long initialIndex) throws IOException {
     this.file = file;
-    index = initialIndex;
+    position = new Position(initialIndex, UNKNOWN_EPOCH);
     if (file != null && Files.exists(file)) {
-      Matcher saved =
-          Pattern.compile("(\\d{1,18}) (\\d{1,18}) (.+)")
-              .matcher(new String(Files.readAllBytes(file), UTF_8).strip());
-      if (!saved.matches()) {
-        throw new IllegalArgumentException(
-            file + " is not an inbox cursor: expected 'INDEX INCARNATION DEVICE_ID'");
-      }
-      index = Long.parseLong(saved.group(1));
-      incarnation = Long.parseLong(saved.group(2));
-      deviceId = saved.group(3);
+      Stored stored = readFile(file);
+      programId = stored.programId;
+      deviceId = stored.deviceId;
+      position = stored.position;
+      indexesByEpoch.putAll(stored.indexesByEpoch);
     }
   }
 
-  long getIndex() {
-    return index;
+  Position getPosition() {
+    return position;
   }
 
-  /** Returns the device's incarnation when it appended the entry, or 0 before the first entry. */
-  long getIncarnation() {
-    return incarnation;
+  /** Returns whether the file must first learn the epochs of the entries before its position. */
+  boolean lacksEarlierEpochs() {
+    return file != null && programId.isEmpty() && position.index > 0;
+  }
+
+  /** Fails if the cursor has been used for another device or programme. */
+  void requireDevice(String actualProgramId, String actualDeviceId) {
+    String name = file == null ? "this" : file.toString();
+    if (!deviceId.isEmpty() && !deviceId.equals(actualDeviceId)) {
+      throw new IllegalArgumentException(
+          "%s is the cursor of device '%s', not of '%s'".formatted(name, deviceId, actualDeviceId));
+    } else if (!programId.isEmpty() && !programId.equals(actualProgramId)) {
+      throw new IllegalArgumentException(
+          "%s is the cursor of programme %s, but device '%s' belongs to programme %s; use a new cursor file"
+              .formatted(name, programId, deviceId, actualProgramId));
+    }
   }
 
   /** Ties the cursor to a device, and fails before any entry is handled if it cannot be saved. */
-  void bindDevice(String actualDeviceId) throws IOException {
-    if (!deviceId.isEmpty() && !deviceId.equals(actualDeviceId)) {
-      throw new IllegalArgumentException(
-          "%s is the cursor of device '%s', not of '%s'".formatted(file, deviceId, actualDeviceId));
-    }
+  void bindDevice(String actualProgramId, String actualDeviceId) throws IOException {
+    requireDevice(actualProgramId, actualDeviceId);
+    programId = actualProgramId;
     deviceId = actualDeviceId;
     writeFile();
   }
 
-  /** Returns whether an entry is new. Entries are ordered by incarnation, then by index. */
-  boolean isBefore(long entryIncarnation, long entryIndex) {
-    return entryIncarnation > incarnation
-        || (entryIncarnation == incarnation && entryIndex > index);
+  boolean isHandled(Position entry) {
+    return entry.index <= indexesByEpoch.getOrDefault(entry.epoch, 0L);
+  }
+
+  void markHandled(Position entry) {
+    indexesByEpoch.merge(entry.epoch, entry.index, Math::max);
   }
 
   /** Saves at most every 100 ms, so that a backlog does not cost two syncs for each entry. */
-  void moveTo(long entryIncarnation, long entryIndex) throws IOException {
-    incarnation = entryIncarnation;
-    index = entryIndex;
+  void moveTo(Position entry) throws IOException {
+    markHandled(entry);
+    position = entry;
     unsaved = true;
     if (System.nanoTime() - savedNanos >= SAVE_INTERVAL_NANOS) {
       writeFile();
@@ -84,9 +126,34 @@ public final class InboxCursor {
   private void writeFile() throws IOException {
     if (file != null) {
       DurableFiles.writeAtomically(
-          file, (index + " " + incarnation + " " + deviceId + "\n").getBytes(UTF_8));
+          file,
+          MAPPER.writeValueAsBytes(new Stored(programId, deviceId, position, indexesByEpoch)));
     }
     unsaved = false;
     savedNanos = System.nanoTime();
+  }
+
+  private static Stored readFile(Path file) throws IOException {
+    String text = new String(Files.readAllBytes(file), UTF_8).strip();
+    Matcher format1 = FORMAT_1.matcher(text);
+    if (format1.matches()) {
+      // The migration of a store makes each entry's incarnation its epoch.
+      long index = Long.parseLong(format1.group(1));
+      long incarnation = Long.parseLong(format1.group(2));
+      return new Stored(
+          "",
+          format1.group(3),
+          new Position(index, incarnation == 0 ? UNKNOWN_EPOCH : incarnation),
+          Map.of(incarnation, index));
+    }
+    String problem =
+        file
+            + " is not an inbox cursor: expected JSON with program_id, device_id, position and indexes_by_epoch";
+    try {
+      return Optional.ofNullable(MAPPER.readValue(text, Stored.class))
+          .orElseThrow(() -> new IllegalArgumentException(problem));
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException(problem, e);
+    }
   }
 }

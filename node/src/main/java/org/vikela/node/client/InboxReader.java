@@ -3,17 +3,18 @@ package org.vikela.node.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import org.vikela.core.kernel.Epochs;
 
 /**
- * Passes inbox entries to a handler in order, and moves a cursor after each. A device whose disk
- * was wiped or restored reuses indexes under a new incarnation; the reader then rescans the inbox
- * and passes on only the entries that are newer than its cursor.
+ * Passes inbox entries to a handler in order, and moves a cursor after each. If a wipe or restore
+ * has removed the cursor's position, the device lists its inbox from the start, and the reader
+ * passes on the entries that the cursor lacks.
  */
 public final class InboxReader {
   private static final int PAGE_SIZE = 256;
   private static final int LONG_POLL_SECONDS = 25;
 
-  /** Handles one entry, which has the device's id added as {@code destination}. */
+  /** Handles one entry, to which {@code destination} and {@code program_id} have been added. */
   public interface Handler {
     void handleEntry(JsonNode entry) throws IOException, InterruptedException;
   }
@@ -21,75 +22,99 @@ public final class InboxReader {
   private final DeviceClient client;
   private final InboxCursor cursor;
   private final Handler handler;
-  private String deviceId = "";
-  private long scannedIncarnation;
-  private long scannedIndex;
-  private boolean caughtUp;
 
   public InboxReader(DeviceClient client, InboxCursor cursor, Handler handler) {
     this.client = client;
     this.cursor = cursor;
     this.handler = handler;
-    scannedIncarnation = cursor.getIncarnation();
-    scannedIndex = cursor.getIndex();
   }
 
   /** Handles the entries that the inbox has now. */
   public void readAvailable() throws IOException, InterruptedException {
-    bindDevice(client.getJson("/v1/status"));
+    bindDevice(readStart());
+    JsonNode page;
     do {
-      handlePage(readPage());
-    } while (!caughtUp);
+      page = readPage(cursor.getPosition(), PAGE_SIZE, 0);
+      handlePage(page);
+    } while (page.path("entries").size() == PAGE_SIZE);
   }
 
   /** Handles entries as they arrive, through restarts of the device, until a permanent failure. */
   public void followInbox(Retrier retrier) throws IOException, InterruptedException {
-    bindDevice(
-        retrier.runUntilSuccess("reading the device's status", () -> client.getJson("/v1/status")));
+    bindDevice(retrier.runUntilSuccess("reading the inbox", this::readStart));
     while (!Thread.interrupted()) {
-      handlePage(retrier.runUntilSuccess("reading the inbox", this::readPage));
+      handlePage(
+          retrier.runUntilSuccess(
+              "reading the inbox",
+              () -> readPage(cursor.getPosition(), PAGE_SIZE, LONG_POLL_SECONDS)));
     }
     throw new InterruptedException();
   }
 
-  private void bindDevice(JsonNode status) throws IOException {
-    deviceId = status.path("device_id").asText();
-    cursor.bindDevice(deviceId);
-    caughtUp = false;
+  /** Returns a page that names the device, after marking the entries that a new cursor skips. */
+  private JsonNode readStart() throws IOException {
+    JsonNode start = readPage(cursor.getPosition(), 1, 0);
+    long skippedCount =
+        cursor.lacksEarlierEpochs()
+            ? Math.min(start.path("after").asLong(), start.path("last_index").asLong())
+            : 0;
+    for (long index = 0; index < skippedCount; index += PAGE_SIZE) {
+      for (JsonNode entry :
+          readPage(new InboxCursor.Position(index, InboxCursor.UNKNOWN_EPOCH), PAGE_SIZE, 0)
+              .path("entries")) {
+        if (getPosition(entry).index() <= skippedCount) {
+          cursor.markHandled(getPosition(entry));
+        }
+      }
+    }
+    return start;
   }
 
-  private JsonNode readPage() throws IOException {
-    int waitSeconds = caughtUp ? LONG_POLL_SECONDS : 0;
-    // If this call fails the device may come back reset, which the next call must see at once.
-    caughtUp = false;
-    return client.getJson(
-        "/v1/inbox?after=" + scannedIndex + "&limit=" + PAGE_SIZE + "&wait_s=" + waitSeconds);
+  private void bindDevice(JsonNode page) throws IOException {
+    cursor.bindDevice(page.path("program_id").asText(), page.path("device_id").asText());
+  }
+
+  private JsonNode readPage(InboxCursor.Position after, int limit, int waitSeconds)
+      throws IOException {
+    JsonNode page =
+        client.getJson(
+            "/v1/inbox?after="
+                + after.index()
+                + (after.epoch() == InboxCursor.UNKNOWN_EPOCH
+                    ? ""
+                    : "&after_epoch=" + after.epoch())
+                + "&limit="
+                + limit
+                + "&wait_s="
+                + waitSeconds);
+    cursor.requireDevice(page.path("program_id").asText(), page.path("device_id").asText());
+    return page;
   }
 
   private void handlePage(JsonNode page) throws IOException, InterruptedException {
-    long previousIncarnation = scannedIncarnation;
-    scannedIncarnation = page.path("device_incarnation").asLong();
-    if (previousIncarnation != 0 && previousIncarnation != scannedIncarnation) {
-      scannedIndex = 0;
-      return;
-    }
     try {
-      handleEntries(page.path("entries"));
+      for (JsonNode entry : page.path("entries")) {
+        InboxCursor.Position position = getPosition(entry);
+        if (!cursor.isHandled(position)) {
+          handler.handleEntry(
+              ((ObjectNode) entry)
+                  .put("destination", page.path("device_id").asText())
+                  .put("program_id", page.path("program_id").asText()));
+        }
+        cursor.moveTo(position);
+      }
+      long lastIndex = page.path("last_index").asLong();
+      if (page.path("entries").isEmpty() && lastIndex > page.path("after").asLong()) {
+        // Damage has removed the last entries, and the next long poll must start after them.
+        cursor.moveTo(new InboxCursor.Position(lastIndex, Epochs.NONE));
+      }
     } finally {
       cursor.savePosition();
     }
-    caughtUp = scannedIndex >= page.path("last_index").asLong();
   }
 
-  private void handleEntries(JsonNode entries) throws IOException, InterruptedException {
-    for (JsonNode entry : entries) {
-      long incarnation = entry.path("device_incarnation").asLong();
-      long index = entry.path("index").asLong();
-      if (cursor.isBefore(incarnation, index)) {
-        handler.handleEntry(((ObjectNode) entry).put("destination", deviceId));
-        cursor.moveTo(incarnation, index);
-      }
-      scannedIndex = index;
-    }
+  private static InboxCursor.Position getPosition(JsonNode entry) {
+    return new InboxCursor.Position(
+        entry.path("index").asLong(), entry.path("device_epoch").asLong());
   }
 }

@@ -97,10 +97,9 @@ class InboxReaderTest {
     createReader(clinic).readAvailable();
     clinic.stopNode();
     program.getDataDirectory("clinic").deleteStore();
-    String refusedId = amina.sendNote("clinic", "for the old incarnation");
+    String readdressedId = amina.sendNote("clinic", "three");
     clinic = program.startNode("clinic", amina);
-    amina.waitForState("/v1/messages/" + refusedId, "undeliverable");
-    amina.deliverNote("clinic", "three");
+    amina.waitForState("/v1/messages/" + readdressedId, "delivered");
 
     createReader(clinic).readAvailable();
 

@@ -5,7 +5,9 @@ import java.util.List;
 import org.vikela.core.file.model.FileEvent;
 import org.vikela.core.file.model.FileState;
 import org.vikela.core.file.model.PublishOptions;
+import org.vikela.core.kernel.Age;
 import org.vikela.core.kernel.Fenced;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteEvent;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.platform.AuditEvent;
@@ -59,7 +61,14 @@ public final class AuditMapper {
           shown.sender(),
           shown.incarnation(),
           shown.sequence(),
-          (int) shown.bodyDigest());
+          (int) shown.bodyDigest(),
+          mapAge(shown.delay()));
+    } else if (event instanceof NoteEvent.NoteResealed resealed) {
+      return new CommitEvent.NoteResealed(
+          resealed.messageId(),
+          resealed.sealedId(),
+          resealed.destinationIncarnation(),
+          resealed.sequence());
     } else if (event instanceof NoteEvent.GapAppended gap) {
       return new CommitEvent.GapReleased(
           gap.index(), gap.sender(), gap.incarnation(), gap.sequence(), gap.lastSequence());
@@ -68,6 +77,14 @@ public final class AuditMapper {
           change.messageId(), CommitEvent.OutboxState.valueOf(change.state().name()));
     }
     throw createUnmappedError(event);
+  }
+
+  private static CommitEvent.StatedAge mapAge(Age age) {
+    long minimumSeconds = age.minimumMicros() / Micros.SECOND;
+    return new CommitEvent.StatedAge(
+        minimumSeconds,
+        minimumSeconds + Micros.roundUpToSeconds(age.estimateMicros() - age.minimumMicros()),
+        age.unmeasured());
   }
 
   private static CommitEvent mapFileEvent(FileEvent event) {

@@ -38,7 +38,10 @@ final class DeviceHandlers {
     ObjectNode json =
         RosterJson.encodeMember(self)
             .put("revoked", latest.revoked() || latest.generation() > self.generation())
+            .put("program_id", membership.getProgramId())
             .put("incarnation", kernel.getIncarnation())
+            .put("epoch", kernel.getEpoch())
+            .put("clone_detected", services.witnesses().isCloneDetected())
             .put("roster_version", membership.getVersion());
     ProtocolJson.putStatus(json, membership, services.sessions().getErrorLog());
     Reading reading = kernel.getClock().getReading();

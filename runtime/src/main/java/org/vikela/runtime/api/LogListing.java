@@ -28,42 +28,58 @@ record LogListing(
     String arrayName,
     int batchSize,
     ToLongFunction<QueueStatistics> lastIndex,
+    PositionTest positionTest,
     BatchReader reader) {
+  /** Returns whether the log still has the entry after which the listing should start. */
+  interface PositionTest {
+    boolean hasPosition(Messages messages, long afterIndex);
+  }
+
   /** Returns those of the {@code count} entries after {@code afterIndex} that are to be listed. */
   interface BatchReader {
     List<ObjectNode> readBatch(Messages messages, long afterIndex, int count);
   }
 
-  private record Head(long incarnation, long lastIndex) {}
+  private record Head(
+      String programId, String deviceId, long incarnation, long afterIndex, long lastIndex) {}
 
   Response createResponse(Request request) {
     Fields query = request.parseQuery();
     long after = query.findInteger("after", 0).orElse(0L);
     long limit = query.findInteger("limit", 1).orElse(Long.MAX_VALUE);
-    Head head = LongPoll.waitUntil(request, this::getHead, current -> current.lastIndex() > after);
+    Head head =
+        LongPoll.waitUntil(
+            request,
+            services -> getHead(services, after),
+            current -> current.lastIndex() > current.afterIndex());
     return new Response(
             Status.OK,
             Response.UNKNOWN_LENGTH,
-            output -> writeBody(output, request.getDevice(), head, after, limit))
+            output -> writeBody(output, request.getDevice(), head, limit))
         .setHeader("Content-Type", Json.MEDIA_TYPE);
   }
 
-  private Head getHead(Services services) {
+  private Head getHead(Services services, long after) {
     return new Head(
+        services.membership().getProgramId(),
+        services.membership().getSelf().enrolment().deviceId(),
         services.kernel().getIncarnation(),
+        positionTest.hasPosition(services.messages(), after) ? after : 0,
         lastIndex.applyAsLong(services.messages().getStatistics()));
   }
 
-  private void writeBody(
-      OutputStream output, DeviceAccess device, Head head, long after, long limit)
+  private void writeBody(OutputStream output, DeviceAccess device, Head head, long limit)
       throws IOException {
     JsonGenerator json = Json.MAPPER.createGenerator(output);
     json.writeStartObject();
+    json.writeStringField("program_id", head.programId());
+    json.writeStringField("device_id", head.deviceId());
     json.writeNumberField("device_incarnation", head.incarnation());
+    json.writeNumberField("after", head.afterIndex());
     json.writeNumberField("last_index", head.lastIndex());
     json.writeArrayFieldStart(arrayName);
     long remaining = limit;
-    for (long index = after; index < head.lastIndex() && remaining > 0; ) {
+    for (long index = head.afterIndex(); index < head.lastIndex() && remaining > 0; ) {
       int count = (int) Math.min(batchSize, Math.min(remaining, head.lastIndex() - index));
       for (ObjectNode entry : readBatch(device, head, index, count)) {
         json.writeTree(entry);

@@ -87,23 +87,52 @@ final class MessageHandlers {
     boolean onlyOverdue = query.getFlag("overdue");
     LogListing.BatchReader reader =
         (messages, afterIndex, count) ->
-            messages.listOutbox(afterIndex, count).stream()
-                .filter(entry -> entry.state() == state.orElse(entry.state()))
-                .filter(entry -> entry.overdue() || !onlyOverdue)
-                .map(MessageJson::encodeOutboxEntry)
-                .toList();
-    return new LogListing("messages", OUTBOX_BATCH_SIZE, QueueStatistics::outboxCount, reader)
+            (onlyOverdue
+                    ? messages.listOverdue(afterIndex, count)
+                    : messages.listOutbox(afterIndex, count))
+                .stream()
+                    .filter(entry -> entry.state() == state.orElse(entry.state()))
+                    .map(MessageJson::encodeOutboxEntry)
+                    .toList();
+    return new LogListing(
+            "messages",
+            OUTBOX_BATCH_SIZE,
+            QueueStatistics::outboxCount,
+            (messages, afterIndex) -> true,
+            reader)
         .createResponse(request);
   }
 
   static Response readInbox(Request request) {
+    Optional<Long> afterEpoch = request.parseQuery().findInteger("after_epoch", 0);
+    LogListing.PositionTest positionTest =
+        (messages, afterIndex) ->
+            afterEpoch
+                .map(
+                    epoch ->
+                        afterIndex <= messages.getStatistics().inboxCount()
+                            && epoch == messages.findInboxEpoch(afterIndex))
+                .orElse(true);
     LogListing.BatchReader reader =
         (messages, afterIndex, count) ->
             messages.readInbox(afterIndex, count).stream()
                 .map(MessageJson::encodeInboxEntry)
                 .toList();
-    return new LogListing("entries", INBOX_BATCH_SIZE, QueueStatistics::inboxCount, reader)
+    return new LogListing(
+            "entries", INBOX_BATCH_SIZE, QueueStatistics::inboxCount, positionTest, reader)
         .createResponse(request);
+  }
+
+  static Response acceptQuarantined(Request request) {
+    String text = request.getPathParameter("index");
+    if (!text.matches("\\d{1,18}")) {
+      throw HttpException.createBadRequest("index must be a positive integer");
+    }
+    long index = Long.parseLong(text);
+    return Response.fromJson(
+        Status.OK,
+        MessageJson.encodeInboxEntry(
+            request.getDevice().call(services -> services.messages().acceptQuarantined(index))));
   }
 
   private static NoteRequest parseNote(Request request) throws IOException {

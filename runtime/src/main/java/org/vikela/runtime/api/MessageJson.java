@@ -35,7 +35,9 @@ final class MessageJson {
             .put("priority", Json.formatEnum(entry.priority()))
             .put("size_bytes", entry.sizeBytes())
             .put("ttl_s", entry.ttlMicros() / Micros.SECOND)
-            .put("age_s", entry.ageMicros() / Micros.SECOND)
+            .put("age_s", entry.age().estimateMicros() / Micros.SECOND)
+            .put("min_age_s", entry.age().minimumMicros() / Micros.SECOND)
+            .put("age_uncertain", entry.age().isUncertain())
             .put("saved_at", Instant.ofEpochMilli(entry.savedWallMillis()).toString());
     UndeliverableReason reason = entry.reason();
     return reason == null ? json : json.put("reason", Json.formatEnum(reason));
@@ -46,23 +48,39 @@ final class MessageJson {
     ObjectNode json =
         Json.createObject()
             .put("index", entry.index())
-            .put("kind", message == null ? "gap" : "message")
+            .put("kind", message == null ? "gap" : Json.formatEnum(entry.kind()))
             .put("sender", entry.sender().enrolment().deviceId())
             .put("sender_name", entry.sender().enrolment().name())
             .put("incarnation", entry.incarnation())
             .put("sequence", entry.sequence())
+            .put("sender_status", Json.formatEnum(entry.senderStatus()))
+            .put("epoch", entry.epoch())
             .put("device_incarnation", entry.destinationIncarnation())
+            .put("device_epoch", entry.destinationEpoch())
+            .put("recovered", entry.recovered())
             .put("received_at", Instant.ofEpochMilli(entry.appendedWallMillis()).toString());
     if (message == null) {
       return json.put("last_sequence", entry.lastSequence())
+          .put("reason", entry.kind() == InboxEntry.Kind.DAMAGED ? "damaged" : "expired")
           .putNull("message_id")
           .putNull("body_base64");
     }
     json.put("message_id", MessageIds.format(message.messageId()))
         .put("priority", Json.formatEnum(message.priority()))
-        .put("delay_s", message.delayMicros() / Micros.SECOND);
+        .put("sent_at", Instant.ofEpochMilli(message.sentWallMillis()).toString())
+        .put("delay_s", message.delay().estimateMicros() / Micros.SECOND)
+        .put("min_delay_s", message.delay().minimumMicros() / Micros.SECOND)
+        .put("age_uncertain", message.delay().isUncertain())
+        .put("late", message.late());
     putContent(json, message.content());
-    return json;
+    boolean quarantined = entry.kind() == InboxEntry.Kind.QUARANTINED;
+    if (quarantined) {
+      // A program that forwards every body must not forward this one.
+      json.set("quarantined_body_base64", json.replace("body_base64", json.nullNode()));
+    }
+    return message.linkedIndex() == 0
+        ? json
+        : json.put(quarantined ? "accepted_as" : "accepted_from", message.linkedIndex());
   }
 
   static void putContent(ObjectNode json, NoteContent content) {

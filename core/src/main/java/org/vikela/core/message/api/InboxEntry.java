@@ -2,29 +2,63 @@ package org.vikela.core.message.api;
 
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
+import org.vikela.core.kernel.Age;
 
 /**
- * One entry of the append-only inbox: a message, or a gap for notes that expired on the way.
+ * One entry of the append-only inbox.
  *
  * @param index the position in the inbox, from 1
- * @param incarnation the sender's incarnation; each one is ordered separately
- * @param lastSequence equal to {@code sequence}, except in the single gap that stands for more than
- *     {@link #MAX_SEPARATE_GAPS} consecutive notes
- * @param destinationIncarnation this device's incarnation when it appended the entry. A restored or
- *     wiped disk reuses indexes, so a reader's cursor is valid for one incarnation only.
- * @param message null for a gap
+ * @param incarnation the sender's incarnation
+ * @param epoch the sender's epoch; a sequence is unique within it
+ * @param lastSequence equal to {@code sequence}, except in a gap for several notes, which replaces
+ *     more than {@link #MAX_SEPARATE_GAPS} entries
+ * @param destinationIncarnation this device's incarnation when it appended the entry
+ * @param destinationEpoch this device's epoch at that time. A restored or wiped disk reuses
+ *     indexes, but never within an epoch.
+ * @param recovered whether the device has been fenced since it appended the entry
+ * @param message null for a gap or a damaged note
  */
 public record InboxEntry(
     long index,
+    Kind kind,
     Member sender,
+    SenderStatus senderStatus,
     long incarnation,
+    long epoch,
     long sequence,
     long lastSequence,
     long destinationIncarnation,
+    long destinationEpoch,
+    boolean recovered,
     long appendedWallMillis,
     @Nullable Message message) {
   public static final int MAX_SEPARATE_GAPS = 256;
 
-  /** A delivered note; {@code delayMicros} is a lower bound on its age when it was appended. */
-  public record Message(long messageId, Priority priority, long delayMicros, NoteContent content) {}
+  /** What an entry stands for. */
+  public enum Kind {
+    MESSAGE,
+    /** Notes that expired on the way. */
+    GAP,
+    /** A note whose content was destroyed by flash damage, here or at its sender. */
+    DAMAGED,
+    /** A note from a revoked handset. If a person accepts it, it is appended again as a message. */
+    QUARANTINED
+  }
+
+  /**
+   * A note that has arrived.
+   *
+   * @param delay its age when it was first appended
+   * @param sentWallMillis the best estimate of when it was written
+   * @param late whether its time to live had probably passed
+   * @param linkedIndex the other entry of a quarantined note that was accepted, or 0
+   */
+  public record Message(
+      long messageId,
+      Priority priority,
+      Age delay,
+      long sentWallMillis,
+      boolean late,
+      long linkedIndex,
+      NoteContent content) {}
 }

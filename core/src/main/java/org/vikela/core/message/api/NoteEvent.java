@@ -2,6 +2,7 @@ package org.vikela.core.message.api;
 
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Hashes;
+import org.vikela.core.kernel.Age;
 import org.vikela.core.platform.AuditEvent;
 import org.vikela.core.wire.ByteReader;
 
@@ -49,9 +50,22 @@ public sealed interface NoteEvent extends AuditEvent {
     }
   }
 
-  /** The destination appended a note to its inbox. */
+  /**
+   * The sender sealed a saved note again, for a new incarnation of its destination or after damage.
+   * Copies of the new form have {@code sealedId}; the other events keep {@code messageId}.
+   */
+  record NoteResealed(long messageId, long sealedId, long destinationIncarnation, long sequence)
+      implements NoteEvent {}
+
+  /** The destination appended a note to its inbox, and states its age as {@code delay}. */
   record MessageAppended(
-      long index, long messageId, int sender, long incarnation, long sequence, long bodyDigest)
+      long index,
+      long messageId,
+      int sender,
+      long incarnation,
+      long sequence,
+      long bodyDigest,
+      Age delay)
       implements NoteEvent {}
 
   /** The destination released the notes from {@code sequence} to {@code lastSequence} as a gap. */

@@ -23,6 +23,10 @@ public record NoteRequest(
   public static final int MAX_CONTENT_TYPE_LENGTH = 2_560;
   public static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
 
+  public NoteContent getContent() {
+    return new NoteContent(contentType, body);
+  }
+
   /** Returns this request with a longer time to live, of at most {@link #MAX_TTL_MICROS}. */
   public NoteRequest extendTtl(long extensionMicros) {
     long extendedMicros = Math.min(MAX_TTL_MICROS, ttlMicros + extensionMicros);

@@ -2,6 +2,7 @@ package org.vikela.core.message.api;
 
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
+import org.vikela.core.kernel.Age;
 
 /**
  * A sent note.
@@ -10,7 +11,7 @@ import org.vikela.core.identity.Member;
  * @param incarnation the sender's incarnation when it saved the note
  * @param sequence from 1, for each {@code incarnation} and {@code destination}
  * @param savedWallMillis the wall clock when the note was saved, for display only
- * @param ageMicros a lower bound on the time since then
+ * @param age the time since then
  * @param reason set only if {@code state} is {@code UNDELIVERABLE}
  * @param overdue whether the note is urgent and unconfirmed, and needs escalation by other means
  */
@@ -24,7 +25,7 @@ public record OutboxEntry(
     long ttlMicros,
     int sizeBytes,
     long savedWallMillis,
-    long ageMicros,
+    Age age,
     OutboxState state,
     @Nullable UndeliverableReason reason,
     boolean overdue) {}

@@ -6,6 +6,8 @@ public enum UndeliverableReason {
   DESTINATION_RESET,
   DESTINATION_REPLACED,
   DESTINATION_REVOKED,
-  /** The handset that sealed the note has been revoked or replaced. */
-  SENDER_REVOKED
+  /** This handset has been revoked or replaced. Copies that had left it may still arrive. */
+  SENDER_REVOKED,
+  /** Flash damage destroyed the note here. Copies that had left may still arrive. */
+  DAMAGED
 }

@@ -1,6 +1,8 @@
 package org.vikela.core.message.buffer;
 
 import java.util.Comparator;
+import org.vikela.core.kernel.Age;
+import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.note.NoteHeader;
@@ -10,8 +12,10 @@ import org.vikela.core.message.note.StreamId;
 import org.vikela.core.routing.RoutedNote;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldReader;
+import org.vikela.core.wire.FieldWriter;
 
-/** What a device keeps on the heap about one copy: 96 bytes. Times are on its age clock. */
+/** What a device keeps on the heap about one copy: 112 bytes. Times are on its age clock. */
 public final class Copy implements RoutedNote {
   /** The most tokens that a copy can hold, and so the highest copy limit. */
   private static final int MAX_TOKENS = 1 << 30;
@@ -19,10 +23,13 @@ public final class Copy implements RoutedNote {
   /** Orders copies by stream, and within a stream by sequence. */
   public static final Comparator<Copy> SEND_ORDER = SortedCopies::compareCopies;
 
+  private static final int STAMP_TAG = 1;
+  private static final int EXCESS_TAG = 2;
+
   private final long messageId;
   private final long hashSuffix;
   private final int sequence;
-  private final long createdMicros;
+
   private final int lifetimeSeconds;
   private final int sizeBytes;
   private final boolean sentUrgent;
@@ -30,15 +37,31 @@ public final class Copy implements RoutedNote {
   private final int destination;
   private final long senderIncarnation;
   private final long destinationIncarnation;
+
+  /** When the copy's age was stated, and its {@link Age#getExcessCode} at that time. */
+  private final long stampMicros;
+
+  private final int excessCode;
+
+  /**
+   * The proven outages since {@link #stampMicros}, by which the two times below have moved back.
+   */
+  private int provenSeconds;
+
+  private long createdMicros;
   private long priorityStartMicros;
+  private boolean mayHaveLeft;
   private boolean urgent;
   private int tokenCount;
 
   private int sourceIndex;
   private boolean queued;
 
-  /** Describes {@code note}, with no token until a {@link CopyBuffer} adds it. */
-  public Copy(SealedNote note, long createdMicros) {
+  /**
+   * Describes {@code note}, which had {@code age} at {@code stampMicros}. It has no token until a
+   * {@link CopyBuffer} adds it.
+   */
+  public Copy(SealedNote note, Age age, long stampMicros) {
     NoteHeader header = note.header();
     messageId = note.getMessageId();
     hashSuffix = note.hash().suffix();
@@ -51,7 +74,9 @@ public final class Copy implements RoutedNote {
     sizeBytes = note.bytes().length;
     sentUrgent = header.priority() == Priority.URGENT;
     urgent = sentUrgent;
-    this.createdMicros = createdMicros;
+    this.stampMicros = stampMicros;
+    excessCode = age.getExcessCode();
+    createdMicros = stampMicros - age.minimumMicros();
     priorityStartMicros = createdMicros;
   }
 
@@ -73,16 +98,52 @@ public final class Copy implements RoutedNote {
     sentUrgent = reader.readBoolean();
     urgent = reader.readBoolean();
     tokenCount = reader.readBounded(Integer.MAX_VALUE);
+    FieldReader fields = new FieldReader(reader);
+    // A row of storage format 1 has no stamp, and is older than every recorded outage.
+    stampMicros = fields.getVarint(STAMP_TAG, Math.max(0, createdMicros));
+    excessCode = (int) fields.getVarint(EXCESS_TAG, 0);
+    mayHaveLeft = true;
   }
 
   byte[] encodeRow() {
     ByteWriter row =
         getStream().write(new ByteWriter().writeLong(hashSuffix)).writeVarint(sequence);
-    row.writeVarint(lifetimeSeconds).writeVarint(sizeBytes).writeLong(createdMicros);
+    row.writeVarint(lifetimeSeconds).writeVarint(sizeBytes).writeLong(getStatedCreationMicros());
     row.writeVarint(priorityStartMicros - createdMicros)
         .writeBoolean(sentUrgent)
         .writeBoolean(urgent);
-    return row.writeVarint(tokenCount).toByteArray();
+    FieldWriter fields =
+        new FieldWriter(row.writeVarint(tokenCount)).writeVarint(STAMP_TAG, stampMicros);
+    return (excessCode == 0 ? fields : fields.writeVarint(EXCESS_TAG, excessCode)).toByteArray();
+  }
+
+  public Age getAge(DeviceClock clock) {
+    return Age.fromExcessCode(stampMicros - getStatedCreationMicros(), excessCode)
+        .add(clock.getAgeSince(stampMicros));
+  }
+
+  /** Returns false if the copy was added since the last load, and its body has not been read. */
+  public boolean mayHaveLeft() {
+    return mayHaveLeft;
+  }
+
+  void markRead() {
+    mayHaveLeft = true;
+  }
+
+  /** Ages the copy by the outages that peers have proved. */
+  void applyProvenOutages(DeviceClock clock) {
+    clock.observeStamp(stampMicros);
+    int seconds = (int) Math.min(Integer.MAX_VALUE, clock.getProvenOutageSeconds(stampMicros));
+    if (seconds > provenSeconds) {
+      createdMicros -= (seconds - provenSeconds) * Micros.SECOND;
+      priorityStartMicros -= (seconds - provenSeconds) * Micros.SECOND;
+      provenSeconds = seconds;
+    }
+  }
+
+  private long getStatedCreationMicros() {
+    return createdMicros + provenSeconds * Micros.SECOND;
   }
 
   public static int limitTokenCount(long tokenCount) {

@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.DamagedItem;
+import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.LostRows;
 import org.vikela.core.kernel.Transaction;
@@ -35,6 +36,7 @@ public final class CopyBuffer {
   private static final long FLASH_RESERVE_BYTES = 4L << 20;
 
   private final Transaction transaction;
+  private final DeviceClock clock;
   private final int selfIndex;
   private final IdIndex<Copy> copiesById = new IdIndex<>(Copy::getMessageId);
   private final SortedCopies sorted = new SortedCopies();
@@ -57,6 +59,9 @@ public final class CopyBuffer {
     inheritance = new PriorityInheritance(this, priorityInherited);
     List<Copy> stored = readCopies(transaction.getCommitted());
     dropIncompleteCopies(stored);
+    clock = kernel.getClock();
+    stored.forEach(copy -> copy.applyProvenOutages(clock));
+    kernel.addAgeListener(() -> sorted.getAll().forEach(copy -> copy.applyProvenOutages(clock)));
     stored.sort(SortedCopies::compareCopies);
     inheritance.restoreUrgency(stored);
     stored.forEach(this::index);
@@ -72,7 +77,10 @@ public final class CopyBuffer {
     }
   }
 
-  /** Destroys what is left of each copy that lost its row or its body; no token is revived. */
+  /**
+   * Destroys what is left of each copy that lost its row or its body; no token is revived. An own
+   * copy keeps its row, as the outbox replaces its body.
+   */
   private void dropIncompleteCopies(List<Copy> stored) {
     LostRows lostRows = transaction.getLostRows();
     if (!lostRows.affectsAny(MessageTables.COPY, MessageTables.SEALED_NOTE)) {
@@ -92,13 +100,14 @@ public final class CopyBuffer {
     for (Table table : List.of(MessageTables.COPY, MessageTables.SEALED_NOTE)) {
       lostRows.listKeys(table).forEach(key -> incompleteIds.add(decodeKey(key)));
     }
+    stored.stream().filter(this::isOwn).forEach(copy -> incompleteIds.remove(copy.getMessageId()));
     for (long messageId : incompleteIds) {
       transaction.delete(MessageTables.COPY, MessageTables.encodeKey(messageId));
       transaction.delete(MessageTables.SEALED_NOTE, MessageTables.encodeKey(messageId));
       transaction.audit(new CopyHeld(messageId, 0, Cause.DROPPED, CopyHeld.NO_PEER));
     }
     for (Copy copy : stored) {
-      if (!isOwn(copy) && incompleteIds.contains(copy.getMessageId())) {
+      if (incompleteIds.contains(copy.getMessageId())) {
         lostRows.reportItem(
             DamagedItem.Kind.RELAYED_NOTE, MessageIds.format(copy.getMessageId()), true);
       }
@@ -162,12 +171,14 @@ public final class CopyBuffer {
   }
 
   public SealedNote readNote(Copy copy) {
+    copy.markRead();
     return SealedNote.decode(
         Objects.requireNonNull(transaction.get(MessageTables.SEALED_NOTE, encodeKey(copy))));
   }
 
   /** Stores {@code copy}, whose id must be absent, with a positive {@code tokenCount}. */
   public void addCopy(Copy copy, SealedNote note, int tokenCount, Cause cause, int peerIndex) {
+    copy.applyProvenOutages(clock);
     index(copy);
     transaction.put(MessageTables.SEALED_NOTE, encodeKey(copy), note.bytes());
     setTokenCount(copy, tokenCount, cause, peerIndex);

@@ -4,11 +4,11 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Parameter;
+import org.vikela.core.message.note.Correspondents;
 import org.vikela.core.message.note.IdIndex;
 
 /** Makes this device's {@link CursorReport}s from its recent deliveries. Soft state. */
@@ -34,7 +34,7 @@ public final class CursorPublisher {
 
   /** Records that the note with {@code messageId} from {@code sender} has entered the inbox. */
   public void recordDelivery(int sender, long messageId) {
-    int village = Objects.requireNonNull(membership.findMember(sender)).villageIndex();
+    int village = Correspondents.describeMember(membership, sender).villageIndex();
     Map<Integer, Cursor> cursors = cursorsByVillage.getOrDefault(village, new LinkedHashMap<>());
     Cursor cursor = new Cursor(IdIndex.getPrefix(messageId), kernel.getClock().getAgeMicros());
     RecencyMaps.putNewest(cursors, sender, cursor, CursorReport.MAX_SENDERS);

@@ -159,7 +159,7 @@ final class OfferSender {
   private boolean shouldOffer(Copy copy) {
     return policy.isLive(copy)
         && (policy.isDirect(copy)
-            ? copy.getStream().destinationIncarnation() == session.getPeerIncarnation()
+            ? copy.getStream().destinationIncarnation() >= session.getPeerIncarnation()
             : policy.shouldRelay(copy));
   }
 }

@@ -78,7 +78,11 @@ final class PeerExchange implements Conversation {
       case SETTLEMENT_QUERY -> protocol.settlement.onQuery(session, message);
       case SETTLEMENT -> onSettlement(message);
       case PATHS -> onPaths(message);
-      case ANNOUNCEMENT -> relay.notices().acceptAnnouncement(Announcement.read(message));
+      case ANNOUNCEMENT ->
+          relay
+              .notices()
+              .acceptAnnouncement(
+                  Announcement.read(message), message.readBounded(Integer.MAX_VALUE));
       case CURSORS -> relay.cursorCache().acceptReport(CursorReport.read(message));
       case RUMOR_OFFER -> dispatchToTopic(message, RumorExchange::onOffer);
       case RUMOR_REQUEST -> dispatchToTopic(message, RumorExchange::onRequest);

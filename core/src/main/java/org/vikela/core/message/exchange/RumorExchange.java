@@ -137,7 +137,10 @@ final class RumorExchange {
     }
     if (!missing.isEmpty()) {
       ByteWriter rumors = createMessage(MessageType.RUMORS).writeVarint(missing.cardinality());
-      missing.stream().forEach(index -> unansweredPage.get(index).writeForPeer(rumors));
+      for (int index : missing.stream().toArray()) {
+        unansweredPage.get(index).writeForPeer(rumors);
+        topic.writeAge(unansweredPage.get(index), rumors);
+      }
       session.send(Channel.MESSAGE, rumors);
     }
     for (int index = 0; index < unansweredPage.size(); index++) {
@@ -154,8 +157,9 @@ final class RumorExchange {
     for (int count = message.readBounded(OfferSender.MAX_PAGE_SIZE); count > 0; count--) {
       Rumor rumor = Rumor.read(message);
       rumor.markKnownBy(peerIndex);
+      int ageSeconds = topic.readAgeSeconds(message);
       if (membership.findMember(rumor.getTarget()) != null) {
-        topic.accept(rumor);
+        topic.accept(rumor, ageSeconds);
       }
     }
   }

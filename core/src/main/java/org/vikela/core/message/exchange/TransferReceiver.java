@@ -11,6 +11,7 @@ import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.discovery.EnergyUse;
+import org.vikela.core.kernel.Age;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.incarnation.Announcement;
@@ -36,7 +37,7 @@ final class TransferReceiver {
 
   private static final int MAX_STAGED_COUNT = 4 * OfferSender.MAX_PAGE_SIZE;
 
-  private record StagedBody(SealedNote note, long createdMicros, boolean urgent) {}
+  private record StagedBody(SealedNote note, Age age, long stampMicros, boolean urgent) {}
 
   private final Session session;
   private final int peerIndex;
@@ -111,12 +112,13 @@ final class TransferReceiver {
   void onBodies(ByteReader message) {
     List<Reply> replies = new ArrayList<>();
     for (int count = message.readBounded(OfferSender.MAX_PAGE_SIZE); count > 0; count--) {
-      long createdMicros = ages.readStartMicros(message);
+      Age age = intake.addStepDelay(Age.read(message));
       NoteDeltaCodec.Entry entry = codec.readNote(message, keys);
       replies.add(
           entry == null
               ? Reply.INCOMPLETE
-              : receiveBody(new StagedBody(entry.note(), createdMicros, entry.urgent())));
+              : receiveBody(
+                  new StagedBody(entry.note(), age, ages.clock().getAgeMicros(), entry.urgent())));
     }
     sendResult(replies);
   }
@@ -147,7 +149,11 @@ final class TransferReceiver {
     if (announcement != null
         && announcement.incarnation() > peerKnownIncarnation
         && announcedDevices.add(deviceIndex)) {
-      session.send(Channel.MESSAGE, announcement.write(MessageType.ANNOUNCEMENT.createMessage()));
+      session.send(
+          Channel.MESSAGE,
+          announcement
+              .write(MessageType.ANNOUNCEMENT.createMessage())
+              .writeVarint(relay.incarnations().getFenceAgeSeconds(deviceIndex)));
     }
   }
 
@@ -183,7 +189,8 @@ final class TransferReceiver {
 
   private Reply receiveBody(StagedBody body) {
     Reply reply =
-        intake.receiveNote(body.note(), body.createdMicros(), body.urgent(), 0, peerIndex);
+        intake.receiveNote(
+            body.note(), body.age(), body.stampMicros(), body.urgent(), 0, peerIndex);
     StreamId stream = body.note().header().stream();
     if (reply.kind() == Reply.Kind.REFUSED) {
       sendAnnouncement(stream.destination(), stream.destinationIncarnation());
@@ -214,7 +221,12 @@ final class TransferReceiver {
           body == null
               ? intake.receiveTokens(messageId, tokenCount, peerIndex)
               : intake.receiveNote(
-                  body.note(), body.createdMicros(), body.urgent(), tokenCount, peerIndex);
+                  body.note(),
+                  body.age(),
+                  body.stampMicros(),
+                  body.urgent(),
+                  tokenCount,
+                  peerIndex);
     }
     Copy copy = inherited ? relay.buffer().findCopy(messageId) : null;
     if (copy != null) {

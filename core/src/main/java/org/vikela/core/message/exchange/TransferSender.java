@@ -283,7 +283,7 @@ final class TransferSender {
     int payloadBytes = 0;
     for (Copy copy : copies) {
       SealedNote note = buffer.readNote(copy);
-      ages.writeAge(message, copy.getCreatedMicros());
+      copy.getAge(ages.clock()).write(message);
       codec.writeNote(
           message,
           new NoteDeltaCodec.Entry(note, copy.isUrgent()),

@@ -2,6 +2,8 @@ package org.vikela.core.message.gossip;
 
 import org.vikela.core.identity.Member;
 import org.vikela.core.routing.PeerRoute;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
 
 /** One kind of rumor: what it means and which peers relay it. */
 public interface Topic {
@@ -19,5 +21,12 @@ public interface Topic {
   boolean shouldForward(Rumor rumor, Member peer, PeerRoute route);
 
   /** Verifies {@code rumor}, acts on it and adds it to the log, unless it is known or invalid. */
-  void accept(Rumor rumor);
+  void accept(Rumor rumor, int ageSeconds);
+
+  /** Writes the age of the fact that {@code rumor} states, if the topic has ages. */
+  default void writeAge(Rumor rumor, ByteWriter writer) {}
+
+  default int readAgeSeconds(ByteReader reader) {
+    return 0;
+  }
 }

@@ -1,42 +1,47 @@
 package org.vikela.core.message.inbox;
 
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.Age;
+import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.StaleStoreException;
 import org.vikela.core.kernel.Timers;
 import org.vikela.core.kernel.Transaction;
+import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.NoteEvent;
-import org.vikela.core.message.api.NoteEvent.CopyHeld;
-import org.vikela.core.message.api.NoteEvent.CopyHeld.Cause;
+import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.cursor.CursorPublisher;
+import org.vikela.core.message.note.EpochStream;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.NoteCipher;
+import org.vikela.core.message.note.NoteEnvelope;
 import org.vikela.core.message.note.NoteHeader;
+import org.vikela.core.message.note.Predecessors;
 import org.vikela.core.message.note.SealedNote;
-import org.vikela.core.message.note.StreamId;
+import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.StoreReader;
 import org.vikela.core.wire.ByteReader;
-import org.vikela.core.wire.ByteWriter;
 
 /**
- * Orders arriving notes. A stream's cursor advances in the commit that appends to the log, which
- * makes delivery at most once. A note ahead of the cursor is held back, past its own expiry if need
- * be, until its predecessors arrive or have certainly expired. A held-back note is a copy and needs
- * a token; a note that is appended in the commit that receives it needs none.
+ * Orders arriving notes. Each epoch of a sender has a cursor, which advances in the commit that
+ * appends to the log; that makes delivery at most once. A note with a predecessor at or after a
+ * cursor is held back, past its own expiry if need be, until its predecessors arrive or have
+ * certainly expired. A note that is appended in the commit that receives it needs no token.
  */
 public final class Inbox {
-  /** The limit on notes that wait for a predecessor. A note that need not wait is exempt. */
-  static final int MAX_HELD_BACK = 32_768;
-
   /** Receives the receipt of each note that is in the inbox. */
   @FunctionalInterface
   public interface ReceiptListener {
@@ -44,43 +49,51 @@ public final class Inbox {
   }
 
   private final Kernel kernel;
+  private final DeviceClock clock;
   private final Transaction transaction;
   private final NoteCipher cipher;
   private final InboxLog log;
+  private final HeldBackNotes heldBack;
   private final CursorPublisher publisher;
   private final ReceiptListener receiptListener;
   private final Timers.Timer gapTimer;
-  private final Map<StreamId, TreeMap<Long, ArrivedNote>> heldBack = new TreeMap<>();
-  private final Set<Long> heldBackIds = new HashSet<>();
+  private final long firstIncarnation;
   private long nextReleaseMicros = Long.MAX_VALUE;
+  private @Nullable List<MissingNotes> missingNotes;
 
-  /** Loads the held-back notes; fencing drops them, as they may have been shown already. */
   public Inbox(
       Kernel kernel,
       Membership membership,
       NoteCipher cipher,
       CursorPublisher publisher,
       ReceiptListener receiptListener) {
-    this.publisher = publisher;
     this.kernel = kernel;
     this.cipher = cipher;
+    this.publisher = publisher;
     this.receiptListener = receiptListener;
+    clock = kernel.getClock();
+    firstIncarnation = membership.getSelf().getFirstIncarnation();
     transaction = kernel.getTransaction();
     log = new InboxLog(kernel, membership);
+    heldBack = new HeldBackNotes(kernel);
+    if (transaction.getLostRows().affectsAny(MessageTables.INBOUND_STREAM)) {
+      log.scanRows(
+          row ->
+              writeCursor(
+                  row.source(), Math.max(readCursor(row.source(), 0), row.lastSequence() + 1)));
+    }
     gapTimer = kernel.getTimers().createTimer(this::releaseGaps);
-    for (ArrivedNote note : readHeldBack(transaction.getCommitted())) {
-      if (kernel.isFencedAtBoot()) {
-        deleteHeldBack(note);
-        transaction.delete(MessageTables.INBOX_CONTENT, encodeKey(note));
-      } else {
-        index(note);
-        gapTimer.scheduleAfter(0);
-      }
+    kernel.addAgeListener(() -> scheduleRelease(0));
+    if (heldBack.getCount() > 0) {
+      kernel.requestAnchors();
+      scheduleRelease(0);
     }
   }
 
   public static List<Long> readHeldBackIds(StoreReader store) {
-    return readHeldBack(store).stream().map(ArrivedNote::messageId).collect(Collectors.toList());
+    return HeldBackNotes.readNotes(store).stream()
+        .map(ArrivedNote::sealedId)
+        .collect(Collectors.toList());
   }
 
   public InboxLog getLog() {
@@ -88,40 +101,67 @@ public final class Inbox {
   }
 
   public int getHeldBackCount() {
-    return heldBackIds.size();
+    return heldBack.getCount();
   }
 
-  public boolean isHeldBack(long messageId) {
-    return heldBackIds.contains(messageId);
+  public boolean isHeldBack(long sealedId) {
+    return heldBack.containsId(sealedId);
+  }
+
+  /** Returns the headers of the held-back notes, grouped by sender. */
+  public List<NoteHeader> listHeldBack() {
+    return heldBack.listNotes().stream().map(ArrivedNote::header).collect(Collectors.toList());
+  }
+
+  /**
+   * Returns, for each epoch of a sender, the notes that routine notes wait for and those that
+   * urgent ones do. The result is cached until the inbox changes.
+   */
+  public List<MissingNotes> listMissing() {
+    if (missingNotes == null) {
+      missingNotes = new ArrayList<>(findMissing(Priority.URGENT));
+      missingNotes.addAll(findMissing(Priority.ROUTINE));
+    }
+    return Collections.unmodifiableList(missingNotes);
+  }
+
+  /**
+   * A device that was fenced without its counter, and with a wrong wall clock, may have taken a
+   * lower incarnation than it once announced. Its senders would never accept that.
+   *
+   * @throws StaleStoreException if {@code note} is authentic and for such an incarnation
+   */
+  public void checkIncarnation(SealedNote note, Member sender) {
+    long incarnation = note.header().stream().destinationIncarnation();
+    long commitNumber = incarnation - firstIncarnation;
+    if (incarnation > kernel.getIncarnation()
+        && kernel.getIncarnation() > firstIncarnation
+        && commitNumber < CommitCounter.MAX_VALUE / 2
+        && !sender.revoked()
+        && cipher.open(note, sender) != null) {
+      throw new StaleStoreException(kernel.chooseCommitNumberAbove(commitNumber));
+    }
   }
 
   /**
    * Appends or holds back a note for this incarnation. A repeated note has its receipt issued
    * again; a forged one, or one whose gap was released, is ignored.
    *
-   * @param tokenGiver the peer that debited a token for this transfer, or {@link CopyHeld#NO_PEER}
+   * @param tokenGiver the peer that debited a token for this transfer, or {@code NO_PEER}
    * @return false if the note must be held back and there is no token or no room for that
    */
-  public boolean accept(SealedNote sealed, Member sender, long createdMicros, int tokenGiver) {
+  public boolean accept(SealedNote sealed, Member sender, Age age, int tokenGiver) {
     NoteHeader header = sealed.header();
-    long nextSequence = readCursor(header);
-    if (header.sequence() < nextSequence) {
-      issueReceipt(header);
+    if (header.sequence() < readCursor(header.getSource(), header.firstSequence())) {
+      acceptRepeat(sealed, sender);
       return true;
     }
-    TreeMap<Long, ArrivedNote> waiting = heldBack.get(header.stream());
-    ArrivedNote held = waiting == null ? null : waiting.get(header.sequence());
+    ArrivedNote held = heldBack.getNotes(header.getSource()).get(header.sequence());
     if (held != null) {
-      // This device's bound on the note's age stood still while it was off; the giver's may not
-      // have.
-      if (held.messageId() == sealed.getMessageId() && createdMicros < held.createdMicros()) {
-        ArrivedNote renewed =
-            new ArrivedNote(held.messageId(), held.header(), createdMicros, held.bodyDigest());
-        saveHeldBack(renewed);
-        if (isReleasable(renewed, nextSequence)) {
-          nextSequence = appendHeldBefore(header, nextSequence);
-        }
-        releaseStream(header.stream(), nextSequence);
+      // This device may have missed an outage that the giver has counted.
+      if (held.sealedId() == sealed.getMessageId()
+          && age.minimumMicros() > held.getAge(clock).minimumMicros()) {
+        renewAge(held, age);
       }
       return true;
     }
@@ -129,120 +169,189 @@ public final class Inbox {
     if (plaintext == null) {
       return true;
     }
-    long digest = NoteEvent.computeBodyDigest(NoteContent.decode(plaintext.content()).body());
-    ArrivedNote note = new ArrivedNote(sealed.getMessageId(), header, createdMicros, digest);
-    if (isReleasable(note, nextSequence)) {
+    ArrivedNote note = describeArrival(sealed, plaintext.envelope(), age);
+    if (computeWaitMicros(note) <= 0) {
       log.saveContent(header, plaintext);
-      nextSequence = append(note, appendHeldBefore(header, nextSequence));
-    } else if (tokenGiver != CopyHeld.NO_PEER && heldBackIds.size() < MAX_HELD_BACK) {
+      appendAfterPredecessors(note);
+    } else if (tokenGiver != NoteEvent.CopyHeld.NO_PEER && heldBack.hasRoom()) {
       log.saveContent(header, plaintext);
-      saveHeldBack(note);
-      transaction.audit(new CopyHeld(note.messageId(), 1, Cause.RECEIVED, tokenGiver));
+      heldBack.saveNote(note);
+      kernel.requestAnchors();
+      transaction.audit(
+          new NoteEvent.CopyHeld(
+              note.sealedId(), 1, NoteEvent.CopyHeld.Cause.RECEIVED, tokenGiver));
     } else {
       return false;
     }
-    releaseStream(header.stream(), nextSequence);
+    releaseNotes(() -> heldBack.listFirstNotes(header.stream()));
     return true;
+  }
+
+  private ArrivedNote describeArrival(SealedNote sealed, NoteEnvelope envelope, Age age) {
+    Long messageId = envelope.messageId();
+    NoteContent content = envelope.content();
+    return new ArrivedNote(
+        sealed.getMessageId(),
+        messageId == null ? sealed.getMessageId() : messageId,
+        sealed.header(),
+        clock.getAgeMicros(),
+        age,
+        content == null ? 0 : NoteEvent.computeBodyDigest(content.body()));
+  }
+
+  private void acceptRepeat(SealedNote sealed, Member sender) {
+    byte[] receipt = log.findReceipt(sealed.header());
+    NoteCipher.Plaintext replacement =
+        receipt != null && receipt.length == 0 ? cipher.open(sealed, sender) : null;
+    if (replacement != null) {
+      log.saveContent(sealed.header(), replacement);
+    }
+    issueReceipt(sealed.header());
+  }
+
+  private void renewAge(ArrivedNote held, Age age) {
+    ArrivedNote renewed = held.withAge(age, clock.getAgeMicros());
+    if (computeWaitMicros(renewed) <= 0) {
+      heldBack.removeNote(held);
+      appendAfterPredecessors(renewed);
+    } else {
+      heldBack.saveNote(renewed);
+    }
+    releaseNotes(() -> heldBack.listFirstNotes(held.header().stream()));
   }
 
   private void releaseGaps() {
     nextReleaseMicros = Long.MAX_VALUE;
-    for (TreeMap<Long, ArrivedNote> waiting : new ArrayList<>(heldBack.values())) {
-      NoteHeader first = waiting.firstEntry().getValue().header();
-      releaseStream(first.stream(), readCursor(first));
-    }
+    releaseNotes(heldBack::listFirstNotes);
   }
 
-  private void releaseStream(StreamId stream, long cursor) {
-    TreeMap<Long, ArrivedNote> waiting = heldBack.get(stream);
-    long nextSequence = cursor;
-    while (waiting != null && !waiting.isEmpty()) {
-      ArrivedNote note = waiting.firstEntry().getValue();
-      if (!isReleasable(note, nextSequence)) {
-        nextReleaseMicros = Math.min(nextReleaseMicros, note.getReleaseMicros(nextSequence));
-        gapTimer.scheduleAtAge(nextReleaseMicros);
+  /** Appends each of {@code firstNotes} that need not wait, until all of them must. */
+  private void releaseNotes(Supplier<List<ArrivedNote>> firstNotes) {
+    missingNotes = null;
+    long previousCount;
+    do {
+      previousCount = log.getEntryCount();
+      firstNotes.get().forEach(first -> releaseSource(first.header().getSource()));
+    } while (log.getEntryCount() > previousCount);
+  }
+
+  private void releaseSource(EpochStream source) {
+    NavigableMap<Long, ArrivedNote> notes = heldBack.getNotes(source);
+    while (!notes.isEmpty()) {
+      ArrivedNote note = notes.firstEntry().getValue();
+      long waitMicros = computeWaitMicros(note);
+      if (waitMicros > 0) {
+        scheduleRelease(waitMicros);
         return;
       }
-      nextSequence = appendFirst(waiting, nextSequence);
+      heldBack.removeNote(note);
+      appendAfterPredecessors(note);
     }
-    heldBack.remove(stream);
   }
 
-  /** Appends the notes before a releasable one, which proves what their own bounds may not. */
-  private long appendHeldBefore(NoteHeader releasable, long cursor) {
-    TreeMap<Long, ArrivedNote> waiting = heldBack.get(releasable.stream());
-    long nextSequence = cursor;
-    while (waiting != null && waiting.lowerKey(releasable.sequence()) != null) {
-      nextSequence = appendFirst(waiting, nextSequence);
+  private void scheduleRelease(long waitMicros) {
+    nextReleaseMicros = Math.min(nextReleaseMicros, clock.getAgeMicros() + waitMicros);
+    gapTimer.scheduleAtAge(nextReleaseMicros);
+  }
+
+  /** Returns the time until every missing predecessor of {@code note} has certainly expired. */
+  private long computeWaitMicros(ArrivedNote note) {
+    long releaseSeconds = 0;
+    for (Predecessors range : note.header().listPredecessors()) {
+      long cursor = readCursor(range.source(), range.firstSequence());
+      if (cursor <= range.lastSequence()) {
+        releaseSeconds = Math.max(releaseSeconds, range.expiries().getExpirySeconds(cursor));
+      }
     }
-    return nextSequence;
+    return releaseSeconds * Micros.SECOND - note.getAge(clock).minimumMicros();
   }
 
-  private long appendFirst(NavigableMap<Long, ArrivedNote> waiting, long nextSequence) {
-    ArrivedNote note = waiting.pollFirstEntry().getValue();
-    deleteHeldBack(note);
-    return append(note, nextSequence);
+  /**
+   * A note that need not wait proves the same for its predecessors, whatever their own bounds say.
+   */
+  private void appendAfterPredecessors(ArrivedNote note) {
+    long lastSeparateIndex = log.getEntryCount() + InboxEntry.MAX_SEPARATE_GAPS;
+    for (Predecessors range : note.header().listPredecessors()) {
+      for (ArrivedNote held :
+          new ArrayList<>(
+              heldBack.getNotes(range.source()).headMap(range.lastSequence(), true).values())) {
+        appendGaps(range, held.header().sequence() - 1, lastSeparateIndex++);
+        heldBack.removeNote(held);
+        appendNote(held);
+      }
+      appendGaps(range, range.lastSequence(), lastSeparateIndex);
+    }
+    appendNote(note);
   }
 
-  private boolean isReleasable(ArrivedNote note, long nextSequence) {
-    return note.getReleaseMicros(nextSequence) <= kernel.getClock().getAgeMicros();
+  /** Appends a gap for each note, or one for all if they would pass {@code lastSeparateIndex}. */
+  private void appendGaps(Predecessors range, long lastSequence, long lastSeparateIndex) {
+    long cursor = readCursor(range.source(), range.firstSequence());
+    long missingCount = lastSequence + 1 - cursor;
+    if (missingCount <= 0) {
+      return;
+    }
+    long width = log.getEntryCount() + missingCount > lastSeparateIndex ? missingCount : 1;
+    for (long sequence = cursor; sequence <= lastSequence; sequence += width) {
+      log.appendGap(range.source(), sequence, sequence + width - 1);
+    }
+    writeCursor(range.source(), lastSequence + 1);
   }
 
-  /** Appends {@code note} after gaps for its missing predecessors, and returns the new cursor. */
-  private long append(ArrivedNote note, long nextSequence) {
+  private void appendNote(ArrivedNote note) {
     NoteHeader header = note.header();
-    log.appendGaps(header.stream(), nextSequence, header.sequence());
     log.appendMessage(note);
-    publisher.recordDelivery(header.stream().sender(), note.messageId());
-    transaction.put(
-        MessageTables.INBOUND_STREAM,
-        encodeCursorKey(header),
-        MessageTables.encodeKey(header.sequence() + 1));
+    publisher.recordDelivery(header.stream().sender(), note.sealedId());
+    writeCursor(header.getSource(), header.sequence() + 1);
     issueReceipt(header);
-    return header.sequence() + 1;
   }
 
   private void issueReceipt(NoteHeader header) {
     byte[] receipt = log.findReceipt(header);
-    if (receipt != null) {
+    if (receipt != null && receipt.length > 0) {
       receiptListener.onReceiptIssued(header, receipt);
     }
   }
 
-  private long readCursor(NoteHeader header) {
-    byte[] row = transaction.get(MessageTables.INBOUND_STREAM, encodeCursorKey(header));
-    return row == null ? header.firstSequence() : new ByteReader(row).readLong();
+  private Collection<MissingNotes> findMissing(Priority priority) {
+    Map<EpochStream, ArrivedNote> lastNotes = new TreeMap<>();
+    for (ArrivedNote note : heldBack.listNotes()) {
+      if (note.header().priority() == priority) {
+        lastNotes.put(note.header().getSource(), note);
+      }
+    }
+    Map<EpochStream, MissingNotes> missing = new TreeMap<>();
+    for (ArrivedNote note : lastNotes.values()) {
+      long createdMicros = clock.getAgeMicros() - note.getAge(clock).minimumMicros();
+      for (Predecessors range : note.header().listPredecessors()) {
+        long cursor = readCursor(range.source(), range.firstSequence());
+        long lastSequence = range.lastSequence();
+        while (heldBack.getNotes(range.source()).containsKey(lastSequence)) {
+          lastSequence--;
+        }
+        if (cursor <= lastSequence) {
+          missing.merge(
+              range.source(),
+              new MissingNotes(
+                  range.source().stream(),
+                  cursor,
+                  lastSequence,
+                  priority == Priority.URGENT,
+                  createdMicros),
+              (first, second) -> first.lastSequence() >= second.lastSequence() ? first : second);
+        }
+      }
+    }
+    return missing.values();
   }
 
-  private void index(ArrivedNote note) {
-    heldBack
-        .computeIfAbsent(note.header().stream(), stream -> new TreeMap<>())
-        .put(note.header().sequence(), note);
-    heldBackIds.add(note.messageId());
+  private long readCursor(EpochStream source, long firstSequence) {
+    byte[] row = transaction.get(MessageTables.INBOUND_STREAM, source.encodeKey());
+    return row == null ? firstSequence : new ByteReader(row).readLong();
   }
 
-  private void saveHeldBack(ArrivedNote note) {
-    index(note);
-    transaction.put(MessageTables.HELD_BACK, encodeKey(note), note.encode());
-  }
-
-  private void deleteHeldBack(ArrivedNote note) {
-    heldBackIds.remove(note.messageId());
-    transaction.delete(MessageTables.HELD_BACK, encodeKey(note));
-    transaction.audit(new CopyHeld(note.messageId(), 0, Cause.DROPPED, CopyHeld.NO_PEER));
-  }
-
-  private static List<ArrivedNote> readHeldBack(StoreReader store) {
-    List<ArrivedNote> notes = new ArrayList<>();
-    store.scan(MessageTables.HELD_BACK, (key, row) -> notes.add(ArrivedNote.decode(row)));
-    return notes;
-  }
-
-  private static byte[] encodeKey(ArrivedNote note) {
-    return InboxLog.encodeNoteKey(note.header().stream(), note.header().sequence());
-  }
-
-  private static byte[] encodeCursorKey(NoteHeader header) {
-    return header.stream().write(new ByteWriter()).toByteArray();
+  private void writeCursor(EpochStream source, long nextSequence) {
+    transaction.put(
+        MessageTables.INBOUND_STREAM, source.encodeKey(), MessageTables.encodeKey(nextSequence));
   }
 }

@@ -1,17 +1,22 @@
 package org.vikela.core.message.incarnation;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.Age;
 import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.UndeliverableReason;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.StreamId;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldReader;
+import org.vikela.core.wire.FieldWriter;
 
 /**
  * The latest verified announcement of each device, {@link #MAX_ANNOUNCEMENTS} at most. Forgetting
@@ -20,9 +25,18 @@ import org.vikela.core.wire.ByteWriter;
 public final class Incarnations {
   private static final int MAX_ANNOUNCEMENTS = 4_096;
 
+  /** Two age clocks differ by less than 1/500 of the time that they measure. */
+  private static final long DRIFT_DIVISOR = 500;
+
+  private static final int FENCED_TAG = 1;
+
   private final Kernel kernel;
   private final Membership membership;
   private final Map<Integer, Announcement> announcements = new LinkedHashMap<>();
+
+  /** The latest time on the age clock at which each announcement's fence can have been. */
+  private final Map<Integer, Long> fencedMicros = new HashMap<>();
+
   private @Nullable Announcement ownAnnouncement;
 
   public Incarnations(Kernel kernel, Membership membership) {
@@ -34,9 +48,16 @@ public final class Incarnations {
         .scan(
             MessageTables.ANNOUNCEMENT,
             (key, row) -> {
-              Announcement announcement = Announcement.read(new ByteReader(row));
+              ByteReader reader = new ByteReader(row);
+              Announcement announcement = Announcement.read(reader);
               announcements.put(announcement.deviceIndex(), announcement);
+              fencedMicros.put(
+                  announcement.deviceIndex(),
+                  new FieldReader(reader).getLong(FENCED_TAG, kernel.getClock().getAgeMicros()));
             });
+    if (kernel.isFencedAtBoot()) {
+      saveAnnouncement(getOwnAnnouncement(), 0);
+    }
   }
 
   /** Returns the highest incarnation that {@code member} is known to have had. */
@@ -64,8 +85,33 @@ public final class Incarnations {
         : announcements.get(deviceIndex);
   }
 
-  /** Stores {@code announcement} and returns true if it is news from another current handset. */
-  public boolean accept(Announcement announcement) {
+  /** Returns a lower bound on the time since the fence that {@link #findAnnouncement} announces. */
+  public long getFenceAgeSeconds(int deviceIndex) {
+    long nowMicros = kernel.getClock().getAgeMicros();
+    return Math.max(0, nowMicros - fencedMicros.getOrDefault(deviceIndex, nowMicros))
+        / Micros.SECOND;
+  }
+
+  /**
+   * Returns whether that fence provably came before the age clock and the wall clock had these
+   * values.
+   */
+  public boolean wasFencedBefore(int deviceIndex, long stampMicros, long wallMillis) {
+    Age age = kernel.getClock().getAgeSince(stampMicros);
+    // The wall clock reveals a short suspend that the age clock has not counted.
+    long wallMicros =
+        (kernel.getClock().getReading().wallMillis() - wallMillis) * Micros.MILLISECOND;
+    long estimateMicros = Math.max(age.estimateMicros(), wallMicros);
+    long maximumMicros = estimateMicros + estimateMicros / DRIFT_DIVISOR;
+    return !age.unmeasured() && maximumMicros < getFenceAgeSeconds(deviceIndex) * Micros.SECOND;
+  }
+
+  /**
+   * Stores {@code announcement} and returns true if it is news from another current handset.
+   *
+   * @param ageSeconds the peer's {@link #getFenceAgeSeconds}
+   */
+  public boolean accept(Announcement announcement, int ageSeconds) {
     Member member = membership.findMember(announcement.deviceIndex());
     if (member == null
         || member.index() == membership.getSelf().index()
@@ -74,26 +120,35 @@ public final class Incarnations {
         || !announcement.isSignedBy(membership.getKeys(member))) {
       return false;
     }
-    announcements.remove(member.index());
-    announcements.put(member.index(), announcement);
+    saveAnnouncement(announcement, ageSeconds);
+    return true;
+  }
+
+  private void saveAnnouncement(Announcement announcement, int ageSeconds) {
+    int deviceIndex = announcement.deviceIndex();
+    long latestFenceMicros = kernel.getClock().getAgeMicros() - ageSeconds * Micros.SECOND;
+    announcements.remove(deviceIndex);
+    announcements.put(deviceIndex, announcement);
+    fencedMicros.put(deviceIndex, latestFenceMicros);
     Transaction transaction = kernel.getTransaction();
     transaction.put(
         MessageTables.ANNOUNCEMENT,
-        MessageTables.encodeKey(member.index()),
-        announcement.write(new ByteWriter()).toByteArray());
+        MessageTables.encodeKey(deviceIndex),
+        new FieldWriter(announcement.write(new ByteWriter()))
+            .writeLong(FENCED_TAG, latestFenceMicros)
+            .toByteArray());
     if (announcements.size() > MAX_ANNOUNCEMENTS) {
       int oldestIndex = announcements.keySet().iterator().next();
       announcements.remove(oldestIndex);
       transaction.delete(MessageTables.ANNOUNCEMENT, MessageTables.encodeKey(oldestIndex));
+      fencedMicros.remove(oldestIndex);
     }
-    return true;
   }
 
-  /** Returns why no note of {@code stream} can be delivered any more, or null if some may be. */
+  /** Returns why this device can deliver no note of {@code stream} any more, or null if it may. */
   public @Nullable UndeliverableReason findUndeliverableReason(StreamId stream) {
-    Member sender = membership.findMember(stream.sender());
     Member destination = membership.findMember(stream.destination());
-    if (sender != null && (sender.revoked() || isReplaced(sender, stream.senderIncarnation()))) {
+    if (stream.sender() == membership.getSelf().index() && membership.isWithdrawn()) {
       return UndeliverableReason.SENDER_REVOKED;
     } else if (destination == null) {
       return null;

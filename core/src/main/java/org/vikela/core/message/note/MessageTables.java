@@ -1,6 +1,14 @@
 package org.vikela.core.message.note;
 
+import java.nio.ByteBuffer;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.vikela.core.kernel.LostRows;
+import org.vikela.core.kernel.Transaction;
 import org.vikela.core.platform.Table;
+import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
 /** The tables of the message feature. Start-up scans none that holds a body. */
@@ -20,7 +28,38 @@ public final class MessageTables {
   public static final Table ANNOUNCEMENT = new Table(22, "announcement");
   public static final Table RESET_NOTICE = new Table(23, "reset_notice");
 
+  /** The limit on the notes that one commit ends or seals again, which bounds its heap. */
+  public static final int MAX_NOTES_PER_COMMIT = 4_096;
+
   private MessageTables() {}
+
+  /** Returns the count in row 0 of a log, or its highest index if damage may have hit that row. */
+  public static long loadEntryCount(Transaction transaction, Table log) {
+    byte[] row = transaction.get(log, encodeKey(0));
+    AtomicLong count = new AtomicLong(row == null ? 0 : new ByteReader(row).readLong());
+    if (transaction.getLostRows().affectsAny(log)) {
+      transaction
+          .getCommitted()
+          .scan(
+              log,
+              (key, value) -> count.accumulateAndGet(new ByteReader(key).readLong(), Math::max));
+      transaction.put(log, encodeKey(0), encodeKey(count.get()));
+    }
+    return count.get();
+  }
+
+  /**
+   * Returns a test of whether damage removed a row that {@code table} should have. It reads only
+   * suspects.
+   */
+  public static Predicate<byte[]> createLossTest(Transaction transaction, Table table) {
+    LostRows lostRows = transaction.getLostRows();
+    Set<ByteBuffer> lostKeys =
+        lostRows.listKeys(table).stream().map(ByteBuffer::wrap).collect(Collectors.toSet());
+    return key ->
+        (lostRows.hasUnknownRows() || lostKeys.contains(ByteBuffer.wrap(key)))
+            && transaction.get(table, key) == null;
+  }
 
   /** Returns a key that sorts non-negative values in numeric order. */
   public static byte[] encodeKey(long value) {

@@ -14,7 +14,6 @@ import org.vikela.core.identity.PrivateKeys;
 import org.vikela.core.identity.PublicKeys;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
-import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.MalformedDataException;
@@ -40,8 +39,8 @@ public final class NoteCipher {
   private final Map<StreamId, Encapsulation> outbound = new HashMap<>();
   private final Map<Integer, Encapsulation> inboundBySenderVersion = new HashMap<>();
 
-  /** A decrypted note: its receipt and its encoded {@link NoteContent}. */
-  public record Plaintext(byte[] receipt, byte[] content) {}
+  /** A decrypted note: its receipt, and its envelope as bytes and decoded. */
+  public record Plaintext(byte[] receipt, byte[] encoded, NoteEnvelope envelope) {}
 
   public NoteCipher(Kernel kernel, Membership membership) {
     this.kernel = kernel;
@@ -59,6 +58,15 @@ public final class NoteCipher {
       current = encapsulate(membership.getKeys(destination));
       putBounded(outbound, header.stream(), current);
     }
+    return sealWith(current, header, content);
+  }
+
+  /** Seals a note with any sequence, under a context of its own. */
+  public SealedNote sealAlone(NoteHeader header, Member destination, byte[] content) {
+    return sealWith(encapsulate(membership.getKeys(destination)), header, content);
+  }
+
+  private static SealedNote sealWith(Encapsulation current, NoteHeader header, byte[] content) {
     ReceiptHash hash = ReceiptHash.compute(exportReceipt(current, header));
     byte[] associated =
         header
@@ -91,10 +99,13 @@ public final class NoteCipher {
       byte[] content =
           cipher.doFinal(bytes, note.associatedBytes(), bytes.length - note.associatedBytes());
       byte[] receipt = exportReceipt(current, note.header());
+      // Parsing the extension here lets the inbox rely on it.
       boolean valid =
-          new ByteReader(content).readBytes().length <= NoteRequest.MAX_CONTENT_TYPE_LENGTH
+          !note.header().listPredecessors().isEmpty()
               && ReceiptHash.compute(receipt).equals(note.hash());
-      return valid ? new Plaintext(receipt, content) : null;
+      return valid
+          ? new Plaintext(receipt, content, NoteEnvelope.decode(new ByteReader(content)))
+          : null;
     } catch (AEADBadTagException | MalformedDataException e) {
       return null;
     } catch (GeneralSecurityException e) {

@@ -2,7 +2,6 @@ package org.vikela.core.message.note;
 
 import java.util.Arrays;
 import org.vikela.core.identity.PublicKeys;
-import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.MalformedDataException;
@@ -17,9 +16,6 @@ public record SealedNote(ReceiptHash hash, NoteHeader header, byte[] bytes, int 
   public static final int KEY_OFFSET = ReceiptHash.DIGEST_BYTES;
   public static final int HEADER_OFFSET = KEY_OFFSET + PublicKeys.KEY_BYTES;
 
-  private static final int MAX_CONTENT_BYTES =
-      Short.BYTES + NoteRequest.MAX_CONTENT_TYPE_LENGTH + NoteRequest.MAX_BODY_BYTES;
-
   public static SealedNote decode(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     byte[] digest = reader.readRaw(ReceiptHash.DIGEST_BYTES);
@@ -27,9 +23,12 @@ public record SealedNote(ReceiptHash hash, NoteHeader header, byte[] bytes, int 
     NoteHeader header = NoteHeader.read(reader);
     ReceiptHash hash = ReceiptHash.of(IdPrefix.create(key, header.sequence()), digest);
     int contentBytes = reader.getRemainingBytes() - HpkeContext.TAG_BYTES;
-    if (contentBytes < 1 || contentBytes > MAX_CONTENT_BYTES) {
+    if (contentBytes < 1 || contentBytes > NoteEnvelope.MAX_BYTES) {
       throw new MalformedDataException(
-          "a note's content must have 1 to " + MAX_CONTENT_BYTES + " bytes, got " + contentBytes);
+          "a note's content must have 1 to "
+              + NoteEnvelope.MAX_BYTES
+              + " bytes, got "
+              + contentBytes);
     }
     return new SealedNote(hash, header, bytes, bytes.length - reader.getRemainingBytes());
   }
@@ -51,8 +50,13 @@ public record SealedNote(ReceiptHash hash, NoteHeader header, byte[] bytes, int 
     return hash.messageId();
   }
 
-  /** Returns the size of the app's data; hash, key, header and tag count as control traffic. */
+  /** Returns about the size of the app's data; the rest counts as control traffic. */
   public int getPayloadBytes() {
-    return bytes.length - associatedBytes - HpkeContext.TAG_BYTES - 1;
+    return Math.max(
+        0,
+        bytes.length
+            - associatedBytes
+            - HpkeContext.TAG_BYTES
+            - NoteEnvelope.TYPICAL_OVERHEAD_BYTES);
   }
 }

@@ -1,73 +1,214 @@
 package org.vikela.core.message.outbox;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongUnaryOperator;
+import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Transaction;
-import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.OutboxState;
+import org.vikela.core.message.api.Priority;
+import org.vikela.core.message.note.EpochStream;
 import org.vikela.core.message.note.ExpiryBounds;
+import org.vikela.core.message.note.HeaderExtension;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.NoteHeader;
+import org.vikela.core.message.note.Predecessors;
 import org.vikela.core.message.note.StreamId;
+import org.vikela.core.platform.TableMigration;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldReader;
+import org.vikela.core.wire.FieldWriter;
 
 /**
- * A sender's position in its stream to one destination.
- *
- * @param expiries when its notes expire, in seconds on this device's age clock
+ * A sender's notes to one destination since the last that was confirmed, as a range for each epoch.
+ * The next note waits for them, through restarts and fences of the sender.
  */
-record OutboundStream(StreamId id, long firstSequence, long nextSequence, ExpiryBounds expiries) {
+final class OutboundStream {
+  private static final int STREAM_TAG = 1;
+  private static final int CONFIRMED_TAG = 2;
+  private static final int SEGMENT_TAG = 3;
+
+  /** One epoch's notes, with expiries on the age clock, and when the last of them was saved. */
+  private record Segment(Predecessors notes, long savedMicros) {}
+
+  /** Oldest first. All are for one incarnation of the destination. */
+  private final List<Segment> segments = new ArrayList<>();
+
+  /** Whether the last note is confirmed. Its segment stays, as it holds the next sequence. */
+  private boolean confirmed;
+
+  static OutboundStream load(Transaction transaction, int destination) {
+    OutboundStream loaded = new OutboundStream();
+    byte[] row =
+        transaction.get(MessageTables.OUTBOUND_STREAM, MessageTables.encodeKey(destination));
+    if (row != null) {
+      FieldReader fields = new FieldReader(row);
+      StreamId stream = StreamId.read(fields.getSection(STREAM_TAG));
+      loaded.confirmed = fields.getBoolean(CONFIRMED_TAG);
+      for (byte[] segment : fields.listBytes(SEGMENT_TAG)) {
+        ByteReader reader = new ByteReader(segment);
+        loaded.segments.add(new Segment(Predecessors.read(reader, stream), reader.readVarint()));
+      }
+    }
+    return loaded;
+  }
+
   /**
-   * Continues the stored stream. A new sender incarnation starts at sequence 1; a new destination
-   * incarnation keeps the numbering and waits for no earlier note.
+   * Adds a stored note to its stream in {@code streams}. Replaying the outbox rebuilds them all.
    */
-  static OutboundStream load(Transaction transaction, StreamId current) {
-    byte[] row = transaction.get(MessageTables.OUTBOUND_STREAM, encodeKey(current));
-    if (row == null) {
-      return new OutboundStream(current, 1, 1, ExpiryBounds.NONE);
+  static void replayNote(Map<Integer, OutboundStream> streams, SentNote note) {
+    OutboundStream stream =
+        streams.computeIfAbsent(
+            note.header().stream().destination(), destination -> new OutboundStream());
+    stream.appendNote(note.header(), note.getSavedMicros());
+    if (note.state() == OutboxState.DELIVERED) {
+      stream.confirmNote(note.header());
     }
-    ByteReader reader = new ByteReader(row);
-    StreamId id = StreamId.read(reader);
-    long firstSequence = reader.readVarint();
-    long nextSequence = reader.readVarint();
-    OutboundStream stored =
-        new OutboundStream(
-            id, firstSequence, nextSequence, ExpiryBounds.read(reader, nextSequence));
-    if (stored.id.senderIncarnation() != current.senderIncarnation()) {
-      return new OutboundStream(current, 1, 1, ExpiryBounds.NONE);
-    }
-    return stored.id.destinationIncarnation() < current.destinationIncarnation()
-        ? new OutboundStream(current, stored.nextSequence, stored.nextSequence, ExpiryBounds.NONE)
-        : stored;
   }
 
-  /** Returns the stream after every earlier note is known to be delivered or expired. */
-  OutboundStream clearExpiries() {
-    return new OutboundStream(id, firstSequence, nextSequence, ExpiryBounds.NONE);
+  /** Stores a stream that has had a note. */
+  void save(TableMigration.RowWriter target) {
+    StreamId stream = getLastNotes().source().stream();
+    FieldWriter row =
+        new FieldWriter()
+            .writeBytes(STREAM_TAG, stream.write(new ByteWriter()).toByteArray())
+            .writeBoolean(CONFIRMED_TAG, confirmed);
+    segments.forEach(
+        segment ->
+            row.writeBytes(
+                SEGMENT_TAG,
+                segment
+                    .notes
+                    .write(new ByteWriter())
+                    .writeVarint(segment.savedMicros)
+                    .toByteArray()));
+    target.put(
+        MessageTables.OUTBOUND_STREAM,
+        MessageTables.encodeKey(stream.destination()),
+        row.toByteArray());
   }
 
-  NoteHeader createHeader(NoteRequest request, long nowMicros) {
+  /** Returns the incarnation that the last note was for, or 0 if there was none. */
+  long getDestinationIncarnation() {
+    return segments.isEmpty() ? 0 : getLastNotes().source().stream().destinationIncarnation();
+  }
+
+  /** Numbering starts at 1 in each incarnation of the sender. */
+  long getNextSequence(long senderIncarnation) {
+    return segments.isEmpty()
+            || getLastNotes().source().stream().senderIncarnation() != senderIncarnation
+        ? 1
+        : getLastNotes().lastSequence() + 1;
+  }
+
+  /** Returns the header of the next note of {@code source}, without its earlier epochs. */
+  NoteHeader createHeader(
+      EpochStream source, long sequence, Priority priority, int ttlSeconds, long savedMicros) {
+    boolean continues = !segments.isEmpty() && getLastNotes().source().equals(source);
     return new NoteHeader(
-        id,
-        nextSequence,
-        firstSequence,
-        request.priority(),
-        (int) roundUpToSeconds(request.ttlMicros()),
-        expiries.shiftOrigin(nowMicros / Micros.SECOND));
+        source.stream(),
+        source.epoch(),
+        sequence,
+        continues ? getLastNotes().firstSequence() : sequence,
+        priority,
+        ttlSeconds,
+        continues && !confirmed
+            ? getLastNotes().expiries().shiftOrigin(savedMicros / Micros.SECOND)
+            : ExpiryBounds.NONE,
+        HeaderExtension.NONE);
   }
 
-  /** Stores the position after a note that expires at {@code expiryMicros}. */
-  void advance(Transaction transaction, long expiryMicros) {
-    ByteWriter row = id.write(new ByteWriter()).writeVarint(firstSequence);
-    row.writeVarint(nextSequence + 1);
-    expiries.append(nextSequence, roundUpToSeconds(expiryMicros)).write(row, nextSequence + 1);
-    transaction.put(MessageTables.OUTBOUND_STREAM, encodeKey(id), row.toByteArray());
+  /**
+   * Adds its earlier epochs to the header of a note that has been appended.
+   *
+   * @param provenOutageSeconds the outages between a value of the age clock and the note's creation
+   */
+  NoteHeader addEarlierEpochs(
+      NoteHeader header, long savedMicros, LongUnaryOperator provenOutageSeconds) {
+    List<Predecessors> earlierEpochs = new ArrayList<>();
+    for (Segment segment : segments.subList(0, Math.max(0, findSegmentIndex(header)))) {
+      long originSeconds =
+          savedMicros / Micros.SECOND + provenOutageSeconds.applyAsLong(segment.savedMicros);
+      earlierEpochs.add(
+          segment.notes.withExpiries(segment.notes.expiries().shiftOrigin(originSeconds)));
+    }
+    return earlierEpochs.isEmpty()
+        ? header
+        : header.withExtension(HeaderExtension.ofEarlierEpochs(earlierEpochs));
   }
 
-  static long roundUpToSeconds(long micros) {
-    return (micros + Micros.SECOND - 1) / Micros.SECOND;
+  void appendNote(NoteHeader header, long savedMicros) {
+    StreamId stream = header.stream();
+    if (stream.destinationIncarnation() < getDestinationIncarnation()) {
+      return;
+    }
+    ExpiryBounds expiries = ExpiryBounds.NONE;
+    if (confirmed || (!segments.isEmpty() && !isContinuedBy(stream))) {
+      segments.clear();
+    } else if (!segments.isEmpty() && getLastNotes().source().equals(header.getSource())) {
+      expiries = segments.remove(segments.size() - 1).notes.expiries();
+    }
+    confirmed = false;
+    expiries =
+        expiries.append(
+            header.sequence(), Micros.roundUpToSeconds(savedMicros) + header.getLifetimeSeconds());
+    segments.add(
+        new Segment(
+            new Predecessors(
+                header.getSource(), header.firstSequence(), header.sequence(), expiries),
+            savedMicros));
+    if (segments.size() > HeaderExtension.MAX_EARLIER_EPOCHS) {
+      dropOldestSegment();
+    }
   }
 
-  private static byte[] encodeKey(StreamId stream) {
-    return MessageTables.encodeKey(stream.destination());
+  /**
+   * Forgets the epochs that a delivered note has waited for, and returns whether anything changed.
+   */
+  boolean confirmNote(NoteHeader header) {
+    int index = findSegmentIndex(header);
+    if (index < 0 || confirmed) {
+      return false;
+    }
+    boolean endsSegment = header.sequence() == segments.get(index).notes.lastSequence();
+    confirmed = endsSegment && index == segments.size() - 1;
+    int droppedCount = endsSegment && !confirmed ? index + 1 : index;
+    segments.subList(0, droppedCount).clear();
+    return confirmed || droppedCount > 0;
+  }
+
+  /** The next segment's notes wait for the dropped ones, so its bounds must cover those too. */
+  private void dropOldestSegment() {
+    long droppedSeconds = segments.remove(0).notes.expiries().getExpirySeconds(0);
+    Segment next = segments.get(0);
+    long expirySeconds = Math.max(droppedSeconds, next.notes.expiries().getExpirySeconds(0));
+    segments.set(
+        0,
+        new Segment(
+            next.notes.withExpiries(
+                ExpiryBounds.NONE.append(next.notes.lastSequence(), expirySeconds)),
+            next.savedMicros));
+  }
+
+  private boolean isContinuedBy(StreamId next) {
+    StreamId last = getLastNotes().source().stream();
+    return last.destinationIncarnation() == next.destinationIncarnation()
+        && Member.getGenerationOf(last.senderIncarnation())
+            == Member.getGenerationOf(next.senderIncarnation());
+  }
+
+  private int findSegmentIndex(NoteHeader header) {
+    int index = segments.size() - 1;
+    while (index >= 0 && !segments.get(index).notes.source().equals(header.getSource())) {
+      index--;
+    }
+    return index;
+  }
+
+  private Predecessors getLastNotes() {
+    return segments.get(segments.size() - 1).notes;
   }
 }

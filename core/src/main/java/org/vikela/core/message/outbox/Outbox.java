@@ -1,19 +1,19 @@
 package org.vikela.core.message.outbox;
 
-import java.util.Comparator;
-import java.util.Objects;
-import java.util.TreeSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.RequestRejectedException;
-import org.vikela.core.kernel.Timers;
+import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.NoteEvent;
-import org.vikela.core.message.api.NoteEvent.CopyHeld;
-import org.vikela.core.message.api.NoteEvent.CopyHeld.Cause;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
@@ -21,26 +21,28 @@ import org.vikela.core.message.api.UndeliverableReason;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.incarnation.Incarnations;
+import org.vikela.core.message.note.EpochStream;
+import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.NoteCipher;
+import org.vikela.core.message.note.NoteEnvelope;
+import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.ReceiptHash;
 import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.message.note.StreamId;
 
-/**
- * Saves notes and changes their states. A note is {@code SAVED} exactly while the buffer holds the
- * sender's copy: the commit that deletes the copy reports the outcome, so that happens once.
- */
+/** Saves notes, seals them again where that is needed and safe, and reports their outcomes. */
 public final class Outbox {
+  /** Bounds the heap of the commit that readdresses notes. Older notes beyond it are reported. */
+  private static final int MAX_READDRESSED_BYTES = 4 << 20;
+
   private final Kernel kernel;
+  private final Transaction transaction;
   private final Membership membership;
   private final CopyBuffer buffer;
   private final Incarnations incarnations;
   private final NoteCipher cipher;
   private final OutboxLog log;
-  private final Timers.Timer expiryTimer;
-  private final TreeSet<Copy> pendingByExpiry =
-      new TreeSet<>(
-          Comparator.comparingLong(Copy::getExpiryMicros).thenComparingLong(Copy::getMessageId));
+  private final PendingNotes pending;
 
   public Outbox(
       Kernel kernel,
@@ -53,10 +55,10 @@ public final class Outbox {
     this.buffer = buffer;
     this.incarnations = incarnations;
     this.cipher = cipher;
+    transaction = kernel.getTransaction();
     log = new OutboxLog(kernel, membership);
-    expiryTimer = kernel.getTimers().createTimer(this::reportExpiredNotes);
-    pendingByExpiry.addAll(buffer.listCopies(buffer::isOwn));
-    scheduleExpiry();
+    pending = new PendingNotes(kernel, buffer, log);
+    new OutboxRepair(kernel, buffer, log, pending).repairDamage(this::resealInPlace);
   }
 
   public OutboxLog getLog() {
@@ -66,11 +68,10 @@ public final class Outbox {
   /** Saves a note, unless {@code request} is a repeat. */
   public OutboxEntry send(NoteRequest request, long extensionMicros) {
     RequestValidator.requireWithinLimits(request);
-    byte[] content = new NoteContent(request.contentType(), request.body()).encode();
     String key = request.idempotencyKey();
     SentNote earlier = key == null ? null : log.findByIdempotencyKey(key);
     if (earlier != null) {
-      return repeatAnswer(request, content, earlier);
+      return repeatAnswer(request, earlier);
     }
     Member destination = RequestValidator.resolveDestination(request.destination(), membership);
     if (buffer.getOwnCount() >= CopyBuffer.MAX_COPIES) {
@@ -78,50 +79,172 @@ public final class Outbox {
           RequestRejectedException.Reason.NO_SPACE,
           "the outbox has reached its limit of " + CopyBuffer.MAX_COPIES + " unconfirmed notes");
     }
-    long nowMicros = kernel.getClock().getAgeMicros();
-    OutboundStream stream = loadStream(destination);
-
-    NoteRequest extended = request.extendTtl(extensionMicros);
-    SealedNote note = cipher.seal(stream.createHeader(extended, nowMicros), destination, content);
-    OutboxEntry entry = log.toEntry(log.append(request, note, content));
-    Copy copy = new Copy(note, nowMicros);
-    int tokenCount = request.priority().getCopyLimit(kernel.getSettings());
-    buffer.addCopy(copy, note, tokenCount, Cause.CREATED, CopyHeld.NO_PEER);
-    stream.advance(kernel.getTransaction(), copy.getExpiryMicros());
-    pendingByExpiry.add(copy);
-    scheduleExpiry();
-    return entry;
+    DeviceClock clock = kernel.getClock();
+    long nowMicros = clock.getAgeMicros();
+    OutboundStream stream = OutboundStream.load(transaction, destination.index());
+    int ttlSeconds = (int) Micros.roundUpToSeconds(request.extendTtl(extensionMicros).ttlMicros());
+    NoteHeader header =
+        stream.createHeader(
+            getSource(stream, destination),
+            stream.getNextSequence(kernel.getIncarnation()),
+            request.priority(),
+            ttlSeconds,
+            nowMicros);
+    stream.appendNote(header, nowMicros);
+    stream.save(transaction::put);
+    byte[] envelope =
+        new NoteEnvelope(request.getContent(), clock.getReading().wallMillis(), null).encode();
+    SealedNote sealed =
+        cipher.seal(
+            stream.addEarlierEpochs(header, nowMicros, clock::getProvenOutageSeconds),
+            destination,
+            envelope);
+    SentNote note = log.append(request, sealed, envelope);
+    pending.addCopy(sealed, nowMicros, request.priority().getCopyLimit(kernel.getSettings()));
+    return log.toEntry(note);
   }
 
   /** Returns the answer that the first request with {@code idempotencyKey} got. */
   public @Nullable OutboxEntry findFirstAnswer(String idempotencyKey) {
     SentNote note = log.findByIdempotencyKey(idempotencyKey);
-    return note == null ? null : toFirstAnswer(note);
+    return note == null ? null : log.toFirstAnswer(note);
   }
 
   /** Reports delivery if {@code hash} is that of the receipt for a note of this outbox. */
   public void reportDelivered(ReceiptHash hash) {
-    SentNote note = log.findById(hash.messageId());
-    if (note != null && note.hash().equals(hash) && note.state() != OutboxState.DELIVERED) {
-      reportOutcome(note, OutboxState.DELIVERED, null);
+    SentNote note = log.findByHash(hash);
+    if (note != null && note.state() != OutboxState.DELIVERED) {
+      log.setState(note, OutboxState.DELIVERED, null);
+      pending.discardCopy(note.hash());
+      OutboundStream stream =
+          OutboundStream.load(transaction, note.header().stream().destination());
+      if (stream.confirmNote(note.header())) {
+        stream.save(transaction::put);
+      }
     }
+    pending.discardCopy(hash);
   }
 
   public void reportUndeliverable(Copy ownCopy, UndeliverableReason reason) {
-    reportOutcome(readNote(ownCopy), OutboxState.UNDELIVERABLE, reason);
+    pending.reportFailure(ownCopy, OutboxState.UNDELIVERABLE, reason);
   }
 
-  private OutboxEntry toFirstAnswer(SentNote note) {
-    return log.toEntry(note.withState(OutboxState.SAVED, null));
+  /**
+   * Seals the notes that a reset {@code destination} cannot have shown for its new incarnation.
+   * Each gets new tokens, as it would if a person sent it again; the old copies are undeliverable.
+   */
+  public void readdressNotes(Member destination) {
+    OutboundStream stream = OutboundStream.load(transaction, destination.index());
+    List<SentNote> notes =
+        stream.getDestinationIncarnation() < incarnations.getIncarnation(destination)
+            ? listUnshownNotes(destination)
+            : List.of();
+    if (notes.isEmpty()) {
+      return;
+    }
+    EpochStream source = getSource(stream, destination);
+    long sequence = stream.getNextSequence(kernel.getIncarnation());
+    // The notes keep their sequences unless one that must be reported lies among them.
+    if (notes.get(0).header().sequence() + notes.size() == sequence) {
+      sequence -= notes.size();
+    }
+    for (SentNote note : notes) {
+      NoteHeader header =
+          stream.createHeader(
+              source,
+              sequence++,
+              note.header().priority(),
+              note.header().ttlSeconds(),
+              note.getSavedMicros());
+      stream.appendNote(header, note.getSavedMicros());
+      SealedNote sealed =
+          cipher.seal(header, destination, createEnvelope(note, log.readContent(note)));
+      note.withSealedForm(sealed).saveWithIndex(transaction::put);
+      replaceCopy(note, sealed, header.priority().getCopyLimit(kernel.getSettings()));
+    }
+    stream.save(transaction::put);
   }
 
-  private OutboxEntry repeatAnswer(NoteRequest request, byte[] content, SentNote earlier) {
-    OutboxEntry entry = toFirstAnswer(earlier);
+  /**
+   * Returns, in send order, the notes of this epoch that never left this device or were saved after
+   * the reset. A note of an earlier epoch may have left on a branch that a restore has erased.
+   */
+  private List<SentNote> listUnshownNotes(Member destination) {
+    List<SentNote> notes = new ArrayList<>();
+    List<Copy> copies = buffer.getCopies(destination.index());
+    long byteCount = 0;
+    for (int index = copies.size() - 1;
+        index >= 0
+            && notes.size() < MessageTables.MAX_NOTES_PER_COMMIT
+            && byteCount < MAX_READDRESSED_BYTES;
+        index--) {
+      Copy copy = copies.get(index);
+      SentNote note = buffer.isOwn(copy) ? log.findByHash(copy.getHash()) : null;
+      if (note == null
+          || note.header().epoch() != kernel.getEpoch()
+          || incarnations.findUndeliverableReason(copy.getStream())
+              != UndeliverableReason.DESTINATION_RESET) {
+        continue;
+      }
+
+      if (!copy.mayHaveLeft()
+          || incarnations.wasFencedBefore(
+              destination.index(), note.getSavedMicros(), note.submission().savedWallMillis())) {
+        notes.add(note);
+        byteCount += copy.getSizeBytes();
+      }
+    }
+    Collections.reverse(notes);
+    return notes;
+  }
+
+  /**
+   * Replaces a lost sealed form by one in the same position, so that only one of them is shown.
+   * Without {@code content}, it only tells the destination not to wait. Returns false if the note
+   * is from a previous handset, whose key this one lacks.
+   */
+  private boolean resealInPlace(SentNote note, @Nullable NoteContent content, int tokenCount) {
+    StreamId stream = note.header().stream();
+    Member destination =
+        membership.findHandset(stream.destination(), stream.destinationIncarnation());
+    if (destination == null
+        || Member.getGenerationOf(stream.senderIncarnation())
+            != membership.getSelf().generation()) {
+      return false;
+    }
+    NoteHeader header =
+        OutboundStream.load(transaction, stream.destination())
+            .addEarlierEpochs(note.header(), note.getSavedMicros(), stampMicros -> 0);
+    SealedNote sealed = cipher.sealAlone(header, destination, createEnvelope(note, content));
+    if (content != null) {
+      note.withSealedForm(sealed).saveWithIndex(transaction::put);
+    }
+    replaceCopy(note, sealed, tokenCount);
+    return true;
+  }
+
+  private void replaceCopy(SentNote note, SealedNote sealed, int tokenCount) {
+    transaction.audit(
+        new NoteEvent.NoteResealed(
+            note.getMessageId(),
+            sealed.getMessageId(),
+            sealed.header().stream().destinationIncarnation(),
+            sealed.header().sequence()));
+    pending.discardCopy(note.hash());
+    pending.addCopy(sealed, note.getSavedMicros(), tokenCount);
+  }
+
+  private static byte[] createEnvelope(SentNote note, @Nullable NoteContent content) {
+    return new NoteEnvelope(content, note.submission().savedWallMillis(), note.getMessageId())
+        .encode();
+  }
+
+  private OutboxEntry repeatAnswer(NoteRequest request, SentNote earlier) {
+    OutboxEntry entry = log.toFirstAnswer(earlier);
     if (!entry.destination().enrolment().deviceId().equals(request.destination())
         || entry.priority() != request.priority()
-        || log.readRequestedTtlSeconds(request)
-            != OutboundStream.roundUpToSeconds(request.ttlMicros())
-        || earlier.contentDigest() != NoteEvent.computeBodyDigest(content)) {
+        || log.readRequestedTtlSeconds(request) != Micros.roundUpToSeconds(request.ttlMicros())
+        || earlier.submission().contentDigest() != request.getContent().computeDigest()) {
       throw new RequestRejectedException(
           RequestRejectedException.Reason.CONFLICT,
           "Idempotency-Key was used for message "
@@ -131,44 +254,16 @@ public final class Outbox {
     return entry;
   }
 
-  private OutboundStream loadStream(Member destination) {
-    StreamId id =
+  /** The stream remembers an incarnation whose announcement has been forgotten. */
+  private EpochStream getSource(OutboundStream stream, Member destination) {
+    long destinationIncarnation =
+        Math.max(stream.getDestinationIncarnation(), incarnations.getIncarnation(destination));
+    return new EpochStream(
         new StreamId(
             membership.getSelf().index(),
             kernel.getIncarnation(),
             destination.index(),
-            incarnations.getIncarnation(destination));
-    OutboundStream stream = OutboundStream.load(kernel.getTransaction(), id);
-    return buffer.getCopies(stream.id()).isEmpty() ? stream.clearExpiries() : stream;
-  }
-
-  private void reportExpiredNotes() {
-    while (getNextExpiryMicros() <= kernel.getClock().getAgeMicros()) {
-      reportOutcome(readNote(pendingByExpiry.first()), OutboxState.EXPIRED_UNCONFIRMED, null);
-    }
-    scheduleExpiry();
-  }
-
-  private SentNote readNote(Copy ownCopy) {
-    return Objects.requireNonNull(log.findById(ownCopy.getMessageId()));
-  }
-
-  private void reportOutcome(
-      SentNote note, OutboxState state, @Nullable UndeliverableReason reason) {
-    log.setState(note, state, reason);
-    Copy copy = buffer.findCopy(note.hash().messageId());
-    if (copy != null) {
-      pendingByExpiry.remove(copy);
-      buffer.discardCopy(copy);
-      scheduleExpiry();
-    }
-  }
-
-  private long getNextExpiryMicros() {
-    return pendingByExpiry.isEmpty() ? Long.MAX_VALUE : pendingByExpiry.first().getExpiryMicros();
-  }
-
-  private void scheduleExpiry() {
-    expiryTimer.scheduleAtAge(getNextExpiryMicros());
+            destinationIncarnation),
+        kernel.getEpoch());
   }
 }

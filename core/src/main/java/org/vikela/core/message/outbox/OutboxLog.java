@@ -1,11 +1,15 @@
 package org.vikela.core.message.outbox;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.Age;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Parameter;
@@ -17,10 +21,13 @@ import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.api.UndeliverableReason;
+import org.vikela.core.message.note.Correspondents;
+import org.vikela.core.message.note.HeaderExtension;
 import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.message.note.NoteEnvelope;
 import org.vikela.core.message.note.NoteHeader;
+import org.vikela.core.message.note.ReceiptHash;
 import org.vikela.core.message.note.SealedNote;
-import org.vikela.core.platform.Table;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
@@ -36,14 +43,17 @@ public final class OutboxLog {
   private final Kernel kernel;
   private final Transaction transaction;
   private final Membership membership;
+
+  /** The indexes of notes that are known to be routine or delivered, and so never overdue. */
+  private final BitSet settledIndexes = new BitSet(0);
+
   private long entryCount;
 
-  public OutboxLog(Kernel kernel, Membership membership) {
+  OutboxLog(Kernel kernel, Membership membership) {
     this.kernel = kernel;
     this.membership = membership;
     transaction = kernel.getTransaction();
-    byte[] row = transaction.get(MessageTables.OUTBOX, COUNT_KEY);
-    entryCount = row == null ? 0 : new ByteReader(row).readLong();
+    entryCount = MessageTables.loadEntryCount(transaction, MessageTables.OUTBOX);
   }
 
   public long getEntryCount() {
@@ -57,26 +67,57 @@ public final class OutboxLog {
 
   public @Nullable NoteContent findContent(long messageId) {
     SentNote note = findById(messageId);
-    byte[] row =
-        note == null ? null : transaction.get(MessageTables.OUTBOX_CONTENT, encodeKey(note));
-    return row == null ? null : NoteContent.decode(row);
+    return note == null ? null : readContent(note);
   }
 
+  /** Returns the entries with the {@code limit} indexes after {@code afterIndex}, but lost ones. */
   public List<OutboxEntry> listEntries(long afterIndex, int limit) {
-    List<OutboxEntry> entries = new ArrayList<>();
-    for (long index = Math.max(0, afterIndex); index < entryCount && entries.size() < limit; ) {
-      entries.add(toEntry(readNote(++index)));
+    return listRange(afterIndex, limit, index -> true);
+  }
+
+  /**
+   * Returns the overdue ones of the same range. A repeated call reads only unconfirmed urgent
+   * notes.
+   */
+  public List<OutboxEntry> listOverdue(long afterIndex, int limit) {
+    List<OutboxEntry> entries =
+        listRange(afterIndex, limit, index -> !settledIndexes.get((int) index));
+    for (OutboxEntry entry : entries) {
+      settledIndexes.set(
+          (int) entry.index(),
+          entry.priority() != Priority.URGENT || entry.state() == OutboxState.DELIVERED);
     }
+    entries.removeIf(entry -> !entry.overdue());
     return entries;
   }
 
-  @Nullable SentNote findById(long messageId) {
-    return findIndexed(MessageTables.OUTBOX_INDEX, MessageTables.encodeKey(messageId));
+  @Nullable SentNote findByIndex(long index) {
+    byte[] row = transaction.get(MessageTables.OUTBOX, MessageTables.encodeKey(index));
+    return row == null ? null : SentNote.decode(index, row);
+  }
+
+  /** Finds a note by the id of any of its sealed forms, the first of which is its id in the API. */
+  @Nullable SentNote findById(long sealedId) {
+    return findIndexed(
+        transaction.get(MessageTables.OUTBOX_INDEX, MessageTables.encodeKey(sealedId)));
+  }
+
+  /** Finds the note with a sealed form whose receipt has {@code hash}. */
+  @Nullable SentNote findByHash(ReceiptHash hash) {
+    byte[] row =
+        transaction.get(MessageTables.OUTBOX_INDEX, MessageTables.encodeKey(hash.messageId()));
+    return row != null && ByteBuffer.wrap(row).getLong(Long.BYTES) == hash.suffix()
+        ? findIndexed(row)
+        : null;
   }
 
   @Nullable SentNote findByIdempotencyKey(String key) {
-    byte[] row = findIdempotencyRow(key);
-    return row == null ? null : readNote(new ByteReader(row).readLong());
+    return findIndexed(findIdempotencyRow(key));
+  }
+
+  @Nullable NoteContent readContent(SentNote note) {
+    byte[] row = transaction.get(MessageTables.OUTBOX_CONTENT, note.encodeKey());
+    return row == null ? null : NoteEnvelope.decode(new ByteReader(row)).content();
   }
 
   /** Returns the time to live that the first request with this idempotency key stated. */
@@ -87,35 +128,33 @@ public final class OutboxLog {
     return reader.readVarint();
   }
 
-  private byte @Nullable [] findIdempotencyRow(String key) {
-    return transaction.get(MessageTables.IDEMPOTENCY_KEY, key.getBytes(StandardCharsets.UTF_8));
-  }
-
-  SentNote append(NoteRequest request, SealedNote sealed, byte[] content) {
+  SentNote append(NoteRequest request, SealedNote sealed, byte[] envelope) {
     NoteHeader header = sealed.header();
+    String idempotencyKey = request.idempotencyKey();
+    SentNote.Submission submission =
+        new SentNote.Submission(
+            sealed.getMessageId(),
+            header.sequence(),
+            request.body().length,
+            idempotencyKey == null ? 0 : request.getContent().computeDigest(),
+            kernel.getClock().getReading().wallMillis(),
+            kernel.getClock().getAgeMicros());
     SentNote note =
         new SentNote(
             ++entryCount,
+            submission,
             sealed.hash(),
-            header,
-            request.body().length,
-            request.idempotencyKey() == null ? 0 : NoteEvent.computeBodyDigest(content),
-            kernel.getClock().getReading().wallMillis(),
-            kernel.getClock().getAgeMicros(),
+            header.withExtension(HeaderExtension.NONE),
             OutboxState.SAVED,
             null);
-    byte[] key = encodeKey(note);
-    transaction.put(MessageTables.OUTBOX, COUNT_KEY, key);
-    transaction.put(MessageTables.OUTBOX, key, note.encode());
-    transaction.put(MessageTables.OUTBOX_CONTENT, key, content);
-    transaction.put(
-        MessageTables.OUTBOX_INDEX, MessageTables.encodeKey(sealed.getMessageId()), key);
-    long requestedSeconds = OutboundStream.roundUpToSeconds(request.ttlMicros());
-    if (request.idempotencyKey() != null) {
-      byte[] idempotencyKey = request.idempotencyKey().getBytes(StandardCharsets.UTF_8);
+    transaction.put(MessageTables.OUTBOX, COUNT_KEY, note.encodeKey());
+    note.saveWithIndex(transaction::put);
+    transaction.put(MessageTables.OUTBOX_CONTENT, note.encodeKey(), envelope);
+    long requestedSeconds = Micros.roundUpToSeconds(request.ttlMicros());
+    if (idempotencyKey != null) {
       transaction.put(
           MessageTables.IDEMPOTENCY_KEY,
-          idempotencyKey,
+          idempotencyKey.getBytes(StandardCharsets.UTF_8),
           new ByteWriter().writeLong(entryCount).writeVarint(requestedSeconds).toByteArray());
     }
     transaction.audit(
@@ -132,48 +171,72 @@ public final class OutboxLog {
     return note;
   }
 
-  void setState(SentNote note, OutboxState state, @Nullable UndeliverableReason reason) {
-    transaction.put(MessageTables.OUTBOX, encodeKey(note), note.withState(state, reason).encode());
-    if (state == OutboxState.DELIVERED) {
-      transaction.delete(MessageTables.OUTBOX_CONTENT, encodeKey(note));
+  /** Makes sure that no later note takes {@code index}, to which a row of another table refers. */
+  void reserveIndex(long index) {
+    if (index > entryCount) {
+      entryCount = index;
+      transaction.put(MessageTables.OUTBOX, COUNT_KEY, MessageTables.encodeKey(index));
     }
-    transaction.audit(new NoteEvent.OutboxStateChanged(note.hash().messageId(), state, reason));
+  }
+
+  void setState(SentNote note, OutboxState state, @Nullable UndeliverableReason reason) {
+    transaction.put(MessageTables.OUTBOX, note.encodeKey(), note.withState(state, reason).encode());
+    if (state == OutboxState.DELIVERED) {
+      transaction.delete(MessageTables.OUTBOX_CONTENT, note.encodeKey());
+    }
+    transaction.audit(new NoteEvent.OutboxStateChanged(note.getMessageId(), state, reason));
   }
 
   OutboxEntry toEntry(SentNote note) {
+    return createEntry(note, note.header().sequence());
+  }
+
+  /** Returns the note with the state and sequence that it was saved with. */
+  OutboxEntry toFirstAnswer(SentNote note) {
+    return createEntry(note.withState(OutboxState.SAVED, null), note.submission().sequence());
+  }
+
+  private OutboxEntry createEntry(SentNote note, long sequence) {
     NoteHeader header = note.header();
-    long ageMicros = kernel.getClock().getAgeMicros() - note.savedMicros();
-    boolean late = ageMicros >= kernel.getPolicies().getValue(OVERDUE_SECONDS) * Micros.SECOND;
+    Age age = kernel.getClock().getAgeSince(note.getSavedMicros());
+    boolean late =
+        age.estimateMicros() >= kernel.getPolicies().getValue(OVERDUE_SECONDS) * Micros.SECOND;
     boolean overdue =
         header.priority() == Priority.URGENT
             && (note.state() == OutboxState.SAVED ? late : note.state() != OutboxState.DELIVERED);
     return new OutboxEntry(
         note.index(),
-        note.hash().messageId(),
-        Objects.requireNonNull(membership.findMember(header.stream().destination())),
+        note.getMessageId(),
+        Correspondents.describeMember(membership, header.stream().destination()),
         header.stream().senderIncarnation(),
-        header.sequence(),
+        sequence,
         header.priority(),
         header.ttlSeconds() * Micros.SECOND,
-        note.sizeBytes(),
-        note.savedWallMillis(),
-        ageMicros,
+        note.submission().sizeBytes(),
+        note.submission().savedWallMillis(),
+        age,
         note.state(),
         note.reason(),
         overdue);
   }
 
-  private @Nullable SentNote findIndexed(Table table, byte[] key) {
-    byte[] row = transaction.get(table, key);
-    return row == null ? null : readNote(new ByteReader(row).readLong());
+  private List<OutboxEntry> listRange(long afterIndex, int limit, LongPredicate indexFilter) {
+    List<OutboxEntry> entries = new ArrayList<>();
+    long startIndex = Math.max(0, afterIndex);
+    for (long index = startIndex; index < entryCount && index - startIndex < limit; ) {
+      SentNote note = indexFilter.test(++index) ? findByIndex(index) : null;
+      if (note != null) {
+        entries.add(toEntry(note));
+      }
+    }
+    return entries;
   }
 
-  private SentNote readNote(long index) {
-    byte[] row = transaction.get(MessageTables.OUTBOX, MessageTables.encodeKey(index));
-    return SentNote.decode(index, Objects.requireNonNull(row));
+  private byte @Nullable [] findIdempotencyRow(String key) {
+    return transaction.get(MessageTables.IDEMPOTENCY_KEY, key.getBytes(StandardCharsets.UTF_8));
   }
 
-  private static byte[] encodeKey(SentNote note) {
-    return MessageTables.encodeKey(note.index());
+  private @Nullable SentNote findIndexed(byte @Nullable [] indexRow) {
+    return indexRow == null ? null : findByIndex(new ByteReader(indexRow).readLong());
   }
 }

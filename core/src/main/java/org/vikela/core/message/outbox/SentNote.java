@@ -1,64 +1,141 @@
 package org.vikela.core.message.outbox;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.UndeliverableReason;
+import org.vikela.core.message.note.HeaderExtension;
+import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.ReceiptHash;
-import org.vikela.core.wire.ByteReader;
+import org.vikela.core.message.note.SealedNote;
+import org.vikela.core.platform.TableMigration;
 import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldReader;
+import org.vikela.core.wire.FieldWriter;
 
 /**
- * A row of the outbox. {@code savedMicros} is on the age clock, and {@code contentDigest} is set
- * only for a note with an idempotency key.
+ * A row of the outbox.
+ *
+ * @param hash that of the latest sealed form of the note
+ * @param header that form's header, without its extension
  */
 record SentNote(
     long index,
+    Submission submission,
     ReceiptHash hash,
     NoteHeader header,
-    int sizeBytes,
-    long contentDigest,
-    long savedWallMillis,
-    long savedMicros,
     OutboxState state,
     @Nullable UndeliverableReason reason) {
+  /** The index in these lists is the stored code. */
+  static final List<OutboxState> STATES =
+      List.of(
+          OutboxState.SAVED,
+          OutboxState.DELIVERED,
+          OutboxState.EXPIRED_UNCONFIRMED,
+          OutboxState.UNDELIVERABLE);
+
+  static final List<UndeliverableReason> REASONS =
+      List.of(
+          UndeliverableReason.DESTINATION_RESET,
+          UndeliverableReason.DESTINATION_REPLACED,
+          UndeliverableReason.DESTINATION_REVOKED,
+          UndeliverableReason.SENDER_REVOKED,
+          UndeliverableReason.DAMAGED);
+
+  private static final int MESSAGE_ID_TAG = 1;
+  private static final int SEQUENCE_TAG = 2;
+  private static final int SIZE_TAG = 3;
+  private static final int DIGEST_TAG = 4;
+  private static final int WALL_TAG = 5;
+  private static final int SAVED_TAG = 6;
+  private static final int HASH_TAG = 7;
+  private static final int HEADER_TAG = 8;
+  private static final int STATE_TAG = 9;
+  private static final int REASON_TAG = 10;
+
+  /**
+   * What never changes about a note. {@code savedMicros} is on the age clock, and {@code
+   * contentDigest} is set only for a note with an idempotency key.
+   */
+  record Submission(
+      long messageId,
+      long sequence,
+      int sizeBytes,
+      long contentDigest,
+      long savedWallMillis,
+      long savedMicros) {}
+
   static SentNote decode(long index, byte[] row) {
-    ByteReader reader = new ByteReader(row);
-    OutboxState state = OutboxState.values()[reader.readByte()];
-    UndeliverableReason reason =
-        state == OutboxState.UNDELIVERABLE ? UndeliverableReason.values()[reader.readByte()] : null;
+    FieldReader fields = new FieldReader(row);
     return new SentNote(
         index,
-        ReceiptHash.read(reader),
-        NoteHeader.read(reader),
-        reader.readBounded(NoteRequest.MAX_BODY_BYTES),
-        reader.readLong(),
-        reader.readLong(),
-        reader.readVarint(),
-        state,
-        reason);
+        new Submission(
+            fields.getLong(MESSAGE_ID_TAG),
+            fields.getVarint(SEQUENCE_TAG),
+            fields.getBounded(SIZE_TAG, NoteRequest.MAX_BODY_BYTES),
+            fields.getLong(DIGEST_TAG),
+            fields.getLong(WALL_TAG),
+            fields.getVarint(SAVED_TAG)),
+        ReceiptHash.read(fields.getSection(HASH_TAG)),
+        NoteHeader.read(fields.getSection(HEADER_TAG)),
+        STATES.get(fields.getBounded(STATE_TAG, STATES.size() - 1)),
+        fields.hasField(REASON_TAG)
+            ? REASONS.get(fields.getBounded(REASON_TAG, REASONS.size() - 1))
+            : null);
   }
 
   byte[] encode() {
-    ByteWriter row = new ByteWriter().writeByte(state.ordinal());
+    FieldWriter fields =
+        new FieldWriter()
+            .writeLong(MESSAGE_ID_TAG, submission.messageId)
+            .writeVarint(SEQUENCE_TAG, submission.sequence)
+            .writeVarint(SIZE_TAG, submission.sizeBytes)
+            .writeLong(DIGEST_TAG, submission.contentDigest)
+            .writeLong(WALL_TAG, submission.savedWallMillis)
+            .writeVarint(SAVED_TAG, submission.savedMicros)
+            .writeBytes(HASH_TAG, hash.write(new ByteWriter()).toByteArray())
+            .writeBytes(HEADER_TAG, header.write(new ByteWriter()).toByteArray())
+            .writeVarint(STATE_TAG, STATES.indexOf(state));
     if (reason != null) {
-      row.writeByte(reason.ordinal());
+      fields.writeVarint(REASON_TAG, REASONS.indexOf(reason));
     }
-    header.write(hash.write(row)).writeVarint(sizeBytes).writeLong(contentDigest);
-    return row.writeLong(savedWallMillis).writeVarint(savedMicros).toByteArray();
+    return fields.toByteArray();
+  }
+
+  byte[] encodeKey() {
+    return MessageTables.encodeKey(index);
+  }
+
+  /** Stores the row, and the entry by which a receipt for its sealed form finds it. */
+  void saveWithIndex(TableMigration.RowWriter target) {
+    target.put(MessageTables.OUTBOX, encodeKey(), encode());
+    target.put(
+        MessageTables.OUTBOX_INDEX,
+        MessageTables.encodeKey(hash.messageId()),
+        new ByteWriter(2 * Long.BYTES).writeLong(index).writeLong(hash.suffix()).toByteArray());
+  }
+
+  long getMessageId() {
+    return submission.messageId;
+  }
+
+  long getSavedMicros() {
+    return submission.savedMicros;
   }
 
   SentNote withState(OutboxState nextState, @Nullable UndeliverableReason nextReason) {
+    return new SentNote(index, submission, hash, header, nextState, nextReason);
+  }
+
+  SentNote withSealedForm(SealedNote sealed) {
     return new SentNote(
         index,
-        hash,
-        header,
-        sizeBytes,
-        contentDigest,
-        savedWallMillis,
-        savedMicros,
-        nextState,
-        nextReason);
+        submission,
+        sealed.hash(),
+        sealed.header().withExtension(HeaderExtension.NONE),
+        state,
+        reason);
   }
 }

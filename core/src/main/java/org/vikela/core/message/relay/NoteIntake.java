@@ -3,7 +3,9 @@ package org.vikela.core.message.relay;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.Age;
 import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteEvent.CopyHeld;
 import org.vikela.core.message.api.NoteEvent.CopyHeld.Cause;
 import org.vikela.core.message.buffer.Copy;
@@ -34,6 +36,18 @@ public final class NoteIntake {
 
   public boolean isForThisDevice(StreamId stream) {
     return stream.destination() == selfIndex;
+  }
+
+  /**
+   * Adds to a received age the time for which this device's process was stalled, as its frame may
+   * have waited that long.
+   */
+  public Age addStepDelay(Age stated) {
+    long nowMicros = kernel.getClock().getMonotonicMicros();
+    long dueMicros = kernel.getTimers().getNextDueMicros();
+    return dueMicros < nowMicros - Micros.MINUTE
+        ? stated.add(new Age(0, nowMicros - dueMicros, false))
+        : stated;
   }
 
   /** Answers the offer of a note for this device. */
@@ -70,11 +84,11 @@ public final class NoteIntake {
   }
 
   /**
-   * Takes a note that was created by {@code createdMicros} on this device's age clock. With a
+   * Takes a note that had {@code age} at {@code stampMicros} on this device's age clock. With a
    * {@code tokenCount} of 0 it stores no copy, and tells whether it would.
    */
   public Reply receiveNote(
-      SealedNote note, long createdMicros, boolean urgent, int tokenCount, int sourceIndex) {
+      SealedNote note, Age age, long stampMicros, boolean urgent, int tokenCount, int sourceIndex) {
     StreamId stream = note.header().stream();
     Rumor receipt = relay.receipts().findReceipt(note.hash());
     if (receipt != null) {
@@ -82,12 +96,12 @@ public final class NoteIntake {
     } else if (!isDeliverable(stream)) {
       return Reply.REFUSED;
     }
-    Copy copy = new Copy(note, createdMicros);
+    Copy copy = new Copy(note, age, stampMicros);
     Copy held = buffer.findCopy(note.getMessageId());
     if (isExpired(copy)) {
       return Reply.REFUSED;
     } else if (isForThisDevice(stream)) {
-      return deliver(note, createdMicros, tokenCount, sourceIndex);
+      return deliver(note, copy.getAge(kernel.getClock()), tokenCount, sourceIndex);
     } else if (held != null) {
       return tokenCount == 0
           ? Reply.ofCopy(held)
@@ -147,16 +161,19 @@ public final class NoteIntake {
     return true;
   }
 
-  private Reply deliver(SealedNote note, long createdMicros, int tokenCount, int sourceIndex) {
+  private Reply deliver(SealedNote note, Age age, int tokenCount, int sourceIndex) {
     StreamId stream = note.header().stream();
     Member sender = membership.findHandset(stream.sender(), stream.senderIncarnation());
+    if (sender != null) {
+      relay.inbox().checkIncarnation(note, sender);
+    }
     if (sender == null
         || stream.destinationIncarnation() != kernel.getIncarnation()
         || !hasInboxSpace()) {
       return Reply.REFUSED;
     }
     int tokenGiver = tokenCount > 0 ? sourceIndex : CopyHeld.NO_PEER;
-    if (!relay.inbox().accept(note, sender, createdMicros, tokenGiver)) {
+    if (!relay.inbox().accept(note, sender, age, tokenGiver)) {
       return tokenCount > 0 ? Reply.REFUSED : Reply.TOKEN_NEEDED;
     }
     Rumor receipt = relay.receipts().findReceipt(note.hash());

@@ -71,6 +71,10 @@ public final class Receipts implements Topic {
   }
 
   @Override
+  public void accept(Rumor receipt, int ageSeconds) {
+    accept(receipt);
+  }
+
   public void accept(Rumor receipt) {
     if (receipt.getContent().length != ReceiptHash.RECEIPT_BYTES) {
       return;

@@ -3,10 +3,14 @@ package org.vikela.core.message.relay;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Timers;
+import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.UndeliverableReason;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
@@ -35,6 +39,8 @@ public final class ResetNotices implements Topic {
   private final Incarnations incarnations;
   private final CopyBuffer buffer;
   private final Outbox outbox;
+  private final Transaction transaction;
+  private final Timers.Timer purgeTimer;
 
   ResetNotices(
       Kernel kernel,
@@ -47,6 +53,9 @@ public final class ResetNotices implements Topic {
     this.incarnations = incarnations;
     this.buffer = buffer;
     this.outbox = outbox;
+    transaction = kernel.getTransaction();
+    purgeTimer = kernel.getTimers().createTimer(this::purgeUndeliverable);
+    purgeTimer.scheduleAfter(0);
     membership.addListener(this::onMemberChanged);
     if (kernel.isFencedAtBoot()) {
       addNotice(incarnations.getOwnAnnouncement(), membership.getSelf());
@@ -76,11 +85,22 @@ public final class ResetNotices implements Topic {
   }
 
   @Override
-  public void accept(Rumor notice) {
-    ByteReader content = new ByteReader(notice.getContent());
-    content.readInt();
-    Announcement announcement = Announcement.read(content);
-    acceptAnnouncement(announcement);
+  public void writeAge(Rumor notice, ByteWriter writer) {
+    Announcement announcement = decodeNotice(notice);
+    Announcement latest = incarnations.findAnnouncement(announcement.deviceIndex());
+    boolean ageKnown = latest != null && latest.incarnation() >= announcement.incarnation();
+    writer.writeVarint(ageKnown ? incarnations.getFenceAgeSeconds(announcement.deviceIndex()) : 0);
+  }
+
+  @Override
+  public int readAgeSeconds(ByteReader reader) {
+    return reader.readBounded(Integer.MAX_VALUE);
+  }
+
+  @Override
+  public void accept(Rumor notice, int ageSeconds) {
+    Announcement announcement = decodeNotice(notice);
+    acceptAnnouncement(announcement, ageSeconds);
     Announcement verified = incarnations.findAnnouncement(announcement.deviceIndex());
     Member target = membership.findMember(notice.getTarget());
     if (verified != null
@@ -91,16 +111,24 @@ public final class ResetNotices implements Topic {
   }
 
   /** Verifies {@code announcement} and, if it is news, ends the streams to older incarnations. */
-  public void acceptAnnouncement(Announcement announcement) {
-    if (incarnations.accept(announcement)) {
+  public void acceptAnnouncement(Announcement announcement, int ageSeconds) {
+    if (incarnations.accept(announcement, ageSeconds)) {
+      outbox.readdressNotes(
+          Objects.requireNonNull(membership.findMember(announcement.deviceIndex())));
       purgeUndeliverable();
     }
   }
 
   /** Reports own notes, and drops relayed ones, that can no longer be delivered. */
-  void purgeUndeliverable() {
-    List<Copy> copies = buffer.listCopies(copy -> true);
+  private void purgeUndeliverable() {
+    List<Copy> copies =
+        buffer.listCopies(copy -> incarnations.findUndeliverableReason(copy.getStream()) != null);
     Collections.reverse(copies);
+    if (copies.size() > MessageTables.MAX_NOTES_PER_COMMIT) {
+      copies = copies.subList(0, MessageTables.MAX_NOTES_PER_COMMIT);
+      transaction.requireCommit();
+      purgeTimer.scheduleAfter(Micros.MILLISECOND);
+    }
     for (Copy copy : copies) {
       UndeliverableReason reason = checkStream(copy.getStream());
       if (reason != null && buffer.isOwn(copy)) {
@@ -132,6 +160,12 @@ public final class ResetNotices implements Topic {
 
   private void addNotice(Announcement announcement, Member target) {
     log.add(new Rumor(encodeNotice(announcement, target), target.index(), true));
+  }
+
+  private static Announcement decodeNotice(Rumor notice) {
+    ByteReader content = new ByteReader(notice.getContent());
+    content.readInt();
+    return Announcement.read(content);
   }
 
   /** A notice starts with an id prefix that is specific to the announcement and the village. */

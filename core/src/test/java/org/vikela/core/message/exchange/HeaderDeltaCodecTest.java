@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.note.ExpiryBounds;
+import org.vikela.core.message.note.HeaderExtension;
 import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.StreamId;
 import org.vikela.core.wire.ByteReader;
@@ -42,10 +43,12 @@ class HeaderDeltaCodecTest {
             random.nextInt(1, 3),
             random.nextInt(2),
             1L << (40 * random.nextInt(2))),
+        random.nextLong(3) << 40,
         sequence,
         random.nextInt(1, 3),
         random.nextBoolean() ? Priority.URGENT : Priority.ROUTINE,
         random.nextInt(1, 3) * 3_600,
-        bounds);
+        bounds,
+        new HeaderExtension(new byte[random.nextInt(3)]));
   }
 }

@@ -14,7 +14,6 @@ import org.bouncycastle.crypto.hpke.HPKEContext;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.identity.PrivateKeys;
 import org.vikela.core.kernel.Micros;
-import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.platform.StoreFullException;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
@@ -56,7 +55,10 @@ class NoteCipherTest {
             .writeRaw(secret)
             .toByteArray();
 
-    assertThat(NoteContent.decode(content).body()).asString().isEqualTo("referral");
+    assertThat(
+            Objects.requireNonNull(NoteEnvelope.decode(new ByteReader(content)).content()).body())
+        .asString()
+        .isEqualTo("referral");
     assertThat(ReceiptHash.compute(receipt)).isEqualTo(note.hash());
   }
 

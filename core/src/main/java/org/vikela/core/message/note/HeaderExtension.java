@@ -1,0 +1,58 @@
+package org.vikela.core.message.note;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldReader;
+import org.vikela.core.wire.FieldWriter;
+
+/** The tagged fields of a header. Carriers pass them on as they are, known or not. */
+public record HeaderExtension(byte[] fields) {
+  public static final HeaderExtension NONE = new HeaderExtension(new byte[0]);
+
+  /** The limit on the earlier epochs that a sender lists. */
+  public static final int MAX_EARLIER_EPOCHS = 256;
+
+  private static final int MAX_BYTES = 32 << 10;
+  private static final int EARLIER_EPOCH_TAG = 1;
+
+  public static HeaderExtension ofEarlierEpochs(List<Predecessors> earlierEpochs) {
+    FieldWriter writer = new FieldWriter();
+    earlierEpochs.forEach(
+        epoch -> writer.writeBytes(EARLIER_EPOCH_TAG, epoch.write(new ByteWriter()).toByteArray()));
+    return new HeaderExtension(writer.toByteArray());
+  }
+
+  public static HeaderExtension read(ByteReader reader) {
+    int length = reader.readBounded(MAX_BYTES);
+    return length == 0 ? NONE : new HeaderExtension(reader.readRaw(length));
+  }
+
+  public boolean isEmpty() {
+    return fields.length == 0;
+  }
+
+  /**
+   * Returns a new list of the earlier epochs that a note of {@code stream} waits for, oldest first.
+   */
+  List<Predecessors> listEarlierEpochs(StreamId stream) {
+    List<Predecessors> epochs = new ArrayList<>();
+    for (byte[] encoded : new FieldReader(fields).listBytes(EARLIER_EPOCH_TAG)) {
+      epochs.add(Predecessors.read(new ByteReader(encoded), stream));
+    }
+    return epochs;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof HeaderExtension extension && Arrays.equals(fields, extension.fields);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(fields);
+  }
+}

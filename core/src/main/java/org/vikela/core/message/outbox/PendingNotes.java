@@ -1,0 +1,98 @@
+package org.vikela.core.message.outbox;
+
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.kernel.Age;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Timers;
+import org.vikela.core.message.api.NoteEvent;
+import org.vikela.core.message.api.OutboxState;
+import org.vikela.core.message.api.UndeliverableReason;
+import org.vikela.core.message.buffer.Copy;
+import org.vikela.core.message.buffer.CopyBuffer;
+import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.message.note.ReceiptHash;
+import org.vikela.core.message.note.SealedNote;
+
+/**
+ * The sender's own copies. A note is {@code SAVED} exactly while the buffer holds its copy: the
+ * commit that deletes the copy reports the outcome, so that happens once.
+ */
+final class PendingNotes {
+  private final Kernel kernel;
+  private final CopyBuffer buffer;
+  private final OutboxLog log;
+  private final Timers.Timer expiryTimer;
+  private final NavigableSet<Copy> copiesByExpiry =
+      new TreeSet<>(
+          Comparator.comparingLong(Copy::getExpiryMicros).thenComparingLong(Copy::getMessageId));
+
+  PendingNotes(Kernel kernel, CopyBuffer buffer, OutboxLog log) {
+    this.kernel = kernel;
+    this.buffer = buffer;
+    this.log = log;
+    expiryTimer = kernel.getTimers().createTimer(this::reportExpiredNotes);
+    kernel.addAgeListener(this::indexCopies);
+    indexCopies();
+    if (!copiesByExpiry.isEmpty()) {
+      kernel.requestAnchors();
+    }
+  }
+
+  /** Holds a sealed form of a note that was saved when the age clock read {@code savedMicros}. */
+  void addCopy(SealedNote sealed, long savedMicros, int tokenCount) {
+    Copy copy = new Copy(sealed, Age.ZERO, savedMicros);
+    buffer.addCopy(
+        copy, sealed, tokenCount, NoteEvent.CopyHeld.Cause.CREATED, NoteEvent.CopyHeld.NO_PEER);
+    copiesByExpiry.add(copy);
+    scheduleExpiry();
+    kernel.requestAnchors();
+  }
+
+  /** Discards the copy of the sealed form with {@code hash}, if it is held. */
+  void discardCopy(ReceiptHash hash) {
+    Copy copy = buffer.findCopy(hash.messageId());
+    if (copy != null && copy.getHash().equals(hash)) {
+      copiesByExpiry.remove(copy);
+      buffer.discardCopy(copy);
+      scheduleExpiry();
+    }
+  }
+
+  /** Discards {@code copy}, and reports its note unless damage has destroyed that. */
+  void reportFailure(Copy copy, OutboxState state, @Nullable UndeliverableReason reason) {
+    SentNote note = log.findByHash(copy.getHash());
+    if (note != null && note.state() == OutboxState.SAVED && note.hash().equals(copy.getHash())) {
+      log.setState(note, state, reason);
+    }
+    discardCopy(copy.getHash());
+  }
+
+  private void indexCopies() {
+    copiesByExpiry.clear();
+    copiesByExpiry.addAll(buffer.listCopies(buffer::isOwn));
+    scheduleExpiry();
+  }
+
+  private void reportExpiredNotes() {
+    for (int count = 0; getNextExpiryMicros() <= kernel.getClock().getAgeMicros(); count++) {
+      if (count == MessageTables.MAX_NOTES_PER_COMMIT) {
+        expiryTimer.scheduleAfter(Micros.MILLISECOND);
+        return;
+      }
+      reportFailure(copiesByExpiry.first(), OutboxState.EXPIRED_UNCONFIRMED, null);
+    }
+    scheduleExpiry();
+  }
+
+  private long getNextExpiryMicros() {
+    return copiesByExpiry.isEmpty() ? Long.MAX_VALUE : copiesByExpiry.first().getExpiryMicros();
+  }
+
+  private void scheduleExpiry() {
+    expiryTimer.scheduleAtAge(getNextExpiryMicros());
+  }
+}

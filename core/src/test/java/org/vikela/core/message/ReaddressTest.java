@@ -1,0 +1,99 @@
+package org.vikela.core.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.within;
+import static org.vikela.core.testing.TestApp.getState;
+import static org.vikela.core.testing.TestApp.readTexts;
+
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.vikela.core.kernel.Fenced;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.OutboxState;
+import org.vikela.core.message.api.UndeliverableReason;
+import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.testing.TestApp;
+
+class ReaddressTest extends NoteFixture {
+  @BeforeEach
+  void makeFirstCommits() {
+    commitDeferredWrites();
+  }
+
+  @Test
+  void notesThatNeverLeftKeepTheirIdsAndSequences() {
+    long firstId = sendNote("first");
+    long secondId = sendNote("second");
+    restoreAndBoot(destination, new MemoryStore());
+
+    network.runSessions(sender, destination);
+
+    assertThat(TestApp.readInbox(destination))
+        .extracting("message.messageId", "sequence")
+        .containsExactly(tuple(firstId, 1L), tuple(secondId, 2L));
+    assertThat(getState(sender, firstId)).isEqualTo(OutboxState.DELIVERED);
+  }
+
+  @Test
+  void ofTheNotesThatLeftOnlyThoseWrittenAfterTheFenceAreReaddressed() {
+    long olderId = sendNote("may have been shown");
+    network.runFor(Micros.HOUR);
+    restoreAndBoot(destination, new MemoryStore());
+    network.runFor(Micros.HOUR);
+    sendNote("written after the fence");
+    network.runSessions(sender, carrier, destination);
+    network.runFor(Micros.DAY);
+
+    network.runSessions(carrier, secondCarrier, sender, carrier, destination);
+
+    assertThat(readTexts(destination)).containsExactly("written after the fence");
+    assertThat(
+            Objects.requireNonNull(TestApp.readInbox(destination).get(0).message())
+                .delay()
+                .minimumMicros())
+        .isCloseTo(Micros.DAY, within(2 * Micros.MINUTE));
+    assertReported(olderId);
+  }
+
+  @Test
+  void senderRestoredWithItsCounterDoesNotTrustThatANoteNeverLeft() {
+    long messageId = sendNote("shown once");
+    Runnable restore = backUpWithCounter(sender);
+    network.runSessions(sender, carrier, destination);
+    restore.run();
+    restoreAndBoot(destination, new MemoryStore());
+    network.runFor(Micros.HOUR);
+
+    network.runSessions(sender, destination);
+
+    assertThat(readTexts(destination)).isEmpty();
+    assertReported(messageId);
+  }
+
+  @Test
+  void noteWrittenBetweenARestoreAndItsFenceIsNotReaddressed() {
+    Runnable restore = backUpWithCounter(destination);
+    commitDeferredWrites();
+    network.runSessions(destination, thirdCarrier);
+    restore.run();
+    network.runFor(Micros.HOUR);
+    sendNote("shown once");
+    network.runSessions(sender, carrier, destination);
+    List<Fenced> fences = recordEvents(Fenced.class);
+
+    network.runSessions(thirdCarrier, destination);
+    network.runFor(Micros.HOUR);
+    network.runSessions(sender, destination);
+
+    assertThat(fences).hasSize(1);
+    assertThat(readTexts(destination)).containsExactly("shown once");
+  }
+
+  private void assertReported(long messageId) {
+    assertThat(TestApp.getOutboxEntry(sender, messageId).reason())
+        .isEqualTo(UndeliverableReason.DESTINATION_RESET);
+  }
+}

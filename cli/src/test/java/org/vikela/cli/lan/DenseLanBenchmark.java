@@ -9,7 +9,7 @@ import java.util.Random;
  * argument is {@code star}, in which workers hear only the clinic, or {@code mesh}.
  */
 public final class DenseLanBenchmark {
-  private static final int NODE_COUNT = 30;
+  private static final int DEVICE_COUNT = 30;
   private static final int FILE_BYTES = 20_000_000;
   private static final int URGENT_NOTE_COUNT = 100;
 
@@ -17,7 +17,7 @@ public final class DenseLanBenchmark {
 
   public static void main(String[] arguments) throws Exception {
     for (String topology : arguments) {
-      try (Fleet fleet = new Fleet(NODE_COUNT)) {
+      try (Fleet fleet = new Fleet(DEVICE_COUNT)) {
         measureTopology(fleet, topology);
       }
     }
@@ -26,7 +26,7 @@ public final class DenseLanBenchmark {
   private static void measureTopology(Fleet fleet, String topology) throws Exception {
     List<NodeProcess> nodes = fleet.getNodes();
     NodeProcess clinic = nodes.get(0);
-    List<NodeProcess> workers = nodes.subList(1, NODE_COUNT);
+    List<NodeProcess> workers = nodes.subList(1, DEVICE_COUNT);
     for (NodeProcess worker : workers) {
       nodes
           .subList(0, topology.equals("mesh") ? nodes.indexOf(worker) : 1)

@@ -79,6 +79,10 @@ final class NodeProcess implements Closeable {
     client = new DeviceClient(data.readUrl().orElseThrow(), data.readToken());
   }
 
+  DeviceClient getClient() {
+    return client;
+  }
+
   double getCpuSeconds() {
     return process.info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
   }

@@ -1,5 +1,8 @@
 package org.vikela.cli.lan;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -17,11 +20,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.identity.Hashes;
 import org.vikela.runtime.store.DataDirectory;
 import org.vikela.runtime.store.DurableFiles;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Files on a real node with a 64 MB heap. */
 class FileLimitsIT {
   private Fleet fleet;
@@ -45,7 +49,9 @@ class FileLimitsIT {
   void hundredPausedReadersOfAVideoLeaveRoomForAnother() throws Exception {
     String path = node.publishFile(200_000_000);
     URI url = dataDirectory.readUrl().orElseThrow();
-    String request = "GET %s/content HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n\r\n".formatted(path, dataDirectory.readToken());
+    String request =
+        "GET %s/content HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n\r\n"
+            .formatted(path, dataDirectory.readToken());
     List<Socket> readers = new ArrayList<>();
     try {
       while (readers.size() < 100) {
@@ -56,7 +62,9 @@ class FileLimitsIT {
       }
 
       MessageDigest digest = Hashes.createSha256();
-      node.getClient().downloadTo(path + "/content", new DigestOutputStream(OutputStream.nullOutputStream(), digest));
+      node.getClient()
+          .downloadTo(
+              path + "/content", new DigestOutputStream(OutputStream.nullOutputStream(), digest));
 
       assertThat(path).endsWith(HexFormat.of().formatHex(digest.digest()));
     } finally {
@@ -66,10 +74,12 @@ class FileLimitsIT {
     }
   }
 
-  @Test
-  void formOfTheLargestSizeIsValidatedAndReplaced() throws Exception {
+  /** The largest form that JavaRosa parses on this heap, and the largest of all. */
+  @ParameterizedTest
+  @ValueSource(ints = {17_000, 68_000})
+  void largeFormIsValidatedAndReplaced(int choiceCount) throws Exception {
     String items =
-        IntStream.range(10_000, 78_000)
+        IntStream.range(10_000, 10_000 + choiceCount)
             .mapToObj("<item><name>%1$d</name><label>Village %1$d</label></item>\n"::formatted)
             .collect(Collectors.joining());
     String form =
@@ -82,7 +92,9 @@ class FileLimitsIT {
         </h:html>""";
 
     for (int version = 1; version <= 2; version++) {
-      Path file = Files.writeString(fleet.getDirectory().resolve("form.xml"), form.formatted(version, items));
+      Path file =
+          Files.writeString(
+              fleet.getDirectory().resolve("form.xml"), form.formatted(version, items));
       JsonNode saved = node.getClient().uploadFile("POST", "/v1/files?name=form.xml", file);
       assertThat(saved.path("state").asText()).isEqualTo("saved");
     }

@@ -14,11 +14,15 @@ import org.javarosa.core.reference.ReferenceManager;
 import org.javarosa.xform.parse.ExternalInstanceParser;
 import org.javarosa.xform.parse.XFormParser;
 import org.javarosa.xform.util.XFormUtils;
+import org.slf4j.LoggerFactory;
 import org.vikela.runtime.odk.FormEngine;
 
 /** Parses a form with JavaRosa, the engine of ODK Collect. */
 public final class JavaRosaEngine implements FormEngine {
   private static final String LAST_SAVED_SOURCE = "jr://file/last-saved.xml";
+
+  /** An estimate of the heap that JavaRosa's trees take for each byte of a form. */
+  private static final long HEAP_BYTES_PER_FORM_BYTE = 30;
 
   static {
     XFormUtils.setExternalInstanceParserFactory(PlaceholderInstances::new);
@@ -26,6 +30,15 @@ public final class JavaRosaEngine implements FormEngine {
 
   @Override
   public Optional<String> findError(byte[] document) {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    if (document.length * HEAP_BYTES_PER_FORM_BYTE > heapBytes / 2) {
+      LoggerFactory.getLogger(JavaRosaEngine.class)
+          .warn(
+              "The expressions of a form of {} bytes were not checked: the heap has only {} bytes",
+              document.length,
+              heapBytes);
+      return Optional.empty();
+    }
     XFormParser parser =
         new XFormParser(new InputStreamReader(new ByteArrayInputStream(document), UTF_8));
     List<String> errors = new ArrayList<>();

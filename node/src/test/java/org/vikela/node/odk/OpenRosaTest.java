@@ -165,6 +165,7 @@ class OpenRosaTest {
       textBlock =
           """
           </h:html>     | ``                                                  | not valid XML
+          <h:html       | <!DOCTYPE html [<!ENTITY a 'b'>]><h:html            | DOCTYPE
           (?s).+        | <data/>                                             | not an XForm
           <instanceID/> | ``                                                  | instanceID
           </model>      | <submission action='http://localhost/x'/></model>   | submission action

@@ -100,7 +100,7 @@ public final class FormValidator {
       return Optional.empty();
     }
     try {
-      return FormDefinition.parseForm(Xml.parseRoot(document));
+      return FormReader.parseForm(document);
     } catch (SAXException e) {
       if (startsAsForm) {
         throw createRefusal(name, "it is not valid XML: " + e.getMessage());

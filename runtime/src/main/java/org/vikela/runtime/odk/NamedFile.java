@@ -69,7 +69,7 @@ record NamedFile(FileInfo info, FileInfo.Listing listing) {
     ByteArrayOutputStream document = new ByteArrayOutputStream((int) listing.contentBytes());
     copyContent(device, document);
     try {
-      return FormDefinition.parseForm(Xml.parseRoot(document.toByteArray()));
+      return FormReader.parseForm(document.toByteArray());
     } catch (SAXException e) {
       return Optional.empty();
     }

@@ -48,7 +48,7 @@ final class Xml {
         .map(Element.class::cast);
   }
 
-  /** Returns the elements below {@code root} with {@code localName}, or all of them for "*". */
+  /** Returns the elements below {@code root} with {@code localName}, in any namespace. */
   static List<Element> listDescendants(Element root, String localName) {
     NodeList nodes = root.getElementsByTagNameNS("*", localName);
     return IntStream.range(0, nodes.getLength())

@@ -1,0 +1,167 @@
+package org.vikela.runtime.odk;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.xml.parsers.ParserConfigurationException;
+import javax.xml.parsers.SAXParserFactory;
+import org.jspecify.annotations.Nullable;
+import org.xml.sax.Attributes;
+import org.xml.sax.InputSource;
+import org.xml.sax.SAXException;
+import org.xml.sax.XMLReader;
+import org.xml.sax.ext.DefaultHandler2;
+
+/** Reads a {@link FormDefinition} in one pass. A large form's tree would not fit a small heap. */
+final class FormReader extends DefaultHandler2 {
+  private static final int MAX_DEPTH = 256;
+  private static final String MODEL_PATH = "/head/model";
+  private static final String INSTANCE_PATH = MODEL_PATH + "/instance";
+
+  /** The path that stands for the root of the primary instance, whatever its name. */
+  private static final String DATA_PATH = "data";
+
+  private static final Pattern MEDIA_URI =
+      Pattern.compile("jr://(?:images|audio|video|file|file-csv)/(?!-$)(.+)");
+
+  /** The functions that name a CSV file, usually without its extension. */
+  private static final Pattern CSV_FUNCTION =
+      Pattern.compile("\\b(?:pulldata|search)\\(\\s*['\"]([^'\"]+?)(?:\\.csv)?['\"]");
+
+  private final Deque<String> paths = new ArrayDeque<>();
+  private final StringBuilder text = new StringBuilder();
+  private final List<String> instanceIds = new ArrayList<>();
+  private final Set<String> mediaNames = new TreeSet<>();
+  private final Set<String> csvNames = new TreeSet<>();
+  private boolean inLeaf;
+  private boolean hasModel;
+  private boolean hasInstanceId;
+  private boolean hasPriorityField;
+  private boolean hasAction;
+  private String declaredNamespace = "";
+  private String formId = "";
+  private String title = "";
+  private String version = "";
+
+  private FormReader() {}
+
+  /** Returns nothing if {@code document} is well-formed XML but not an XForm. */
+  static Optional<FormDefinition> parseForm(byte[] document) throws SAXException {
+    FormReader handler = new FormReader();
+    try {
+      SAXParserFactory factory = SAXParserFactory.newInstance();
+      factory.setNamespaceAware(true);
+      XMLReader reader = factory.newSAXParser().getXMLReader();
+      reader.setContentHandler(handler);
+      reader.setErrorHandler(handler);
+      reader.setProperty("http://xml.org/sax/properties/lexical-handler", handler);
+      reader.parse(new InputSource(new ByteArrayInputStream(document)));
+    } catch (IOException invalidEncoding) {
+      throw new SAXException(invalidEncoding);
+    } catch (ParserConfigurationException e) {
+      throw new IllegalStateException("the platform has no namespace-aware XML parser", e);
+    }
+    return handler.hasModel ? Optional.of(handler.createDefinition()) : Optional.empty();
+  }
+
+  /** Runs before any entity is declared or loaded. */
+  @Override
+  public void startDTD(String name, String publicId, String systemId) throws SAXException {
+    throw new SAXException("a DOCTYPE is not allowed");
+  }
+
+  @Override
+  public void startPrefixMapping(String prefix, String uri) {
+    declaredNamespace = prefix.isEmpty() ? uri : declaredNamespace;
+  }
+
+  @Override
+  public void startElement(String uri, String localName, String name, Attributes attributes)
+      throws SAXException {
+    if (paths.size() == MAX_DEPTH) {
+      throw new SAXException("elements are nested more than " + MAX_DEPTH + " deep");
+    }
+    String path = paths.isEmpty() ? "" : paths.element() + "/" + localName;
+    if (INSTANCE_PATH.equals(paths.peek()) && instanceIds.size() == 1) {
+      path = DATA_PATH;
+      formId =
+          attributes.getValue("id") == null ? declaredNamespace : getAttribute(attributes, "id");
+      version = getAttribute(attributes, "version");
+    } else if (path.equals(INSTANCE_PATH)) {
+      instanceIds.add(getAttribute(attributes, "id"));
+    }
+    hasModel |= path.equals(MODEL_PATH);
+    hasAction |=
+        path.equals(MODEL_PATH + "/submission") && !getAttribute(attributes, "action").isEmpty();
+    hasInstanceId |= path.equals(DATA_PATH + "/meta/instanceID");
+    hasPriorityField |= path.startsWith(DATA_PATH) && localName.equals(Submission.PRIORITY_FIELD);
+    addMediaName(getAttribute(attributes, "src"));
+    for (int index = 0; index < attributes.getLength(); index++) {
+      for (Matcher call = CSV_FUNCTION.matcher(attributes.getValue(index)); call.find(); ) {
+        csvNames.add(call.group(1));
+      }
+    }
+    paths.push(path);
+    declaredNamespace = "";
+    text.setLength(0);
+    inLeaf = true;
+  }
+
+  @Override
+  public void characters(char[] characters, int start, int length) {
+    text.append(characters, start, length);
+  }
+
+  @Override
+  public void endElement(String uri, String localName, String name) {
+    if (paths.pop().equals("/head/title")) {
+      title = text.toString().trim();
+    } else if (inLeaf) {
+      addMediaName(text.toString());
+    }
+    inLeaf = false;
+  }
+
+  private void addMediaName(String value) {
+    Matcher uri = MEDIA_URI.matcher(value.trim());
+    if (uri.matches()) {
+      mediaNames.add(uri.group(1));
+    }
+  }
+
+  private FormDefinition createDefinition() {
+    csvNames.stream()
+        .filter(name -> !instanceIds.contains(name))
+        .forEach(name -> mediaNames.add(name + ".csv"));
+    return new FormDefinition(
+        formId,
+        title.isEmpty() ? formId : title,
+        version,
+        mediaNames,
+        hasPriorityField,
+        findDefect());
+  }
+
+  private @Nullable String findDefect() {
+    if (formId.isEmpty()) {
+      return "its primary instance has no id";
+    }
+    if (!hasInstanceId) {
+      return "it has no meta/instanceID";
+    }
+    return hasAction ? "its <submission action> would send filled forms to another server" : null;
+  }
+
+  private static String getAttribute(Attributes attributes, String name) {
+    return Objects.toString(attributes.getValue(name), "");
+  }
+}

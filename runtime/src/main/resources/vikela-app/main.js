@@ -8,6 +8,7 @@ import { refreshOutbox, refreshOverdue } from './outbox.js';
 import { listUnreadIndexes, refreshUnread } from './read-state.js';
 import { saveValue } from './storage.js';
 import { refreshTrips } from './trip.js';
+import { refreshWaiting } from './waiting.js';
 
 const REFRESH_INTERVAL_MS = 2000;
 const VIEWS = new Map([
@@ -52,6 +53,7 @@ async function refreshPage() {
     const viewName = getViewName();
     signedIn = true;
     await refreshUnread(status);
+    await refreshWaiting(status);
     await refreshOverdue(viewName !== 'outbox');
     await VIEWS.get(viewName)(status);
     renderHeader(status);

@@ -105,6 +105,30 @@ paths:
                   last_index: {type: integer}
                   entries: {type: array, items: {$ref: "#/components/schemas/InboxEntry"}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/inbox/waiting:
+    get:
+      operationId: listWaitingNotes
+      summary: List the senders whose notes have arrived, but are held back behind an earlier one.
+      responses:
+        "200":
+          description: Senders, those with the most urgent notes first
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [senders]
+                properties:
+                  senders:
+                    type: array
+                    items:
+                      type: object
+                      required: [sender, sender_name, note_count, urgent_count]
+                      properties:
+                        sender: {type: string}
+                        sender_name: {type: string}
+                        note_count: {type: integer, description: Includes the urgent notes}
+                        urgent_count: {type: integer}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/inbox/{index}/accept:
     post:
       operationId: acceptQuarantined

@@ -90,11 +90,13 @@ public final class InboxCommand extends ClientCommand {
               client,
               new InboxCursor(cursorFile, afterIndex),
               receiver == null ? handler : createForwarder(receiver, retrier, handler));
+      WaitingNotices waiting = new WaitingNotices(client, this::printNotice);
       if (follow) {
-        reader.followInbox(retrier);
+        reader.followInbox(retrier, waiting::printChanges);
       } else {
         reader.readAvailable();
         printer.finishList("No new entries.");
+        waiting.printChanges();
       }
     }
     return 0;

@@ -1,8 +1,14 @@
 package org.vikela.core.message;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.discovery.Discovery;
+import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Parameter;
@@ -10,10 +16,13 @@ import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxEntry;
+import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.api.QueueStatistics;
+import org.vikela.core.message.api.WaitingNotes;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.cursor.CursorPublisher;
 import org.vikela.core.message.exchange.MessageProtocol;
+import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.outbox.OutboxLog;
 import org.vikela.core.message.relay.Receipts;
 import org.vikela.core.message.relay.Relay;
@@ -31,6 +40,7 @@ public final class Messages {
           CursorPublisher.MIN_SENDERS);
 
   private final MessageProtocol protocol;
+  private final Membership membership;
   private final Relay relay;
   private final OutboxLog outboxLog;
 
@@ -40,6 +50,7 @@ public final class Messages {
       Sessions sessions,
       Discovery discovery,
       Routing routing) {
+    this.membership = membership;
     relay = Relay.load(kernel, membership, routing.isPriorityInherited());
     protocol = new MessageProtocol(kernel, membership, sessions, discovery, routing, relay);
     sessions.register(Channel.MESSAGE, protocol);
@@ -108,6 +119,28 @@ public final class Messages {
    */
   public InboxEntry acceptQuarantined(long index) {
     return relay.inbox().getLog().acceptQuarantined(index);
+  }
+
+  /** Lists the senders of held-back notes, those with the most urgent notes first. */
+  public List<WaitingNotes> listWaitingNotes() {
+    Map<Integer, List<Priority>> prioritiesBySender = new TreeMap<>();
+    for (NoteHeader header : relay.inbox().listHeldBack()) {
+      prioritiesBySender
+          .computeIfAbsent(header.stream().sender(), index -> new ArrayList<>())
+          .add(header.priority());
+    }
+    List<WaitingNotes> waiting = new ArrayList<>();
+    prioritiesBySender.forEach(
+        (index, priorities) -> {
+          Member sender = membership.findMember(index);
+          if (sender != null) {
+            waiting.add(
+                new WaitingNotes(
+                    sender, priorities.size(), Collections.frequency(priorities, Priority.URGENT)));
+          }
+        });
+    waiting.sort(Comparator.comparingInt(WaitingNotes::urgentCount).reversed());
+    return waiting;
   }
 
   /** Passes this step's changes to the sessions. Only the device calls this. */

@@ -12,10 +12,28 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.UndeliverableReason;
+import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.TestApp;
 
 class FencingTest extends NoteFixture {
+  @Test
+  void crashWhileALargeOutboxIsFencedRevivesNoToken() {
+    for (int index = 0; index < 3 * MessageTables.MAX_NOTES_PER_COMMIT; index++) {
+      sendNote("referral");
+    }
+    MemoryStore snapshot = sender.getStore().takeSnapshot();
+    network.runSessions(sender, carrier);
+
+    restoreAndBoot(sender, snapshot);
+    sender.boot();
+    network.runFor(Micros.SECOND);
+
+    assertThat(MessageInspector.listCopies(sender.getStore()))
+        .hasSize(3 * MessageTables.MAX_NOTES_PER_COMMIT)
+        .allMatch(copy -> copy.tokenCount() == 1);
+  }
+
   @Test
   void restoredSenderRevivesNoTokenAndReusesNoSequence() {
     long firstId = sendNote("first");

@@ -19,6 +19,11 @@ public final class InboxReader {
     void handleEntry(JsonNode entry) throws IOException, InterruptedException;
   }
 
+  /** Runs before each long poll of a followed inbox. */
+  public interface PollListener {
+    void onPoll() throws IOException;
+  }
+
   private final DeviceClient client;
   private final InboxCursor cursor;
   private final Handler handler;
@@ -40,13 +45,18 @@ public final class InboxReader {
   }
 
   /** Handles entries as they arrive, through restarts of the device, until a permanent failure. */
-  public void followInbox(Retrier retrier) throws IOException, InterruptedException {
+  public void followInbox(Retrier retrier, PollListener listener)
+      throws IOException, InterruptedException {
     bindDevice(retrier.runUntilSuccess("reading the inbox", this::readStart));
     while (!Thread.interrupted()) {
+
       handlePage(
           retrier.runUntilSuccess(
               "reading the inbox",
-              () -> readPage(cursor.getPosition(), PAGE_SIZE, LONG_POLL_SECONDS)));
+              () -> {
+                listener.onPoll();
+                return readPage(cursor.getPosition(), PAGE_SIZE, LONG_POLL_SECONDS);
+              }));
     }
     throw new InterruptedException();
   }

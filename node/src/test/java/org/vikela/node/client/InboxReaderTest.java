@@ -80,7 +80,7 @@ class InboxReaderTest {
     ExecutorService executor = Executors.newSingleThreadExecutor(new DaemonThreads("follower"));
     executor.submit(
         () -> {
-          createReader(clinic).followInbox(retrier);
+          createReader(clinic).followInbox(retrier, () -> {});
           return null;
         });
     try {

@@ -11,6 +11,7 @@ public final class ApiRoutes {
           new Route("GET", "/v1/messages", MessageHandlers::listOutbox),
           new Route("GET", "/v1/messages/{message_id}", MessageHandlers::getMessage),
           new Route("GET", "/v1/inbox", MessageHandlers::readInbox),
+          new Route("GET", "/v1/inbox/waiting", MessageHandlers::listWaitingNotes),
           new Route("POST", "/v1/inbox/{index}/accept", MessageHandlers::acceptQuarantined),
           new Route("POST", "/v1/files", FileHandlers::publishFile),
           new Route("GET", "/v1/files", FileHandlers::listFiles),

@@ -1,5 +1,6 @@
 package org.vikela.runtime.api;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.Optional;
@@ -10,8 +11,10 @@ import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.api.QueueStatistics;
+import org.vikela.core.message.api.WaitingNotes;
 import org.vikela.runtime.http.Fields;
 import org.vikela.runtime.http.HttpException;
+import org.vikela.runtime.http.Json;
 import org.vikela.runtime.http.Request;
 import org.vikela.runtime.http.Response;
 import org.vikela.runtime.http.Status;
@@ -121,6 +124,21 @@ final class MessageHandlers {
     return new LogListing(
             "entries", INBOX_BATCH_SIZE, QueueStatistics::inboxCount, positionTest, reader)
         .createResponse(request);
+  }
+
+  static Response listWaitingNotes(Request request) {
+    ObjectNode json = Json.createObject();
+    ArrayNode senders = json.putArray("senders");
+    for (WaitingNotes waiting :
+        request.getDevice().query(services -> services.messages().listWaitingNotes())) {
+      senders
+          .addObject()
+          .put("sender", waiting.sender().enrolment().deviceId())
+          .put("sender_name", waiting.sender().enrolment().name())
+          .put("note_count", waiting.noteCount())
+          .put("urgent_count", waiting.urgentCount());
+    }
+    return Response.fromJson(Status.OK, json);
   }
 
   static Response acceptQuarantined(Request request) {

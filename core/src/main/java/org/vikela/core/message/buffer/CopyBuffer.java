@@ -1,7 +1,9 @@
 package org.vikela.core.message.buffer;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -12,6 +14,8 @@ import org.vikela.core.kernel.DamagedItem;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.LostRows;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Timers;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.NoteEvent.CopyHeld;
@@ -43,6 +47,8 @@ public final class CopyBuffer {
   private final RelayQuota quota = new RelayQuota();
   private final ChangeQueue changes;
   private final PriorityInheritance inheritance;
+  private final Deque<Copy> fencedCopies = new ArrayDeque<>();
+  private final Timers.Timer rewriteTimer;
   private int ownCount;
   private int urgentCount;
   private long storedBytes;
@@ -65,15 +71,39 @@ public final class CopyBuffer {
     stored.sort(SortedCopies::compareCopies);
     inheritance.restoreUrgency(stored);
     stored.forEach(this::index);
-    if (kernel.isFencedAtBoot()) {
-      Collections.reverse(stored);
-      for (Copy copy : stored) {
-        if (isOwn(copy)) {
-          setTokenCount(copy, 1, Cause.KEPT, CopyHeld.NO_PEER);
-        } else {
+    rewriteTimer = kernel.getTimers().createTimer(this::rewriteFencedRows);
+    Collections.reverse(stored);
+    boolean fenced = kernel.isFencedAtBoot();
+    for (Copy copy : stored) {
+      if (!isOwn(copy)) {
+        if (fenced) {
           deleteCopy(copy);
         }
+      } else if (fenced
+          || (copy.getTokenCount() > 1
+              && copy.getStream().senderIncarnation() < kernel.getIncarnation())) {
+        copy.setTokenCount(1);
+        transaction.audit(
+            new CopyHeld(
+                copy.getMessageId(), 1, fenced ? Cause.KEPT : Cause.DROPPED, CopyHeld.NO_PEER));
+        fencedCopies.add(copy);
       }
+    }
+    rewriteFencedRows();
+  }
+
+  /** Spreads a large outbox over several commits. A load repeats what a crash left undone. */
+  private void rewriteFencedRows() {
+    for (int count = 0;
+        count < MessageTables.MAX_NOTES_PER_COMMIT && !fencedCopies.isEmpty();
+        count++) {
+      Copy copy = fencedCopies.remove();
+      if (copy.getTokenCount() > 0) {
+        transaction.put(MessageTables.COPY, encodeKey(copy), copy.encodeRow());
+      }
+    }
+    if (!fencedCopies.isEmpty()) {
+      rewriteTimer.scheduleAfter(Micros.MILLISECOND);
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.DeviceClock;
@@ -106,14 +107,18 @@ final class LivePaths {
     return writer;
   }
 
-  /** Reads a peer's paths, and returns the devices whose next hop it has become. */
-  List<Integer> readPaths(ByteReader reader, int peerIndex) {
+  /**
+   * Reads a peer's paths to the devices that {@code isUseful} accepts, and returns the devices
+   * whose next hop it has become.
+   */
+  List<Integer> readPaths(ByteReader reader, int peerIndex, IntPredicate isUseful) {
     List<Integer> rerouted = new ArrayList<>();
     for (int count = reader.readBounded(MAX_PATHS); count > 0; count--) {
       int deviceIndex = reader.readBounded(Member.MAX_VERSION);
       long metricMicros = reader.readByte() * Micros.SECOND + HOP_PENALTY_MICROS;
       boolean wasNextHop = findNextHop(deviceIndex) == peerIndex;
-      if (addPath(new Path(deviceIndex, peerIndex, clock.getMonotonicMicros() - metricMicros))
+      if (isUseful.test(deviceIndex)
+          && addPath(new Path(deviceIndex, peerIndex, clock.getMonotonicMicros() - metricMicros))
           && !wasNextHop) {
         rerouted.add(deviceIndex);
       }

@@ -8,8 +8,11 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.discovery.EnergyUse;
+import org.vikela.core.discovery.Neighbor;
+import org.vikela.core.discovery.Neighborhood;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.relay.NoteIntake;
@@ -23,6 +26,8 @@ import org.vikela.core.session.Sessions;
 
 /** Runs the message channel of every session, and passes each step's changes to peers in range. */
 public final class MessageProtocol implements Protocol {
+  private static final long AUDIBLE_MICROS = Micros.MINUTE;
+
   final Kernel kernel;
   final Membership membership;
   final Discovery discovery;
@@ -35,6 +40,7 @@ public final class MessageProtocol implements Protocol {
   private final KeyCache keys = new KeyCache();
   private final Map<Integer, PeerExchange> exchangesByPeer = new LinkedHashMap<>();
   private final Reconnector reconnector;
+  private final Neighborhood neighborhood;
 
   private boolean carryingUrgent;
 
@@ -50,6 +56,7 @@ public final class MessageProtocol implements Protocol {
     this.discovery = discovery;
     this.routing = routing;
     this.relay = relay;
+    neighborhood = sessions.getNeighborhood();
     intake = new NoteIntake(kernel, membership, relay);
     paths =
         new LivePaths(
@@ -119,6 +126,17 @@ public final class MessageProtocol implements Protocol {
     if (pathsUnsent) {
       reconnector.onPathAdded(index -> index == peerIndex);
     }
+  }
+
+  /**
+   * A device in range needs no relay, so a crowd has few paths. Its notes still get one, in case
+   * the link works in one direction only.
+   */
+  boolean needsPathTo(int deviceIndex) {
+    Neighbor neighbor = neighborhood.findNeighbor(deviceIndex);
+    return neighbor == null
+        || neighbor.getHeardMicros() < kernel.getClock().getMonotonicMicros() - AUDIBLE_MICROS
+        || !relay.buffer().getCopies(deviceIndex).isEmpty();
   }
 
   private boolean hasNoSession(int peerIndex) {

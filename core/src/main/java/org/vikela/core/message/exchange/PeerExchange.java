@@ -163,7 +163,7 @@ final class PeerExchange implements Conversation {
     if (senders != null) {
       throw new MalformedDataException("the message channel was started twice");
     }
-    protocol.paths.readPaths(new ByteReader(start.paths()), peerIndex);
+    protocol.paths.readPaths(new ByteReader(start.paths()), peerIndex, protocol::needsPathTo);
     Kernel kernel = protocol.kernel;
     PeerRoute route = protocol.routing.getRoute(session);
     TokenPolicy policy =
@@ -196,7 +196,7 @@ final class PeerExchange implements Conversation {
 
   private void onPaths(ByteReader message) {
     Senders started = requireSenders();
-    List<Integer> rerouted = protocol.paths.readPaths(message, peerIndex);
+    List<Integer> rerouted = protocol.paths.readPaths(message, peerIndex, protocol::needsPathTo);
     if (!rerouted.isEmpty()) {
       rerouted.forEach(
           deviceIndex -> started.offers().addCopies(relay.buffer().getCopies(deviceIndex)));

@@ -1,5 +1,6 @@
 package org.vikela.core.message.gossip;
 
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.routing.PeerRoute;
 import org.vikela.core.wire.ByteReader;
@@ -7,6 +8,12 @@ import org.vikela.core.wire.ByteWriter;
 
 /** One kind of rumor: what it means and which peers relay it. */
 public interface Topic {
+  /** Returns whether {@code peer} lives in the village of {@code target}, or is closer to it. */
+  static boolean leadsToVillageOf(@Nullable Member target, Member peer, PeerRoute route) {
+    return target != null
+        && (target.villageIndex() == peer.villageIndex() || route.isCloserTo(target.index()));
+  }
+
   /** Returns the number that names the topic on the wire. */
   int getCode();
 

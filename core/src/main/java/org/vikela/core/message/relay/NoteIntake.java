@@ -178,6 +178,7 @@ public final class NoteIntake {
     }
     Rumor receipt = relay.receipts().findReceipt(note.hash());
     if (receipt == null) {
+      relay.repairs().scheduleRequests();
       return Reply.NOT_NEEDED;
     }
     receipt.markKnownBy(sourceIndex);

@@ -21,6 +21,7 @@ public record Relay(
     Incarnations incarnations,
     Receipts receipts,
     ResetNotices notices,
+    RepairRequests repairs,
     CursorPublisher cursorPublisher,
     CursorCache cursorCache,
     ChangeQueue changes) {
@@ -34,14 +35,16 @@ public record Relay(
     Outbox outbox = new Outbox(kernel, membership, buffer, incarnations, cipher);
     Receipts receipts = new Receipts(kernel, selfIndex, buffer, outbox, changes);
     CursorPublisher publisher = new CursorPublisher(kernel, membership);
+    Inbox inbox = new Inbox(kernel, membership, cipher, publisher, receipts::issue);
     Relay relay =
         new Relay(
             buffer,
             outbox,
-            new Inbox(kernel, membership, cipher, publisher, receipts::issue),
+            inbox,
             incarnations,
             receipts,
             new ResetNotices(kernel, membership, incarnations, buffer, outbox),
+            new RepairRequests(kernel, membership, inbox, buffer, changes),
             publisher,
             new CursorCache(kernel.getClock(), membership, buffer),
             changes);
@@ -50,6 +53,6 @@ public record Relay(
   }
 
   public List<Topic> listTopics() {
-    return List.of(receipts, notices);
+    return List.of(receipts, notices, repairs);
   }
 }

@@ -79,9 +79,7 @@ public final class ResetNotices implements Topic {
 
   @Override
   public boolean shouldForward(Rumor notice, Member peer, PeerRoute route) {
-    Member target = membership.findMember(notice.getTarget());
-    return target != null
-        && (target.villageIndex() == peer.villageIndex() || route.isCloserTo(target.index()));
+    return Topic.leadsToVillageOf(membership.findMember(notice.getTarget()), peer, route);
   }
 
   @Override

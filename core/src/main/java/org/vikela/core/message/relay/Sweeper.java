@@ -63,8 +63,7 @@ final class Sweeper {
       kernel.getTransaction().requireCommit();
       nextSweepMicros = nowMicros + Micros.MILLISECOND;
     }
-    relay.receipts().getLog().dropExpired();
-    relay.notices().getLog().dropExpired();
+    relay.listTopics().forEach(topic -> topic.getLog().dropExpired());
     relay.cursorCache().dropExpired();
     cipher.dropExpiredContexts();
   }

@@ -1,0 +1,10 @@
+package org.vikela.core.message.api;
+
+import org.vikela.core.identity.Member;
+
+/**
+ * One sender's notes that have arrived but are held back behind an earlier one.
+ *
+ * @param noteCount all of them, the urgent ones included
+ */
+public record WaitingNotes(Member sender, int noteCount, int urgentCount) {}

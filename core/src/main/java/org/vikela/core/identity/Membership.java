@@ -67,10 +67,7 @@ public final class Membership {
     return roster;
   }
 
-  /** Returns the roster that the device started with, without later entries. */
-  public Roster getBaseRoster() {
-    return identity.roster();
-  }
+  
 
   /** Returns the highest version up to which this device has every entry. */
   public int getVersion() {

@@ -18,6 +18,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.Services;
+import org.vikela.core.file.model.FileId;
+import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.identity.PrivateKeys;
 import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.core.identity.Roster;
@@ -31,6 +33,7 @@ import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
+import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.FieldWriter;
 
 class HandshakeTest {
@@ -127,7 +130,23 @@ class HandshakeTest {
   }
 
   @Test
-  void disjointVersionRangesAreReportedAtBothEnds() {
+  void channelWithNoCommonVersionStaysClosedAndNotesStillArrive() {
+    FileId fileId = worker.call(services -> TestApp.publishFile(services, new byte[100], PublishOptions.NO_EXPIRY));
+    TestApp.sendNote(worker, clinic, "referral");
+    rewriteHandshake(Handshake.CONFIRMATION, payload -> {
+      Hello hello = Hello.decode(new FieldReader(payload));
+      hello.channels().put(Channel.FILE.getCode(), new VersionRange(8, 9));
+      hello.channels().remove(Channel.ROUTING.getCode());
+      return hello.encode();
+    });
+
+    network.runSessions(worker, clinic);
+
+    assertThat(TestApp.readTexts(clinic)).containsExactly("referral");
+    assertThat(clinic.read(Services::files).findFile(fileId)).isNull();
+  }
+
+  @Test void disjointVersionRangesAreReportedAtBothEnds() {
     rewriteHandshake(Handshake.OFFER, payload -> new byte[] {8, 9});
 
     network.runSessions(worker, clinic);

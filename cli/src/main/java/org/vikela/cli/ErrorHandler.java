@@ -52,11 +52,14 @@ final class ErrorHandler implements IParameterExceptionHandler, IExecutionExcept
   public int handleExecutionException(
       Exception exception, CommandLine commandLine, ParseResult parseResult) {
     Throwable cause = unwrapCause(exception);
-    if (Stream.iterate(cause, Objects::nonNull, Throwable::getCause).anyMatch(OutOfMemoryError.class::isInstance)) {
-   commandLine.getErr().println(PREFIX + "out of memory; raise the heap limit with JAVA_OPTS=-Xmx");
-   return ExitCode.SOFTWARE;
- }
- String message = PREFIX + Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    if (Stream.iterate(cause, Objects::nonNull, Throwable::getCause)
+        .anyMatch(OutOfMemoryError.class::isInstance)) {
+      commandLine
+          .getErr()
+          .println(PREFIX + "out of memory; raise the heap limit with JAVA_OPTS=-Xmx");
+      return ExitCode.SOFTWARE;
+    }
+    String message = PREFIX + Objects.requireNonNullElse(cause.getMessage(), cause.toString());
     for (var entry : BAD_INPUT_SUFFIXES.entrySet()) {
       if (entry.getKey().isInstance(cause)) {
         commandLine.getErr().println(message + entry.getValue());

@@ -191,6 +191,7 @@ class NodeIT {
         .until(() -> readJson("status --json" + AMINA).path("revoked").asBoolean());
     assertThat(readJson("status --json" + CLINIC).at("/protocol_errors/withdrawn_handset").asInt())
         .isPositive();
+    assertThat(runCommand(2, "send --to clinic fever" + AMINA)).contains("replaced");
     DataDirectory data = new DataDirectory(directory.resolve("program/devices/clinic"));
     URLConnection metrics =
         data.readUrl().orElseThrow().resolve("/metrics").toURL().openConnection();

@@ -67,8 +67,6 @@ public final class Membership {
     return roster;
   }
 
-  
-
   /** Returns the highest version up to which this device has every entry. */
   public int getVersion() {
     return log.getVersion();

@@ -28,7 +28,8 @@ import org.vikela.core.wire.ByteWriter;
 
 /**
  * Fixes the bytes of the session layer. Released devices expect them: a change that alters a vector
- * needs a new protocol version, with the old one kept. The exception is a new channel or hello field, which alters the response and the confirmation.
+ * needs a new protocol version, with the old one kept. The exception is a new channel or hello
+ * field, which alters the response and the confirmation.
  */
 class GoldenVectorTest {
   private final TestProgram program =
@@ -98,7 +99,7 @@ class GoldenVectorTest {
   }
 
   private void assertMatches(String name, byte[] actual) {
-    
+
     assertThat(HexFormat.of().formatHex(actual)).as(name).isEqualTo(vectors.getProperty(name));
   }
 

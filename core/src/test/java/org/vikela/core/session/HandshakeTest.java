@@ -131,14 +131,18 @@ class HandshakeTest {
 
   @Test
   void channelWithNoCommonVersionStaysClosedAndNotesStillArrive() {
-    FileId fileId = worker.call(services -> TestApp.publishFile(services, new byte[100], PublishOptions.NO_EXPIRY));
+    FileId fileId =
+        worker.call(
+            services -> TestApp.publishFile(services, new byte[100], PublishOptions.NO_EXPIRY));
     TestApp.sendNote(worker, clinic, "referral");
-    rewriteHandshake(Handshake.CONFIRMATION, payload -> {
-      Hello hello = Hello.decode(new FieldReader(payload));
-      hello.channels().put(Channel.FILE.getCode(), new VersionRange(8, 9));
-      hello.channels().remove(Channel.ROUTING.getCode());
-      return hello.encode();
-    });
+    rewriteHandshake(
+        Handshake.CONFIRMATION,
+        payload -> {
+          Hello hello = Hello.decode(new FieldReader(payload));
+          hello.channels().put(Channel.FILE.getCode(), new VersionRange(8, 9));
+          hello.channels().remove(Channel.ROUTING.getCode());
+          return hello.encode();
+        });
 
     network.runSessions(worker, clinic);
 
@@ -146,7 +150,8 @@ class HandshakeTest {
     assertThat(clinic.read(Services::files).findFile(fileId)).isNull();
   }
 
-  @Test void disjointVersionRangesAreReportedAtBothEnds() {
+  @Test
+  void disjointVersionRangesAreReportedAtBothEnds() {
     rewriteHandshake(Handshake.OFFER, payload -> new byte[] {8, 9});
 
     network.runSessions(worker, clinic);

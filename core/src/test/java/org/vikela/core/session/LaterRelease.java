@@ -64,9 +64,12 @@ public final class LaterRelease implements NetworkObserver {
   @Override
   public void onStepCompleted(TestDevice device) {
     ProtocolErrorLog log;
- try { log = device.read(services -> services.sessions().getErrorLog()); } catch (StoreFullException e) {
- // A device that cannot load its state has no link.
- return; }
+    try {
+      log = device.read(services -> services.sessions().getErrorLog());
+    } catch (StoreFullException e) {
+      // A device that cannot load its state has no link.
+      return;
+    }
     if (FORMAT_ERRORS.stream().anyMatch(error -> log.getCount(error) > 0)) {
       throw new AssertionError(device + " closed a link: " + log.findLastMessage());
     }

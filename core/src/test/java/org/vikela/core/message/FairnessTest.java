@@ -30,10 +30,11 @@ class FairnessTest extends NoteFixture {
     }
     network.runSessions(sender, carrier, neighbor);
 
+    network.getRadio().setBaseBytesPerSecond(50_000);
     network.getRadio().openLink(carrier, thirdCarrier);
     network.runUntil(() -> getStatistics(thirdCarrier).relayedCount() == 10, Micros.MINUTE);
 
-    assertThat(getStatistics(thirdCarrier).inboxCount()).isLessThan(16);
+    assertThat(getStatistics(thirdCarrier).inboxCount()).isLessThanOrEqualTo(2);
   }
 
   @Test

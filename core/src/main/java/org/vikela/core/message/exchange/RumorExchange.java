@@ -26,6 +26,9 @@ final class RumorExchange {
   /** A rumor this recent follows a live path to its target with or without tokens. */
   private static final long PUSH_WINDOW_MICROS = 30 * Micros.MINUTE;
 
+  /** Twice what a receipt costs, so that a page delays notes by half a batch at most. */
+  private static final int BATCH_BYTES_PER_RUMOR = 52;
+
   /** A rumor whose offer was answered, and the session's sent count once it was handed over. */
   private record Handover(Rumor rumor, int tokenCount, long sentCount) {}
 
@@ -84,13 +87,15 @@ final class RumorExchange {
     if (!unansweredPage.isEmpty() || (nextSerial == log.getEndSerial() && pushed.isEmpty())) {
       return;
     }
-    while (!pushed.isEmpty() && unansweredPage.size() < OfferSender.MAX_PAGE_SIZE) {
+    int pageSize =
+        Math.min(OfferSender.MAX_PAGE_SIZE, session.getBatchBytes() / BATCH_BYTES_PER_RUMOR);
+    while (!pushed.isEmpty() && unansweredPage.size() < pageSize) {
       unansweredPage.add(pushed.remove());
     }
     nextSerial =
         log.fillPage(
             unansweredPage,
-            OfferSender.MAX_PAGE_SIZE,
+            pageSize,
             nextSerial,
             peerIndex,
             topic::isSpreading,

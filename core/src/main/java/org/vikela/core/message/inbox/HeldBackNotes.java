@@ -71,8 +71,9 @@ final class HeldBackNotes {
     return sealedIds.contains(sealedId);
   }
 
-  boolean hasRoom() {
-    return heapBytes < MAX_HEAP_BYTES;
+  /** One source stops at four times the free space, so it never leaves the others none. */
+  boolean hasRoomFor(EpochStream source) {
+    return (long) getNotes(source).size() * HEAP_BYTES_PER_NOTE < 4L * (MAX_HEAP_BYTES - heapBytes);
   }
 
   /** Returns the notes of {@code source} by sequence. */

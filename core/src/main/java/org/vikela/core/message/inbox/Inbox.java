@@ -173,7 +173,8 @@ public final class Inbox {
     if (computeWaitMicros(note) <= 0) {
       log.saveContent(header, plaintext);
       appendAfterPredecessors(note);
-    } else if (tokenGiver != NoteEvent.CopyHeld.NO_PEER && heldBack.hasRoom()) {
+    } else if (tokenGiver != NoteEvent.CopyHeld.NO_PEER
+        && heldBack.hasRoomFor(header.getSource())) {
       log.saveContent(header, plaintext);
       heldBack.saveNote(note);
       kernel.requestAnchors();

@@ -51,6 +51,11 @@ class BurnTest {
               "copy GIVEN",
               "tokens RECEIVED",
               "disk swapped",
+              "restored with the counter",
+              "counter lost",
+              "device enrolled",
+              "note readdressed",
+              "commit after a proven outage",
               "custody released",
               "file COMPLETE",
               "file evicted",
@@ -116,6 +121,7 @@ class BurnTest {
       BurnRun run = new BurnRun(seed);
       run.runActions(ACTION_COUNT, true);
       run.verifyProgress();
+      new CloneRun(seed).runAndVerify();
       return run.getWorld().eventCounts;
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError("rerun with -Dburn.seeds=" + seed + ": " + e, e);

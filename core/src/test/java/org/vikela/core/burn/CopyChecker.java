@@ -78,7 +78,9 @@ final class CopyChecker {
       }
     }
     world.assertTrue(
-        tokenCount <= world.settings.urgentCopyLimit(),
+        tokenCount
+            <= world.settings.urgentCopyLimit()
+                + world.revivedTokenCounts.getOrDefault(messageId, 0),
         "the copy limit is exceeded",
         messageId,
         tokenCount);

@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.vikela.core.identity.Roster;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.MessageInspector;
+import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
@@ -20,10 +22,18 @@ final class FaultInjector {
   private static final int TOGGLE_COUNT = 100;
   private static final long TOGGLE_MICROS = 40 * Micros.MILLISECOND;
 
+  private static final long MAX_DOWNTIME_MICROS = 3 * Micros.DAY;
+
+  /** Enrolments stop at this size, so that no run becomes a crowd by them. */
+  private static final int MAX_ENROLLED_COUNT = 10;
+
+  private record Snapshot(MemoryStore store, long counter, int generation) {}
+
   private final World world;
   private final TestNetwork network;
   private final TestAuthority authority;
-  private final Map<TestDevice, List<MemoryStore>> snapshots = new HashMap<>();
+  private final Map<TestDevice, List<Snapshot>> snapshots = new HashMap<>();
+  private final Map<TestDevice, Long> offUntilMicros = new HashMap<>();
   private final List<Consumer<TestDevice>> faults = new ArrayList<>();
 
   /** Each seed enables its own subset of faults, so that no kind masks another in every run. */
@@ -34,6 +44,7 @@ final class FaultInjector {
     faults.add(device -> network.getRadio().scheduleCut(world.random.nextInt(16)));
     addFault(4, device -> device.getStore().scheduleCrash(world.random.nextInt(6)));
     addFault(1, TestDevice::crash);
+    addFault(1, this::switchOff);
     addFault(1, this::pauseDevice);
     addFault(1, this::fillDisk);
     addFault(1, device -> network.getDevices().forEach(this::toggleFreeSpace));
@@ -42,6 +53,11 @@ final class FaultInjector {
       addFault(4, this::snapshotOrRollBack);
       addFault(1, device -> restoreDisk(device, new MemoryStore()));
       addFault(1, this::changeRoster);
+      addFault(1, device -> enrollDevice());
+      if (world.random.nextBoolean()) {
+        addFault(2, this::restoreWithCounter);
+        addFault(1, this::loseCounter);
+      }
     }
   }
 
@@ -52,8 +68,14 @@ final class FaultInjector {
   /** Boots each stopped device with {@code probability}. */
   void bootStoppedDevices(double probability) {
     for (TestDevice device : network.getDevices()) {
-      if (!device.isRunning() && (probability == 1 || world.random.nextDouble() < probability)) {
+      boolean off = network.getNowMicros() < offUntilMicros.getOrDefault(device, 0L);
+      if (device.isRunning() || off || world.random.nextDouble() >= probability) {
+        continue;
+      }
+      if (world.random.nextBoolean()) {
         device.boot();
+      } else {
+        device.restartProcess();
       }
     }
   }
@@ -61,6 +83,7 @@ final class FaultInjector {
   void stopFaults() {
     network.getRadio().scheduleCut(-1);
     network.getDevices().forEach(device -> device.getStore().scheduleCrash(-1));
+    offUntilMicros.clear();
     bootStoppedDevices(1);
     network.runFor(MAX_FAULT_MICROS + Micros.HOUR);
   }
@@ -69,6 +92,12 @@ final class FaultInjector {
     if (world.random.nextInt(4) > 0) {
       faults.addAll(Collections.nCopies(weight, fault));
     }
+  }
+
+  private void switchOff(TestDevice device) {
+    device.crash();
+    offUntilMicros.put(
+        device, network.getNowMicros() + world.pickLogUniform(Micros.MINUTE, MAX_DOWNTIME_MICROS));
   }
 
   private void pauseDevice(TestDevice device) {
@@ -97,16 +126,62 @@ final class FaultInjector {
   }
 
   private void snapshotOrRollBack(TestDevice device) {
-    List<MemoryStore> earlier = snapshots.getOrDefault(device, List.of());
+    List<Snapshot> earlier = snapshots.getOrDefault(device, List.of());
     if (earlier.isEmpty() || world.random.nextInt(3) == 0) {
       for (TestDevice other : network.getDevices()) {
         snapshots
             .computeIfAbsent(other, key -> new ArrayList<>())
-            .add(other.getStore().takeSnapshot());
+            .add(
+                new Snapshot(
+                    other.getStore().takeSnapshot(),
+                    other.getCounter().read(),
+                    getGeneration(other)));
       }
     } else {
-      restoreDisk(device, world.pickFrom(earlier));
+      restoreDisk(device, world.pickFrom(earlier).store());
     }
+  }
+
+  /** Restores an image of the whole handset, which only a peer can detect. */
+  private void restoreWithCounter(TestDevice device) {
+    List<Snapshot> images =
+        snapshots.getOrDefault(device, List.of()).stream()
+            .filter(snapshot -> snapshot.generation() == getGeneration(device))
+            .toList();
+    if (images.isEmpty()) {
+      snapshotOrRollBack(device);
+      return;
+    }
+    Snapshot image = world.pickFrom(images);
+    restoreDisk(device, image.store());
+    device.getCounter().write(image.counter());
+    world.restoredWithCounter.add(device);
+    MessageInspector.listCopies(image.store())
+        .forEach(
+            copy ->
+                world.revivedTokenCounts.merge(copy.messageId(), copy.tokenCount(), Integer::sum));
+    world.countEvent("restored with the counter");
+  }
+
+  /** Loses the counter alone, or with a wipe or restore of the store. */
+  private void loseCounter(TestDevice device) {
+    List<MemoryStore> stores =
+        new ArrayList<>(List.of(device.getStore().takeSnapshot(), new MemoryStore()));
+    snapshots.getOrDefault(device, List.of()).forEach(snapshot -> stores.add(snapshot.store()));
+    restoreDisk(device, world.pickFrom(stores));
+    device.getCounter().write(CommitCounter.LOST);
+    world.countEvent("counter lost");
+  }
+
+  private void enrollDevice() {
+    if (network.getDevices().size() < MAX_ENROLLED_COUNT) {
+      authority.enrollDevice(world.settings);
+      world.countEvent("device enrolled");
+    }
+  }
+
+  private static int getGeneration(TestDevice device) {
+    return device.getIdentity().getMember().generation();
   }
 
   private void restoreDisk(TestDevice device, MemoryStore snapshot) {

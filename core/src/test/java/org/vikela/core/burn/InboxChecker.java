@@ -46,7 +46,15 @@ final class InboxChecker {
     if (world.restoredWithCounter.remove(device)) {
       submissions.stream()
           .filter(note -> note.destination.equals(device))
-          .forEach(note -> note.mayRepeat = note.shown);
+          .filter(
+              note ->
+                  note.shown
+                      && entries.stream().noneMatch(entry -> isShowingOf(note, device, entry)))
+          .forEach(
+              note -> {
+                note.showingErased = true;
+                note.mayRepeat = true;
+              });
     }
     world.assertTrue(entries.size() >= log.entryCount, "the inbox shrank", device);
     for (InboxEntry entry : entries) {
@@ -70,6 +78,12 @@ final class InboxChecker {
     log.entryCount = entries.size();
   }
 
+  private boolean isShowingOf(Submission note, TestDevice device, InboxEntry entry) {
+    List<Long> identity =
+        seenEntries.get(new Position(device, entry.destinationEpoch(), entry.index()));
+    return identity != null && identity.get(1) == note.forms.get(0).sealedId();
+  }
+
   private void checkOrder(Log log, InboxEntry entry, Submission note) {
     Long previous =
         log.lastSequences.put(
@@ -83,7 +97,9 @@ final class InboxChecker {
         previous == null || entry.sequence() == previous + 1,
         "a sequence was skipped without a gap",
         entry);
-    for (Submission ancestor = note.parent; ancestor != null; ancestor = ancestor.parent) {
+    for (Submission ancestor = note.parent;
+        ancestor != null && !ancestor.showingErased;
+        ancestor = ancestor.parent) {
       boolean resolved = log.shown.contains(ancestor) || log.gaps.contains(ancestor);
       world.assertTrue(
           resolved || !isAddressedTo(ancestor, entry.destinationIncarnation()),
@@ -138,7 +154,7 @@ final class InboxChecker {
   }
 
   private Submission checkGap(TestDevice device, Log log, InboxEntry gap) {
-    List<Submission> expired =
+    List<Submission> missing =
         submissions.stream()
             .filter(
                 note ->
@@ -147,19 +163,22 @@ final class InboxChecker {
                         && note.epoch == gap.epoch())
             .filter(
                 note ->
-                    !log.shown.contains(note)
-                        && note.getExpiryMicros() <= world.network.getNowMicros())
-            .filter(
-                note ->
                     note.forms.stream()
                         .anyMatch(
                             form ->
                                 form.destinationIncarnation() == gap.destinationIncarnation()
                                     && form.sequence() == gap.sequence()))
             .toList();
-    world.assertTrue(expired.size() == 1, "a gap does not stand for an expired note", device, gap);
+    world.assertTrue(missing.size() == 1, "a gap does not stand for one note", gap, missing);
+    Submission note = missing.get(0);
+    world.assertTrue(
+        !log.shown.contains(note)
+            && (note.getExpiryMicros() <= world.network.getNowMicros() || note.showingErased),
+        "a gap does not stand for an expired note",
+        gap,
+        note);
     world.countEvent("inbox gap");
-    log.gaps.add(expired.get(0));
-    return expired.get(0);
+    log.gaps.add(note);
+    return note;
   }
 }

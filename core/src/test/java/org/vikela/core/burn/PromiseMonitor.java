@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.vikela.core.identity.Hashes;
+import org.vikela.core.kernel.Kernel;
 import org.vikela.core.platform.Frame;
 import org.vikela.core.platform.WriteBatch;
 import org.vikela.core.testing.NetworkObserver;
@@ -54,7 +55,9 @@ final class PromiseMonitor implements NetworkObserver {
   @Override
   public void onStepCompleted(TestDevice device) {
     // With a full disk, a device that has to fence itself cannot load.
-    if (world.unloaded.contains(device) && device.getStore().isFull()) {
+    if (device.getStore().isFull()
+        && (world.unloaded.contains(device)
+            || device.getCounter().read() > Kernel.readCommitNumber(device.getStore()))) {
       return;
     }
     if (markLoaded(device)) {

@@ -37,6 +37,9 @@ final class Submission {
   /**
    * Whether its showing was erased by a restore of both store and counter. No device can know that.
    */
+  boolean showingErased;
+
+  /** Whether that has happened since it was last shown. */
   boolean mayRepeat;
 
   /** Whether a disk fault removed the note from the sender's outbox. */

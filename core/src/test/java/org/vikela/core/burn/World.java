@@ -49,6 +49,9 @@ final class World {
   /** Devices that were restored with their counter, and whose inbox has not been read since. */
   final Set<TestDevice> restoredWithCounter = new HashSet<>();
 
+  /** The tokens that such restores have revived, by sealed id. */
+  final Map<Long, Integer> revivedTokenCounts = new HashMap<>();
+
   final Set<TestDevice> revoked = new HashSet<>();
   final Set<TestDevice> replaced = new HashSet<>();
 

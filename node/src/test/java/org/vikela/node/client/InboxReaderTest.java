@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ import org.vikela.runtime.http.Json;
 
 class InboxReaderTest {
   @RegisterExtension final TestProgram program = new TestProgram();
+  @RegisterExtension final TestProgram otherProgram = new TestProgram();
   private final BlockingQueue<Integer> failureStatuses = new LinkedBlockingQueue<>();
   private final List<String> attemptKeys = new CopyOnWriteArrayList<>();
   private final List<String> acceptedTexts = new CopyOnWriteArrayList<>();
@@ -112,6 +114,56 @@ class InboxReaderTest {
 
     assertThatThrownBy(() -> createReader(amina).readAvailable())
         .hasMessageContaining("cursor of device 'clinic'");
+  }
+
+  @Test
+  void anotherProgrammeWithTheSameIdsNeedsItsOwnCursorAndHasItsOwnKeys() throws Exception {
+    createReader(clinic).readAvailable();
+    TestNode otherClinic = otherProgram.startNode("clinic");
+    otherProgram.startNode("amina", otherClinic).deliverNote("clinic", "real");
+
+    assertThatThrownBy(() -> createReader(otherClinic).readAvailable())
+        .hasMessageContaining("use a new cursor file");
+    Files.delete(program.getDirectory().resolve("cursor"));
+    createReader(otherClinic).readAvailable();
+
+    assertThat(acceptedTexts).containsExactly("one", "two", "real");
+    assertThat(attemptKeys).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void oldCursorOfAnotherProgrammeSkipsNothing() throws Exception {
+    Files.writeString(program.getDirectory().resolve("cursor"), "2 1 clinic\n");
+
+    createReader(clinic).readAvailable();
+    createReader(clinic).readAvailable();
+
+    assertThat(acceptedTexts).containsExactly("one", "two");
+  }
+
+  @Test
+  void refusesAFileThatIsNoCursor() throws Exception {
+    for (String content : List.of("", "null", "{}", "[1]", "2 clinic")) {
+      Files.writeString(program.getDirectory().resolve("cursor"), content);
+      assertThatThrownBy(() -> createReader(clinic)).hasMessageContaining("is not an inbox cursor");
+    }
+  }
+
+  @Test
+  void forwardsAQuarantinedNoteOnlyOnceItIsAccepted() throws Exception {
+    clinic.stopNode();
+    clinic = program.deliverFromRevokedHandset(amina, "suspect");
+    createReader(clinic).readAvailable();
+    assertThat(acceptedTexts).containsExactly("one", "two");
+
+    clinic.client().postAction("/v1/inbox/3/accept");
+    clinic.client().postAction("/v1/inbox/3/accept");
+    createReader(clinic).readAvailable();
+
+    assertThat(acceptedTexts).containsExactly("one", "two", "suspect");
+    assertThat(clinic.callApi("POST", "/v1/inbox/1/accept").getStatus()).isEqualTo(409);
+    assertThat(clinic.callApi("POST", "/v1/inbox/9/accept").getStatus()).isEqualTo(404);
+    assertThat(clinic.callApi("POST", "/v1/inbox/x/accept").getStatus()).isEqualTo(400);
   }
 
   private InboxReader createReader(TestNode node) throws IOException {

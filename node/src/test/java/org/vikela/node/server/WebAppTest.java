@@ -119,6 +119,9 @@ class WebAppTest {
     amina.deliverNote("clinic", "Weekly report");
     clinic.stopNode();
     amina.sendNote(NoteRequest.of("clinic", REFERRAL.getBytes(UTF_8), Priority.URGENT));
+    for (int count = 0; count < 1_001; count++) {
+      amina.sendNote("juma", "Visit " + count);
+    }
 
     browser.openApp(amina, "inbox");
     browser.waitForText("#overdue-banner", "1 urgent note overdue");
@@ -128,6 +131,19 @@ class WebAppTest {
     browser.clickElement("#outbox-list button");
 
     await().until(() -> browser.countElements("#outbox-list .banner") == 0);
+  }
+
+  @Test
+  void quarantinedNoteIsMarkedAndAccepted() throws Exception {
+    TestNode clinic = program.deliverFromRevokedHandset(program.startNode("amina"), REFERRAL);
+    browser.openApp(clinic, "inbox");
+    browser.waitForText("#inbox-list li", "Quarantined", "may have been stolen", REFERRAL);
+    browser.saveScreenshot("quarantine");
+
+    browser.clickElement("#inbox-list li > button");
+
+    browser.waitForText("#inbox-list li:last-child", "It was accepted");
+    assertThat(browser.countElements("#inbox-list li")).isEqualTo(2);
   }
 
   @Test

@@ -1,5 +1,8 @@
 package org.vikela.node.testing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.awaitility.Awaitility.await;
+
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -18,6 +21,8 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Policies;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.Priority;
 import org.vikela.core.platform.FileScale;
 import org.vikela.core.platform.RadioProfile;
 import org.vikela.node.LanNode;
@@ -102,5 +107,29 @@ public final class TestProgram implements BeforeEachCallback, AfterEachCallback 
         new TestNode(node, new DeviceClient(node.getEndpoint().url(), node.getEndpoint().token()));
     nodes.add(started);
     return started;
+  }
+
+  /**
+   * Has juma carry a note from {@code amina}, who is revoked meanwhile. Returns the started clinic.
+   */
+  public TestNode deliverFromRevokedHandset(TestNode amina, String text) throws IOException {
+    TestNode juma = startNode("juma", amina);
+    amina.sendNote(NoteRequest.of("clinic", text.getBytes(UTF_8), Priority.URGENT));
+    juma.waitForValue("/v1/status", "/queues/relayed_count", "1");
+    amina.stopNode();
+    try (ProgramDirectory program = ProgramDirectory.open(directory)) {
+      program.revokeDevices(List.of("amina"));
+    }
+    juma.client().uploadFile("PUT", "/v1/roster", ProgramDirectory.getRosterFile(directory));
+    TestNode clinic = startNode("clinic", juma);
+    await()
+        .until(
+            () ->
+                clinic
+                    .client()
+                    .getJson("/v1/inbox")
+                    .findValuesAsText("kind")
+                    .contains("quarantined"));
+    return clinic;
   }
 }

@@ -180,6 +180,7 @@ final class PeerExchange implements Conversation {
       topics.add(new RumorExchange(session, protocol.membership, route, policy::isNextHop, topic));
     }
     senders = new Senders(offers, transfers, topics);
+    receiver.sendAnnouncement(session.getPeer().index(), session.getPeerIncarnation());
     if (start.knownIncarnation() < kernel.getIncarnation()) {
       receiver.sendAnnouncement(protocol.membership.getSelf().index(), start.knownIncarnation());
     }

@@ -16,7 +16,6 @@ import org.vikela.core.kernel.Age;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
-import org.vikela.core.kernel.StaleStoreException;
 import org.vikela.core.kernel.Timers;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.InboxEntry;
@@ -31,7 +30,6 @@ import org.vikela.core.message.note.NoteEnvelope;
 import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.Predecessors;
 import org.vikela.core.message.note.SealedNote;
-import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.StoreReader;
 import org.vikela.core.wire.ByteReader;
 
@@ -57,7 +55,7 @@ public final class Inbox {
   private final CursorPublisher publisher;
   private final ReceiptListener receiptListener;
   private final Timers.Timer gapTimer;
-  private final long firstIncarnation;
+
   private long nextReleaseMicros = Long.MAX_VALUE;
   private @Nullable List<MissingNotes> missingNotes;
 
@@ -72,7 +70,7 @@ public final class Inbox {
     this.publisher = publisher;
     this.receiptListener = receiptListener;
     clock = kernel.getClock();
-    firstIncarnation = membership.getSelf().getFirstIncarnation();
+
     transaction = kernel.getTransaction();
     log = new InboxLog(kernel, membership);
     heldBack = new HeldBackNotes(kernel);
@@ -125,22 +123,9 @@ public final class Inbox {
     return Collections.unmodifiableList(missingNotes);
   }
 
-  /**
-   * A device that was fenced without its counter, and with a wrong wall clock, may have taken a
-   * lower incarnation than it once announced. Its senders would never accept that.
-   *
-   * @throws StaleStoreException if {@code note} is authentic and for such an incarnation
-   */
-  public void checkIncarnation(SealedNote note, Member sender) {
-    long incarnation = note.header().stream().destinationIncarnation();
-    long commitNumber = incarnation - firstIncarnation;
-    if (incarnation > kernel.getIncarnation()
-        && kernel.getIncarnation() > firstIncarnation
-        && commitNumber < CommitCounter.MAX_VALUE / 2
-        && !sender.revoked()
-        && cipher.open(note, sender) != null) {
-      throw new StaleStoreException(kernel.chooseCommitNumberAbove(commitNumber));
-    }
+  /** Returns whether {@code sender} sealed {@code note} for this handset. */
+  public boolean isAuthentic(SealedNote note, Member sender) {
+    return cipher.open(note, sender) != null;
   }
 
   /**

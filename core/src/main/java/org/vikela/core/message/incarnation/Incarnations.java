@@ -9,10 +9,12 @@ import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Age;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.StaleStoreException;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.UndeliverableReason;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.StreamId;
+import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.FieldReader;
@@ -110,18 +112,40 @@ public final class Incarnations {
    * Stores {@code announcement} and returns true if it is news from another current handset.
    *
    * @param ageSeconds the peer's {@link #getFenceAgeSeconds}
+   * @throws StaleStoreException if this handset signed it, for a higher incarnation than it has
    */
   public boolean accept(Announcement announcement, int ageSeconds) {
     Member member = membership.findMember(announcement.deviceIndex());
     if (member == null
-        || member.index() == membership.getSelf().index()
         || member.generation() != Member.getGenerationOf(announcement.incarnation())
         || announcement.incarnation() <= getIncarnation(member)
         || !announcement.isSignedBy(membership.getKeys(member))) {
       return false;
     }
-    saveAnnouncement(announcement, ageSeconds);
-    return true;
+    if (member.index() != membership.getSelf().index()) {
+      saveAnnouncement(announcement, ageSeconds);
+      return true;
+    } else if (member.generation() == membership.getSelf().generation()) {
+      throw createFenceAbove(announcement.incarnation());
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether this handset may once have announced {@code incarnation}, although it is above
+   * the present one: a fence without the counter and with a wrong wall clock can choose too low.
+   */
+  public boolean mayHaveHad(long incarnation) {
+    long firstIncarnation = membership.getSelf().getFirstIncarnation();
+    return incarnation > kernel.getIncarnation()
+        && kernel.getIncarnation() > firstIncarnation
+        && incarnation - firstIncarnation < CommitCounter.MAX_VALUE / 2;
+  }
+
+  /** Returns the exception that makes this device take an incarnation above {@code incarnation}. */
+  public StaleStoreException createFenceAbove(long incarnation) {
+    return new StaleStoreException(
+        kernel.chooseCommitNumberAbove(incarnation - membership.getSelf().getFirstIncarnation()));
   }
 
   private void saveAnnouncement(Announcement announcement, int ageSeconds) {

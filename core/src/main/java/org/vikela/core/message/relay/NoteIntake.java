@@ -164,8 +164,11 @@ public final class NoteIntake {
   private Reply deliver(SealedNote note, Age age, int tokenCount, int sourceIndex) {
     StreamId stream = note.header().stream();
     Member sender = membership.findHandset(stream.sender(), stream.senderIncarnation());
-    if (sender != null) {
-      relay.inbox().checkIncarnation(note, sender);
+    if (sender != null
+        && !sender.revoked()
+        && relay.incarnations().mayHaveHad(stream.destinationIncarnation())
+        && relay.inbox().isAuthentic(note, sender)) {
+      throw relay.incarnations().createFenceAbove(stream.destinationIncarnation());
     }
     if (sender == null
         || stream.destinationIncarnation() != kernel.getIncarnation()

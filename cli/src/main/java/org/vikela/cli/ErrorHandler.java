@@ -73,6 +73,13 @@ final class ErrorHandler implements IParameterExceptionHandler, IExecutionExcept
     return ExitCode.SOFTWARE;
   }
 
+  static int reportOutOfMemory(CommandLine commandLine) {
+    commandLine
+        .getErr()
+        .println(PREFIX + "out of memory; raise the heap limit, as in JAVA_OPTS=-Xmx2g");
+    return ExitCode.SOFTWARE;
+  }
+
   private static Throwable unwrapCause(Throwable exception) {
     boolean isWrapper =
         exception instanceof UncheckedIOException

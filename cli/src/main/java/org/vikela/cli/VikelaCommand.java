@@ -65,7 +65,12 @@ public final class VikelaCommand {
 
   /** Runs the command and exits with its status. */
   public static void main(String[] arguments) {
-    System.exit(createCommandLine(selectSubcommands(arguments)).execute(arguments));
+    CommandLine commandLine = createCommandLine(selectSubcommands(arguments));
+    try {
+      System.exit(commandLine.execute(arguments));
+    } catch (OutOfMemoryError e) {
+      System.exit(ErrorHandler.reportOutOfMemory(commandLine));
+    }
   }
 
   /** Returns the parser with all subcommands, for execution inside the calling process. */

@@ -60,6 +60,11 @@ function createQuarantine(entry) {
 
 function createMessage(entry) {
   const quarantined = entry.kind === 'quarantined';
+  const badges = [
+    quarantined && createBadge('danger', 'Quarantined'),
+    entry.late && createBadge('warning', 'Late'),
+    entry.unread && entry.recovered && createBadge('warning', 'Recovered'),
+  ].filter(Boolean);
   const warnings = [
     entry.late && 'It arrived after its time limit.',
     entry.age_uncertain && 'A phone was switched off on the way, so its age is uncertain.',
@@ -72,10 +77,8 @@ function createMessage(entry) {
     createRow(
       createElement('h3', entry.sender_name),
       entry.unread && createBadge('success', 'New'),
-      entry.unread && entry.recovered && createBadge('warning', 'Recovered'),
-      entry.late && createBadge('warning', 'Late'),
-      quarantined && createBadge('danger', 'Quarantined'),
       urgent && createBadge('danger', 'Urgent')),
+    badges.length > 0 && createElement('div.row', ...badges),
     warnings.length > 0 && createHint(warnings.join(' ')),
     createNoteBody({ ...entry, body_base64: entry.quarantined_body_base64 ?? entry.body_base64 }),
     ...(quarantined ? createQuarantine(entry) : []),

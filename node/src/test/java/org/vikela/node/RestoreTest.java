@@ -85,6 +85,19 @@ class RestoreTest {
     assertThat(incarnations).startsWith(1L).isSorted().doesNotHaveDuplicates();
   }
 
+  @Test
+  void wipedClinicQuarantinesAHandsetWhoseRevocationItForgot() throws Exception {
+    program.deliverFromRevokedHandset(program.startNode("amina"), "first");
+    program.stopNodes();
+    program.getDataDirectory("clinic").deleteStore();
+    TestNode clinic = program.startNode("clinic");
+
+    deliverNotes("amina", clinic, "second");
+
+    clinic.waitForValue("/v1/inbox", "/entries/0/kind", "quarantined");
+    clinic.waitForValue("/v1/inbox", "/entries/0/sender_status", "unverified");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 2, 7, 15})
   void notesArriveAfterABitOfTheCounterFlips(int byteIndex) throws Exception {

@@ -146,6 +146,17 @@ public final class Kernel {
     return fencedAtBoot;
   }
 
+  /** Returns the roster version of the latest revocation that this handset has ever learned. */
+  public int getRevocationVersion() {
+    return platform.counter().readRevocationVersion();
+  }
+
+  public void recordRevocation(int rosterVersion) {
+    if (rosterVersion > getRevocationVersion()) {
+      platform.counter().writeRevocationVersion(rosterVersion);
+    }
+  }
+
   /** Returns the epoch of this load of the device's state. See {@link Epochs}. */
   public long getEpoch() {
     return epochs.getCurrent();

@@ -16,4 +16,12 @@ public interface CommitCounter {
   long read();
 
   void write(long commitNumber);
+
+  /**
+   * Returns the roster version of the latest revocation that the device has learned, or 0. It
+   * outlives a wipe, after which the device knows that it has forgotten one.
+   */
+  int readRevocationVersion();
+
+  void writeRevocationVersion(int version);
 }

@@ -3,6 +3,7 @@ package org.vikela.core.platform;
 /** A {@link CommitCounter} for simulations and tests. */
 public final class MemoryCounter implements CommitCounter {
   private long value;
+  private int revocationVersion;
 
   @Override
   public long read() {
@@ -12,5 +13,15 @@ public final class MemoryCounter implements CommitCounter {
   @Override
   public void write(long commitNumber) {
     value = commitNumber;
+  }
+
+  @Override
+  public int readRevocationVersion() {
+    return revocationVersion;
+  }
+
+  @Override
+  public void writeRevocationVersion(int version) {
+    revocationVersion = version;
   }
 }

@@ -44,12 +44,17 @@ public final class Witnesses implements Protocol {
     this.kernel = kernel;
     transaction = kernel.getTransaction();
     proofKey = keys.deriveSecret("commit proof");
+    if (kernel.isCheckpointLost()) {
+      // A meeting in the age clock's future would seem to come after notes that it precedes.
+      dropMeetings(Long.MAX_VALUE);
+    }
   }
 
   @Override
   public Conversation open(Session session) {
     if (kernel.getClock().getAgeMicros() >= nextSweepMicros) {
-      dropOldMeetings();
+      nextSweepMicros = kernel.getClock().getAgeMicros() + SWEEP_INTERVAL_MICROS;
+      dropMeetings(kernel.getClock().getAgeMicros() - RETENTION_MICROS);
     }
     return new WitnessConversation(kernel, this, session);
   }
@@ -108,14 +113,12 @@ public final class Witnesses implements Protocol {
     }
   }
 
-  private void dropOldMeetings() {
-    long nowMicros = kernel.getClock().getAgeMicros();
-    nextSweepMicros = nowMicros + SWEEP_INTERVAL_MICROS;
+  private void dropMeetings(long endMicros) {
     List<byte[]> keys = new ArrayList<>();
     transaction.getCommitted().scan(TABLE, (key, row) -> keys.add(key));
     for (byte[] key : keys) {
       byte[] row = Arrays.equals(key, CLONE_KEY) ? null : transaction.get(TABLE, key);
-      if (row != null && nowMicros - Meeting.decode(row).requestMicros() > RETENTION_MICROS) {
+      if (row != null && Meeting.decode(row).requestMicros() < endMicros) {
         transaction.writeDeferred(TABLE, key, null);
       }
     }

@@ -109,8 +109,8 @@ class RevocationTest extends NoteFixture {
 
     network.runSessions(sender, destination);
     assertThat(TestApp.readInbox(destination))
-        .extracting(InboxEntry::senderStatus)
-        .containsExactly(SenderStatus.UNVERIFIED);
+        .extracting(InboxEntry::kind, InboxEntry::senderStatus)
+        .containsExactly(tuple(InboxEntry.Kind.QUARANTINED, SenderStatus.UNVERIFIED));
 
     network.runSessions(carrier, destination);
     assertThat(TestApp.readInbox(destination))

@@ -56,8 +56,12 @@ public final class TestProgram implements BeforeEachCallback, AfterEachCallback 
 
   @Override
   public void afterEach(ExtensionContext context) throws IOException {
-    nodes.forEach(TestNode::stopNode);
+    stopNodes();
     DurableFiles.deleteRecursively(directory);
+  }
+
+  public void stopNodes() {
+    nodes.forEach(TestNode::stopNode);
   }
 
   public Path getDirectory() {

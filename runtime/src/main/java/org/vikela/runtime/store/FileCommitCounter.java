@@ -13,16 +13,18 @@ import org.vikela.core.platform.CommitCounter;
 import org.vikela.runtime.store.port.FilePort;
 
 /**
- * A {@link CommitCounter} in a file outside the data directory. Two sectors each hold the value and
- * its complement, so damage to one does not fence the device.
+ * A {@link CommitCounter} in a file outside the data directory. Two sectors each hold both numbers
+ * and their complements, so damage to one does not fence the device.
  */
 public final class FileCommitCounter implements CommitCounter, Closeable {
   private static final List<Integer> COPY_OFFSETS = List.of(0, FilePort.SECTOR_BYTES);
-  private static final int FILE_BYTES = FilePort.SECTOR_BYTES + 2 * Long.BYTES;
+  private static final int REVOCATION_OFFSET = 2 * Long.BYTES;
+  private static final int FILE_BYTES = FilePort.SECTOR_BYTES + 4 * Long.BYTES;
 
   private final FileChannel channel;
   private final boolean syncEveryWrite;
   private long value;
+  private int revocationVersion;
   private boolean syncNextWrite = true;
 
   private FileCommitCounter(Path file, boolean syncEveryWrite, long initialValue)
@@ -30,9 +32,10 @@ public final class FileCommitCounter implements CommitCounter, Closeable {
     this.syncEveryWrite = syncEveryWrite;
     if (!Files.exists(file)) {
       DurableFiles.createDirectories(DurableFiles.getParent(file));
-      DurableFiles.writeAtomically(file, encodeValue(initialValue).array());
+      DurableFiles.writeAtomically(file, encodeFile(initialValue, 0).array());
     }
-    value = readValue(file);
+    value = readValue(file, 0);
+    revocationVersion = (int) Math.max(0, readValue(file, REVOCATION_OFFSET));
     channel = FileChannel.open(file, StandardOpenOption.WRITE).truncate(FILE_BYTES);
   }
 
@@ -68,16 +71,21 @@ public final class FileCommitCounter implements CommitCounter, Closeable {
     if (commitNumber <= value) {
       return;
     }
-    try {
-      channel.write(encodeValue(commitNumber), 0);
-      if (syncNextWrite || commitNumber != value + 1) {
-        channel.force(false);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    writeFile(
+        encodeFile(commitNumber, revocationVersion), syncNextWrite || commitNumber != value + 1);
     value = commitNumber;
     syncNextWrite = syncEveryWrite;
+  }
+
+  @Override
+  public int readRevocationVersion() {
+    return revocationVersion;
+  }
+
+  @Override
+  public void writeRevocationVersion(int version) {
+    writeFile(encodeFile(value, version), true);
+    revocationVersion = version;
   }
 
   @Override
@@ -85,19 +93,34 @@ public final class FileCommitCounter implements CommitCounter, Closeable {
     channel.close();
   }
 
-  private static ByteBuffer encodeValue(long value) {
+  private void writeFile(ByteBuffer content, boolean durable) {
+    try {
+      channel.write(content, 0);
+      if (durable) {
+        channel.force(false);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static ByteBuffer encodeFile(long value, long revocationVersion) {
     ByteBuffer content = ByteBuffer.allocate(FILE_BYTES);
-    COPY_OFFSETS.forEach(
-        offset -> content.putLong(offset, value).putLong(offset + Long.BYTES, ~value));
+    for (int offset : COPY_OFFSETS) {
+      content.putLong(offset, value).putLong(offset + Long.BYTES, ~value);
+      content.putLong(offset + REVOCATION_OFFSET, revocationVersion);
+      content.putLong(offset + REVOCATION_OFFSET + Long.BYTES, ~revocationVersion);
+    }
     return content;
   }
 
   /** A counter of storage format 1 is one value with no complement. */
-  private static long readValue(Path file) {
+  private static long readValue(Path file, int fieldOffset) {
     try (FilePort.Handle handle = new SystemFiles().openFile(file, false)) {
       ByteBuffer content = ByteBuffer.wrap(new SectorReader(handle).readBytes(0, FILE_BYTES));
       long highest = LOST;
-      for (int offset : COPY_OFFSETS) {
+      for (int copyOffset : COPY_OFFSETS) {
+        int offset = copyOffset + fieldOffset;
         long copy = content.getLong(offset);
         boolean isFormat1 = offset == 0 && handle.getLength() == Long.BYTES;
         if ((isFormat1 || copy == ~content.getLong(offset + Long.BYTES)) && copy <= MAX_VALUE) {

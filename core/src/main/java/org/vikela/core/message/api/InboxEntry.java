@@ -41,7 +41,10 @@ public record InboxEntry(
     GAP,
     /** A note whose content was destroyed by flash damage, here or at its sender. */
     DAMAGED,
-    /** A note from a revoked handset. If a person accepts it, it is appended again as a message. */
+    /**
+     * A note from a handset that is revoked, or whose revocation this device may have forgotten. If
+     * a person accepts it, it is appended again as a message.
+     */
     QUARANTINED
   }
 

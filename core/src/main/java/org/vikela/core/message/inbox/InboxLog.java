@@ -55,6 +55,12 @@ public final class InboxLog {
     this.kernel = kernel;
     this.membership = membership;
     transaction = kernel.getTransaction();
+    membership.addListener(
+        member -> {
+          if (member.revoked()) {
+            kernel.recordRevocation(member.version());
+          }
+        });
     entryCount = MessageTables.loadEntryCount(transaction, MessageTables.INBOX);
     if (transaction.getLostRows().affectsAny(MessageTables.INBOX, MessageTables.INBOX_CONTENT)) {
       reportDamage(transaction.getLostRows());
@@ -134,7 +140,11 @@ public final class InboxLog {
     NoteHeader header = note.header();
     StreamId stream = header.stream();
     Age delay = note.getAge(kernel.getClock());
-    boolean quarantined = getSenderStatus(stream) == SenderStatus.REVOKED;
+    SenderStatus status = getSenderStatus(stream);
+    boolean revocationForgotten = membership.getVersion() < kernel.getRevocationVersion();
+    boolean quarantined =
+        status == SenderStatus.REVOKED
+            || (status == SenderStatus.UNVERIFIED && revocationForgotten);
     appendRow(
         new InboxRow(
             header.getSource(),

@@ -226,6 +226,16 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
    */
   private final class OrderedCounter implements CommitCounter {
     @Override
+    public int readRevocationVersion() {
+      return counter.readRevocationVersion();
+    }
+
+    @Override
+    public void writeRevocationVersion(int version) {
+      counter.writeRevocationVersion(version);
+    }
+
+    @Override
     public long read() {
       syncCommits();
       return counter.read();

@@ -31,6 +31,22 @@ class LivePathTest extends NoteFixture {
     assertThat(readTexts(destination)).containsExactly("referral");
   }
 
+  @Test
+  void relayAnnouncesADestinationThatItHearsAgain() {
+    network.getRadio().startContact(secondCarrier, destination);
+    network.runFor(Micros.MINUTE);
+    network.getRadio().endContact(secondCarrier, destination);
+    network.runFor(4 * Micros.MINUTE);
+    strandNoteAtCarrier();
+    network.getRadio().startContact(carrier, secondCarrier);
+    network.runFor(Micros.MINUTE);
+
+    network.getRadio().startContact(secondCarrier, destination);
+    network.runFor(Micros.MINUTE);
+
+    assertThat(readTexts(destination)).containsExactly("referral");
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 1", "5, 0"})
   void pathAttractsATokenOnlyWhileItIsRecent(int ageMinutes, int expectedCount) {

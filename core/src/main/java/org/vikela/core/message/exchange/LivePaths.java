@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import org.vikela.core.discovery.Neighborhood;
 import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Micros;
@@ -41,8 +42,12 @@ final class LivePaths {
   private final int selfIndex;
   private final Map<Integer, Path> paths = new HashMap<>();
 
-  /** Those of {@link #paths} that had a session with this device, which an advert cannot prove. */
+  /**
+   * The neighbors that have had a session in their present contact, which an advert cannot prove.
+   */
   private final Set<Integer> linkedDevices = new HashSet<>();
+
+  private final Neighborhood neighborhood;
 
   /**
    * The next hops of the paths to devices that had none or a doubtful one, since the last drain.
@@ -58,9 +63,15 @@ final class LivePaths {
   private boolean recheckAllowed;
 
   /** {@code sessionRequester} is given the neighbors whose paths should be read again. */
-  LivePaths(DeviceClock clock, Timers timers, int selfIndex, IntConsumer sessionRequester) {
+  LivePaths(
+      DeviceClock clock,
+      Timers timers,
+      Neighborhood neighborhood,
+      int selfIndex,
+      IntConsumer sessionRequester) {
     recheckTimer = timers.createTimer(() -> recheckAlternatives(sessionRequester));
     this.clock = clock;
+    this.neighborhood = neighborhood;
     this.selfIndex = selfIndex;
   }
 
@@ -76,8 +87,9 @@ final class LivePaths {
     addPath(new Path(peerIndex, peerIndex, clock.getMonotonicMicros()));
   }
 
+  /** Renews a link. Among more neighbors than can be advertised, only sessions do that. */
   void recordAdvert(int peerIndex) {
-    if (linkedDevices.contains(peerIndex)) {
+    if (neighborhood.getCount() <= MAX_ADVERTISED_PATHS && linkedDevices.contains(peerIndex)) {
       recordLink(peerIndex);
     }
   }
@@ -94,7 +106,7 @@ final class LivePaths {
   /** Writes the best paths that do not lead through {@code peerIndex}. */
   ByteWriter writePaths(ByteWriter writer, int peerIndex) {
     paths.values().removeIf(path -> !isLive(path));
-    linkedDevices.retainAll(paths.keySet());
+    linkedDevices.removeIf(index -> neighborhood.findNeighbor(index) == null);
     List<Path> advertised =
         paths.values().stream()
             .filter(path -> path.nextHop() != peerIndex && path.deviceIndex() != peerIndex)

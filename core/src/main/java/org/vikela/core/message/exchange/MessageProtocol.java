@@ -62,6 +62,7 @@ public final class MessageProtocol implements Protocol {
         new LivePaths(
             kernel.getClock(),
             kernel.getTimers(),
+            neighborhood,
             membership.getSelf().index(),
             index -> sessions.reopen(index, Reopening.ROUTINE));
     settlement = new Settlement(intake);

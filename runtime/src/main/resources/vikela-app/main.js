@@ -1,5 +1,6 @@
 import { UNAUTHORIZED, callApi } from './api.js';
 import { refreshCompose } from './compose.js';
+import { refreshDamage } from './damage.js';
 import { refreshDevice } from './device.js';
 import { getElement, showText } from './dom.js';
 import { refreshInbox } from './inbox.js';
@@ -55,6 +56,7 @@ async function refreshPage() {
     await refreshUnread(status);
     await refreshWaiting(status);
     await refreshOverdue(viewName !== 'outbox');
+    await refreshDamage(status, viewName === 'device');
     await VIEWS.get(viewName)(status);
     renderHeader(status);
   } catch (error) {

@@ -260,6 +260,25 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Trips"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/damage:
+    get:
+      operationId: listDamage
+      summary: List the items that flash damage has affected, at most 1,000 a call.
+      parameters:
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200":
+          description: Entries in index order
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [last_index, entries]
+                properties:
+                  last_index: {type: integer}
+                  entries: {type: array, items: {$ref: "#/components/schemas/DamageEntry"}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/status:
     get:
       operationId: getStatus
@@ -431,6 +450,15 @@ components:
         revoked: {type: boolean}
         probability: {type: number, description: Of a predicted contact within 24 hours}
         expected_in_s: {type: integer, description: Until a predicted contact's usual time}
+    DamageEntry:
+      type: object
+      required: [index, detected_at, kind, id, recoverable]
+      properties:
+        index: {type: integer}
+        detected_at: {type: string, format: date-time}
+        kind: {enum: [inbox_entry, held_back_note, outbox_note, relayed_note, file, catalog, roster, store]}
+        id: {type: string, description: "An inbox index, message id, SHA-256, publisher or roster version; empty if unknown"}
+        recoverable: {type: boolean, description: "Whether the device rebuilt the item, or gets it again from a peer"}
     Status:
       type: object
       required: [device_id, incarnation, battery, storage, queues, radio, neighbors, predicted_contacts]
@@ -467,6 +495,12 @@ components:
             complete_count: {type: integer}
             custody_count: {type: integer}
             open_request_count: {type: integer}
+        damage:
+          type: object
+          properties:
+            entry_count: {type: integer}
+            lost_item_count: {type: integer, description: Entries that are not recoverable}
+            lost_row_count: {type: integer}
         queues:
           type: object
           properties:

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.vikela.analysis.finding.Rule;
+import org.vikela.history.CommitEvent;
 import org.vikela.history.CommitEvent.DropReason;
 import org.vikela.history.CommitEvent.Fenced;
 import org.vikela.history.CommitEvent.FileCompleted;
@@ -57,6 +58,20 @@ class DurabilityCheckTest extends CheckFixture {
     history.addFault(SENDER, 2, FaultKind.CRASH, 1);
     history.addCommit(SENDER, 3, new Fenced(9, false));
     assertViolation(Rule.DURABILITY, "its disk had no fault");
+  }
+
+  @Test
+  void detectsAFenceThatOnlyAnEarlierDiskFaultCouldExcuse() {
+    history.addFault(SENDER, 1, FaultKind.DISK_ROLLBACK, 1);
+    history.saveNote(1, 3);
+    history.addCommit(SENDER, 4, new Fenced(9, false));
+    assertViolation(Rule.DURABILITY, "its disk had no fault");
+  }
+
+  @Test
+  void detectsRowsLostToUndeclaredDamage() {
+    history.addCommit(CARRIER, 3, new CommitEvent.RowsLost(2));
+    assertViolation(Rule.DURABILITY, "lost 2 stored rows");
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Identity;
+import org.vikela.core.kernel.DamageLog;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Kernel;
@@ -179,7 +180,7 @@ public final class Device {
     Kernel kernel = new Kernel(platform, settings, clock, firstIncarnation);
     kernel.submit(new RadioCommand.Reset());
     Services loaded = Services.load(kernel, identity, policies);
-    kernel.getTransaction().getLostRows().acknowledgeRecords(kernel.getTransaction());
+    new DamageLog(kernel).recordLostRows();
     flashReleased = loaded.files().releaseFlash(essentialCommitPending);
     essentialCommitPending = false;
     kernel.commit();

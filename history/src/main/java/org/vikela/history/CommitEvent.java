@@ -19,6 +19,9 @@ public sealed interface CommitEvent {
    */
   record Fenced(long incarnation, boolean emptyDisk) implements CommitEvent {}
 
+  /** The device found {@code rowCount} stored rows damaged, and dropped them. */
+  record RowsLost(int rowCount) implements CommitEvent {}
+
   /** The sender stored a new note. */
   record NoteSaved(
       long messageId,

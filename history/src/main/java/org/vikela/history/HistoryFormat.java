@@ -51,7 +51,8 @@ public final class HistoryFormat {
               CommitEvent.RequestChanged.class,
               CommitEvent.RequestedBytesReceived.class,
               CommitEvent.BodiesStored.class,
-              CommitEvent.NoteResealed.class));
+              CommitEvent.NoteResealed.class,
+              CommitEvent.RowsLost.class));
 
   private HistoryFormat() {}
 

@@ -8,7 +8,7 @@ import org.vikela.history.RunManifest.DeviceInfo;
  * One device's totals.
  *
  * @param complete whether all of its commits are in the history
- * @param unexplainedFenceCount fences with no recorded disk fault, as after an operator's restore
+ * @param unexplainedFenceCount fences with no recorded disk fault
  * @param commitDigest a hash of the times and events of all of its commits
  */
 public record DeviceResult(

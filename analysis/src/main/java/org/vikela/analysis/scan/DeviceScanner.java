@@ -40,7 +40,6 @@ public final class DeviceScanner {
   private final List<Tracker> trackers;
   private final NavigableMap<Long, Long> requestedBytes = new TreeMap<>();
   private long incarnation = CommitEvent.FIRST_INCARNATION;
-  private long lastFenceMicros;
   private final List<DeviceResult.Fence> fences = new ArrayList<>();
   private int unexplainedFenceCount;
   private long commitDigest;
@@ -140,6 +139,9 @@ public final class DeviceScanner {
     for (CommitEvent event : events) {
       if (event instanceof Fenced fenced) {
         applyFence(fenced, previousCommitMicros, events);
+      } else if (event instanceof CommitEvent.RowsLost lost) {
+        context.reportViolation(
+            Rule.DURABILITY, "lost " + lost.rowCount() + " stored rows to undeclared disk damage");
       } else if (event instanceof RequestedBytesReceived received) {
         requestedBytes.merge(commit.timeMicros(), received.byteCount(), Long::sum);
       }
@@ -156,13 +158,10 @@ public final class DeviceScanner {
           Rule.ORDER,
           "fenced itself with incarnation " + fenced.incarnation() + " after " + incarnation);
     }
-    if (streamDiskFaults(lastFenceMicros, context.timeMicros).findAny().isEmpty()) {
+    if (streamDiskFaults(previousCommitMicros, context.timeMicros).findAny().isEmpty()) {
       unexplainedFenceCount++;
-      // Only a replay has disks that an operator can replace without a record.
-      if (context.history.getRun().mode().equals("simulate")) {
-        context.reportInferredViolation(
-            Rule.DURABILITY, "fenced itself although its disk had no fault");
-      }
+      context.reportInferredViolation(
+          Rule.DURABILITY, "fenced itself although its disk had no fault");
     }
     long lossMicros =
         streamDiskFaults(previousCommitMicros, context.timeMicros)
@@ -171,7 +170,6 @@ public final class DeviceScanner {
             .orElse(context.timeMicros);
     trackers.forEach(tracker -> tracker.discardLostState(lossMicros, events));
     incarnation = fenced.incarnation();
-    lastFenceMicros = context.timeMicros;
     fences.add(new DeviceResult.Fence(context.timeMicros, incarnation));
   }
 

@@ -2,6 +2,7 @@ package org.vikela.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.vikela.node.client.DeviceClient;
 import picocli.CommandLine.Command;
@@ -16,6 +17,8 @@ import picocli.CommandLine.Option;
       "  vikela status -d devices/amina --roster --json"
     })
 public final class StatusCommand extends ClientCommand {
+  private static final int MAX_DAMAGE_ENTRIES = 20;
+
   @Option(names = "--roster", description = "List the addresses that the device knows instead.")
   private boolean roster;
 
@@ -24,9 +27,32 @@ public final class StatusCommand extends ClientCommand {
     if (roster) {
       printResult(client.getJson("/v1/roster"), Terminal::formatRoster);
     } else {
-      printResult(client.getJson("/v1/status"), StatusCommand::formatStatus);
+      JsonNode status = client.getJson("/v1/status");
+      String damage = describeDamage(client, status.path("damage"));
+      printResult(status, json -> formatStatus(json) + damage);
     }
     return 0;
+  }
+
+  /** Returns a table of the latest items that flash damage affected, if there are any. */
+  private static String describeDamage(DeviceClient client, JsonNode totals) throws IOException {
+    long entryCount = totals.path("entry_count").asLong();
+    if (entryCount == 0) {
+      return "";
+    }
+    List<List<String>> rows =
+        new ArrayList<>(List.of(List.of("DETECTED", "KIND", "ID", "OUTCOME")));
+    long after = Math.max(0, entryCount - MAX_DAMAGE_ENTRIES);
+    for (JsonNode entry : client.getJson("/v1/damage?after=" + after).path("entries")) {
+      rows.add(
+          List.of(
+              entry.path("detected_at").asText(),
+              entry.path("kind").asText(),
+              entry.path("id").asText(),
+              entry.path("recoverable").asBoolean() ? "recoverable" : "LOST"));
+    }
+    return "\n\nItems hit by flash damage: %d, of which %d lost. The latest:\n%s"
+        .formatted(entryCount, totals.path("lost_item_count").asLong(), Terminal.formatTable(rows));
   }
 
   private static String formatStatus(JsonNode status) {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLConnection;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -209,6 +210,19 @@ class NodeIT {
               "worker-" + index, "Health worker " + index, "village-" + index / 10, false),
           keys);
     }
+  }
+
+  @Test
+  void statusNamesANoteThatFlashDamageHit() throws Exception {
+    Node amina = startNode(AMINA);
+    JsonNode saved = readJson("send --json --to clinic " + "diazepam1mg".repeat(100) + AMINA);
+    amina.process().destroyForcibly().waitFor();
+    Path log = directory.resolve("program/devices/amina/store/commit.log");
+    String content = Files.readString(log, StandardCharsets.ISO_8859_1);
+    Files.writeString(log, content.replaceFirst("pam1mg", "pam9mg"), StandardCharsets.ISO_8859_1);
+    startNode(AMINA);
+    assertThat(runCommand(0, "status" + AMINA))
+        .contains("flash damage", "outbox_note", saved.path("message_id").asText());
   }
 
   private void sendUntilFailure(List<String> savedIds) {

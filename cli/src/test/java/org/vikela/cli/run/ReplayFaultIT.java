@@ -66,6 +66,21 @@ class ReplayFaultIT {
   }
 
   @Test
+  void checkFailsIfAnUndeclaredDiskFaultErasesSavedNotes() throws IOException {
+    ClusterProcess.writeCarrierScenario(directory.resolve("line"), 30_000);
+    String command = "replay line --output run --speed ";
+    try (ClusterProcess run = new ClusterProcess(directory, command + "20")) {
+      sendNote(run, "sender");
+      run.stopLauncher("TERM");
+    }
+    Files.write(directory.resolve("run/devices/sender/store/commit.log"), new byte[0]);
+    try (ClusterProcess run = new ClusterProcess(directory, command + "max")) {
+      run.awaitExit(1);
+      assertThat(run.readLog()).contains("FAILED", "fenced itself although its disk had no fault");
+    }
+  }
+
+  @Test
   void devicesRejoinAGatheringAfterEitherReplayerIsKilledOrPaused() throws Exception {
     Path scenario = directory.resolve("square");
     ClusterProcess.writeCarrierScenario(scenario, LONG_DURATION_SECONDS);

@@ -22,6 +22,8 @@ public record DamagedItem(Kind kind, String id, boolean recoverable) {
     /** The id is the publisher's device id. */
     CATALOG,
     /** The id is the first roster version that was lost. */
-    ROSTER
+    ROSTER,
+    /** The store itself, with no id. If it is not recoverable, unknown rows or commits are lost. */
+    STORE
   }
 }

@@ -75,6 +75,9 @@ public final class Kernel {
             || counterLost
             || fromReplacedHandset
             || transaction.getLostRows().hasUnknownRows();
+    if (header.commitNumber() < counter || (counterLost && header.commitNumber() == 0)) {
+      transaction.getLostRows().reportItem(DamagedItem.Kind.STORE, "", false);
+    }
     commitNumber = Math.max(counter, header.commitNumber());
     if (counterLost) {
       commitNumber = chooseCommitNumberAbove(commitNumber);

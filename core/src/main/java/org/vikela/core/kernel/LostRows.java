@@ -53,8 +53,20 @@ public final class LostRows {
     items.add(new DamagedItem(kind, id, recoverable));
   }
 
-  /** Deletes the store's records. The device calls this after every feature has loaded. */
-  public void acknowledgeRecords(Transaction transaction) {
+  int getRowCount() {
+    return keys.size();
+  }
+
+  /** Returns the reported items, and the store itself if they do not account for the damage. */
+  Set<DamagedItem> listItems() {
+    Set<DamagedItem> allItems = new LinkedHashSet<>(items);
+    if (hasUnknownRows || (items.isEmpty() && !recordKeys.isEmpty())) {
+      allItems.add(new DamagedItem(DamagedItem.Kind.STORE, "", !hasUnknownRows));
+    }
+    return allItems;
+  }
+
+  void deleteRecords(Transaction transaction) {
     recordKeys.forEach(key -> transaction.delete(StoreDamage.TABLE, key));
   }
 

@@ -94,6 +94,17 @@ class FlashDamageTest {
   }
 
   @Test
+  void chunkThatIsLostWithItsCatalogPageIsFetchedAgain() {
+    byte[] pageKey = listRows(custodian, FileFixture.PAGES).get(0).key();
+    loseRow(custodian, CHUNKS, 2);
+    custodian.getStore().loseRow(FileFixture.PAGES, pageKey);
+    custodian.boot();
+    assertThat(FileInspector.listFiles(custodian.getStore())).noneMatch(StoredFile::complete);
+    network.runSessions(custodian, holder);
+    assertContent(custodian, video);
+  }
+
+  @Test
   void lostCopyRowIsRebuiltFromTheManifest() {
     loseRow(publisher, FileFixture.COPIES, 0);
     publisher.boot();

@@ -112,7 +112,9 @@ public final class TestDevice {
 
   /** Discards the heap and every uncommitted write. */
   public void crash() {
-    store.losePower();
+    if (device != null) {
+      store.losePower();
+    }
     device = null;
     paused = false;
     pendingEvents.clear();

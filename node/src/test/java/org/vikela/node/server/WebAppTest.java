@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.node.testing.TestFiles;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 import org.vikela.runtime.server.ApiServer;
@@ -73,6 +74,20 @@ class WebAppTest {
     browser.saveScreenshot("trip");
     browser.clickElement("#trip-list button");
     await().until(() -> amina.client().getJson("/v1/trips").path("trips").isEmpty());
+  }
+
+  @Test
+  void flashDamageIsAnnouncedAndItsItemsAreListed() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    program.startNode("amina", clinic).deliverNote("clinic", REFERRAL.repeat(10));
+    clinic.stopNode();
+    TestFiles.flipBitOfText(
+        program.getDataDirectory("clinic").getStoreDirectory().resolve("commit.log"), "Girl, 3");
+    browser.openApp(program.startNode("clinic"), "inbox");
+    browser.waitForText("#damage-banner", "storage was damaged");
+    browser.clickElement("#damage-banner");
+    browser.waitForText("#damage-list", "Inbox note 1", "Lost");
+    assertThat(browser.countElements("#damage-banner[hidden]")).isEqualTo(1);
   }
 
   @Test

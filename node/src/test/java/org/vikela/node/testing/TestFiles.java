@@ -1,7 +1,10 @@
 package org.vikela.node.testing;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -9,7 +12,7 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.vikela.runtime.store.DurableFiles;
 
-/** Copies of directory trees. */
+/** Copies and damages files. */
 public final class TestFiles {
   private TestFiles() {}
 
@@ -19,6 +22,15 @@ public final class TestFiles {
     try (FileSystem zip = FileSystems.newFileSystem(archive)) {
       copyDirectory(zip.getPath("/"), target);
     }
+  }
+
+  /** Flips the bit that turns 1 into 9 in the last byte of the first occurrence of {@code text}. */
+  public static void flipBitOfText(Path file, String text) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    int offset = new String(content, StandardCharsets.ISO_8859_1).indexOf(text);
+    assertThat(offset).as("the offset of '%s' in %s", text, file).isNotNegative();
+    content[offset + text.length() - 1] ^= 8;
+    Files.write(file, content);
   }
 
   /** Replaces {@code target} by a copy of {@code source}. */

@@ -18,7 +18,7 @@ import org.vikela.core.platform.WriteBatch;
 import org.vikela.core.testing.TestFlash;
 
 /** A test device's real store on a {@link FaultyDisk}. */
-final class DiskFlash implements TestFlash, AutoCloseable {
+class DiskFlash implements TestFlash, AutoCloseable {
   private final Path directory;
   private final FaultyDisk disk;
   private final Random random;
@@ -34,7 +34,7 @@ final class DiskFlash implements TestFlash, AutoCloseable {
   @Override
   public void replaceRows(MemoryStore rows) {
     close();
-    store = disk.openStore(directory);
+    openStore();
     List<WriteBatch.Write> writes = new ArrayList<>();
     StoreModel.readRows(rows)
         .forEach(
@@ -104,13 +104,16 @@ final class DiskFlash implements TestFlash, AutoCloseable {
     store.checkpointLog();
   }
 
-  void restartStore() {
+  void closeStore() {
     store.close();
+  }
+
+  void openStore() {
     store = disk.openStore(directory);
   }
 
   private Map<StoreKey, ByteBuffer> reopenStore() {
-    store = disk.openStore(directory);
+    openStore();
     assertThat(StoreModel.listDamage(store)).as("a power loss is not damage").isEmpty();
     return StoreModel.readRows(store);
   }

@@ -194,6 +194,9 @@ final class FaultyDisk implements FilePort {
           }
         }
       }
+      if (random.nextBoolean()) {
+        file.truncate(writes.get(0).oldLength());
+      }
     }
   }
 

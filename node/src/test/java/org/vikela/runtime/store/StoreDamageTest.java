@@ -1,6 +1,7 @@
 package org.vikela.runtime.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,6 +17,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -169,6 +171,26 @@ class StoreDamageTest {
     try (SqliteStore store = new FaultyDisk(1).openStore(directory)) {
       assertThat(StoreModel.listDamage(store)).hasSize(fileCount);
       assertThat(verifyRows(store, MODEL)).hasSize(fileCount);
+    }
+  }
+
+  @Test
+  void manyAlteredChunkFilesInterruptAtMostTwoReads() throws IOException {
+    try (SqliteStore store = new FaultyDisk(1).openStore(directory)) {
+      IntStream.range(0, 20)
+          .forEach(
+              key ->
+                  StoreModel.putValue(
+                      store, key, TestNode.createRandomBytes(SqliteStore.MIN_FILE_VALUE_BYTES)));
+      List<Path> files = new ChunkFiles(new SystemFiles(), directory).listFiles();
+      for (Path file : files) {
+        zeroSectors(file.toString(), 0, 1);
+      }
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThatThrownBy(() -> store.scan(StoreModel.TABLE, (key, value) -> {}))
+            .isInstanceOf(StoreDamagedException.class);
+      }
+      assertThat(StoreModel.listDamage(store)).hasSameSizeAs(files);
     }
   }
 

@@ -50,6 +50,19 @@ class StorePowerLossTest {
   }
 
   @Test
+  void powerLossWhileTheLogGrowsIsNotATruncation() {
+    for (int seed = 0; seed < 150; seed++) {
+      FaultyDisk disk = new FaultyDisk(seed);
+      Path directory = parent.resolve("store-" + seed);
+      SqliteStore store = disk.openStore(directory);
+      disk.runWithPowerCut(seed % 20, () -> StoreModel.putValue(store, 0, new byte[100_000]));
+      try (SqliteStore recovered = disk.openStore(directory)) {
+        assertThat(StoreModel.listDamage(recovered)).as("seed %d", seed).isEmpty();
+      }
+    }
+  }
+
+  @Test
   void migrationSurvivesAPowerLossAtEachStep() throws IOException {
     Set<Map<StoreKey, ByteBuffer>> outcomes = new HashSet<>();
     Path directory = parent.resolve("program/devices/amina/store");

@@ -6,6 +6,7 @@ import org.vikela.core.file.model.FileEvent;
 import org.vikela.core.file.model.FileState;
 import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.kernel.Age;
+import org.vikela.core.kernel.DamageLog;
 import org.vikela.core.kernel.Fenced;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteEvent;
@@ -30,6 +31,8 @@ public final class AuditMapper {
       return mapNoteEvent(noteEvent);
     } else if (event instanceof FileEvent fileEvent) {
       return mapFileEvent(fileEvent);
+    } else if (event instanceof DamageLog.RowsLost lost) {
+      return new CommitEvent.RowsLost(lost.rowCount());
     } else if (event instanceof Fenced fenced) {
       return new CommitEvent.Fenced(fenced.incarnation(), fenced.storeCommitNumber() == 0);
     }

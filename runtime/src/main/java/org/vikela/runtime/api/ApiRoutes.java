@@ -27,6 +27,7 @@ public final class ApiRoutes {
           new Route("GET", "/v1/trips", TripHandlers::listTrips),
           new Route("PUT", "/v1/trips", TripHandlers::declareTrip),
           new Route("DELETE", "/v1/trips", TripHandlers::cancelTrip),
+          new Route("GET", "/v1/damage", DamageHandlers::listDamage),
           new Route("GET", "/v1/status", DeviceHandlers::getStatus),
           new Route("GET", "/v1/roster", RosterHandlers::getRoster),
           new Route("PUT", "/v1/roster", RosterHandlers::importRoster),

@@ -8,6 +8,7 @@ import org.vikela.core.discovery.ListeningStatus;
 import org.vikela.core.file.model.LibraryStatus;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.DamageLog;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.QueueStatistics;
@@ -52,6 +53,7 @@ final class DeviceHandlers {
         .put("budget_j", kernel.getSettings().radio().budget().joules())
         .put("until_charge_s", reading.microsUntilCharge() / Micros.SECOND);
     putStorage(json.putObject("storage"), kernel, services.files().getStatus());
+    json.set("damage", DamageHandlers.encodeTotals(new DamageLog(kernel)));
     putQueues(json.putObject("queues"), services.messages().getStatistics());
     putContacts(json, services.sessions(), services.discovery().getStatus());
     return json;

@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.platform.StoreDamage;
+import org.vikela.runtime.store.port.DamagedFileException;
 import org.vikela.runtime.store.port.FilePort;
 
 /**
@@ -106,7 +107,7 @@ final class CommitLog implements Closeable {
   List<Row> appendRows(List<Row> rows) throws IOException {
     LogRecord record = LogRecord.create(salt, endOffset, syncedOffset, lastChecksum, rows);
     if (!record.isEndMarker()) {
-      file.writeBytes(endOffset, record.encode(rows));
+      writeRecord(record.encode(rows));
       endOffset = record.getEndOffset();
       lastChecksum = record.getChecksum();
     }
@@ -159,6 +160,17 @@ final class CommitLog implements Closeable {
   @Override
   public void close() throws IOException {
     file.close();
+  }
+
+  private void writeRecord(byte[] record) throws IOException {
+    try {
+      file.writeBytes(endOffset, record);
+    } catch (IOException e) {
+      // A write that starts inside an unreadable sector fails before it changes anything.
+      SectorReader reader = new SectorReader(file);
+      reader.readBytes(endOffset, 1);
+      throw reader.hasReadError() ? new DamagedFileException(FILE_NAME + ": " + e.getMessage()) : e;
+    }
   }
 
   /** The marker tells damage to the last record from a torn write, and needs no sync of its own. */

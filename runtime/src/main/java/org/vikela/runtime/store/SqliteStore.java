@@ -52,6 +52,7 @@ public final class SqliteStore implements Store, AutoCloseable {
   private final Set<StoreKey> damagedFileKeys = new HashSet<>();
   private Entries entries;
   private boolean rebuildRequired;
+  private boolean hasFoundDamagedFile;
   private int logOverrunBytes;
   private long lastFileId;
   private long freeBytes;
@@ -70,7 +71,7 @@ public final class SqliteStore implements Store, AutoCloseable {
       throw e;
     }
     lastFileId = entries.listFileIds().stream().reduce(Descriptor.NO_FILE, Math::max);
-    findMissingFiles();
+    findDamagedFiles(false);
   }
 
   /** Opens the store in {@code directory}. It is created, migrated or repaired as needed. */
@@ -217,11 +218,7 @@ public final class SqliteStore implements Store, AutoCloseable {
 
   /** Reads every value and drops the damaged ones, so that no later read finds damage. */
   void verifyAllValues() throws IOException {
-    for (Map.Entry<StoreKey, Descriptor> row : entries.getFileRows().entrySet()) {
-      if (chunkFiles.findValue(row.getValue()) == null) {
-        damagedFileKeys.add(row.getKey());
-      }
-    }
+    findDamagedFiles(true);
     try {
       Database.requireIntact(entries.listDamagedDatabaseKeys().isEmpty());
     } catch (DamagedFileException e) {
@@ -283,16 +280,19 @@ public final class SqliteStore implements Store, AutoCloseable {
         row.descriptor().isInFile() ? chunkFiles.findValue(row.descriptor()) : row.value();
     if (value == null) {
       damagedFileKeys.add(row.key());
-      findMissingFiles();
+      // Damage to a second file is no isolated fault, and each repair reloads the device.
+      findDamagedFiles(hasFoundDamagedFile);
+      hasFoundDamagedFile = true;
       throw new StoreDamagedException(
           "store " + directory + ": chunk file " + row.descriptor().fileId() + " is damaged");
     }
     return value;
   }
 
-  private void findMissingFiles() {
+  private void findDamagedFiles(boolean verifyContent) throws IOException {
     for (Map.Entry<StoreKey, Descriptor> row : entries.getFileRows().entrySet()) {
-      if (!chunkFiles.hasFile(row.getValue())) {
+      if (!chunkFiles.hasFile(row.getValue())
+          || (verifyContent && chunkFiles.findValue(row.getValue()) == null)) {
         damagedFileKeys.add(row.getKey());
       }
     }

@@ -163,8 +163,8 @@ public final class Copies {
     return rows;
   }
 
-  Collection<CopyRow> getUnlistedRows() {
-    return unlistedRows.values();
+  Map<FileId, CopyRow> getUnlistedRows() {
+    return unlistedRows;
   }
 
   /** Creates an empty copy. It takes the place, and the flags, of a partial one. */

@@ -1,12 +1,14 @@
 package org.vikela.core.file.storage;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.vikela.core.file.catalog.Catalog;
 import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.content.ChunkHash;
@@ -58,14 +60,8 @@ public final class CopyRecovery {
   /** Must run at start-up, before any copy is created. */
   public void recoverCopies() {
     LostRows lostRows = transaction.getLostRows();
-    for (byte[] encodedKey : lostRows.listKeys(ContentRows.CHUNKS)) {
-      ContentRows.Key key = ContentRows.Key.decode(encodedKey);
-      Copy copy = copiesByStorageId.get(key.storageId());
-      if (copy != null && copy.hasChunk(key.index())) {
-        copies.markCorrupt(copy);
-        copies.deleteChunk(copy, key.index());
-        reportCopy(copy);
-      }
+    if (lostRows.affectsAny(ContentRows.CHUNKS)) {
+      removeLostChunks(lostRows);
     }
     for (byte[] key : lostRows.listKeys(ContentRows.MANIFESTS)) {
       // The next read rebuilds the manifest from the chunks.
@@ -83,10 +79,45 @@ public final class CopyRecovery {
               (key, row) ->
                   orphans.put(ContentRows.Key.decode(key).storageId(), new Manifest(row)));
       orphans.keySet().removeAll(copiesByStorageId.keySet());
-      copies.getUnlistedRows().forEach(row -> orphans.remove(row.storageId()));
+      copies.getUnlistedRows().values().forEach(row -> orphans.remove(row.storageId()));
       orphans.keySet().forEach(copies::reserveStorageId);
       orphans.forEach(this::rebuildCopy);
     }
+  }
+
+  private void removeLostChunks(LostRows lostRows) {
+    Set<ContentRows.Key> lostKeys =
+        lostRows.listKeys(ContentRows.CHUNKS).stream()
+            .map(ContentRows.Key::decode)
+            .collect(Collectors.toSet());
+    for (Copy copy : copies.getAll()) {
+      for (int chunkIndex : findLostChunks(copy.toRow(), lostKeys).stream().toArray()) {
+        copies.markCorrupt(copy);
+        copies.deleteChunk(copy, chunkIndex);
+        reportCopy(copy);
+      }
+    }
+    for (Map.Entry<FileId, CopyRow> unlisted : copies.getUnlistedRows().entrySet()) {
+      BitSet lostChunks = findLostChunks(unlisted.getValue(), lostKeys);
+      if (!lostChunks.isEmpty()) {
+        unlisted.setValue(unlisted.getValue().removeChunks(lostChunks));
+        transaction.put(CopyRow.TABLE, unlisted.getKey().toBytes(), unlisted.getValue().encode());
+        lostRows.reportItem(DamagedItem.Kind.FILE, unlisted.getKey().toHex(), true);
+      }
+    }
+  }
+
+  /** Reads every chunk of {@code row} if the store cannot name all that it lost. */
+  private BitSet findLostChunks(CopyRow row, Set<ContentRows.Key> lostKeys) {
+    BitSet lostChunks = new BitSet();
+    for (int index : row.chunks().stream().toArray()) {
+      lostChunks.set(
+          index,
+          transaction.getLostRows().hasUnknownRows()
+              ? copies.getRows().getChunk(row.storageId(), index).length == 0
+              : lostKeys.contains(new ContentRows.Key(row.storageId(), index)));
+    }
+    return lostChunks;
   }
 
   /** Rebuilds a lost row of a copy from its manifest, whose hash identifies the title. */

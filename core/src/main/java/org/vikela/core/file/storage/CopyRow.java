@@ -35,6 +35,15 @@ record CopyRow(int flags, long storageId, BitSet chunks, long chunkBytes) {
         fields.getVarint(CHUNK_BYTES_TAG));
   }
 
+  /** Returns this row without {@code lostChunks}, as a partial copy that needs repair. */
+  CopyRow removeChunks(BitSet lostChunks) {
+    BitSet remaining = (BitSet) chunks.clone();
+    remaining.andNot(lostChunks);
+    int repairFlags = Copy.Flag.NEEDED.setIn(Copy.Flag.WHOLE.setIn(flags, false), true);
+    return new CopyRow(
+        Copy.Flag.WHOLE.isSetIn(flags) ? repairFlags : flags, storageId, remaining, chunkBytes);
+  }
+
   byte[] encode() {
     ByteWriter runs = new ByteWriter();
     BitSets.writeRuns(runs, chunks);

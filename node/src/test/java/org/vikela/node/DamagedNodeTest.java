@@ -1,0 +1,108 @@
+package org.vikela.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.vikela.core.file.FileInspector;
+import org.vikela.node.store.JdbcConnection;
+import org.vikela.node.testing.TestFiles;
+import org.vikela.node.testing.TestNode;
+import org.vikela.node.testing.TestProgram;
+import org.vikela.runtime.http.Json;
+import org.vikela.runtime.store.DurableFiles;
+import org.vikela.runtime.store.ReadOnlyStore;
+
+/** Real nodes on damaged data directories, seen through the API. */
+class DamagedNodeTest {
+  private static final String NOTE = "Give diazepam 1 mg." + " Observe the child.".repeat(50);
+
+  @RegisterExtension final TestProgram program = new TestProgram();
+
+  @Test
+  void alteredInboxNoteIsNamedAndCostsNoOtherNote() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    TestNode amina = program.startNode("amina", clinic);
+    for (String text : List.of("short note 1 mg", NOTE, "later note")) {
+      amina.deliverNote("clinic", text);
+    }
+    clinic.stopNode();
+    TestFiles.flipBitOfText(getStoreFile("clinic", "commit.log"), "short note 1");
+    TestFiles.flipBitOfText(getStoreFile("clinic", "commit.log"), "diazepam 1");
+
+    clinic = program.startNode("clinic");
+    assertThat(clinic.client().getJson("/v1/inbox").at("/entries/1/reason").asText())
+        .isEqualTo("damaged");
+    assertThat(clinic.readInboxTexts()).startsWith("short note 1 mg").endsWith("later note");
+    assertThat(listDamage(clinic)).containsExactly("inbox_entry 2 false");
+    assertThat(clinic.callApi("GET", "/metrics").getText())
+        .contains("vikela_lost_items_total 1\n", "vikela_lost_rows_total 1\n");
+    clinic.waitForValue("/v1/status", "/incarnation", "1");
+  }
+
+  @Test
+  void senderWithAZeroedDatabaseHeaderAndNoChunkFilesStillDelivers() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    String filePath = clinic.publishFile("video.mp4", TestNode.createRandomBytes(3_000_000));
+    String messageId = clinic.sendNote("amina", NOTE);
+    clinic.stopNode();
+    Files.write(getStoreFile("clinic", "store.db"), new byte[4096], StandardOpenOption.WRITE);
+    DurableFiles.deleteRecursively(getStoreFile("clinic", "chunks"));
+    try (ReadOnlyStore store =
+        program.getDataDirectory("clinic").openReadOnlyStore(JdbcConnection.PORTS)) {
+      assertThat(FileInspector.listFiles(store.getReader()))
+          .noneMatch(file -> file.custody() || file.complete());
+    }
+
+    clinic = program.startNode("clinic");
+    assertThat(listDamage(clinic))
+        .singleElement()
+        .asString()
+        .startsWith(filePath.replace("/v1/files/", "file "));
+    assertThat(
+            clinic
+                .client()
+                .putJson(filePath + "/request", Json.createObject())
+                .path("state")
+                .asText())
+        .isEqualTo("requested");
+    TestNode amina = program.startNode("amina", clinic);
+    clinic.waitForState("/v1/messages/" + messageId, "delivered");
+    assertThat(amina.readInboxTexts()).containsExactly(NOTE);
+  }
+
+  @Test
+  void directoryThatLostBothStoreAndCounterDoesNotStartAsANewOne() throws Exception {
+    program.startNode("clinic").stopNode();
+    program.getDataDirectory("clinic").deleteStore();
+    DurableFiles.deleteRecursively(program.getDirectory().resolve("counters"));
+    JsonNode status = program.startNode("clinic").client().getJson("/v1/status");
+    assertThat(status.path("incarnation").asLong()).isGreaterThan(1);
+    assertThat(status.at("/damage/lost_item_count").asLong()).isEqualTo(1);
+  }
+
+  private Path getStoreFile(String deviceId, String name) {
+    return program.getDataDirectory(deviceId).getStoreDirectory().resolve(name);
+  }
+
+  private static List<String> listDamage(TestNode node) throws IOException {
+    return node.client()
+        .getJson("/v1/damage")
+        .path("entries")
+        .valueStream()
+        .map(
+            entry ->
+                entry.path("kind").asText()
+                    + " "
+                    + entry.path("id").asText()
+                    + " "
+                    + entry.path("recoverable"))
+        .toList();
+  }
+}

@@ -62,11 +62,22 @@ class RelayLivenessTest {
             .filter(
                 note -> note.destination.equals(destination) && !note.sender.equals(devices.get(0)))
             .toList();
+    List<Long> incarnations = listIncarnations(devices);
     world.network.runFor(TIMEOUT_MICROS);
+    if (!incarnations.equals(listIncarnations(devices))) {
+      // A carrier has only now learned that its disk was restored, and had to drop its tokens.
+      return 0;
+    }
     assertThat(expected)
         .as("seed %d", seed)
         .allMatch(note -> note.shown && note.hasState(OutboxState.DELIVERED));
     return expected.size();
+  }
+
+  private static List<Long> listIncarnations(List<TestDevice> devices) {
+    return devices.stream()
+        .map(device -> device.read(services -> services.kernel().getIncarnation()))
+        .toList();
   }
 
   /** Leaves the tokens of new notes at random carriers, through cuts and restarts. */

@@ -27,10 +27,13 @@ final class LivePaths {
   static final int NO_PATH = -1;
 
   private static final int MAX_METRIC_SECONDS = 180;
-  private static final long HOP_PENALTY_MICROS = 15 * Micros.SECOND;
+  private static final long HOP_PENALTY_MICROS = 5 * Micros.SECOND;
 
   /** A path that had no new evidence for this long may be broken. */
-  private static final long DOUBT_MICROS = 2 * HOP_PENALTY_MICROS;
+  private static final long DOUBT_MICROS = 30 * Micros.SECOND;
+
+  /** The rechecks after a change of the topology; a static network then comes to rest. */
+  private static final int MAX_RECHECKS = 3;
 
   private static final int MAX_ADVERTISED_PATHS = 64;
   private static final int MAX_PATHS = 1_024;
@@ -59,8 +62,7 @@ final class LivePaths {
 
   private final Timers.Timer recheckTimer;
 
-  /** Each change of the topology allows one recheck, so that a static network comes to rest. */
-  private boolean recheckAllowed;
+  private int remainingRecheckCount;
 
   /** {@code sessionRequester} is given the neighbors whose paths should be read again. */
   LivePaths(
@@ -83,7 +85,9 @@ final class LivePaths {
 
   /** Records that a session with {@code peerIndex} works at this instant. */
   void recordLink(int peerIndex) {
-    recheckAllowed |= linkedDevices.add(peerIndex);
+    if (linkedDevices.add(peerIndex)) {
+      remainingRecheckCount = MAX_RECHECKS;
+    }
     addPath(new Path(peerIndex, peerIndex, clock.getMonotonicMicros()));
   }
 
@@ -147,7 +151,7 @@ final class LivePaths {
     }
     long gainMicros = Long.MAX_VALUE;
     if (known == null || !isLive(known)) {
-      recheckAllowed = true;
+      remainingRecheckCount = MAX_RECHECKS;
     } else {
       gainMicros = path.originMicros() - known.originMicros();
       if (known.nextHop() == path.nextHop()) {
@@ -166,12 +170,12 @@ final class LivePaths {
   }
 
   private void addAlternative(Path path) {
-    if (recheckAllowed) {
+    if (remainingRecheckCount > 0) {
       alternativesByDevice
           .computeIfAbsent(path.deviceIndex(), index -> new HashSet<>())
           .add(path.nextHop());
       if (!recheckTimer.isScheduled()) {
-        recheckTimer.scheduleAfter(2 * DOUBT_MICROS);
+        recheckTimer.scheduleAfter(DOUBT_MICROS);
       }
     }
   }
@@ -180,12 +184,12 @@ final class LivePaths {
     alternativesByDevice.forEach(
         (deviceIndex, neighbors) -> {
           Path path = paths.get(deviceIndex);
-          if (path == null || clock.getMonotonicMicros() - path.originMicros() > DOUBT_MICROS) {
+          if (path == null || clock.getMonotonicMicros() - path.originMicros() >= DOUBT_MICROS) {
             neighbors.forEach(sessionRequester::accept);
           }
         });
     alternativesByDevice.clear();
-    recheckAllowed = false;
+    remainingRecheckCount--;
   }
 
   private boolean isLive(Path path) {

@@ -54,10 +54,7 @@ final class ErrorHandler implements IParameterExceptionHandler, IExecutionExcept
     Throwable cause = unwrapCause(exception);
     if (Stream.iterate(cause, Objects::nonNull, Throwable::getCause)
         .anyMatch(OutOfMemoryError.class::isInstance)) {
-      commandLine
-          .getErr()
-          .println(PREFIX + "out of memory; raise the heap limit with JAVA_OPTS=-Xmx");
-      return ExitCode.SOFTWARE;
+      return reportOutOfMemory(commandLine);
     }
     String message = PREFIX + Objects.requireNonNullElse(cause.getMessage(), cause.toString());
     for (var entry : BAD_INPUT_SUFFIXES.entrySet()) {

@@ -1,5 +1,6 @@
 package org.vikela.analysis.figure;
 
+import org.vikela.scenario.Note;
 import static org.vikela.history.HistoryRecord.NEVER;
 
 import java.util.ArrayList;
@@ -27,7 +28,9 @@ import org.vikela.scenario.Scenario;
 
 /** What the attendees of gatherings received. */
 final class GatheringFigures {
-  private static final long HANDOVER_TARGET_MICROS = 120 * Micros.PER_SECOND;
+  private static final long SHORT_WAIT_MICROS = 15 * Micros.PER_SECOND;
+private static final long LONG_WAIT_MICROS = 60 * Micros.PER_SECOND;
+private static final long HANDOVER_TARGET_MICROS = 120 * Micros.PER_SECOND;
 
   private final CheckedHistory checked;
   private final List<Gathering> gatherings;
@@ -140,6 +143,25 @@ final class GatheringFigures {
             arrivalMicros - startMicros <= HANDOVER_TARGET_MICROS);
       }
     }
+  }
+
+  /**
+   * Counts the urgent notes that were submitted while both ends attended one gathering, and those
+   * shown within 15 s and 60 s. Needs the whole run.
+   */
+  void addAttendeeNotes(List<Note> rows, List<NoteResult> results, Tally tally) {
+    for (Note row : rows) {
+      if (row.urgent() && !Collections.disjoint(listGatheringsAt(row.sender(), row.timeMicros()), listGatheringsAt(row.destination(), row.timeMicros()))) {
+        long waitMicros = NoteResult.findResult(results, row).deliveredMicros() - row.timeMicros();
+        tally.addCount(Metric.ATTENDEE_NOTES, Tally.ALL, 1);
+        tally.countIf(Metric.ATTENDEE_NOTES_15S, Tally.ALL, waitMicros <= SHORT_WAIT_MICROS);
+        tally.countIf(Metric.ATTENDEE_NOTES_60S, Tally.ALL, waitMicros <= LONG_WAIT_MICROS);
+      }
+    }
+  }
+
+  private List<Integer> listGatheringsAt(int device, long timeMicros) {
+    return listPresence(device).stream().filter(presence -> presence.startMicros() <= timeMicros && timeMicros <= presence.endMicros()).map(Presence::gatheringIndex).toList();
   }
 
   private long findOverlapStart(Holding holding, Presence destination) {

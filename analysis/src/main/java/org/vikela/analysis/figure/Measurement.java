@@ -83,7 +83,10 @@ public final class Measurement {
     }
 
     gatherings.addRequests(scenario.requests(), requests, tally);
-    return new HostFigures(
+    if (history.isWholeRun()) {
+gatherings.addAttendeeNotes(scenario.notes(), notes, tally);
+}
+return new HostFigures(
         tally.toSnapshot(),
         TitleDemand.collectDemand(history, scenario, requests),
         gatherings.collectResults(scenario, requests),

@@ -28,10 +28,14 @@ final class Markets {
   final Absences absences;
 
   private final Sampler sampler;
+private final Sampler positionSampler;
+private final int sideMeters;
 
   Markets(Recipe recipe, Population population) {
     sampler = new Sampler(recipe.getSeed(), "gatherings");
-    absences = new Absences(population.devices.size());
+    positionSampler = new Sampler(recipe.getSeed(), "positions");
+sideMeters = recipe.getInt(Parameter.MARKET_SIDE_M, 0);
+absences = new Absences(population.devices.size());
     List<List<Integer>> residents =
         population.groupVillages(Population.VILLAGES_PER_MARKET).stream()
             .map(Markets::listResidents)
@@ -62,13 +66,16 @@ final class Markets {
 
   /** Returns the devices at the first market on its first day, in order of arrival. */
   List<Integer> listFirstAttendees() {
+    return listFirstAttendances().stream().map(Attendance::device).toList();
+  }
+
+  List<Attendance> listFirstAttendances() {
     return attendances.stream()
         .takeWhile(
             row ->
                 row.startMicros() / Micros.PER_DAY == FIRST_MARKET_DAY
                     && row.place().equals(formatPlace(0)))
         .sorted(Comparator.comparingLong(Attendance::startMicros))
-        .map(Attendance::device)
         .toList();
   }
 
@@ -93,10 +100,13 @@ final class Markets {
             new Attendance(
                 Sampler.roundToMicros(startSeconds),
                 Sampler.roundToMicros(endSeconds),
-                device,
-                place));
+                device, place, sideMeters == 0 ? null : new Attendance.Position(sampleMeters(), sampleMeters())));
       }
     }
+  }
+
+  private double sampleMeters() {
+    return positionSampler.nextInt(0, sideMeters);
   }
 
   private double sampleDelay() {

@@ -1,12 +1,14 @@
 package org.vikela.scenario.generate;
 
+import org.vikela.scenario.Attendance;
+import org.vikela.scenario.Micros;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.vikela.scenario.Note;
 
-/** One pass over the notes, in time order. Holds one day's submission times at most. */
+/** One pass over the notes, day by day. Holds one day's submission times at most. */
 final class NoteTraffic {
   private static final double URGENT_PROBABILITY = 0.1;
   private static final double SENDER_RATE_SIGMA = 0.8;
@@ -46,6 +48,8 @@ final class NoteTraffic {
   private final Sampler sampler;
   private final List<Worker> workers = new ArrayList<>();
   private final double[] workerWeights;
+private List<Attendance> attendances = List.of();
+private int attendeeNoteCount;
 
   NoteTraffic(Population population, TrafficSpec spec) {
     this.population = population;
@@ -59,6 +63,13 @@ final class NoteTraffic {
     workerWeights =
         Sampler.accumulateWeights(
             workers.size(), index -> sampler.nextLogNormal(0, SENDER_RATE_SIGMA));
+  }
+
+  /** Appends urgent notes between random pairs of {@code rows}, sent while both are present. */
+  NoteTraffic addAttendeeNotes(List<Attendance> rows, int noteCount) {
+    attendances = rows;
+    attendeeNoteCount = noteCount;
+    return this;
   }
 
   void emitNotes(Consumer<Note> consumer) {
@@ -77,6 +88,17 @@ final class NoteTraffic {
         }
       }
     }
+  for (int index = 0; index < attendeeNoteCount; index++) {
+      consumer.accept(sampleAttendeeNote(Math.addExact(rowIndex, index)));
+    }
+  }
+
+  private Note sampleAttendeeNote(int rowIndex) {
+    List<Attendance> pair = sampler.nextSubset(attendances, 2);
+    Attendance sender = pair.get(0);
+    Attendance destination = pair.get(1);
+    double seconds = sampler.nextUniform(Micros.toSeconds(Math.max(sender.startMicros(), destination.startMicros())), Micros.toSeconds(Math.min(sender.endMicros(), destination.endMicros())));
+    return new Note(rowIndex, Sampler.roundToMicros(seconds), sender.device(), destination.device(), sampler.nextInt(MIN_SIZE_BYTES, MAX_SIZE_BYTES), true, spec.urgentTtlMicros());
   }
 
   private Note sampleNote(int rowIndex, long timeMicros) {

@@ -16,6 +16,8 @@ public enum Parameter {
   WARMUP_DAYS(0, 366, "Days before scoring starts."),
   ROUTINE_TTL_DAYS(1, 366, "Lifetime of routine notes and file requests in days."),
   MARKET_SIZE(0, 10_000, "Devices at each market; 0 for no markets."),
+  MARKET_SIDE_M(0, 10_000, "Side of a square with uniform positions; 0 puts all in range."),
+  MARKET_NOTES(0, 1_000_000, "Extra urgent notes between attendees of the first market."),
   MOBILITY(0, 0, "routine (habits and courier routes, the default) or waypoint (random trips)."),
   HABIT_CHANGE_DAY(0, 366, "Day, from 0, on which all habits and courier routes change."),
   HAMLET_SIZE(0, 1_000, "Extra devices in a hamlet reached only by 30-second contacts at night."),

@@ -1,5 +1,6 @@
 package org.vikela.scenario.io;
 
+import org.vikela.scenario.Attendance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -81,7 +82,22 @@ class ScenarioReaderTest {
   }
 
   @Test
-  void rejectsAnIdThatNoRosterHolds() throws IOException {
+  void laterRowOfAGatheringMovesItsDevice() throws IOException {
+    writeFile("gatherings.csv", "start_s,end_s,device_id,place,x_m,y_m\n0,9,a,well,1.5,-2\n0,9,b,well,,\n4,6,a,well,70,0\n");
+    assertThat(loadScenario().gatherings().get(0).attendances())
+        .containsExactly(
+            new Attendance(0, 4_000_000, 0, "well", new Attendance.Position(1.5, -2)),
+            new Attendance(0, 9_000_000, 1, "well"),
+            new Attendance(4_000_000, 9_000_000, 0, "well", new Attendance.Position(70, 0)));
+  }
+
+  @Test
+  void rejectsAPositionWithOneCoordinate() throws IOException {
+    writeFile("gatherings.csv", "start_s,end_s,device_id,place,x_m\n0,9,a,well,1\n");
+    assertRejected(":2: y_m is empty");
+  }
+
+  @Test void rejectsAnIdThatNoRosterHolds() throws IOException {
     writeFile("devices.csv", "device_id,village,role\n" + "a".repeat(129) + ",v,r\n");
     assertRejected("has more than 128 characters");
   }

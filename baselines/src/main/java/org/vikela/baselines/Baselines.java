@@ -6,6 +6,7 @@ import org.vikela.baselines.caching.CachingBaselines;
 import org.vikela.baselines.listening.ListeningBaselines;
 import org.vikela.baselines.routing.RoutingBaselines;
 import org.vikela.core.PolicySet;
+import org.vikela.core.crowd.CrowdPolicy;
 import org.vikela.core.kernel.Parameter;
 import org.vikela.core.kernel.Policies;
 
@@ -20,6 +21,13 @@ public final class Baselines {
           .flatMap(List::stream)
           .toList();
 
+  private static final String PAIRWISE = "pairwise";
+
+  public static final List<String> CROWD_NAMES = List.of(Policies.OWN, PAIRWISE);
+
+  private static final CrowdPolicy.Factory PAIRWISE_FACTORY =
+      (kernel, sessions, discovery, files) -> new PairwisePolicy(kernel);
+
   private Baselines() {}
 
   public static PolicySet selectPolicies(Policies names) {
@@ -27,6 +35,7 @@ public final class Baselines {
         RoutingBaselines.getFactory(names.routing()),
         ListeningBaselines::createPolicy,
         CachingBaselines.getFactory(names),
+        names.crowd().equals(PAIRWISE) ? PAIRWISE_FACTORY : CrowdPolicy::new,
         PARAMETERS);
   }
 }

@@ -33,7 +33,6 @@ public final class PolicyCatalog {
   /** Throws an {@link IllegalArgumentException} that names the first unknown or invalid setting. */
   public static void validate(Policies policies, List<Parameter> extra) {
 
-    requireKnown("crowd", policies.crowd(), List.of(Policies.OWN, "pairwise"));
     Map<String, Parameter> parameters = getParameters(extra);
     policies.overrides().forEach((key, value) -> requireInRange(key, value, parameters.get(key)));
   }
@@ -51,12 +50,6 @@ public final class PolicyCatalog {
               + parameter.maximum()
               + ", got "
               + value);
-    }
-  }
-
-  private static void requireKnown(String key, String name, List<String> names) {
-    if (!names.contains(name)) {
-      throw new IllegalArgumentException(key + " must be one of " + names + ", got '" + name + "'");
     }
   }
 }

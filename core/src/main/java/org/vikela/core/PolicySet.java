@@ -3,6 +3,7 @@ package org.vikela.core;
 import java.util.List;
 import java.util.function.Function;
 import org.vikela.core.cache.CachePolicy;
+import org.vikela.core.crowd.CrowdPolicy;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.discovery.ListeningPolicy;
 import org.vikela.core.kernel.Kernel;
@@ -19,8 +20,13 @@ public record PolicySet(
     Router.Factory routing,
     Function<Kernel, ListeningPolicy> listening,
     CachePolicy.Factory caching,
+    CrowdPolicy.Factory crowd,
     List<Parameter> parameters) {
   public static final PolicySet DEFAULT =
       new PolicySet(
-          Routing.DEFAULT_ROUTER, Discovery::createPolicy, CachePolicy.Factory.DEFAULT, List.of());
+          Routing.DEFAULT_ROUTER,
+          Discovery::createPolicy,
+          CachePolicy.Factory.DEFAULT,
+          CrowdPolicy::new,
+          List.of());
 }

@@ -36,6 +36,9 @@ public record Services(
     FileLibrary files =
         new FileLibrary(kernel, membership, sessions, discovery, policies.caching());
 
+    if (kernel.getSettings().radio().wifi() != null) {
+      sessions.setPolicy(policies.crowd().createPolicy(kernel, sessions, discovery, files));
+    }
     return new Services(
         kernel, membership, sessions, witnesses, discovery, routing, messages, files);
   }

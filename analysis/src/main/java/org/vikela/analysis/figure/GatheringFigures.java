@@ -1,6 +1,5 @@
 package org.vikela.analysis.figure;
 
-import org.vikela.scenario.Note;
 import static org.vikela.history.HistoryRecord.NEVER;
 
 import java.util.ArrayList;
@@ -24,13 +23,14 @@ import org.vikela.scenario.Attendance;
 import org.vikela.scenario.FileRequest;
 import org.vikela.scenario.Gathering;
 import org.vikela.scenario.Micros;
+import org.vikela.scenario.Note;
 import org.vikela.scenario.Scenario;
 
 /** What the attendees of gatherings received. */
 final class GatheringFigures {
   private static final long SHORT_WAIT_MICROS = 15 * Micros.PER_SECOND;
-private static final long LONG_WAIT_MICROS = 60 * Micros.PER_SECOND;
-private static final long HANDOVER_TARGET_MICROS = 120 * Micros.PER_SECOND;
+  private static final long LONG_WAIT_MICROS = 60 * Micros.PER_SECOND;
+  private static final long HANDOVER_TARGET_MICROS = 120 * Micros.PER_SECOND;
 
   private final CheckedHistory checked;
   private final List<Gathering> gatherings;
@@ -151,7 +151,10 @@ private static final long HANDOVER_TARGET_MICROS = 120 * Micros.PER_SECOND;
    */
   void addAttendeeNotes(List<Note> rows, List<NoteResult> results, Tally tally) {
     for (Note row : rows) {
-      if (row.urgent() && !Collections.disjoint(listGatheringsAt(row.sender(), row.timeMicros()), listGatheringsAt(row.destination(), row.timeMicros()))) {
+      if (row.urgent()
+          && !Collections.disjoint(
+              listGatheringsAt(row.sender(), row.timeMicros()),
+              listGatheringsAt(row.destination(), row.timeMicros()))) {
         long waitMicros = NoteResult.findResult(results, row).deliveredMicros() - row.timeMicros();
         tally.addCount(Metric.ATTENDEE_NOTES, Tally.ALL, 1);
         tally.countIf(Metric.ATTENDEE_NOTES_15S, Tally.ALL, waitMicros <= SHORT_WAIT_MICROS);
@@ -161,7 +164,11 @@ private static final long HANDOVER_TARGET_MICROS = 120 * Micros.PER_SECOND;
   }
 
   private List<Integer> listGatheringsAt(int device, long timeMicros) {
-    return listPresence(device).stream().filter(presence -> presence.startMicros() <= timeMicros && timeMicros <= presence.endMicros()).map(Presence::gatheringIndex).toList();
+    return listPresence(device).stream()
+        .filter(
+            presence -> presence.startMicros() <= timeMicros && timeMicros <= presence.endMicros())
+        .map(Presence::gatheringIndex)
+        .toList();
   }
 
   private long findOverlapStart(Holding holding, Presence destination) {

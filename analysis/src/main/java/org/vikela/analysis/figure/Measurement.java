@@ -84,9 +84,9 @@ public final class Measurement {
 
     gatherings.addRequests(scenario.requests(), requests, tally);
     if (history.isWholeRun()) {
-gatherings.addAttendeeNotes(scenario.notes(), notes, tally);
-}
-return new HostFigures(
+      gatherings.addAttendeeNotes(scenario.notes(), notes, tally);
+    }
+    return new HostFigures(
         tally.toSnapshot(),
         TitleDemand.collectDemand(history, scenario, requests),
         gatherings.collectResults(scenario, requests),

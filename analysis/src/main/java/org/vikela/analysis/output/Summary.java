@@ -152,9 +152,9 @@ public final class Summary {
     summary.put("gathering_handover_count", merged.tally().getCount(Metric.HANDOVERS));
     putShare("gathering_handover_120s_share", Metric.TIMELY_HANDOVERS, Metric.HANDOVERS);
     summary.put("attendee_note_count", merged.tally().getCount(Metric.ATTENDEE_NOTES));
-putShare("attendee_note_15s_share", Metric.ATTENDEE_NOTES_15S, Metric.ATTENDEE_NOTES);
-putShare("attendee_note_60s_share", Metric.ATTENDEE_NOTES_60S, Metric.ATTENDEE_NOTES);
-summary.put("gathering_request_count", merged.tally().getCount(Metric.GATHERING_REQUESTS));
+    putShare("attendee_note_15s_share", Metric.ATTENDEE_NOTES_15S, Metric.ATTENDEE_NOTES);
+    putShare("attendee_note_60s_share", Metric.ATTENDEE_NOTES_60S, Metric.ATTENDEE_NOTES);
+    summary.put("gathering_request_count", merged.tally().getCount(Metric.GATHERING_REQUESTS));
     putShare(
         "gathering_request_met_share", Metric.GATHERING_REQUESTS_MET, Metric.GATHERING_REQUESTS);
     summary.put(

@@ -1,10 +1,13 @@
 package org.vikela.core.file;
 
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.cache.CachePolicy;
 import org.vikela.core.discovery.Discovery;
+import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.local.CacheSpace;
 import org.vikela.core.file.local.LibraryView;
 import org.vikela.core.file.local.LocalFiles;
@@ -14,6 +17,7 @@ import org.vikela.core.file.model.FileInfo;
 import org.vikela.core.file.model.LibraryStatus;
 import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.file.model.RequestState;
+import org.vikela.core.file.storage.Copy;
 import org.vikela.core.file.transfer.FileProtocol;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
@@ -130,20 +134,28 @@ public final class FileLibrary {
     return view.getStatus();
   }
 
-  /** Returns the first 64 bits of the id of each title in the catalog with an open request. */
-  public List<Long> listRequestedKeys() {
-    return files.getRequests().getOpenIds().stream()
-        .filter(id -> files.getCatalog().findTitle(id) != null)
-        .map(FileId::word0)
-        .collect(Collectors.toList());
+  /** Returns what each open request lacks, by the first 64 bits of its id; unbounded if unknown. */
+  public Map<Long, Long> getMissingBytesByKey() {
+    Map<Long, Long> missingBytes = new LinkedHashMap<>();
+    for (FileId id : files.getRequests().getOpenIds()) {
+      Title title = files.getCatalog().findTitle(id);
+      missingBytes.put(
+          id.word0(), title == null ? Long.MAX_VALUE : files.getCopies().getMissingBytes(title));
+    }
+    return missingBytes;
   }
 
-  /** Returns the first 64 bits of the id of each title that peers can download whole from here. */
-  public List<Long> listHeldKeys() {
-    return files.getCopies().getAll().stream()
-        .filter(copy -> copy.isWhole() && copy.getTitle().isLive())
-        .map(copy -> copy.getTitle().getKey())
-        .collect(Collectors.toList());
+  /**
+   * Returns the size of each title that peers can download whole, by the first 64 bits of its id.
+   */
+  public Map<Long, Long> getHeldBytesByKey() {
+    Map<Long, Long> heldBytes = new HashMap<>();
+    for (Copy copy : files.getCopies().getAll()) {
+      if (copy.isWhole() && copy.getTitle().isLive()) {
+        heldBytes.put(copy.getTitle().getKey(), copy.getTitle().getSizeBytes());
+      }
+    }
+    return heldBytes;
   }
 
   /** The device calls this when it loads its state. See {@link CacheSpace#releaseFlash}. */

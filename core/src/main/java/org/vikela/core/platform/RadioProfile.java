@@ -1,5 +1,7 @@
 package org.vikela.core.platform;
 
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +78,14 @@ public record RadioProfile(
               new Dial(0, 0.2, 0), 60_000_000, 32, 0.1, 0.2, 10_000_000, 8, 0, 1_000, 5_000_000),
           null,
           Budget.UNLIMITED);
+
+  /** Returns what the base bearer moves while a group is created and joined. Requires Wi-Fi. */
+  public long getWifiThresholdBytes() {
+    Wifi groups = Objects.requireNonNull(wifi);
+    return link.bytesPerSecond()
+        * (groups.createMicros() + groups.joinMicros())
+        / TimeUnit.SECONDS.toMicros(1);
+  }
 
   /** Returns this profile with {@code budget} in place of its own. */
   public RadioProfile withBudget(Budget budget) {

@@ -36,8 +36,8 @@ public interface Conversation {
   }
 
   /**
-   * Returns about how many bytes are waiting to cross the link, which decides whether Wi-Fi is
-   * worth its join. Called in every step, so it must be cheap.
+   * Returns about how many bytes this end has to send, which decides whether Wi-Fi is worth its
+   * join. Called in every step, so it must be cheap.
    */
   default long getBacklogBytes() {
     return 0;

@@ -7,10 +7,15 @@ import org.vikela.core.discovery.EnergyUse;
  *
  * @param crowded whether more devices are in range than can all meet each other, so that the peer
  *     is a sample and says little about the device's habits
- * @param leastValuableUse the last {@link EnergyUse} for which data may move
  */
-public record SessionPlan(boolean crowded, EnergyUse leastValuableUse) {
-  public boolean allows(EnergyUse use) {
-    return use.compareTo(leastValuableUse) <= 0;
+public record SessionPlan(boolean crowded, Admission admission) {
+  /** Decides which files this end sends. */
+  @FunctionalInterface
+  public interface Admission {
+    /**
+     * Called once for each fetched file, before its first batch; {@code byteCount} is what the peer
+     * lacks.
+     */
+    boolean admitsTransfer(EnergyUse use, long byteCount);
   }
 }

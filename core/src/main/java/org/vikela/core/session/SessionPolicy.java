@@ -1,17 +1,12 @@
 package org.vikela.core.session;
 
-import org.vikela.core.discovery.EnergyUse;
-
 /** Decides what sessions may move, and on which channel. */
 public interface SessionPolicy {
   int NO_CHANNEL = -1;
 
-  /**
-   * Returns the plan of a session that either end has just opened. By default, a crowd's shared
-   * channels carry no file that nobody requested.
-   */
+  /** Returns the plan of a session that either end has just opened. */
   default SessionPlan createPlan(Session session, boolean crowded) {
-    return new SessionPlan(crowded, crowded ? EnergyUse.REQUESTED_FILES : EnergyUse.PREFETCH);
+    return new SessionPlan(crowded, (use, byteCount) -> true);
   }
 
   /**
@@ -24,4 +19,7 @@ public interface SessionPolicy {
    * Reports that the device is in, or entering, a group on {@code channel}, or {@link #NO_CHANNEL}.
    */
   default void onGroupChanged(int channel) {}
+
+  /** Called at the end of each step, before the next dial and the advert are submitted. */
+  default void flush() {}
 }

@@ -69,6 +69,16 @@ public final class Sessions {
     return Collections.unmodifiableCollection(sessionsByPeer.values());
   }
 
+  /** Returns whether more devices are in range than can all meet each other. */
+  public boolean isCrowded() {
+    return dialer.isCrowded();
+  }
+
+  /** Returns about how many bytes the open sessions have to send. */
+  public long getBacklogBytes() {
+    return sessionsByPeer.values().stream().mapToLong(Session::getBacklogBytes).sum();
+  }
+
   /** Returns the number of links that are open or being dialed. */
   public int getLinkCount() {
     return dialer.getLinkCount();
@@ -134,6 +144,7 @@ public final class Sessions {
       wifiGroup.leaveIfUnused();
     }
     if (!membership.isWithdrawn()) {
+      policy.flush();
       dialer.flush();
     }
     discovery.flush();

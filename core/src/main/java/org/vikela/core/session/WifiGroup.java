@@ -15,7 +15,7 @@ import org.vikela.core.wire.ByteWriter;
 
 /**
  * Moves a session to Wi-Fi when its backlog exceeds what the base bearer carries during the join.
- * The end that sees the backlog creates a group and offers it; the session keeps sending meanwhile.
+ * The end that has the backlog creates a group and offers it; the session keeps sending meanwhile.
  * A device is in one group at a time, and leaves it when no session uses it.
  */
 final class WifiGroup implements Protocol {
@@ -162,16 +162,18 @@ final class WifiGroup implements Protocol {
     }
 
     private boolean isGroupNeeded() {
-      long baseBytesPerSecond = kernel.getSettings().radio().link().bytesPerSecond();
+
       return kernel.getClock().getMonotonicMicros() >= retryMicros
-          && session.getBacklogBytes() > baseBytesPerSecond * getSetupMicros() / Micros.SECOND
+          && session.getBacklogBytes() > kernel.getSettings().radio().getWifiThresholdBytes()
           && canAffordJoin();
     }
 
     /** Of two offers that cross, the initiator's stands. */
     private void onOffer(int offeredChannel) {
       boolean usedByOthers = countUsers() > (use == Use.NONE ? 0 : 1);
-      if (usedByOthers || (use == Use.OFFERED && session.isInitiator()) || !canAffordJoin()) {
+      if (usedByOthers
+          || (use != Use.NONE && use != Use.JOINED && session.isInitiator())
+          || !canAffordJoin()) {
         sendDecline();
       } else if (use != Use.JOINED) {
         use = Use.JOINED;

@@ -143,6 +143,7 @@ public final class TestDevice {
             TestRouters.getFactory(settings.policies().routing()),
             PolicySet.DEFAULT.listening(),
             PolicySet.DEFAULT.caching(),
+            PolicySet.DEFAULT.crowd(),
             List.of());
     device = new Device(identity, settings, policies, platform, takeReading());
     step();

@@ -1,7 +1,6 @@
 package org.vikela.replay.settings;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.vikela.baselines.Baselines;
 import org.vikela.baselines.caching.CachingBaselines;
@@ -130,7 +129,7 @@ public record RunSettings(
         values.readPolicyName("routing", RoutingBaselines.NAMES),
         values.readPolicyName("listening", ListeningBaselines.NAMES),
         values.readPolicyName("caching", CachingBaselines.NAMES),
-        values.readPolicyName("crowd", List.of(Policies.OWN, "pairwise")),
+        values.readPolicyName("crowd", Baselines.CROWD_NAMES),
         overrides);
   }
 

@@ -28,14 +28,14 @@ final class Markets {
   final Absences absences;
 
   private final Sampler sampler;
-private final Sampler positionSampler;
-private final int sideMeters;
+  private final Sampler positionSampler;
+  private final int sideMeters;
 
   Markets(Recipe recipe, Population population) {
     sampler = new Sampler(recipe.getSeed(), "gatherings");
     positionSampler = new Sampler(recipe.getSeed(), "positions");
-sideMeters = recipe.getInt(Parameter.MARKET_SIDE_M, 0);
-absences = new Absences(population.devices.size());
+    sideMeters = recipe.getInt(Parameter.MARKET_SIDE_M, 0);
+    absences = new Absences(population.devices.size());
     List<List<Integer>> residents =
         population.groupVillages(Population.VILLAGES_PER_MARKET).stream()
             .map(Markets::listResidents)
@@ -100,7 +100,9 @@ absences = new Absences(population.devices.size());
             new Attendance(
                 Sampler.roundToMicros(startSeconds),
                 Sampler.roundToMicros(endSeconds),
-                device, place, sideMeters == 0 ? null : new Attendance.Position(sampleMeters(), sampleMeters())));
+                device,
+                place,
+                sideMeters == 0 ? null : new Attendance.Position(sampleMeters(), sampleMeters())));
       }
     }
   }

@@ -1,11 +1,11 @@
 package org.vikela.scenario.generate;
 
-import org.vikela.scenario.Attendance;
-import org.vikela.scenario.Micros;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.vikela.scenario.Attendance;
+import org.vikela.scenario.Micros;
 import org.vikela.scenario.Note;
 
 /** One pass over the notes, day by day. Holds one day's submission times at most. */
@@ -48,8 +48,8 @@ final class NoteTraffic {
   private final Sampler sampler;
   private final List<Worker> workers = new ArrayList<>();
   private final double[] workerWeights;
-private List<Attendance> attendances = List.of();
-private int attendeeNoteCount;
+  private List<Attendance> attendances = List.of();
+  private int attendeeNoteCount;
 
   NoteTraffic(Population population, TrafficSpec spec) {
     this.population = population;
@@ -88,7 +88,7 @@ private int attendeeNoteCount;
         }
       }
     }
-  for (int index = 0; index < attendeeNoteCount; index++) {
+    for (int index = 0; index < attendeeNoteCount; index++) {
       consumer.accept(sampleAttendeeNote(Math.addExact(rowIndex, index)));
     }
   }
@@ -97,8 +97,18 @@ private int attendeeNoteCount;
     List<Attendance> pair = sampler.nextSubset(attendances, 2);
     Attendance sender = pair.get(0);
     Attendance destination = pair.get(1);
-    double seconds = sampler.nextUniform(Micros.toSeconds(Math.max(sender.startMicros(), destination.startMicros())), Micros.toSeconds(Math.min(sender.endMicros(), destination.endMicros())));
-    return new Note(rowIndex, Sampler.roundToMicros(seconds), sender.device(), destination.device(), sampler.nextInt(MIN_SIZE_BYTES, MAX_SIZE_BYTES), true, spec.urgentTtlMicros());
+    double seconds =
+        sampler.nextUniform(
+            Micros.toSeconds(Math.max(sender.startMicros(), destination.startMicros())),
+            Micros.toSeconds(Math.min(sender.endMicros(), destination.endMicros())));
+    return new Note(
+        rowIndex,
+        Sampler.roundToMicros(seconds),
+        sender.device(),
+        destination.device(),
+        sampler.nextInt(MIN_SIZE_BYTES, MAX_SIZE_BYTES),
+        true,
+        spec.urgentTtlMicros());
   }
 
   private Note sampleNote(int rowIndex, long timeMicros) {

@@ -34,7 +34,8 @@ public final class ScenarioGenerator {
     Population population = Population.fromRecipe(recipe);
     Markets markets = new Markets(recipe, population);
     if (recipe.getInt(Parameter.MARKET_NOTES, 0) > 0 && markets.listFirstAttendees().size() < 2) {
-      throw new IllegalArgumentException("market_notes needs a market of at least 2 devices; increase days or market_size");
+      throw new IllegalArgumentException(
+          "market_notes needs a market of at least 2 devices; increase days or market_size");
     }
     long routineTtlDays =
         recipe.getLong(Parameter.ROUTINE_TTL_DAYS, recipe.preset().routineTtlDays);
@@ -56,7 +57,10 @@ public final class ScenarioGenerator {
         headerFactory.apply(devices),
         consumer -> new Mobility(recipe, population, consumer).emitContacts(),
         markets.attendances,
-        () -> new NoteTraffic(population, traffic).addAttendeeNotes(markets.listFirstAttendances(), recipe.getInt(Parameter.MARKET_NOTES, 0)),
+        () ->
+            new NoteTraffic(population, traffic)
+                .addAttendeeNotes(
+                    markets.listFirstAttendances(), recipe.getInt(Parameter.MARKET_NOTES, 0)),
         files,
         new FaultSchedule(recipe, devices.size(), publishers)::emitFaults);
   }

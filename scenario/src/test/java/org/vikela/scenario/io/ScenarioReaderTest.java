@@ -1,6 +1,5 @@
 package org.vikela.scenario.io;
 
-import org.vikela.scenario.Attendance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.scenario.Attendance;
 import org.vikela.scenario.Contact;
 import org.vikela.scenario.DeviceSpec;
 import org.vikela.scenario.Scenario;
@@ -83,7 +83,9 @@ class ScenarioReaderTest {
 
   @Test
   void laterRowOfAGatheringMovesItsDevice() throws IOException {
-    writeFile("gatherings.csv", "start_s,end_s,device_id,place,x_m,y_m\n0,9,a,well,1.5,-2\n0,9,b,well,,\n4,6,a,well,70,0\n");
+    writeFile(
+        "gatherings.csv",
+        "start_s,end_s,device_id,place,x_m,y_m\n0,9,a,well,1.5,-2\n0,9,b,well,,\n4,6,a,well,70,0\n");
     assertThat(loadScenario().gatherings().get(0).attendances())
         .containsExactly(
             new Attendance(0, 4_000_000, 0, "well", new Attendance.Position(1.5, -2)),
@@ -97,7 +99,8 @@ class ScenarioReaderTest {
     assertRejected(":2: y_m is empty");
   }
 
-  @Test void rejectsAnIdThatNoRosterHolds() throws IOException {
+  @Test
+  void rejectsAnIdThatNoRosterHolds() throws IOException {
     writeFile("devices.csv", "device_id,village,role\n" + "a".repeat(129) + ",v,r\n");
     assertRejected("has more than 128 characters");
   }

@@ -80,7 +80,7 @@ final class ChunkReceiver {
     return completedCount;
   }
 
-  long getBacklogBytes() {
+  private long getBacklogBytes() {
     long byteCount = 0;
     for (Pending pending : outstanding) {
       byteCount += pending.cancelled ? 0 : Math.max(0, pending.remainingBytes);

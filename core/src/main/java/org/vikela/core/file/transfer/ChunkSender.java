@@ -22,6 +22,7 @@ final class ChunkSender {
   /** A fetch, whose chunks are cleared as they are sent, and the position in the first of them. */
   private static final class Transfer {
     final Fetch fetch;
+    boolean admitted;
     boolean manifestDue;
     int offset;
 
@@ -35,6 +36,10 @@ final class ChunkSender {
       fetch.chunks().clear();
       manifestDue = false;
       offset = 0;
+    }
+
+    long getRemainingBytes() {
+      return fetch.title().getLayout().sumChunkBytes(fetch.chunks()) - offset;
     }
 
     boolean isFinished() {
@@ -51,9 +56,7 @@ final class ChunkSender {
   long getBacklogBytes() {
     long byteCount = 0;
     for (Transfer transfer : transfers) {
-      byteCount +=
-          transfer.fetch.title().getLayout().sumChunkBytes(transfer.fetch.chunks())
-              - transfer.offset;
+      byteCount += transfer.getRemainingBytes();
     }
     return byteCount;
   }
@@ -102,7 +105,7 @@ final class ChunkSender {
   private void endFinishedTransfers() {
     while (!transfers.isEmpty()) {
       Fetch fetch = transfers.element().fetch;
-      boolean refused = !channel.allowsContent(fetch.use());
+      boolean refused = !channel.allowsContent(fetch.use()) || !admitTransfer(transfers.element());
       if (!refused && fetch.title().isLive() && !transfers.element().isFinished()) {
         return;
       }
@@ -112,6 +115,17 @@ final class ChunkSender {
               custody.listCustodians(fetch.title())));
       transfers.remove();
     }
+  }
+
+  private boolean admitTransfer(Transfer transfer) {
+    transfer.admitted =
+        transfer.admitted
+            || channel
+                .getSession()
+                .getPlan()
+                .admission()
+                .admitsTransfer(transfer.fetch.use(), transfer.getRemainingBytes());
+    return transfer.admitted;
   }
 
   private int sendManifest(Transfer transfer) {

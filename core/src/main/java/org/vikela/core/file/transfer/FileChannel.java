@@ -22,7 +22,7 @@ final class FileChannel {
 
   /** Returns whether this end may send or receive content for {@code use} now. */
   boolean allowsContent(EnergyUse use) {
-    return session.getPlan().allows(use) && spareJoules.applyAsDouble(use) > 0;
+    return spareJoules.applyAsDouble(use) > 0;
   }
 
   void sendControl(ByteWriter record) {

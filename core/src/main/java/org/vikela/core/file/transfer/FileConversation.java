@@ -114,7 +114,7 @@ final class FileConversation implements Conversation {
 
   @Override
   public long getBacklogBytes() {
-    return sender.getBacklogBytes() + receiver.getBacklogBytes();
+    return sender.getBacklogBytes();
   }
 
   @Override

@@ -1,0 +1,110 @@
+package org.vikela.core.crowd;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.vikela.core.session.SessionPolicy;
+
+/**
+ * The 48 bits of an advert that belong to the crowd policy; docs/protocol/crowds.md has the layout.
+ * They stay packed in a {@code long}, because a device reads hundreds of them in each scan period.
+ */
+final class CrowdHints {
+  /** The requests that one advert lists. */
+  static final int REQUEST_COUNT = 2;
+
+  private static final int STATE_BITS = 4;
+  private static final int TAG_BITS = 17;
+  private static final int SIZE_BITS = 5;
+  private static final int REQUEST_BITS = TAG_BITS + SIZE_BITS;
+
+  private static final int FIRST_CHANNEL_STATE = 4;
+  private static final long FIRST_CLASS_BYTES = 1 << 20;
+  private static final double CLASSES_PER_DOUBLING = 3;
+  private static final int UNBOUNDED_CLASS = (1 << SIZE_BITS) - 1;
+
+  /** The largest size of each size class. */
+  private static final long[] CLASS_BYTES =
+      IntStream.rangeClosed(0, UNBOUNDED_CLASS).mapToLong(CrowdHints::computeClassBytes).toArray();
+
+  /** What a device that uses no channel is waiting to send. */
+  enum Contention {
+    NONE(0),
+    /** A file that a neighbor's advert requests. */
+    REQUESTED(1),
+    /** A file that a neighbor fetched in a session, and that was not admitted. */
+    DEFERRED(2);
+
+    private final int state;
+
+    Contention(int state) {
+      this.state = state;
+    }
+  }
+
+  private CrowdHints() {}
+
+  /** Returns the hints of a device that has {@code backlogBytes} to send on {@code channel}. */
+  static long encodeTransfer(int channel, long backlogBytes) {
+    long sizeClass = Math.min(UNBOUNDED_CLASS - 1, findSizeClass(backlogBytes));
+    return (FIRST_CHANNEL_STATE + channel) | (sizeClass << STATE_BITS);
+  }
+
+  /** Returns the hints of a device that uses no channel, with no request yet. */
+  static long encodeIdle(Contention contention) {
+    return contention.state;
+  }
+
+  /** Returns idle {@code hints} with a request at {@code index}. */
+  static long addRequest(long hints, int index, long titleKey, long missingBytes) {
+    long request = findSizeClass(missingBytes) | ((long) computeTag(titleKey) << SIZE_BITS);
+    return hints | (request << (STATE_BITS + index * REQUEST_BITS));
+  }
+
+  static int computeTag(long titleKey) {
+    return extractBits(titleKey, 0, TAG_BITS);
+  }
+
+  static boolean hasContention(long hints, Contention contention) {
+    return extractBits(hints, 0, STATE_BITS) == contention.state;
+  }
+
+  /** Returns the sender's channel, or {@link SessionPolicy#NO_CHANNEL}. */
+  static int getChannel(long hints) {
+    int state = extractBits(hints, 0, STATE_BITS);
+    return state < FIRST_CHANNEL_STATE ? SessionPolicy.NO_CHANNEL : state - FIRST_CHANNEL_STATE;
+  }
+
+  /** Returns the backlog of a sender that has a channel, rounded up. */
+  static long getBacklogBytes(long hints) {
+    return getMissingBytes(hints, 0);
+  }
+
+  /**
+   * Returns what an idle sender lacks of its request {@code index}, rounded up; 0 if it has none.
+   */
+  static long getMissingBytes(long hints, int index) {
+    return CLASS_BYTES[extractBits(hints, STATE_BITS + index * REQUEST_BITS, SIZE_BITS)];
+  }
+
+  static int getTag(long hints, int index) {
+    return extractBits(hints, STATE_BITS + index * REQUEST_BITS + SIZE_BITS, TAG_BITS);
+  }
+
+  private static int findSizeClass(long byteCount) {
+    int index = Arrays.binarySearch(CLASS_BYTES, byteCount);
+    return index < 0 ? -index - 1 : index;
+  }
+
+  private static long computeClassBytes(int sizeClass) {
+    if (sizeClass == UNBOUNDED_CLASS) {
+      return Long.MAX_VALUE;
+    }
+    return sizeClass == 0
+        ? 0
+        : (long) (FIRST_CLASS_BYTES * StrictMath.pow(2, (sizeClass - 1) / CLASSES_PER_DOUBLING));
+  }
+
+  private static int extractBits(long value, int offset, int bitCount) {
+    return (int) (value >>> offset) & ((1 << bitCount) - 1);
+  }
+}

@@ -4,10 +4,12 @@ import java.util.SplittableRandom;
 import org.vikela.core.crowd.CrowdHints.Contention;
 import org.vikela.core.session.SessionPolicy;
 
-/** What the neighbors' adverts say about the Wi-Fi channels. */
+/** What the neighbors' adverts say about the base bearer and the Wi-Fi channels. */
 final class ChannelLoads {
   private final double[] backlogBytes;
-  private int requestedCount;
+  private int neighborCount;
+private int linkedCount;
+private int requestedCount;
   private int deferredCount;
 
   ChannelLoads(int channelCount) {
@@ -15,13 +17,24 @@ final class ChannelLoads {
   }
 
   void addHints(long hints) {
-    int channel = CrowdHints.getChannel(hints);
+    neighborCount++;
+linkedCount += CrowdHints.isLinked(hints) ? 1 : 0;
+int channel = CrowdHints.getChannel(hints);
     if (channel == SessionPolicy.NO_CHANNEL) {
       requestedCount += CrowdHints.hasContention(hints, Contention.REQUESTED) ? 1 : 0;
       deferredCount += CrowdHints.hasContention(hints, Contention.DEFERRED) ? 1 : 0;
     } else if (channel < backlogBytes.length) {
       backlogBytes[channel] += (double) CrowdHints.getBacklogBytes(hints);
     }
+  }
+
+  /**
+   * Returns the probability with which an unlinked device should dial, so that about {@code
+   * targetCount} sessions are open among {@code deviceCount} devices. The hints are a sample of them.
+   */
+  double computeDialProbability(int deviceCount, double targetCount) {
+    double linkedShare = (double) linkedCount / (neighborCount + 1);
+    return (targetCount / deviceCount - linkedShare / 2) / (1 - linkedShare);
   }
 
   /** Returns whether a neighbor waits to send a requested file. */

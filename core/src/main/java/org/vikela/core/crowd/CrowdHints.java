@@ -12,12 +12,14 @@ final class CrowdHints {
   /** The requests that one advert lists. */
   static final int REQUEST_COUNT = 2;
 
-  private static final int STATE_BITS = 4;
+  private static final int STATE_BITS = 3;
+private static final long LINKED_FLAG = 1 << STATE_BITS;
+private static final int HEADER_BITS = STATE_BITS + 1;
   private static final int TAG_BITS = 17;
   private static final int SIZE_BITS = 5;
   private static final int REQUEST_BITS = TAG_BITS + SIZE_BITS;
 
-  private static final int FIRST_CHANNEL_STATE = 4;
+  private static final int FIRST_CHANNEL_STATE = 3;
   private static final long FIRST_CLASS_BYTES = 1 << 20;
   private static final double CLASSES_PER_DOUBLING = 3;
   private static final int UNBOUNDED_CLASS = (1 << SIZE_BITS) - 1;
@@ -46,7 +48,7 @@ final class CrowdHints {
   /** Returns the hints of a device that has {@code backlogBytes} to send on {@code channel}. */
   static long encodeTransfer(int channel, long backlogBytes) {
     long sizeClass = Math.min(UNBOUNDED_CLASS - 1, findSizeClass(backlogBytes));
-    return (FIRST_CHANNEL_STATE + channel) | (sizeClass << STATE_BITS);
+    return (FIRST_CHANNEL_STATE + channel) | (sizeClass << HEADER_BITS);
   }
 
   /** Returns the hints of a device that uses no channel, with no request yet. */
@@ -57,7 +59,16 @@ final class CrowdHints {
   /** Returns idle {@code hints} with a request at {@code index}. */
   static long addRequest(long hints, int index, long titleKey, long missingBytes) {
     long request = findSizeClass(missingBytes) | ((long) computeTag(titleKey) << SIZE_BITS);
-    return hints | (request << (STATE_BITS + index * REQUEST_BITS));
+    return hints | (request << (HEADER_BITS + index * REQUEST_BITS));
+  }
+
+  /** Returns {@code hints} with whether the sender is using the base bearer. */
+  static long addLinked(long hints, boolean linked) {
+    return linked ? hints | LINKED_FLAG : hints;
+  }
+
+  static boolean isLinked(long hints) {
+    return (hints & LINKED_FLAG) != 0;
   }
 
   static int computeTag(long titleKey) {
@@ -83,11 +94,11 @@ final class CrowdHints {
    * Returns what an idle sender lacks of its request {@code index}, rounded up; 0 if it has none.
    */
   static long getMissingBytes(long hints, int index) {
-    return CLASS_BYTES[extractBits(hints, STATE_BITS + index * REQUEST_BITS, SIZE_BITS)];
+    return CLASS_BYTES[extractBits(hints, HEADER_BITS + index * REQUEST_BITS, SIZE_BITS)];
   }
 
   static int getTag(long hints, int index) {
-    return extractBits(hints, STATE_BITS + index * REQUEST_BITS + SIZE_BITS, TAG_BITS);
+    return extractBits(hints, HEADER_BITS + index * REQUEST_BITS + SIZE_BITS, TAG_BITS);
   }
 
   private static int findSizeClass(long byteCount) {

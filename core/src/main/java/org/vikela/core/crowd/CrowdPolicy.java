@@ -1,5 +1,6 @@
 package org.vikela.core.crowd;
 
+import org.vikela.core.platform.AdvertInterval;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,12 @@ public final class CrowdPolicy implements SessionPolicy {
 
   /** A deferred transfer only enters a channel that would soon be idle. */
   private static final long DEFERRED_BACKLOG_SECONDS = Long.getLong("deferred", 40);
+
+  /** The sessions to keep open for each that the base bearer carries at its full rate. */
+  private static final double SESSIONS_PER_FLOW = Long.getLong("spf", 20) / 10.0;
+
+  /** Adverts slow down before more than this share of them collides. */
+  private static final double MAX_COLLISION_SHARE = Long.getLong("col", 40) / 100.0;
 
   /** A transfer is assumed to share its channel with this many, itself included. */
   private static final int EXPECTED_GROUP_COUNT = 3;
@@ -109,26 +116,50 @@ public final class CrowdPolicy implements SessionPolicy {
     }
   }
 
+  /** Makes the decisions of a scan window, so a crowd's dials follow only those. */
+  @Override
+  public boolean allowsPacedDial() {
+    boolean decisionDue = advertHeard && getNowMicros() >= nextDecisionMicros;
+    advertHeard = false;
+    if (!sessions.isCrowded()) {
+      return true;
+    }
+    if (!decisionDue) {
+      return false;
+    }
+    nextDecisionMicros = getNowMicros() + DECISION_MICROS;
+    List<Neighbor> neighbors = listNeighbors();
+    ChannelLoads loads = measureLoads(neighbors);
+    if (isIdle()) {
+      idleHints = encodeIdleHints(contendForChannel(neighbors, loads));
+    }
+    double targetCount = SESSIONS_PER_FLOW * kernel.getSettings().radio().link().sharedRateFactor();
+    return !sessions.isUsingBaseBearer() && kernel.getRandom().nextDouble() < loads.computeDialProbability(discovery.getNeighborhood().getCount() + 1, targetCount);
+  }
+
   @Override
   public void flush() {
     if (reservation != null && hasEnded(reservation)) {
       reservation = null;
     }
-    if (!sessions.isCrowded()) {
+    boolean crowded = sessions.isCrowded();
+    if (!crowded) {
       idleHints = 0;
-    } else if (advertHeard && isIdle() && getNowMicros() >= nextDecisionMicros) {
-      nextDecisionMicros = getNowMicros() + DECISION_MICROS;
-      idleHints = encodeIdleHints(contendForChannel());
     }
-    advertHeard = false;
-    discovery.getAdvertiser().setCrowdHints(encodeHints());
-    discovery
-        .getScanner()
-        .setMinimumScan(
-            !CrowdHints.hasContention(idleHints, Contention.NONE)
-                    || (Boolean.getBoolean("scan") && sessions.isCrowded())
-                ? ScanMode.LOW_POWER
-                : ScanMode.OFF);
+    discovery.getAdvertiser().setCrowdHints(CrowdHints.addLinked(encodeHints(), crowded && sessions.isUsingBaseBearer()));
+    discovery.getAdvertiser().setFastestInterval(crowded ? selectFastestInterval() : AdvertInterval.MILLIS_100);
+    boolean scanNeeded = !CrowdHints.hasContention(idleHints, Contention.NONE) || (sessions.hasUnmetCrowd() && discovery.getSpareJoules(EnergyUse.ROUTINE_NOTES) > 0);
+    discovery.getScanner().setMinimumScan(scanNeeded ? ScanMode.LOW_POWER : ScanMode.OFF);
+  }
+
+  private AdvertInterval selectFastestInterval() {
+    double collisionSeconds = kernel.getSettings().radio().advert().collisionSeconds() * discovery.getNeighborhood().getCount();
+    for (AdvertInterval interval : List.of(AdvertInterval.MILLIS_100, AdvertInterval.MILLIS_250)) {
+      if (collisionSeconds * interval.getAdvertsPerSecond() <= MAX_COLLISION_SHARE) {
+        return interval;
+      }
+    }
+    return AdvertInterval.MILLIS_1000;
   }
 
   private boolean admitsTransfer(Session session, EnergyUse use, long byteCount) {
@@ -149,14 +180,13 @@ public final class CrowdPolicy implements SessionPolicy {
   }
 
   /** Starts a transfer by chance, and returns what kind there was to start. */
-  private Contention contendForChannel() {
-    List<Neighbor> neighbors = listNeighbors();
+  private Contention contendForChannel(List<Neighbor> neighbors, ChannelLoads loads) {
     Offer offer =
         offers.selectOffer(
             files.getHeldBytesByKey(), neighbors, getNowMicros(), kernel.getRandom());
     if (offer != null
         && canAfford(EnergyUse.REQUESTED_FILES, offer.byteCount(), wifi.sendWatts())) {
-      drawReservation(offer, Contention.REQUESTED, targetBytes, measureLoads(neighbors));
+      drawReservation(offer, Contention.REQUESTED, targetBytes, loads);
       return Contention.REQUESTED;
     }
     offer = deferredOffer;
@@ -166,8 +196,7 @@ public final class CrowdPolicy implements SessionPolicy {
       drawReservation(
           offer,
           Contention.DEFERRED,
-          DEFERRED_BACKLOG_SECONDS * wifi.bytesPerSecond(),
-          measureLoads(neighbors));
+          DEFERRED_BACKLOG_SECONDS * wifi.bytesPerSecond(), loads);
       return Contention.DEFERRED;
     }
     deferredOffer = null;

@@ -14,7 +14,8 @@ public final class Advertiser {
   private final Kernel kernel;
   private final AdvertCodec codec;
   private AdvertInterval interval = AdvertInterval.OFF;
-  private AdvertHints hints = AdvertHints.EMPTY;
+  private AdvertInterval fastestInterval = AdvertInterval.MILLIS_100;
+private AdvertHints hints = AdvertHints.EMPTY;
   private long resealMicros = Long.MIN_VALUE;
 
   Advertiser(Kernel kernel, Membership membership, AdvertCodec codec) {
@@ -27,6 +28,14 @@ public final class Advertiser {
   public void setCrowdHints(long crowdHints) {
     if (crowdHints != hints.crowdHints()) {
       hints = new AdvertHints(hints.invitationCount(), crowdHints);
+      requestReseal();
+    }
+  }
+
+  /** Advertises no faster than {@code limit}, whatever the listening mode. */
+  public void setFastestInterval(AdvertInterval limit) {
+    if (limit != fastestInterval) {
+      fastestInterval = limit;
       requestReseal();
     }
   }
@@ -52,7 +61,7 @@ public final class Advertiser {
     long nowMicros = kernel.getClock().getMonotonicMicros();
     if (nowMicros >= resealMicros) {
       resealMicros = nowMicros + RESEAL_MICROS;
-      kernel.submit(new RadioCommand.SetAdvert(codec.sealAdvert(hints.encode()), interval));
+      kernel.submit(new RadioCommand.SetAdvert(codec.sealAdvert(hints.encode()), interval.compareTo(fastestInterval) < 0 ? interval : fastestInterval));
     }
   }
 

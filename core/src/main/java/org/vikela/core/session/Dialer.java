@@ -1,5 +1,8 @@
 package org.vikela.core.session;
 
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -57,6 +60,13 @@ final class Dialer {
   private final Timers.Timer timer;
   private final UnresolvedAddresses unresolved = new UnresolvedAddresses();
   private final Map<Integer, PeerState> peersByIndex = new LinkedHashMap<>();
+  
+  /** The peers that have had a session in this contact. All others are due in any case. */
+  private final Set<PeerState> metPeers = new LinkedHashSet<>();
+
+  /** Includes every peer with an urgent request, so that a crowd need not be searched for them. */
+  private final Set<PeerState> urgentPeers = new LinkedHashSet<>();
+
   private final Map<Long, Attempt> attemptsByLink = new LinkedHashMap<>();
 
   /** The neighbors for which the scan is continuous, until they are heard or the search ends. */
@@ -84,6 +94,14 @@ final class Dialer {
     return discovery.getNeighborhood().getCount() > MAX_GROUP_SIZE;
   }
 
+  boolean hasUnmetCrowd() {
+    return discovery.getNeighborhood().getCount() - metPeers.size() > MAX_GROUP_SIZE;
+  }
+
+  boolean isUsingBaseBearer() {
+    return pendingDial != null || countFreeLinks() < limits.maxLinks();
+  }
+
   /** Returns the number of links that are open or being dialed. */
   int getLinkCount() {
     return attemptsByLink.size() + (pendingDial != null ? 1 : 0);
@@ -97,8 +115,7 @@ final class Dialer {
   void requestSession(int memberIndex, Reopening reopening) {
     PeerState peer = peersByIndex.get(memberIndex);
     if (peer != null) {
-      peer.addRequest(reopening);
-      selectionNeeded = true;
+      addRequest(peer, reopening); selectionNeeded = true;
     }
     if (peer == null || !peer.getNeighbor().isHeard()) {
       inviteUnheardPeers();
@@ -106,12 +123,11 @@ final class Dialer {
   }
 
   void requestSessions(IntPredicate memberFilter, Reopening reopening) {
-    peersByIndex.forEach(
-        (memberIndex, peer) -> {
-          if (memberFilter.test(memberIndex)) {
-            peer.addRequest(reopening);
-          }
-        });
+    for (PeerState peer : reopening == Reopening.ROUTINE ? metPeers : peersByIndex.values()) {
+      if (memberFilter.test(peer.getNeighbor().getMember().index())) {
+        addRequest(peer, reopening);
+      }
+    }
     selectionNeeded = true;
     inviteUnheardPeers();
     // Two devices that only probe may be in range without knowing it.
@@ -162,6 +178,8 @@ final class Dialer {
     attempt.peer = peer;
     attempt.inSession = true;
     peer.recordSessionStart();
+metPeers.removeIf(met -> !met.getNeighbor().isPresent());
+metPeers.add(peer);
   }
 
   void onBearerChanged(long linkId, Bearer bearer) {
@@ -203,11 +221,11 @@ final class Dialer {
     }
   }
 
-  /** Starts the next dial, if one is due. Takes time linear in the number of neighbors. */
-  void flush() {
+  /** Starts the next dial, if one is due. With {@code pacedDialAllowed}, takes time linear in the number of neighbors. */
+void flush(boolean pacedDialAllowed) {
     if (selectionNeeded && pendingDial == null) {
       selectionNeeded = false;
-      dialNextPeer();
+      dialNextPeer(pacedDialAllowed);
     }
     searchedPeers.removeIf(peer -> !peer.hasRequest() || isDialable(peer, getNowMicros()));
     if (searchedPeers.isEmpty() || getNowMicros() >= peerSearchEndMicros) {
@@ -217,7 +235,14 @@ final class Dialer {
     discovery.getScanner().searchUntil(Math.max(openSearchEndMicros, peerSearchEndMicros));
   }
 
-  private void dialNextPeer() {
+  private void addRequest(PeerState peer, Reopening reopening) {
+    peer.addRequest(reopening);
+    if (reopening == Reopening.URGENT) {
+      urgentPeers.add(peer);
+    }
+  }
+
+  private void dialNextPeer(boolean pacedDialAllowed) {
     long nowMicros = getNowMicros();
     boolean crowded = isCrowded();
     int freeLinkCount = countFreeLinks();
@@ -226,11 +251,13 @@ final class Dialer {
             ? nowMicros
             : Long.MAX_VALUE;
     // The last link is kept for urgent dials, in both directions.
-    long pacedMicros = freeLinkCount > 1 ? pacer.getNextDialMicros() : Long.MAX_VALUE;
+    long pacedMicros = pacedDialAllowed && freeLinkCount > 1 ? pacer.getNextDialMicros() : Long.MAX_VALUE;
     long wakeMicros = Long.MAX_VALUE;
     PeerState best = null;
-    peersByIndex.values().removeIf(peer -> !peer.getNeighbor().isPresent());
-    for (PeerState peer : peersByIndex.values()) {
+    urgentPeers.removeIf(peer -> !peer.getNeighbor().isPresent() || (peer.getPriority() != Reopening.URGENT && !peer.getNeighbor().isInSession()));
+    Collection<PeerState> peers = pacedDialAllowed ? peersByIndex.values() : urgentPeers;
+    peers.removeIf(peer -> !peer.getNeighbor().isPresent());
+    for (PeerState peer : peers) {
       if (!peer.isDue(nowMicros)) {
         continue;
       }
@@ -242,7 +269,8 @@ final class Dialer {
           wakeMicros = Math.min(wakeMicros, dialMicros);
         }
       } else if (!isDialable(peer, nowMicros)) {
-        searchForPeer(peer);
+// A crowd has other peers for a paced dial.
+if (!crowded || peer.getPriority() == Reopening.URGENT) { searchForPeer(peer); }
       } else if ((best == null || peer.precedes(best))
           && !isLinked(peer.getNeighbor().getAddress())) {
         best = peer;

@@ -20,6 +20,11 @@ public interface SessionPolicy {
    */
   default void onGroupChanged(int channel) {}
 
-  /** Called at the end of each step, before the next dial and the advert are submitted. */
+  /** Returns whether a session that can wait may be dialed in this step. */
+  default boolean allowsPacedDial() {
+    return true;
+  }
+
+  /** Called at the end of each step, after its dial and before its advert. */
   default void flush() {}
 }

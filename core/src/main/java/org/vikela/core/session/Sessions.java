@@ -74,6 +74,16 @@ public final class Sessions {
     return dialer.isCrowded();
   }
 
+  /** Returns whether a crowd's worth of neighbors have had no session since they came into range. */
+  public boolean hasUnmetCrowd() {
+    return dialer.hasUnmetCrowd();
+  }
+
+  /** Returns whether a link is being dialed, or is open on the base bearer. */
+  public boolean isUsingBaseBearer() {
+    return dialer.isUsingBaseBearer();
+  }
+
   /** Returns about how many bytes the open sessions have to send. */
   public long getBacklogBytes() {
     return sessionsByPeer.values().stream().mapToLong(Session::getBacklogBytes).sum();
@@ -144,8 +154,8 @@ public final class Sessions {
       wifiGroup.leaveIfUnused();
     }
     if (!membership.isWithdrawn()) {
-      policy.flush();
-      dialer.flush();
+      dialer.flush(policy.allowsPacedDial());
+policy.flush();
     }
     discovery.flush();
   }

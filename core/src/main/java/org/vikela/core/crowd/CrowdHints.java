@@ -13,8 +13,8 @@ final class CrowdHints {
   static final int REQUEST_COUNT = 2;
 
   private static final int STATE_BITS = 3;
-private static final long LINKED_FLAG = 1 << STATE_BITS;
-private static final int HEADER_BITS = STATE_BITS + 1;
+  private static final long LINKED_FLAG = 1 << STATE_BITS;
+  private static final int HEADER_BITS = STATE_BITS + 1;
   private static final int TAG_BITS = 17;
   private static final int SIZE_BITS = 5;
   private static final int REQUEST_BITS = TAG_BITS + SIZE_BITS;
@@ -56,6 +56,17 @@ private static final int HEADER_BITS = STATE_BITS + 1;
     return contention.state;
   }
 
+  /**
+   * Returns the hints of a device that waits to send a requested title, in the last request's bits.
+   */
+  static long encodeOffer(int tag) {
+    return addRequest(Contention.REQUESTED.state, REQUEST_COUNT - 1, tag, 0);
+  }
+
+  static int getOfferedTag(long hints) {
+    return getTag(hints, REQUEST_COUNT - 1);
+  }
+
   /** Returns idle {@code hints} with a request at {@code index}. */
   static long addRequest(long hints, int index, long titleKey, long missingBytes) {
     long request = findSizeClass(missingBytes) | ((long) computeTag(titleKey) << SIZE_BITS);
@@ -83,6 +94,10 @@ private static final int HEADER_BITS = STATE_BITS + 1;
   static int getChannel(long hints) {
     int state = extractBits(hints, 0, STATE_BITS);
     return state < FIRST_CHANNEL_STATE ? SessionPolicy.NO_CHANNEL : state - FIRST_CHANNEL_STATE;
+  }
+
+  static boolean isSending(long hints) {
+    return getChannel(hints) != SessionPolicy.NO_CHANNEL && getBacklogBytes(hints) > 0;
   }
 
   /** Returns the backlog of a sender that has a channel, rounded up. */

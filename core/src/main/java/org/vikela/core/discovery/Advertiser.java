@@ -14,8 +14,9 @@ public final class Advertiser {
   private final Kernel kernel;
   private final AdvertCodec codec;
   private AdvertInterval interval = AdvertInterval.OFF;
+  private AdvertInterval slowestInterval = AdvertInterval.OFF;
   private AdvertInterval fastestInterval = AdvertInterval.MILLIS_100;
-private AdvertHints hints = AdvertHints.EMPTY;
+  private AdvertHints hints = AdvertHints.EMPTY;
   private long resealMicros = Long.MIN_VALUE;
 
   Advertiser(Kernel kernel, Membership membership, AdvertCodec codec) {
@@ -32,10 +33,11 @@ private AdvertHints hints = AdvertHints.EMPTY;
     }
   }
 
-  /** Advertises no faster than {@code limit}, whatever the listening mode. */
-  public void setFastestInterval(AdvertInterval limit) {
-    if (limit != fastestInterval) {
-      fastestInterval = limit;
+  /** Confines the listening mode's interval to a range. */
+  public void setIntervalLimits(AdvertInterval slowest, AdvertInterval fastest) {
+    if (slowest != slowestInterval || fastest != fastestInterval) {
+      slowestInterval = slowest;
+      fastestInterval = fastest;
       requestReseal();
     }
   }
@@ -61,8 +63,13 @@ private AdvertHints hints = AdvertHints.EMPTY;
     long nowMicros = kernel.getClock().getMonotonicMicros();
     if (nowMicros >= resealMicros) {
       resealMicros = nowMicros + RESEAL_MICROS;
-      kernel.submit(new RadioCommand.SetAdvert(codec.sealAdvert(hints.encode()), interval.compareTo(fastestInterval) < 0 ? interval : fastestInterval));
+      kernel.submit(new RadioCommand.SetAdvert(codec.sealAdvert(hints.encode()), limitInterval()));
     }
+  }
+
+  private AdvertInterval limitInterval() {
+    AdvertInterval capped = interval.compareTo(fastestInterval) < 0 ? interval : fastestInterval;
+    return capped.compareTo(slowestInterval) > 0 ? capped : slowestInterval;
   }
 
   private void requestReseal() {

@@ -1,6 +1,8 @@
 package org.vikela.core.discovery;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -71,6 +73,12 @@ public final class Neighborhood {
   public int getCount() {
     removeAbsentNeighbors();
     return neighborsByIndex.size();
+  }
+
+  /** Returns a view of the neighbors. */
+  public Collection<Neighbor> getNeighbors() {
+    removeAbsentNeighbors();
+    return Collections.unmodifiableCollection(neighborsByIndex.values());
   }
 
   /** Returns the neighbors with an advert or a session in the last {@code windowMicros}. */

@@ -1,13 +1,13 @@
 package org.vikela.core.session;
 
-import java.util.Collection;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.discovery.Discovery;
@@ -60,7 +60,7 @@ final class Dialer {
   private final Timers.Timer timer;
   private final UnresolvedAddresses unresolved = new UnresolvedAddresses();
   private final Map<Integer, PeerState> peersByIndex = new LinkedHashMap<>();
-  
+
   /** The peers that have had a session in this contact. All others are due in any case. */
   private final Set<PeerState> metPeers = new LinkedHashSet<>();
 
@@ -115,7 +115,8 @@ final class Dialer {
   void requestSession(int memberIndex, Reopening reopening) {
     PeerState peer = peersByIndex.get(memberIndex);
     if (peer != null) {
-      addRequest(peer, reopening); selectionNeeded = true;
+      addRequest(peer, reopening);
+      selectionNeeded = true;
     }
     if (peer == null || !peer.getNeighbor().isHeard()) {
       inviteUnheardPeers();
@@ -178,8 +179,8 @@ final class Dialer {
     attempt.peer = peer;
     attempt.inSession = true;
     peer.recordSessionStart();
-metPeers.removeIf(met -> !met.getNeighbor().isPresent());
-metPeers.add(peer);
+    metPeers.removeIf(met -> !met.getNeighbor().isPresent());
+    metPeers.add(peer);
   }
 
   void onBearerChanged(long linkId, Bearer bearer) {
@@ -221,8 +222,11 @@ metPeers.add(peer);
     }
   }
 
-  /** Starts the next dial, if one is due. With {@code pacedDialAllowed}, takes time linear in the number of neighbors. */
-void flush(boolean pacedDialAllowed) {
+  /**
+   * Starts the next dial, if one is due. With {@code pacedDialAllowed}, takes time linear in the
+   * number of neighbors.
+   */
+  void flush(boolean pacedDialAllowed) {
     if (selectionNeeded && pendingDial == null) {
       selectionNeeded = false;
       dialNextPeer(pacedDialAllowed);
@@ -251,10 +255,14 @@ void flush(boolean pacedDialAllowed) {
             ? nowMicros
             : Long.MAX_VALUE;
     // The last link is kept for urgent dials, in both directions.
-    long pacedMicros = pacedDialAllowed && freeLinkCount > 1 ? pacer.getNextDialMicros() : Long.MAX_VALUE;
+    long pacedMicros =
+        pacedDialAllowed && freeLinkCount > 1 ? pacer.getNextDialMicros() : Long.MAX_VALUE;
     long wakeMicros = Long.MAX_VALUE;
     PeerState best = null;
-    urgentPeers.removeIf(peer -> !peer.getNeighbor().isPresent() || (peer.getPriority() != Reopening.URGENT && !peer.getNeighbor().isInSession()));
+    urgentPeers.removeIf(
+        peer ->
+            !peer.getNeighbor().isPresent()
+                || (peer.getPriority() != Reopening.URGENT && !peer.getNeighbor().isInSession()));
     Collection<PeerState> peers = pacedDialAllowed ? peersByIndex.values() : urgentPeers;
     peers.removeIf(peer -> !peer.getNeighbor().isPresent());
     for (PeerState peer : peers) {
@@ -269,8 +277,10 @@ void flush(boolean pacedDialAllowed) {
           wakeMicros = Math.min(wakeMicros, dialMicros);
         }
       } else if (!isDialable(peer, nowMicros)) {
-// A crowd has other peers for a paced dial.
-if (!crowded || peer.getPriority() == Reopening.URGENT) { searchForPeer(peer); }
+        // A crowd has other peers for a paced dial.
+        if (!crowded || peer.getPriority() == Reopening.URGENT) {
+          searchForPeer(peer);
+        }
       } else if ((best == null || peer.precedes(best))
           && !isLinked(peer.getNeighbor().getAddress())) {
         best = peer;

@@ -20,8 +20,8 @@ public interface SessionPolicy {
    */
   default void onGroupChanged(int channel) {}
 
-  /** Returns whether a session that can wait may be dialed in this step. */
-  default boolean allowsPacedDial() {
+  /** Called once in each step. Returns whether a session that can wait may be dialed now. */
+  default boolean decidePacedDial() {
     return true;
   }
 

@@ -74,7 +74,9 @@ public final class Sessions {
     return dialer.isCrowded();
   }
 
-  /** Returns whether a crowd's worth of neighbors have had no session since they came into range. */
+  /**
+   * Returns whether a crowd's worth of neighbors have had no session since they came into range.
+   */
   public boolean hasUnmetCrowd() {
     return dialer.hasUnmetCrowd();
   }
@@ -154,8 +156,8 @@ public final class Sessions {
       wifiGroup.leaveIfUnused();
     }
     if (!membership.isWithdrawn()) {
-      dialer.flush(policy.allowsPacedDial());
-policy.flush();
+      dialer.flush(policy.decidePacedDial());
+      policy.flush();
     }
     discovery.flush();
   }

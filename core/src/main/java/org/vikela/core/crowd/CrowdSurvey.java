@@ -1,0 +1,164 @@
+package org.vikela.core.crowd;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.crowd.CrowdHints.Contention;
+import org.vikela.core.session.SessionPolicy;
+
+/** What the neighbors' adverts say about the load and the demand, from one pass over them. */
+final class CrowdSurvey {
+  /** The neighbors that request one title, and those that wait to send it. */
+  private static final class Demand {
+    int requesterCount;
+    int contenderCount;
+
+    /** The requester that lacks least, drawn from the {@code tieCount} that do. */
+    int peerIndex;
+
+    long missingBytes = Long.MAX_VALUE;
+    int tieCount;
+
+    /** A popular title gets more airtime, but not so much that the others starve. */
+    double getWeight() {
+      return Math.sqrt(requesterCount);
+    }
+  }
+
+  private final SplittableRandom random;
+  private final double[] backlogBytes;
+  private final Map<Integer, Demand> demandsByTag = new HashMap<>();
+  private int requestedCount;
+  private int deferredCount;
+  private int freshCount;
+  private int linkedCount;
+
+  CrowdSurvey(int channelCount, SplittableRandom random) {
+    this.random = random;
+    backlogBytes = new double[channelCount];
+  }
+
+  /** Adds a neighbor. Links last seconds, so only {@code fresh} hints count for them. */
+  void addHints(int peerIndex, long hints, boolean fresh) {
+    if (fresh) {
+      freshCount++;
+      linkedCount += CrowdHints.isLinked(hints) ? 1 : 0;
+    }
+    int channel = CrowdHints.getChannel(hints);
+    if (channel == SessionPolicy.NO_CHANNEL) {
+      addIdleHints(peerIndex, hints);
+    } else if (channel < backlogBytes.length) {
+      backlogBytes[channel] += (double) CrowdHints.getBacklogBytes(hints);
+    }
+  }
+
+  /**
+   * Returns the probability with which an unlinked device should dial, so that about {@code
+   * targetCount} sessions are open among {@code deviceCount} devices.
+   */
+  double computeDialProbability(int deviceCount, double targetCount) {
+    double linkedShare = (double) linkedCount / (freshCount + 1);
+    return (targetCount / deviceCount - linkedShare / 2) / (1 - linkedShare);
+  }
+
+  /** Returns whether a neighbor waits to send a requested file. */
+  boolean hasWaitingRequest() {
+    return requestedCount > 0;
+  }
+
+  /** Returns the channel with the least backlog, a random one of several. */
+  int selectChannel() {
+    int first = random.nextInt(backlogBytes.length);
+    int best = first;
+    for (int offset = 1; offset < backlogBytes.length; offset++) {
+      int channel = (first + offset) % backlogBytes.length;
+      best = backlogBytes[channel] < backlogBytes[best] ? channel : best;
+    }
+    return best;
+  }
+
+  /** Returns the eligible offer with the greatest share of airtime for its size, or null. */
+  @Nullable Offer selectOffer(Map<Long, Long> heldBytesByKey, Predicate<Offer> eligible) {
+    Offer best = null;
+    double bestScore = 0;
+    for (Map.Entry<Long, Long> held : heldBytesByKey.entrySet()) {
+      int tag = CrowdHints.computeTag(held.getKey());
+      Demand demand = demandsByTag.get(tag);
+      if (demand != null && demand.requesterCount > 0) {
+        Offer offer =
+            new Offer(demand.peerIndex, tag, Math.min(held.getValue(), demand.missingBytes));
+        double score =
+            demand.getWeight() / (demand.contenderCount + 1) / (double) offer.byteCount();
+        if (score > bestScore && eligible.test(offer)) {
+          best = offer;
+          bestScore = score;
+        }
+      }
+    }
+    return best;
+  }
+
+  /**
+   * Returns the share of new airtime that is due to an offer from {@link #selectOffer}. The titles
+   * on offer divide the airtime by weight, and each title's contenders divide its share equally.
+   */
+  double computeRequestedShare(Offer offer) {
+    Demand own = getDemand(offer.tag());
+    double totalWeight = own.contenderCount == 0 ? own.getWeight() : 0;
+    for (Demand demand : demandsByTag.values()) {
+      totalWeight += demand.contenderCount > 0 ? demand.getWeight() : 0;
+    }
+    return own.getWeight() / totalWeight / (own.contenderCount + 1);
+  }
+
+  /** Returns the share of new airtime that is due to a deferred transfer. */
+  double computeDeferredShare() {
+    return hasWaitingRequest() ? 0 : 1.0 / (deferredCount + 1);
+  }
+
+  /**
+   * Returns the probability, which may exceed 1, with which to start a transfer of {@code
+   * byteCount}. On average it adds {@code share} of the bytes by which the channels' backlogs fall
+   * short of {@code targetBytes}.
+   */
+  double computeStartProbability(double share, long byteCount, long targetBytes) {
+    double deficitBytes = 0;
+    for (double channelBytes : backlogBytes) {
+      deficitBytes += Math.max(0, (double) targetBytes - channelBytes);
+    }
+    // A larger file fills one channel, as a file of the target's size does.
+    return share * deficitBytes / (double) Math.min(byteCount, targetBytes);
+  }
+
+  private void addIdleHints(int peerIndex, long hints) {
+    if (CrowdHints.hasContention(hints, Contention.REQUESTED)) {
+      requestedCount++;
+      getDemand(CrowdHints.getOfferedTag(hints)).contenderCount++;
+    } else if (CrowdHints.hasContention(hints, Contention.DEFERRED)) {
+      deferredCount++;
+    }
+    for (int index = 0; index < CrowdHints.REQUEST_COUNT; index++) {
+      long missingBytes = CrowdHints.getMissingBytes(hints, index);
+      if (missingBytes > 0) {
+        addRequest(getDemand(CrowdHints.getTag(hints, index)), peerIndex, missingBytes);
+      }
+    }
+  }
+
+  private void addRequest(Demand demand, int peerIndex, long missingBytes) {
+    demand.requesterCount++;
+    if (missingBytes < demand.missingBytes) {
+      demand.missingBytes = missingBytes;
+      demand.tieCount = 0;
+    }
+    if (missingBytes == demand.missingBytes && random.nextInt(++demand.tieCount) == 0) {
+      demand.peerIndex = peerIndex;
+    }
+  }
+
+  private Demand getDemand(int tag) {
+    return demandsByTag.computeIfAbsent(tag, key -> new Demand());
+  }
+}

@@ -1,0 +1,128 @@
+package org.vikela.replay.crowd;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.history.CommitEvent;
+import org.vikela.history.HistoryRecord;
+
+class CrowdTest {
+  private static final int DEVICE_COUNT = 60;
+  private static final long VIDEO_BYTES = 200_000_000;
+  private static final double END_SECONDS = 1_900;
+
+  private final CrowdScenario scenario = new CrowdScenario(DEVICE_COUNT, END_SECONDS);
+
+  /** Three channels carry 54 videos in 1,800 s. */
+  @Test
+  void admissionControlCompletesMoreVideosThanGreedyPairs() {
+    addVideo();
+
+    int ownCount = countVideos(runScenario(Map.of()));
+    int pairwiseCount = countVideos(runScenario(Map.of("crowd", "pairwise")));
+
+    assertThat(ownCount).isGreaterThanOrEqualTo(40).isGreaterThan(pairwiseCount);
+  }
+
+  @Test
+  void videoCrossesAGatheringThatIsSixRangesLong() {
+    scenario.setSpacing(4);
+    scenario.addTitle(0, VIDEO_BYTES / 10, IntStream.range(1, DEVICE_COUNT));
+
+    assertThat(countVideos(runScenario(Map.of()))).isEqualTo(DEVICE_COUNT - 1);
+  }
+
+  @Test
+  void crashOfAGroupsOwnerStallsItsChannelForUnderAMinute() {
+    addVideo();
+    CrowdRun reference = runScenario(Map.of());
+    CrowdRun.Batch batch = reference.listBatches().get(reference.listBatches().size() / 2);
+
+    CrowdRun run = reference.repeatWithCrash(batch.device(), batch.seconds());
+
+    assertThat(
+            run.computeLongestStallSeconds(batch.channel(), batch.seconds(), batch.seconds() + 300))
+        .isLessThan(60);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"android", "android-slow"})
+  void urgentNotesArriveWithinAMinuteDuringFileTransfers(String profile) {
+    addVideo();
+    IntStream.range(0, 30)
+        .forEach(sender -> scenario.addNote(600 + 30 * sender, sender, sender + 30, true));
+
+    CrowdRun run = runScenario(Map.of("radio.profile", profile));
+
+    for (int sender = 0; sender < 30; sender++) {
+      assertThat(run.listEventSeconds(sender + 30, CommitEvent.NoteShown.class).get(0))
+          .isLessThan(660 + 30 * sender);
+    }
+  }
+
+  @Test
+  void routineNotesReachAttendees() {
+    IntStream.range(0, 30).forEach(sender -> scenario.addNote(50, sender, sender + 30, false));
+
+    CrowdRun run = runScenario(Map.of());
+
+    for (int destination = 30; destination < DEVICE_COUNT; destination++) {
+      assertThat(run.listEventSeconds(destination, CommitEvent.NoteShown.class).get(0))
+          .isLessThan(600);
+    }
+  }
+
+  @Test
+  void moreRareRequestsThanAnAdvertHoldsAreMetBesideAPopularVideo() {
+    scenario.addTitle(0, VIDEO_BYTES, IntStream.range(2, DEVICE_COUNT));
+    IntStream.range(20, 25)
+        .forEach(publisher -> scenario.addTitle(publisher, 6_000_000, IntStream.of(1)));
+
+    CrowdRun run = runScenario(Map.of());
+
+    assertThat(run.countCompletedFiles(1)).isGreaterThanOrEqualTo(5);
+  }
+
+  @Test
+  void titleThatNobodyRequestsGetsASecondCustodian() {
+    scenario.addTitle(DEVICE_COUNT - 1, 6_000_000, IntStream.empty());
+
+    CrowdRun run = runScenario(Map.of());
+
+    assertThat(IntStream.range(0, DEVICE_COUNT - 1))
+        .anyMatch(
+            device -> !run.listEventSeconds(device, CommitEvent.CustodyChanged.class).isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"android", "android-slow"})
+  void noRadioRunsOutOfEnergyWhenTheBudgetIsSmallerThanTheDemand(String profile) {
+    scenario.addTitle(0, VIDEO_BYTES / 2, IntStream.range(1, DEVICE_COUNT));
+    scenario.addTitle(1, 5 * VIDEO_BYTES, IntStream.range(2, DEVICE_COUNT));
+
+    CrowdRun run =
+        runScenario(
+            Map.of("radio.profile", profile, "energy.budget_j", "600", "energy.period_s", "20000"));
+
+    assertThat(countVideos(run)).isPositive();
+    assertThat(run.streamRecords(HistoryRecord.DeviceTotals.class))
+        .isNotEmpty()
+        .allMatch(totals -> totals.exhaustedMicros() == 0);
+  }
+
+  private void addVideo() {
+    scenario.addTitle(0, VIDEO_BYTES, IntStream.range(1, DEVICE_COUNT));
+  }
+
+  private CrowdRun runScenario(Map<String, String> settings) {
+    return new CrowdRun(scenario.buildScenario(), settings);
+  }
+
+  private static int countVideos(CrowdRun run) {
+    return IntStream.range(1, DEVICE_COUNT).map(run::countCompletedFiles).sum();
+  }
+}

@@ -1,5 +1,6 @@
 package org.vikela.core.crowd;
 
+import org.vikela.core.kernel.Timers;
 import java.util.List;
 import java.util.Objects;
 import org.vikela.core.discovery.Advertiser;
@@ -51,8 +52,11 @@ public final class CrowdPolicy implements SessionPolicy {
   private final Discovery discovery;
   private final RadioProfile radio;
   private final TransferAdmission transfers;
+private final Timers.Timer scanTimer;
   private long nextDecisionMicros = Long.MIN_VALUE;
-  private boolean advertHeard;
+  private long scanEndMicros = Long.MIN_VALUE;
+private int previousNeighborCount;
+private boolean advertHeard;
 
   /** Requires a radio with Wi-Fi groups. */
   public CrowdPolicy(Kernel kernel, Sessions sessions, Discovery discovery, FileLibrary files) {
@@ -61,7 +65,8 @@ public final class CrowdPolicy implements SessionPolicy {
     this.discovery = discovery;
     radio = kernel.getSettings().radio();
     transfers = new TransferAdmission(kernel, sessions, files, discovery::getSpareJoules);
-    discovery.getNeighborhood().addAdvertListener(neighbor -> advertHeard = true);
+    scanTimer = kernel.getTimers().createTimer(() -> {});
+discovery.getNeighborhood().addAdvertListener(neighbor -> advertHeard = true);
   }
 
   @Override
@@ -89,8 +94,8 @@ public final class CrowdPolicy implements SessionPolicy {
   public boolean decidePacedDial() {
     boolean decisionDue = advertHeard && getNowMicros() >= nextDecisionMicros;
     advertHeard = false;
-    if (!sessions.isCrowded()) {
-      return true;
+    int neighborCount = discovery.getNeighborhood().getCount();
+if (!sessions.isCrowded()) { previousNeighborCount = neighborCount; return true;
     }
     if (!decisionDue) {
       return false;
@@ -100,9 +105,10 @@ public final class CrowdPolicy implements SessionPolicy {
     transfers.contendForChannel(survey);
     double probability =
         survey.computeDialProbability(
-            discovery.getNeighborhood().getCount() + 1,
+            survey.estimateDeviceCount(previousNeighborCount, neighborCount),
             SESSIONS_PER_FLOW * radio.link().sharedRateFactor());
-    return !sessions.isUsingBaseBearer() && kernel.getRandom().nextDouble() < probability;
+    previousNeighborCount = neighborCount;
+return !sessions.isUsingBaseBearer() && kernel.getRandom().nextDouble() < probability;
   }
 
   @Override
@@ -117,9 +123,12 @@ public final class CrowdPolicy implements SessionPolicy {
     } else {
       advertiser.setIntervalLimits(AdvertInterval.OFF, selectFastestInterval());
     }
-    boolean scanNeeded =
-        transfers.isContending()
-            || (sessions.hasUnmetCrowd() && discovery.getSpareJoules(EnergyUse.ROUTINE_NOTES) > 0);
+    if (crowded && (transfers.isActive() || sessions.hasPeersToMeet())) {
+      scanEndMicros = getNowMicros() + HINT_TTL_MICROS;
+    }
+    boolean scanNeeded = crowded && getNowMicros() < scanEndMicros;
+    // With no neighbor left, no advert causes the step that ends the scan.
+    scanTimer.scheduleAt(scanNeeded ? scanEndMicros : Long.MAX_VALUE);
     discovery.getScanner().setMinimumScan(scanNeeded ? ScanMode.LOW_POWER : ScanMode.OFF);
   }
 

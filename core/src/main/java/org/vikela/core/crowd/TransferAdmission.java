@@ -72,8 +72,8 @@ final class TransferAdmission {
     return reservation == null ? SessionPolicy.NO_CHANNEL : reservation.channel();
   }
 
-  boolean isContending() {
-    return !CrowdHints.hasContention(idleHints, Contention.NONE);
+  /** Returns whether the device uses a channel or waits for one. */
+boolean isActive() { return groupChannel != SessionPolicy.NO_CHANNEL || !CrowdHints.hasContention(idleHints, Contention.NONE);
   }
 
   void onSessionOpened(Session session) {

@@ -94,8 +94,13 @@ final class Dialer {
     return discovery.getNeighborhood().getCount() > MAX_GROUP_SIZE;
   }
 
-  boolean hasUnmetCrowd() {
-    return discovery.getNeighborhood().getCount() - metPeers.size() > MAX_GROUP_SIZE;
+  /** Returns whether a crowd's worth of neighbors is unmet, or a paced dial could start soon. */
+  boolean hasPeersToMeet() {
+    if (discovery.getNeighborhood().getCount() - metPeers.size() > MAX_GROUP_SIZE) {
+      return discovery.getSpareJoules(EnergyUse.ROUTINE_NOTES) > 0;
+    }
+    long nowMicros = getNowMicros();
+    return pacer.getNextDialMicros() <= nowMicros + Micros.MINUTE && peersByIndex.values().stream().anyMatch(peer -> peer.getNeighbor().isPresent() && peer.isDue(nowMicros) && peer.getRetryMicros() <= nowMicros);
   }
 
   boolean isUsingBaseBearer() {

@@ -75,11 +75,8 @@ public final class Sessions {
   }
 
   /**
-   * Returns whether a crowd's worth of neighbors have had no session since they came into range.
-   */
-  public boolean hasUnmetCrowd() {
-    return dialer.hasUnmetCrowd();
-  }
+   * Returns whether sessions with neighbors are due and affordable. */
+public boolean hasPeersToMeet() { return dialer.hasPeersToMeet(); }
 
   /** Returns whether a link is being dialed, or is open on the base bearer. */
   public boolean isUsingBaseBearer() {

@@ -1,15 +1,14 @@
 package org.vikela.core.crowd;
 
-import org.vikela.core.kernel.Timers;
 import java.util.List;
 import java.util.Objects;
 import org.vikela.core.discovery.Advertiser;
 import org.vikela.core.discovery.Discovery;
-import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.discovery.Neighbor;
 import org.vikela.core.file.FileLibrary;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Timers;
 import org.vikela.core.platform.AdvertInterval;
 import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.platform.RadioProfile;
@@ -52,11 +51,12 @@ public final class CrowdPolicy implements SessionPolicy {
   private final Discovery discovery;
   private final RadioProfile radio;
   private final TransferAdmission transfers;
-private final Timers.Timer scanTimer;
+  private final Timers.Timer scanTimer;
   private long nextDecisionMicros = Long.MIN_VALUE;
   private long scanEndMicros = Long.MIN_VALUE;
-private int previousNeighborCount;
-private boolean advertHeard;
+  private int previousNeighborCount;
+  private double dialCredit;
+  private boolean advertHeard;
 
   /** Requires a radio with Wi-Fi groups. */
   public CrowdPolicy(Kernel kernel, Sessions sessions, Discovery discovery, FileLibrary files) {
@@ -65,8 +65,9 @@ private boolean advertHeard;
     this.discovery = discovery;
     radio = kernel.getSettings().radio();
     transfers = new TransferAdmission(kernel, sessions, files, discovery::getSpareJoules);
+    dialCredit = kernel.getRandom().nextDouble();
     scanTimer = kernel.getTimers().createTimer(() -> {});
-discovery.getNeighborhood().addAdvertListener(neighbor -> advertHeard = true);
+    discovery.getNeighborhood().addAdvertListener(neighbor -> advertHeard = true);
   }
 
   @Override
@@ -95,7 +96,9 @@ discovery.getNeighborhood().addAdvertListener(neighbor -> advertHeard = true);
     boolean decisionDue = advertHeard && getNowMicros() >= nextDecisionMicros;
     advertHeard = false;
     int neighborCount = discovery.getNeighborhood().getCount();
-if (!sessions.isCrowded()) { previousNeighborCount = neighborCount; return true;
+    if (!sessions.isCrowded()) {
+      previousNeighborCount = neighborCount;
+      return true;
     }
     if (!decisionDue) {
       return false;
@@ -108,7 +111,7 @@ if (!sessions.isCrowded()) { previousNeighborCount = neighborCount; return true;
             survey.estimateDeviceCount(previousNeighborCount, neighborCount),
             SESSIONS_PER_FLOW * radio.link().sharedRateFactor());
     previousNeighborCount = neighborCount;
-return !sessions.isUsingBaseBearer() && kernel.getRandom().nextDouble() < probability;
+    return !sessions.isUsingBaseBearer() && accumulateDial(probability);
   }
 
   @Override
@@ -130,6 +133,14 @@ return !sessions.isUsingBaseBearer() && kernel.getRandom().nextDouble() < probab
     // With no neighbor left, no advert causes the step that ends the scan.
     scanTimer.scheduleAt(scanNeeded ? scanEndMicros : Long.MAX_VALUE);
     discovery.getScanner().setMinimumScan(scanNeeded ? ScanMode.LOW_POWER : ScanMode.OFF);
+  }
+
+  /** Returns true as often as a draw with {@code probability} would, but at even intervals. */
+  private boolean accumulateDial(double probability) {
+    dialCredit += Math.max(0, Math.min(1, probability));
+    boolean due = dialCredit >= 1;
+    dialCredit %= 1;
+    return due;
   }
 
   private AdvertInterval selectFastestInterval() {

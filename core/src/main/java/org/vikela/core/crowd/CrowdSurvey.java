@@ -61,7 +61,9 @@ final class CrowdSurvey {
    */
   double estimateDeviceCount(int previousCount, int neighborCount) {
     int recapturedCount = freshCount - Math.max(0, neighborCount - previousCount);
-    return recapturedCount <= 0 ? Double.POSITIVE_INFINITY : 1 + Math.max(neighborCount, (double) previousCount * freshCount / recapturedCount);
+    return recapturedCount <= 0
+        ? Double.POSITIVE_INFINITY
+        : 1 + Math.max(neighborCount, (double) previousCount * freshCount / recapturedCount);
   }
 
   /**

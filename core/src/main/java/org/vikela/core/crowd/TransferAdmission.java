@@ -73,7 +73,9 @@ final class TransferAdmission {
   }
 
   /** Returns whether the device uses a channel or waits for one. */
-boolean isActive() { return groupChannel != SessionPolicy.NO_CHANNEL || !CrowdHints.hasContention(idleHints, Contention.NONE);
+  boolean isActive() {
+    return groupChannel != SessionPolicy.NO_CHANNEL
+        || !CrowdHints.hasContention(idleHints, Contention.NONE);
   }
 
   void onSessionOpened(Session session) {

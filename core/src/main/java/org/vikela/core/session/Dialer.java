@@ -100,7 +100,13 @@ final class Dialer {
       return discovery.getSpareJoules(EnergyUse.ROUTINE_NOTES) > 0;
     }
     long nowMicros = getNowMicros();
-    return pacer.getNextDialMicros() <= nowMicros + Micros.MINUTE && peersByIndex.values().stream().anyMatch(peer -> peer.getNeighbor().isPresent() && peer.isDue(nowMicros) && peer.getRetryMicros() <= nowMicros);
+    return pacer.getNextDialMicros() <= nowMicros + Micros.MINUTE
+        && peersByIndex.values().stream()
+            .anyMatch(
+                peer ->
+                    peer.getNeighbor().isPresent()
+                        && peer.isDue(nowMicros)
+                        && peer.getRetryMicros() <= nowMicros);
   }
 
   boolean isUsingBaseBearer() {

@@ -74,9 +74,10 @@ public final class Sessions {
     return dialer.isCrowded();
   }
 
-  /**
-   * Returns whether sessions with neighbors are due and affordable. */
-public boolean hasPeersToMeet() { return dialer.hasPeersToMeet(); }
+  /** Returns whether sessions with neighbors are due and affordable. */
+  public boolean hasPeersToMeet() {
+    return dialer.hasPeersToMeet();
+  }
 
   /** Returns whether a link is being dialed, or is open on the base bearer. */
   public boolean isUsingBaseBearer() {

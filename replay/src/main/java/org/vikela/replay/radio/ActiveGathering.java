@@ -30,10 +30,10 @@ final class ActiveGathering {
     this.gathering = gathering;
   }
 
-  /** Returns the attendees in range of {@code attendance}, its own radio included. Read-only. */
+  /** Returns the attendees in range of {@code attendance}, its own radio included. */
   List<Radio> listRadiosNear(Attendance attendance) {
     if (attendance.position() == null) {
-      return radios;
+      return new ArrayList<>(radios);
     }
     List<Radio> near = new ArrayList<>(radios.size());
     for (int index = 0; index < radios.size(); index++) {

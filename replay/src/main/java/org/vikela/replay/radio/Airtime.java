@@ -2,16 +2,24 @@ package org.vikela.replay.radio;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.vikela.replay.time.EventQueue;
+import org.vikela.core.platform.Bearer;
 
-/** The channels of one encounter: the BLE band, and each Wi-Fi channel that has been used. */
+/** The channels of one encounter: the BLE band and each Wi-Fi channel. */
 final class Airtime {
-  private final EventQueue queue;
-  private final List<SharedChannel> channels = new ArrayList<>(1);
+
+  private final List<SharedChannel> channels = new ArrayList<>();
 
   Airtime(RadioContext context) {
-    queue = context.queue();
-    channels.add(new SharedChannel(queue, context.profile().link().sharedRateFactor(), false));
+    channels.add(
+        new SharedChannel(
+            context.queue(), 0, Bearer.BASE, context.profile().link().sharedRateFactor()));
+    for (int index = 1; index <= context.getWifi().channelCount(); index++) {
+      channels.add(new SharedChannel(context.queue(), index, Bearer.WIFI, 1));
+    }
+  }
+
+  int getChannelCount() {
+    return channels.size();
   }
 
   SharedChannel getBaseChannel() {
@@ -19,14 +27,12 @@ final class Airtime {
   }
 
   SharedChannel getWifiChannel(int channel) {
-    while (channels.size() <= channel + 1) {
-      channels.add(new SharedChannel(queue, 1, true));
-    }
+
     return channels.get(channel + 1);
   }
 
-  void invalidateShares() {
-    channels.forEach(SharedChannel::invalidateShares);
+  void handleRangeChange() {
+    channels.forEach(SharedChannel::handleRangeChange);
   }
 
   /** Returns when the next frame ends, or never. Must be called before time advances. */

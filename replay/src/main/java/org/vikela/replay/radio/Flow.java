@@ -13,6 +13,9 @@ import org.vikela.scenario.Micros;
 
 /** The frames that one end of a link has queued, and the progress of the first one. */
 final class Flow {
+  /** The demand of a flow that has a bearer to itself; divisible by any small flow count. */
+  static final int FULL_DEMAND = 5_040;
+
   private final RadioContext context;
   private final LinkEnd end;
   private final Deque<RadioCommand.Send> batches = new ArrayDeque<>(1);
@@ -38,6 +41,11 @@ final class Flow {
   /** The group's owner, if the frame travels between two clients. */
   private @Nullable Radio relay;
 
+  /** The radios whose load includes {@code appliedDemand}. */
+  private List<Radio> loadedRadios = List.of();
+
+  private int appliedDemand;
+
   Flow(RadioContext context, LinkEnd end) {
     this.context = context;
     this.end = end;
@@ -45,6 +53,23 @@ final class Flow {
 
   Radio getSender() {
     return end.radio;
+  }
+
+  Radio getReceiver() {
+    return end.getPeer().radio;
+  }
+
+  /** Replaces this flow's term in the load of every radio in range of its sender. */
+  void applyDemand(int channelIndex, int demand) {
+    if (demand != appliedDemand) {
+      if (appliedDemand == 0) {
+        loadedRadios = end.radio.range.listRadios();
+      }
+      for (Radio radio : loadedRadios) {
+        radio.channelLoads[channelIndex] += demand - appliedDemand;
+      }
+      appliedDemand = demand;
+    }
   }
 
   boolean isIdle() {
@@ -64,12 +89,12 @@ final class Flow {
    * Returns the share of the bearer's rate that the two radios can give this flow. On the base
    * bearer a radio divides its rate among all of its flows, and on Wi-Fi among those that it sends.
    */
-  double computeDemand() {
+  int computeDemand() {
     int flowCount =
         end.getBearer() == Bearer.WIFI
             ? end.radio.countWifiSends()
             : Math.max(end.radio.countBaseFlows(), end.getPeer().radio.countBaseFlows());
-    return 1.0 / flowCount;
+    return FULL_DEMAND / flowCount;
   }
 
   void setShare(double nextShare, double nextEfficiency) {

@@ -116,7 +116,7 @@ public final class Medium {
 
   /** Ends every contact and attendance of {@code radio}, which is off, before its time. */
   public void leaveRange(Radio radio) {
-    List<Radio> affected = List.copyOf(radio.range.listRadios());
+    List<Radio> affected = radio.range.listRadios();
     radio.range.contacts.keySet().forEach(peer -> peer.range.contacts.remove(radio));
     radio.range.contacts.clear();
     List.copyOf(radio.range.presences)
@@ -136,9 +136,10 @@ public final class Medium {
   public void beginAttendance(Attendance attendance) {
     Radio radio = radios.get(attendance.device());
     if (radio != null) {
-      List<Radio> affected = List.copyOf(radio.range.listRadios());
+      List<Radio> affected = radio.range.listRadios();
       getGathering(attendance.place()).putAttendee(radio, attendance);
       applyRangeChange(affected);
+      applyRangeChange(radio.range.listRadios());
     }
   }
 
@@ -150,7 +151,7 @@ public final class Medium {
     }
     Range.Presence presence = radio.range.findPresence(getGathering(attendance.place()));
     if (presence != null && presence.attendance().endMicros() == attendance.endMicros()) {
-      List<Radio> affected = List.copyOf(radio.range.listRadios());
+      List<Radio> affected = radio.range.listRadios();
       presence.gathering().removeAttendee(radio);
       applyRangeChange(affected);
     }
@@ -161,7 +162,8 @@ public final class Medium {
   }
 
   private void applyRangeChange(List<Radio> affected) {
-    airtime.invalidateShares();
+    airtime.handleRangeChange();
+    affected.forEach(radio -> radio.range.invalidateRadios());
     affected.forEach(Radio::checkRange);
   }
 }

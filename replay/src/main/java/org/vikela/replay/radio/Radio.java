@@ -31,6 +31,10 @@ public final class Radio {
   final Connector connector;
   final WifiStation station;
   final List<LinkEnd> links = new ArrayList<>();
+
+  /** The demand of the senders in range, by {@link SharedChannel}, which maintains it. */
+  final int[] channelLoads;
+
   private final RadioContext context;
   private final Airtime airtime;
   private final Consumer<List<TimedEvent>> eventSink;
@@ -53,6 +57,7 @@ public final class Radio {
     address = state.device();
     nextLinkId = state.radio().nextLinkId();
     ledger = new EnergyLedger(state, context.settings(), context.history());
+    channelLoads = new int[airtime.getChannelCount()];
     range = new Range(this, context.settings().rangeMeters());
     advertiser = new Advertiser(context, address, state.radio().advert());
     scanner = new Scanner(context, scanQueue, this, state.radio().scan());

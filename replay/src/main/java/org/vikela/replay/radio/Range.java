@@ -32,6 +32,7 @@ final class Range {
   private final Radio radio;
   private final double rangeMeters;
   private long lastEntryMicros;
+  private @Nullable List<Radio> cachedRadios;
 
   Range(Radio radio, double rangeMeters) {
     this.radio = radio;
@@ -104,6 +105,18 @@ final class Range {
    * Returns this radio and each radio in range, once. Distinct radios may call this in parallel.
    */
   List<Radio> listRadios() {
+    if (cachedRadios == null) {
+      cachedRadios = collectRadios();
+    }
+    return cachedRadios;
+  }
+
+  /** Must follow each change of the radios in range. Lists that were returned do not change. */
+  void invalidateRadios() {
+    cachedRadios = null;
+  }
+
+  private List<Radio> collectRadios() {
     if (contacts.isEmpty() && presences.size() == 1) {
       return presences.get(0).gathering().listRadiosNear(presences.get(0).attendance());
     }

@@ -1,17 +1,17 @@
 package org.vikela.replay.radio;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.platform.Bearer;
 import org.vikela.replay.time.EventQueue;
 
 /**
  * The BLE band or one Wi-Fi channel, shared as a fluid among the flows that have a frame on the
- * air. A flow occupies every radio in range of its sender, and the most occupied of those radios
- * sets its share. Shares are recomputed only when the flows or the range change.
+ * air. A flow loads every radio in range of its sender. On Wi-Fi the most loaded of those sets its
+ * share, and on BLE the more loaded of its two ends. Shares are recomputed only when the flows or
+ * the range change.
  */
 final class SharedChannel {
   /** Absorbs floating-point error in a frame's remaining airtime. */
@@ -19,7 +19,8 @@ final class SharedChannel {
 
   private final EventQueue queue;
   private final int capacity;
-  private final boolean collisions;
+  private final int channelIndex;
+  private final Bearer bearer;
   private final List<Flow> flows = new ArrayList<>(0);
   private long timeMicros;
   private boolean sharesValid = true;
@@ -28,15 +29,12 @@ final class SharedChannel {
   /** The flow whose frame ends at {@code frameEndMicros}; null if that must be computed. */
   private @Nullable Flow nextFlow;
 
-  /**
-   * Creates a channel that carries {@code capacity} flows at their full rate.
-   *
-   * @param collisions whether {@link ContentionCurve} applies
-   */
-  SharedChannel(EventQueue queue, int capacity, boolean collisions) {
+  /** Creates a channel that carries {@code capacity} flows at their full rate. */
+  SharedChannel(EventQueue queue, int channelIndex, Bearer bearer, int capacity) {
     this.queue = queue;
     this.capacity = capacity;
-    this.collisions = collisions;
+    this.channelIndex = channelIndex;
+    this.bearer = bearer;
   }
 
   void addFlow(Flow flow) {
@@ -48,10 +46,16 @@ final class SharedChannel {
   void removeFlow(Flow flow) {
     invalidateShares();
     flows.remove(flow);
+    flow.applyDemand(channelIndex, 0);
+  }
+
+  void handleRangeChange() {
+    invalidateShares();
+    flows.forEach(flow -> flow.applyDemand(channelIndex, 0));
   }
 
   /** Integrates the current shares until now; they are computed again before time advances. */
-  void invalidateShares() {
+  private void invalidateShares() {
     advanceFlows();
     sharesValid = false;
     nextFlow = null;
@@ -59,6 +63,9 @@ final class SharedChannel {
 
   /** Returns when the next frame ends, or never. Must be called before time advances. */
   long getFrameEndMicros() {
+    if (flows.isEmpty()) {
+      return EventQueue.NEVER;
+    }
     if (nextFlow == null) {
       if (!sharesValid) {
         assignShares();
@@ -95,48 +102,48 @@ final class SharedChannel {
 
   private void assignShares() {
     sharesValid = true;
-    double[] demands = new double[flows.size()];
-    double totalDemand = 0;
+    int[] demands = new int[flows.size()];
+    int totalDemand = 0;
     for (int index = 0; index < demands.length; index++) {
       demands[index] = flows.get(index).computeDemand();
       totalDemand += demands[index];
     }
-    Map<Radio, Double> loads =
-        totalDemand <= capacity || hasCommonNeighbor() ? null : sumLoads(demands);
+    boolean uniform = totalDemand <= capacity * Flow.FULL_DEMAND || isOneClique();
+    for (int index = 0; index < demands.length && !uniform; index++) {
+      flows.get(index).applyDemand(channelIndex, demands[index]);
+    }
     for (int index = 0; index < demands.length; index++) {
       Flow flow = flows.get(index);
-      double load = loads == null ? totalDemand : findMaxLoad(flow.getSender(), loads);
+      double load = (double) (uniform ? totalDemand : findMaxLoad(flow)) / Flow.FULL_DEMAND;
       flow.setShare(
-          demands[index] * Math.min(1, capacity / load),
-          collisions ? ContentionCurve.getEfficiency((int) Math.round(load)) : 1);
+          Math.min(1, capacity / load) * demands[index] / Flow.FULL_DEMAND,
+          bearer == Bearer.WIFI ? ContentionCurve.getEfficiency((int) Math.round(load)) : 1);
     }
   }
 
-  /** Returns whether every sender occupies the first one, whose load is then the total demand. */
-  private boolean hasCommonNeighbor() {
-    Radio first = flows.get(0).getSender();
+  /** Returns true only if every flow's sender is in range of every other's. */
+  private boolean isOneClique() {
+    ActiveGathering gathering = flows.get(0).getSender().range.findGathering();
     for (Flow flow : flows) {
-      if (flow.getSender() != first && !first.range.contains(flow.getSender())) {
+      List<Range.Presence> presences = flow.getSender().range.presences;
+      if (presences.isEmpty()
+          || presences.get(0).gathering() != gathering
+          || presences.get(0).attendance().position() != null) {
         return false;
       }
     }
     return true;
   }
 
-  private Map<Radio, Double> sumLoads(double[] demands) {
-    Map<Radio, Double> loads = new HashMap<>();
-    for (int index = 0; index < demands.length; index++) {
-      for (Radio radio : flows.get(index).getSender().range.listRadios()) {
-        loads.merge(radio, demands[index], Double::sum);
+  private int findMaxLoad(Flow flow) {
+    int maxLoad =
+        Math.max(
+            flow.getSender().channelLoads[channelIndex],
+            flow.getReceiver().channelLoads[channelIndex]);
+    if (bearer == Bearer.WIFI) {
+      for (Radio radio : flow.getSender().range.listRadios()) {
+        maxLoad = Math.max(maxLoad, radio.channelLoads[channelIndex]);
       }
-    }
-    return loads;
-  }
-
-  private static double findMaxLoad(Radio sender, Map<Radio, Double> loads) {
-    double maxLoad = 0;
-    for (Radio radio : sender.range.listRadios()) {
-      maxLoad = Math.max(maxLoad, loads.getOrDefault(radio, 0.0));
     }
     return maxLoad;
   }

@@ -17,7 +17,7 @@ class CrowdTest {
 
   private final CrowdScenario scenario = new CrowdScenario(DEVICE_COUNT, END_SECONDS);
 
-  /** Three channels carry 54 videos in 1,800 s. */
+  /** Three channels carry 45 videos in the 1,620 s, of which the first doublings take 200. */
   @Test
   void admissionControlCompletesMoreVideosThanGreedyPairs() {
     addVideo();
@@ -114,8 +114,9 @@ class CrowdTest {
         .allMatch(totals -> totals.exhaustedMicros() == 0);
   }
 
+  /** The publisher arrives last. */
   private void addVideo() {
-    scenario.addTitle(0, VIDEO_BYTES, IntStream.range(1, DEVICE_COUNT));
+    scenario.addTitle(DEVICE_COUNT - 1, VIDEO_BYTES, IntStream.range(1, DEVICE_COUNT - 1));
   }
 
   private CrowdRun runScenario(Map<String, String> settings) {

@@ -177,11 +177,20 @@ public final class Device {
   }
 
   private Services loadServices() {
+    try {
+      return loadServices(true);
+    } catch (StoreFullException e) {
+      // The flash may have no room even for a deletion.
+      return loadServices(false);
+    }
+  }
+
+  private Services loadServices(boolean evictsFiles) {
     Kernel kernel = new Kernel(platform, settings, clock, firstIncarnation);
     kernel.submit(new RadioCommand.Reset());
     Services loaded = Services.load(kernel, identity, policies);
     new DamageLog(kernel).recordLostRows();
-    flashReleased = loaded.files().releaseFlash(essentialCommitPending);
+    flashReleased = evictsFiles && loaded.files().releaseFlash(essentialCommitPending);
     essentialCommitPending = false;
     kernel.commit();
     return loaded;

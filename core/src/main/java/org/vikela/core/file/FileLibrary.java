@@ -41,7 +41,8 @@ public final class FileLibrary {
       Sessions sessions,
       Discovery discovery,
       CachePolicy.Factory caching) {
-    files = new LocalFiles(kernel, membership, caching);
+    // A device must load on a full disk. The next load repeats whatever was not committed.
+    files = kernel.getTransaction().callDeferred(() -> new LocalFiles(kernel, membership, caching));
     view = files.getView();
     protocol = new FileProtocol(files, sessions, membership.getSelf(), discovery::getSpareJoules);
     sessions.register(Channel.FILE, protocol);

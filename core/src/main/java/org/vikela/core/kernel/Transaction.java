@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.platform.AuditEvent;
 import org.vikela.core.platform.Store;
@@ -89,6 +90,14 @@ public final class Transaction {
   /** Makes the current step commit, deferred writes included. */
   public void requireCommit() {
     commitRequired = true;
+  }
+
+  /** Runs {@code action}, whose writes join the next commit but do not cause one. */
+  public <T> T callDeferred(Supplier<T> action) {
+    boolean wasRequired = commitRequired;
+    T result = action.get();
+    commitRequired = wasRequired;
+    return result;
   }
 
   public boolean isCommitRequired() {

@@ -152,6 +152,15 @@ class FlashDamageTest {
     assertThat(getState(custodian, video)).isEqualTo(FileState.AVAILABLE);
   }
 
+  @Test
+  void deviceStartsOnADiskThatIsTooFullForAnEviction() {
+    holder.getStore().setFull(true, true);
+
+    holder.boot();
+
+    assertContent(holder, video);
+  }
+
   private static void loseRow(TestDevice device, Table table, int rowIndex) {
     device.getStore().loseRow(table, listRows(device, table).get(rowIndex).key());
   }

@@ -45,10 +45,17 @@ final class CrowdHints {
 
   private CrowdHints() {}
 
-  /** Returns the hints of a device that has {@code backlogBytes} to send on {@code channel}. */
-  static long encodeTransfer(int channel, long backlogBytes) {
-    long sizeClass = Math.min(UNBOUNDED_CLASS - 1, findSizeClass(backlogBytes));
-    return (FIRST_CHANNEL_STATE + channel) | (sizeClass << HEADER_BITS);
+  /**
+   * Returns the hints of a device that has {@code backlogBytes} to send on {@code channel}.
+   *
+   * @param tag the title for which it reserved the channel, or 0
+   */
+  static long encodeTransfer(int channel, long backlogBytes, int tag) {
+    return addRequest(
+        FIRST_CHANNEL_STATE + channel,
+        0,
+        tag,
+        Math.min(backlogBytes, CLASS_BYTES[UNBOUNDED_CLASS - 1]));
   }
 
   /** Returns the hints of a device that uses no channel, with no request yet. */

@@ -1,6 +1,8 @@
 package org.vikela.core.crowd;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
@@ -30,6 +32,7 @@ final class CrowdSurvey {
   private final SplittableRandom random;
   private final double[] backlogBytes;
   private final Map<Integer, Demand> demandsByTag = new HashMap<>();
+  private final List<Demand> servedDemands = new ArrayList<>();
   private int requestedCount;
   private int deferredCount;
   private int freshCount;
@@ -51,6 +54,7 @@ final class CrowdSurvey {
       addIdleHints(peerIndex, hints);
     } else if (channel < backlogBytes.length) {
       backlogBytes[channel] += (double) CrowdHints.getBacklogBytes(hints);
+      servedDemands.add(getDemand(CrowdHints.getTag(hints, 0)));
     }
   }
 
@@ -75,9 +79,10 @@ final class CrowdSurvey {
     return (targetCount / deviceCount - linkedShare / 2) / (1 - linkedShare);
   }
 
-  /** Returns whether a neighbor waits to send a requested file. */
-  boolean hasWaitingRequest() {
-    return requestedCount > 0;
+  /** Returns whether a request waits for a neighbor that contends for, or sends, its title. */
+  boolean hasServableRequest() {
+    return requestedCount > 0
+        || servedDemands.stream().anyMatch(demand -> demand.requesterCount > 0);
   }
 
   /** Returns the channel with the least backlog, a random one of several. */
@@ -127,7 +132,7 @@ final class CrowdSurvey {
 
   /** Returns the share of new airtime that is due to a deferred transfer. */
   double computeDeferredShare() {
-    return hasWaitingRequest() ? 0 : 1.0 / (deferredCount + 1);
+    return hasServableRequest() ? 0 : 1.0 / (deferredCount + 1);
   }
 
   /**

@@ -109,7 +109,7 @@ final class TransferAdmission {
     }
     if (reservation != null
         && session.equals(reservation.session())
-        && (requested || !survey.get().hasWaitingRequest())) {
+        && (requested || !survey.get().hasServableRequest())) {
       return true;
     }
     deferredOffer = new Offer(session.getPeer().index(), 0, byteCount);
@@ -148,11 +148,15 @@ final class TransferAdmission {
       deferredOffer = null;
     }
     if (groupChannel != SessionPolicy.NO_CHANNEL) {
-      return CrowdHints.encodeTransfer(groupChannel, sessions.getBacklogBytes());
+      return CrowdHints.encodeTransfer(
+          groupChannel,
+          sessions.getBacklogBytes(),
+          reservation == null ? 0 : reservation.offer().tag());
     }
     return reservation == null
         ? idleHints
-        : CrowdHints.encodeTransfer(reservation.channel(), reservation.offer().byteCount());
+        : CrowdHints.encodeTransfer(
+            reservation.channel(), reservation.offer().byteCount(), reservation.offer().tag());
   }
 
   private void drawReservation(CrowdSurvey survey, Offer offer, double share, long targetSeconds) {

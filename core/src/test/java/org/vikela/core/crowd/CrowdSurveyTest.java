@@ -19,7 +19,7 @@ class CrowdSurveyTest {
 
   @Test
   void hintsHaveTheDocumentedLayout() {
-    assertThat(CrowdHints.addLinked(CrowdHints.encodeTransfer(2, 2 * MEBIBYTE), true))
+    assertThat(CrowdHints.addLinked(CrowdHints.encodeTransfer(2, 2 * MEBIBYTE, 0), true))
         .isEqualTo(0x4d);
     assertThat(CrowdHints.addRequest(CrowdHints.encodeOffer(0x1ffff), 0, VIDEO_KEY, Long.MAX_VALUE))
         .isEqualTo(0xffff_8246_8bf1L);
@@ -27,11 +27,11 @@ class CrowdSurveyTest {
 
   @Test
   void startProbabilityFillsTheDeficitOfTheChannels() {
-    survey.addHints(0, CrowdHints.encodeTransfer(0, 128 * MEBIBYTE), true);
-    survey.addHints(1, CrowdHints.encodeTransfer(1, 32 * MEBIBYTE), true);
-    survey.addHints(2, CrowdHints.encodeTransfer(2, 32 * MEBIBYTE), true);
-    survey.addHints(3, CrowdHints.encodeTransfer(2, 16 * MEBIBYTE), true);
-    survey.addHints(4, CrowdHints.encodeTransfer(4, MEBIBYTE), true);
+    survey.addHints(0, CrowdHints.encodeTransfer(0, 128 * MEBIBYTE, 0), true);
+    survey.addHints(1, CrowdHints.encodeTransfer(1, 32 * MEBIBYTE, 0), true);
+    survey.addHints(2, CrowdHints.encodeTransfer(2, 32 * MEBIBYTE, 0), true);
+    survey.addHints(3, CrowdHints.encodeTransfer(2, 16 * MEBIBYTE, 0), true);
+    survey.addHints(4, CrowdHints.encodeTransfer(4, MEBIBYTE, 0), true);
 
     assertThat(survey.selectChannel()).isEqualTo(1);
     assertThat(survey.computeStartProbability(0.25, 24 * MEBIBYTE, 64 * MEBIBYTE)).isEqualTo(0.5);

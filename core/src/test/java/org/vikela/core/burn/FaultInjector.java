@@ -3,10 +3,13 @@ package org.vikela.core.burn;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.vikela.core.identity.Roster;
+import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.MessageInspector;
 import org.vikela.core.platform.CommitCounter;
@@ -29,6 +32,7 @@ final class FaultInjector {
 
   private record Snapshot(MemoryStore store, long counter, int generation) {}
 
+  private final Set<TestDevice> rewoundCounters = new HashSet<>();
   private final World world;
   private final TestNetwork network;
   private final TestAuthority authority;
@@ -102,7 +106,10 @@ final class FaultInjector {
 
   private void pauseDevice(TestDevice device) {
     device.setPaused(true);
-    scheduleEnd(() -> device.setPaused(false));
+    scheduleEnd(
+        world.random.nextBoolean()
+            ? () -> device.setPaused(false)
+            : device::resumeWithStoppedClock);
   }
 
   private void fillDisk(TestDevice device) {
@@ -153,13 +160,9 @@ final class FaultInjector {
       return;
     }
     Snapshot image = world.pickFrom(images);
-    restoreDisk(device, image.store());
     device.getCounter().write(image.counter());
-    world.restoredWithCounter.add(device);
-    MessageInspector.listCopies(image.store())
-        .forEach(
-            copy ->
-                world.revivedTokenCounts.merge(copy.messageId(), copy.tokenCount(), Integer::sum));
+    rewoundCounters.add(device);
+    restoreDisk(device, image.store());
     world.countEvent("restored with the counter");
   }
 
@@ -187,6 +190,16 @@ final class FaultInjector {
   private void restoreDisk(TestDevice device, MemoryStore snapshot) {
     recordDiskLoss(device);
     device.restoreDisk(snapshot);
+    // A rewound counter repeats its numbers, so a store of another branch can match it.
+    long lead = Kernel.readCommitNumber(snapshot) - device.getCounter().read();
+    if (rewoundCounters.contains(device) && (lead == 0 || lead == 1)) {
+      world.restoredWithCounter.add(device);
+      MessageInspector.listCopies(snapshot)
+          .forEach(
+              copy ->
+                  world.revivedTokenCounts.merge(
+                      copy.messageId(), copy.tokenCount(), Integer::sum));
+    }
   }
 
   private void changeRoster(TestDevice device) {

@@ -38,6 +38,7 @@ public final class TestDevice {
   private @Nullable Device device;
   private long clockOriginMicros;
   private long bootId;
+  private long lastReadingMicros;
   private long wallOffsetMillis = WALL_EPOCH_MILLIS;
   private double remainingJoules = RadioProfile.ANDROID.budget().joules();
   private long timerMicros = Long.MAX_VALUE;
@@ -173,6 +174,15 @@ public final class TestDevice {
     step();
   }
 
+  /** Ends a pause that the hardware clock did not count, as in a paused virtual machine. */
+  public void resumeWithStoppedClock() {
+    if (paused) {
+      clockOriginMicros -= getMonotonicMicros() - lastReadingMicros;
+      timerMicros = Long.MAX_VALUE;
+      setPaused(false);
+    }
+  }
+
   public long getWallMillis() {
     return wallOffsetMillis + queue.getNowMicros() / Micros.MILLISECOND;
   }
@@ -239,6 +249,7 @@ public final class TestDevice {
   }
 
   private Reading takeReading() {
+    lastReadingMicros = getMonotonicMicros();
     return new Reading(getMonotonicMicros(), getWallMillis(), remainingJoules, Micros.DAY, bootId);
   }
 }

@@ -51,7 +51,7 @@ final class FaultInjector {
     addFault(1, this::switchOff);
     addFault(1, this::pauseDevice);
     addFault(1, this::fillDisk);
-    addFault(1, device -> network.getDevices().forEach(this::toggleFreeSpace));
+    addFault(3, device -> network.getDevices().forEach(this::toggleFreeSpace));
     addFault(1, this::stepWallClock);
     if (world.random.nextBoolean()) {
       addFault(4, this::snapshotOrRollBack);

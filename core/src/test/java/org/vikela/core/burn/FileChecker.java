@@ -123,6 +123,9 @@ final class FileChecker {
     world.assertTrue(
         devices.stream().anyMatch(other -> isWhole(other, title))
             || diskLossMicros.stream().filter(micros -> micros >= title.publishedMicros).count()
+                    + world.unloaded.stream()
+                        .filter(other -> world.hasLostDiskSince(other, title.publishedMicros))
+                        .count()
                 >= 2,
         "the last copy was dropped although at most one disk was lost",
         device,

@@ -97,8 +97,19 @@ final class InboxChecker {
         previous == null || entry.sequence() == previous + 1,
         "a sequence was skipped without a gap",
         entry);
+    // A sender that has a receipt no longer names the epochs before it.
+    int lastErasedSerial =
+        submissions.stream()
+            .filter(
+                other ->
+                    other.showingErased
+                        && other.sender.equals(note.sender)
+                        && other.destination.equals(note.destination))
+            .mapToInt(other -> other.serial)
+            .max()
+            .orElse(-1);
     for (Submission ancestor = note.parent;
-        ancestor != null && !ancestor.showingErased;
+        ancestor != null && ancestor.serial > lastErasedSerial;
         ancestor = ancestor.parent) {
       boolean resolved = log.shown.contains(ancestor) || log.gaps.contains(ancestor);
       world.assertTrue(

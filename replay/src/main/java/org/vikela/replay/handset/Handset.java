@@ -107,9 +107,11 @@ public final class Handset {
     } else if (operation instanceof Operation.RestoreSnapshot snapshot) {
       device = null;
       storage.restoreSnapshot(snapshot.snapshotId());
+      store.onDiskReplaced();
     } else {
       device = null;
       storage.wipe();
+      store.onDiskReplaced();
     }
   }
 }

@@ -15,7 +15,7 @@ import org.vikela.history.HistoryRecord;
 final class RecordingStore implements Store {
   private final int device;
   private final HandsetStorage storage;
-  private final BodyCounter bodies;
+  private BodyCounter bodies;
   private HandsetStorage.Cursor cursor;
   private long timeMicros;
   private boolean diskFull;
@@ -28,6 +28,11 @@ final class RecordingStore implements Store {
     bodies = new BodyCounter(storage);
     cursor = storage.readCursor();
     stagedNextSequence = cursor.nextSequence();
+  }
+
+  /** Counts the bodies again, after a wipe or restore. */
+  void onDiskReplaced() {
+    bodies = new BodyCounter(storage);
   }
 
   void beginRequest(HandsetRequest request) {

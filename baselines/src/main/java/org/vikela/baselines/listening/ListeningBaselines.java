@@ -51,7 +51,7 @@ public final class ListeningBaselines {
                 conditions.meanContactsPerHour(),
                 conditions.meanContactsPerHour(),
                 conditions.outsideContactsPerDay(),
-                conditions.carryingUrgent(),
+                conditions.stranded(),
                 conditions.permanentNeighborCount()),
             energyPrice);
   }

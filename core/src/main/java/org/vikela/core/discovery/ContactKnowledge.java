@@ -11,7 +11,7 @@ import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.FieldWriter;
 
 /**
- * Everything that a device has learned about its contacts. It is one row of under 600 bytes, which
+ * Everything that a device has learned about its contacts. It is one row of under 700 bytes, which
  * is written with the next commit and never causes one. A lost row is learned again.
  */
 final class ContactKnowledge {
@@ -25,6 +25,7 @@ final class ContactKnowledge {
 
   private static final int PREDICTOR_TAG = 2;
   private static final int FREQUENT_PEERS_TAG = 3;
+  private static final int SHARED_PROFILE_TAG = 4;
 
   private final Kernel kernel;
   private final Membership membership;
@@ -37,6 +38,8 @@ final class ContactKnowledge {
    * The number of devices in this one's village, or 0 if the roster changed since it was counted.
    */
   private int villageSize;
+
+  private int outsiderCount;
 
   ContactKnowledge(Kernel kernel, Membership membership) {
     this.kernel = kernel;
@@ -56,8 +59,10 @@ final class ContactKnowledge {
     return predictor;
   }
 
+  /** Returns infinity if the programme has one village, which then needs no visitor. */
   double getOutsideContactsPerDay() {
-    return outsideRate.getContactsPerDay();
+    countMembers();
+    return outsiderCount == 0 ? Double.POSITIVE_INFINITY : outsideRate.getContactsPerDay();
   }
 
   /** Accounts for the time since the last call, in which {@code captureRatio} was in effect. */
@@ -72,12 +77,14 @@ final class ContactKnowledge {
   void recordContact(Member peer, int neighborCount) {
     predictor.recordContact();
     if (!isOfOwnVillage(peer)) {
-      outsideRate.recordMeeting(getVillageSize(), neighborCount);
+      countMembers();
+      outsideRate.recordMeeting(villageSize, neighborCount);
     }
   }
 
   FieldWriter createReport(Member peer) {
-    FieldWriter report = new FieldWriter();
+    FieldWriter report =
+        new FieldWriter().writeBytes(SHARED_PROFILE_TAG, predictor.encodeSharedProfile());
     return isOfOwnVillage(peer)
         ? report.writeBytes(OUTSIDE_RATE_TAG, outsideRate.encodeState())
         : report;
@@ -85,6 +92,9 @@ final class ContactKnowledge {
 
   void mergeReport(Member peer, FieldReader report) {
     frequentPeers.recordMeeting(peer.index(), kernel.getClock().getHabitMicros());
+    if (report.hasField(SHARED_PROFILE_TAG)) {
+      predictor.mergeSharedProfile(report.getSection(SHARED_PROFILE_TAG));
+    }
     if (isOfOwnVillage(peer) && report.hasField(OUTSIDE_RATE_TAG)) {
       outsideRate.mergeState(report.getSection(OUTSIDE_RATE_TAG), 0.5);
     }
@@ -108,13 +118,18 @@ final class ContactKnowledge {
     return member.villageIndex() == membership.getSelf().villageIndex();
   }
 
-  private int getVillageSize() {
-    if (villageSize == 0) {
-      for (Member member : membership.listMembers()) {
-        villageSize += isOfOwnVillage(member) && !member.revoked() ? 1 : 0;
+  private void countMembers() {
+    if (villageSize > 0) {
+      return;
+    }
+    villageSize = 1;
+    outsiderCount = 0;
+    for (Member member : membership.listMembers()) {
+      if (!member.revoked() && member.index() != membership.getSelf().index()) {
+        villageSize += isOfOwnVillage(member) ? 1 : 0;
+        outsiderCount += isOfOwnVillage(member) ? 0 : 1;
       }
     }
-    return villageSize;
   }
 
   private void writeRow() {

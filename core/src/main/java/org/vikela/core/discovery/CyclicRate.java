@@ -65,6 +65,19 @@ final class CyclicRate {
     }
   }
 
+  /**
+   * Takes the mean of each bin and a peer's, which {@link #saveState} wrote.
+   *
+   * @param offsetMicros this device's clock minus the peer's
+   */
+  void mergeState(ByteReader reader, long offsetMicros) {
+    for (int peerIndex = 0; peerIndex < counts.length; peerIndex++) {
+      int index = getBinIndex(peerIndex * binMicros + binMicros / 2 + offsetMicros);
+      counts[index] = (counts[index] + Estimates.readMagnitude(reader)) / 2;
+      exposures[index] = (exposures[index] + Estimates.readMagnitude(reader)) / 2;
+    }
+  }
+
   private int getBinIndex(long timeMicros) {
     return (int) (Math.floorMod(timeMicros, binMicros * counts.length) / binMicros);
   }

@@ -31,6 +31,9 @@ public final class Discovery {
   /** Longer than any probe period, so that a probing device needs no wake for planning. */
   private static final long MAX_PLAN_MICROS = ListeningMode.MAX_PROBE_PERIOD_MICROS + Micros.MINUTE;
 
+  /** How long a new urgent note counts as stranded, unless a contact starts. */
+  private static final long STRANDED_MICROS = 3 * Micros.HOUR;
+
   private final Kernel kernel;
   private final Membership membership;
   private final ListeningPolicy policy;
@@ -48,7 +51,7 @@ public final class Discovery {
   private ListeningMode mode = ListeningMode.MINIMUM;
   private double captureRatio;
   private long replanMicros;
-  private boolean carryingUrgent;
+  private long strandedUntilMicros = Long.MIN_VALUE;
 
   public Discovery(Kernel kernel, Membership membership, ListeningPolicy policy) {
     this.kernel = kernel;
@@ -103,26 +106,28 @@ public final class Discovery {
     return governor.getSpareJoules(use);
   }
 
-  /** Returns how long {@link #getSpareJoules} would keep a link on the base bearer busy. */
-  public double getSpareLinkMicros(EnergyUse use) {
-    return governor.getSpareJoules(use) / governor.getLinkWatts() * Micros.SECOND;
+  /** Returns how long the energy for sessions that can wait would keep a link busy. */
+  public double getSpareLinkMicros() {
+    return governor.getSpareLinkMicros();
   }
 
-  /** Adds a link that spent {@code durationMicros} on the base bearer to the energy forecast. */
+  /**
+   * Adds a link that could not wait, and that spent {@code durationMicros} on the base bearer to
+   * the energy forecast.
+   */
   public void recordLink(long durationMicros) {
     governor.recordLink(durationMicros);
   }
 
-  /** Tells the listening policy whether the device holds an urgent note. */
-  public void setCarryingUrgent(boolean carrying) {
-    if (carrying != carryingUrgent) {
-      carryingUrgent = carrying;
-      replanMicros = Long.MIN_VALUE;
-    }
+  /** Notes that the app has sent an urgent note, whose writer may now go looking for help. */
+  public void recordUrgentNote() {
+    strandedUntilMicros = kernel.getClock().getMonotonicMicros() + STRANDED_MICROS;
+    replanMicros = Long.MIN_VALUE;
   }
 
   /** Returns what a session tells {@code peer} about this device's contacts. */
   public FieldWriter createReport(Member peer) {
+    knowledge.advanceTime(captureRatio);
     return knowledge.createReport(peer);
   }
 
@@ -151,6 +156,7 @@ public final class Discovery {
       newContacts.forEach(peer -> knowledge.recordContact(peer, neighborCount));
       newContacts.clear();
       policy.recordContact();
+      strandedUntilMicros = Long.MIN_VALUE;
     }
     if (kernel.getClock().getMonotonicMicros() >= replanMicros) {
       updatePlan();
@@ -169,9 +175,10 @@ public final class Discovery {
     mode =
         governor.planListening(
             policy, predictConditions(0, MAX_PLAN_MICROS), MAX_PLAN_MICROS, predictHours());
-    captureRatio = model.computeCaptureRatio(mode, mode);
+    captureRatio = model.estimateCaptureRatio(mode, neighborhood.getPermanentCount() > 0);
 
     scanner.setMode(mode);
+
     replanMicros = kernel.getClock().getMonotonicMicros() + MIN_PLAN_MICROS;
     planTimer.scheduleAfter(MAX_PLAN_MICROS);
   }
@@ -191,7 +198,7 @@ public final class Discovery {
         predictor.predictPerHour(kernel.getClock().getHabitMicros() + aheadMicros, durationMicros),
         predictor.getMeanPerHour(),
         knowledge.getOutsideContactsPerDay(),
-        carryingUrgent,
+        kernel.getClock().getMonotonicMicros() + aheadMicros < strandedUntilMicros,
         neighborhood.getPermanentCount());
   }
 }

@@ -17,12 +17,16 @@ final class EnergyGovernor {
   private static final double URGENT_SHARE = 0.002;
   private static final double ROUTINE_SHARE = 0.005;
 
-  /** What custody leaves for requests, and what prefetching leaves for both. */
-  private static final double CUSTODY_MARGIN_SHARE = 0.02;
+  /** What each use leaves for optional sessions and for the more valuable uses. */
+  private static final double REQUEST_MARGIN_SHARE = 0.01;
 
+  private static final double CUSTODY_MARGIN_SHARE = 0.03;
   private static final double PREFETCH_MARGIN_SHARE = 0.15;
 
-  /** The share of the sustainable power below which files never push listening. */
+  /**
+   * The share of the sustainable power below which files and optional sessions never push
+   * listening.
+   */
   private static final double PROTECTED_SHARE = 0.8;
 
   /** Files leave this multiple of the listening forecast, which omits bursts of contacts. */
@@ -30,6 +34,7 @@ final class EnergyGovernor {
 
   private static final double MAX_PRICE = 1 << 14;
   private static final long SESSION_MEMORY_MICROS = 2 * Micros.DAY;
+  private static final long SESSION_PRIOR_MICROS = 4 * Micros.HOUR;
 
   private final DeviceClock clock;
   private final RadioProfile radio;
@@ -41,15 +46,21 @@ final class EnergyGovernor {
   /** The mean listening power until the next charge if energy were plentiful. */
   private double desiredWatts;
 
-  private double sessionWatts;
-  private long sessionWattsMicros;
+  /** The power of the policy's cheapest mode, without which the device may not be found. */
+  private double floorWatts;
+
+  /** The energy of recent sessions and the time that they span, both decayed. */
+  private double sessionJoules;
+
+  private double sessionSpanMicros = SESSION_PRIOR_MICROS;
+  private long sessionUpdateMicros;
 
   EnergyGovernor(DeviceClock clock, RadioProfile radio) {
     this.clock = clock;
     this.radio = radio;
     model = new ModeModel(radio);
     minimumWatts = model.computeWatts(ListeningMode.MINIMUM, 0);
-    sessionWattsMicros = clock.getMonotonicMicros();
+    sessionUpdateMicros = clock.getMonotonicMicros();
   }
 
   /** Returns the listening power that a full budget sustains beside sleep and the reserves. */
@@ -70,10 +81,12 @@ final class EnergyGovernor {
       ListeningPolicy.Conditions current,
       long validMicros,
       List<ListeningPolicy.Conditions> hourly) {
-    decaySessionWatts();
+    decaySessions();
     planEndMicros = clock.getMonotonicMicros() + validMicros;
     desiredWatts = forecastWatts(policy, hourly, 1);
-    for (double price = 1; price <= MAX_PRICE; price *= 2) {
+    ListeningMode floor = policy.selectMode(current, MAX_PRICE);
+    floorWatts = model.computeWatts(floor, current.permanentNeighborCount());
+    for (double price = 1; price < MAX_PRICE; price *= 2) {
       ListeningMode mode = policy.selectMode(current, price);
       plannedWatts = model.computeWatts(mode, current.permanentNeighborCount());
       double laterWatts = price == 1 ? desiredWatts : forecastWatts(policy, hourly, price);
@@ -81,15 +94,21 @@ final class EnergyGovernor {
         return mode;
       }
     }
-    plannedWatts = minimumWatts;
-    return ListeningMode.MINIMUM;
+    // A forecast of sessions is no reason to become hard to find: they stop at their own reserves.
+    for (ListeningMode mode : List.of(floor, ListeningMode.MINIMUM)) {
+      plannedWatts = model.computeWatts(mode, current.permanentNeighborCount());
+      if (computeListeningJoules(plannedWatts) < getUsableJoules()) {
+        return mode;
+      }
+    }
+    plannedWatts = model.computeWatts(ListeningMode.UNCONNECTABLE, 0);
+    return ListeningMode.UNCONNECTABLE;
   }
 
   /** Adds a link that spent {@code durationMicros} on the base bearer to the forecast. */
   void recordLink(long durationMicros) {
-    decaySessionWatts();
-    double joules = radio.link().dial().joules() + getLinkWatts() * durationMicros / Micros.SECOND;
-    sessionWatts += joules * Micros.SECOND / SESSION_MEMORY_MICROS;
+    decaySessions();
+    sessionJoules += radio.link().dial().joules() + getLinkWatts() * durationMicros / Micros.SECOND;
   }
 
   /** Returns the power of a busy link on the base bearer. */
@@ -106,18 +125,29 @@ final class EnergyGovernor {
   /** Takes constant time. */
   double getSpareJoules(EnergyUse use) {
     double forecastWatts = FORECAST_MARGIN_FACTOR * desiredWatts;
-    double protectedWatts = Math.min(forecastWatts, PROTECTED_SHARE * getSustainableWatts(radio));
+    double protectedWatts = limitToProtected(forecastWatts);
     double reserveJoules =
         switch (use) {
           case URGENT_NOTES -> computeListeningJoules(minimumWatts);
           case ROUTINE_NOTES ->
-              computeListeningJoules(Math.max(minimumWatts, protectedWatts / 2))
+              computeListeningJoules(Math.min(floorWatts, protectedWatts))
+                  + getSessionForecastJoules() / 2
                   + URGENT_SHARE * radio.budget().joules();
-          case REQUESTED_FILES -> computeFileReserve(protectedWatts, 0);
+          case REQUESTED_FILES -> computeFileReserve(protectedWatts, REQUEST_MARGIN_SHARE);
           case CUSTODY -> computeFileReserve(protectedWatts, CUSTODY_MARGIN_SHARE);
           case PREFETCH -> computeFileReserve(forecastWatts, PREFETCH_MARGIN_SHARE);
         };
     return Math.max(0, getUsableJoules() - reserveJoules);
+  }
+
+  /** Returns how long optional sessions could keep a link busy without lowering the listening. */
+  double getSpareLinkMicros() {
+    double joules = getUsableJoules() - computeFileReserve(limitToProtected(desiredWatts), 0);
+    return Math.max(0, joules) / getLinkWatts() * Micros.SECOND;
+  }
+
+  private double limitToProtected(double watts) {
+    return Math.min(watts, PROTECTED_SHARE * getSustainableWatts(radio));
   }
 
   /** Returns the mean power until the next charge of the modes selected at {@code price}. */
@@ -160,15 +190,20 @@ final class EnergyGovernor {
   }
 
   private double getNoteJoules() {
-    return (URGENT_SHARE + ROUTINE_SHARE) * radio.budget().joules()
-        + sessionWatts * getSecondsUntilCharge();
+    return (URGENT_SHARE + ROUTINE_SHARE) * radio.budget().joules() + getSessionForecastJoules();
   }
 
-  private void decaySessionWatts() {
-    sessionWatts *=
+  private double getSessionForecastJoules() {
+    return sessionJoules * Micros.SECOND / sessionSpanMicros * getSecondsUntilCharge();
+  }
+
+  private void decaySessions() {
+    double decay =
         Estimates.computeDecay(
-            clock.getMonotonicMicros() - sessionWattsMicros, SESSION_MEMORY_MICROS);
-    sessionWattsMicros = clock.getMonotonicMicros();
+            clock.getMonotonicMicros() - sessionUpdateMicros, SESSION_MEMORY_MICROS);
+    sessionJoules *= decay;
+    sessionSpanMicros = Estimates.interpolate(SESSION_MEMORY_MICROS, sessionSpanMicros, decay);
+    sessionUpdateMicros = clock.getMonotonicMicros();
   }
 
   private double getSecondsUntilCharge() {

@@ -18,6 +18,11 @@ public record ListeningMode(AdvertInterval advert, ScanMode scan, long probePeri
   public static final ListeningMode MINIMUM =
       createProbing(AdvertInterval.MILLIS_1000, MAX_PROBE_PERIOD_MICROS);
 
+  /**
+   * With no energy for a session, peers must not open any. The device dials once it has saved some.
+   */
+  static final ListeningMode UNCONNECTABLE = createProbing(AdvertInterval.OFF, 8 * Micros.MINUTE);
+
   public static ListeningMode createScanning(AdvertInterval advert, ScanMode scan) {
     return new ListeningMode(advert, scan, 0);
   }

@@ -1,6 +1,7 @@
 package org.vikela.core.discovery;
 
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.platform.AdvertInterval;
 import org.vikela.core.platform.RadioProfile;
 import org.vikela.core.platform.ScanMode;
 
@@ -10,7 +11,13 @@ final class ModeModel {
   private static final double PROBE_WAKE_SHARE = 0.95;
 
   /** The times in which a contact must be discovered to be of use: a log-uniform prior. */
-  private static final int[] DEADLINES_SECONDS = {10, 20, 40, 80, 160, 320};
+  private static final int[] DEADLINES_SECONDS = {5, 10, 20, 40, 80, 160, 320};
+
+  /** The assumed share of peers that arrive without permanent neighbors of their own. */
+  private static final double LONE_PEER_SHARE = 0.8;
+
+  static final ListeningMode LOWEST_SCAN =
+      ListeningMode.createScanning(AdvertInterval.MILLIS_1000, ScanMode.LOW_POWER);
 
   private final RadioProfile radio;
 
@@ -33,6 +40,18 @@ final class ModeModel {
             + wakesPerWindow * radio.cpu().wakeJoules();
     return radio.advert().joules() * mode.advert().getAdvertsPerSecond()
         + windowJoules / getPeriodSeconds(mode);
+  }
+
+  /**
+   * Returns the capture ratio of {@code mode} with the usual peers. Devices that meet at one hour
+   * tend to select the same mode, except that those without permanent neighbors keep scanning.
+   */
+  double estimateCaptureRatio(ListeningMode mode, boolean hasPermanentNeighbors) {
+    double mutualRatio = computeCaptureRatio(mode, mode);
+    return hasPermanentNeighbors
+        ? Estimates.interpolate(
+            mutualRatio, computeCaptureRatio(mode, LOWEST_SCAN), LONE_PEER_SHARE)
+        : mutualRatio;
   }
 
   /** Returns the share of contacts in which one of two devices hears the other in time. */

@@ -26,7 +26,7 @@ public final class Neighborhood {
   /** A contact ends after this much silence, if that includes the receive time below. */
   private static final long ABSENCE_MICROS = 2 * Micros.MINUTE;
 
-  private static final long ABSENCE_RECEIVE_MICROS = 3_500 * Micros.MILLISECOND;
+  private static final long ABSENCE_RECEIVE_MICROS = 6 * Micros.SECOND;
   private static final long EXPIRY_INTERVAL_MICROS = 10 * Micros.SECOND;
 
   /** Neighbors are expected to stay once the device has not been alone for this long. */

@@ -17,36 +17,36 @@ import org.vikela.core.platform.ScanMode;
  * this one.
  */
 public final class PredictivePolicy implements ListeningPolicy {
-  /** Multiplies the value of a contact. Raise it for delivery, lower it for energy. */
+  /** Multiplies the value of a predicted contact. Raise it for delivery, lower it for energy. */
   static final Parameter EFFORT = new Parameter("listening.effort", 1, 0.001, 1000);
 
   /** On the default budget, a contact is worth the energy of this much time in the lowest scan. */
-  private static final double CONTACT_VALUE_HOURS = 32;
+  private static final double CONTACT_VALUE_HOURS = 24;
 
   /** A village's only outside contact of the day is worth this many contacts an hour, all day. */
-  private static final double SOLE_VISITOR_CONTACTS_PER_HOUR = 16;
+  private static final double SOLE_VISITOR_CONTACTS_PER_HOUR = 32;
 
-  private static final double URGENT_FACTOR = 1.5;
+  /** With a stranded note, a device listens as if it expected at least this rate. */
+  private static final double STRANDED_CONTACTS_PER_HOUR = 0.25;
+
   private static final double SHORTEST_VISIT_SECONDS = 20;
   private static final double MAX_VISIT_MISS_RATIO = 0.05;
 
   private static final List<Long> PROBE_PERIODS_MICROS =
       List.of(ListeningMode.MAX_PROBE_PERIOD_MICROS, 4 * Micros.MINUTE, Micros.MINUTE);
 
-  private static final ListeningMode LOWEST_SCAN =
-      ListeningMode.createScanning(AdvertInterval.MILLIS_1000, ScanMode.LOW_POWER);
-
   /**
-   * A mode and its capture ratios with three kinds of peer.
+   * A mode and its capture ratios.
    *
-   * @param mutualRatio with a peer in the same mode, as those who meet at one hour tend to be
-   * @param scannerRatio with a peer in the lowest scan
-   * @param floorRatio with a peer at the floor
+   * @param aloneRatio with the usual peers
+   * @param accompaniedRatio with the usual peers, beside permanent neighbors
+   * @param visitorRatio with a visitor that expects few contacts or none
    */
   private record Option(
-      ListeningMode mode, double mutualRatio, double scannerRatio, double floorRatio) {}
+      ListeningMode mode, double aloneRatio, double accompaniedRatio, double visitorRatio) {}
 
   private final ModeModel model;
+  private final double effort;
   private final List<Option> options = new ArrayList<>();
 
   /** The power that is worth spending to capture one contact an hour. */
@@ -67,16 +67,18 @@ public final class PredictivePolicy implements ListeningPolicy {
         options.add(
             new Option(
                 mode,
-                model.computeCaptureRatio(mode, mode),
-                model.computeCaptureRatio(mode, LOWEST_SCAN),
-                model.computeCaptureRatio(mode, floor)));
+                model.estimateCaptureRatio(mode, false),
+                model.estimateCaptureRatio(mode, true),
+                (model.computeCaptureRatio(mode, floor)
+                        + model.computeCaptureRatio(mode, ModeModel.LOWEST_SCAN))
+                    / 2));
       }
     }
     optionWatts = new double[options.size()];
+    effort = settings.policies().getValue(EFFORT);
     contactWatts =
-        settings.policies().getValue(EFFORT)
-            * CONTACT_VALUE_HOURS
-            * model.computeWatts(LOWEST_SCAN, 0)
+        CONTACT_VALUE_HOURS
+            * model.computeWatts(ModeModel.LOWEST_SCAN, 0)
             * EnergyGovernor.getSustainableWatts(radio)
             / EnergyGovernor.getSustainableWatts(DeviceSettings.DEFAULT.radio());
   }
@@ -84,7 +86,10 @@ public final class PredictivePolicy implements ListeningPolicy {
   @Override
   public ListeningMode selectMode(Conditions conditions, double energyPrice) {
     updateCosts(conditions.permanentNeighborCount());
-    double valueWatts = contactWatts * (conditions.carryingUrgent() ? URGENT_FACTOR : 1);
+    double contactsPerHour =
+        Math.max(
+            effort * conditions.contactsPerHour(),
+            conditions.stranded() ? STRANDED_CONTACTS_PER_HOUR : 0);
     // A visit matters as far as no other is expected on that day, and it can come at any hour.
     double visitorsPerHour =
         SOLE_VISITOR_CONTACTS_PER_HOUR * StrictMath.exp(-conditions.outsideContactsPerDay());
@@ -92,15 +97,11 @@ public final class PredictivePolicy implements ListeningPolicy {
     double bestUtility = Double.NEGATIVE_INFINITY;
     for (int index = 0; index < optionWatts.length; index++) {
       Option option = options.get(index);
-      // Peers without permanent neighbors keep scanning, whatever this device selects.
-      double predictedRatio =
-          costedNeighborCount == 0
-              ? option.mutualRatio()
-              : (option.mutualRatio() + option.scannerRatio()) / 2;
       double capturedPerHour =
-          conditions.contactsPerHour() * predictedRatio
-              + visitorsPerHour * (option.floorRatio() + option.scannerRatio()) / 2;
-      double utility = valueWatts * capturedPerHour - energyPrice * optionWatts[index];
+          contactsPerHour
+                  * (costedNeighborCount == 0 ? option.aloneRatio() : option.accompaniedRatio())
+              + visitorsPerHour * option.visitorRatio();
+      double utility = contactWatts * capturedPerHour - energyPrice * optionWatts[index];
       if (utility > bestUtility) {
         bestIndex = index;
         bestUtility = utility;

@@ -1,7 +1,6 @@
 package org.vikela.core.session;
 
 import org.vikela.core.discovery.Discovery;
-import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.platform.RadioProfile;
@@ -22,7 +21,7 @@ final class DialPacer {
   private static final long MIN_MICROS_PER_NEIGHBOR = 15 * Micros.MILLISECOND;
 
   /** Paced sessions would use up the spare energy in no less than this time. */
-  private static final long ENERGY_HORIZON_MICROS = 8 * Micros.HOUR;
+  private static final long ENERGY_HORIZON_MICROS = 4 * Micros.HOUR;
 
   private final DeviceClock clock;
   private final RadioProfile.Link link;
@@ -68,8 +67,7 @@ final class DialPacer {
         link.sharedRateFactor() / AIRTIME_SHARE / (1 + discovery.getNeighborhood().getCount());
     long horizonMicros =
         Math.min(ENERGY_HORIZON_MICROS, Micros.MINUTE + clock.getReading().microsUntilCharge());
-    return Math.min(
-        channelShare, discovery.getSpareLinkMicros(EnergyUse.ROUTINE_NOTES) / horizonMicros);
+    return Math.min(channelShare, discovery.getSpareLinkMicros() / horizonMicros);
   }
 
   private long getMinChargeMicros() {

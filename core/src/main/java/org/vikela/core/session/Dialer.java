@@ -337,7 +337,9 @@ final class Dialer {
       return;
     }
     attempt.settled = true;
-    discovery.recordLink(linked ? getNowMicros() - attempt.linkStartMicros : 0);
+    if (attempt.peer == null || !attempt.peer.hasCompletedSession()) {
+      discovery.recordLink(linked ? getNowMicros() - attempt.linkStartMicros : 0);
+    }
     if (attempt.chargedMicros > 0) {
       pacer.settleCharge(attempt.chargedMicros, getNowMicros() - attempt.startMicros, linked);
     }

@@ -1,52 +1,70 @@
 package org.vikela.core.session;
 
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.FieldReader;
-import org.vikela.core.wire.FieldWriter;
 import org.vikela.core.wire.MalformedDataException;
 
-/** The discovery channel: one report from each end when the session opens. */
+/** The discovery channel: a report of contacts, and the invitations that this session serves. */
 final class DiscoveryExchange implements Conversation {
   private static final int REPORT_CODE = 1;
-  private static final int CONTACTS_TAG = 1;
 
-  /** Present if the sender has not heard the receiver, which must then dial when invited. */
-  private static final int INVITATION_COUNT_TAG = 2;
+  /** Sent by an end that has not heard the other, which must then dial at the next invitation. */
+  private static final int INVITATION_COUNT_CODE = 2;
 
   private final Discovery discovery;
+  private final Session session;
   private final PeerState peer;
+  private @Nullable Byte sentInvitationCount;
   private boolean reportReceived;
 
   DiscoveryExchange(Discovery discovery, Session session, PeerState peer) {
     this.discovery = discovery;
     this.peer = peer;
-    ByteWriter message = new ByteWriter().writeByte(REPORT_CODE);
-    FieldWriter fields =
-        new FieldWriter(message)
-            .writeFields(CONTACTS_TAG, discovery.createReport(session.getPeer()));
+    this.session = session;
+    peer.setServedInvitationCount(null);
+    session.send(
+        Channel.DISCOVERY,
+        new ByteWriter()
+            .writeByte(REPORT_CODE)
+            .writeRaw(discovery.createReport(session.getPeer()).toByteArray()));
     if (!peer.getNeighbor().isHeard()) {
-      fields.writeVarint(
-          INVITATION_COUNT_TAG, discovery.getAdvertiser().getInvitationCount() & 0xFF);
+      sendInvitationCount();
     }
-    session.send(Channel.DISCOVERY, message);
   }
 
   @Override
   public void onMessage(ByteReader message) {
-    if (message.readByte() != REPORT_CODE) {
-      return;
+    int code = message.readByte();
+    if (code == INVITATION_COUNT_CODE) {
+      peer.setServedInvitationCount((byte) message.readByte());
+    } else if (code == REPORT_CODE) {
+      if (reportReceived) {
+        throw new MalformedDataException("a session carries at most one discovery report");
+      }
+      reportReceived = true;
+      discovery.mergeReport(session.getPeer(), new FieldReader(message));
     }
-    if (reportReceived) {
-      throw new MalformedDataException("a session carries at most one discovery report");
+  }
+
+  /** News that arrives during the session reaches the peer in it, and needs no further dial. */
+  @Override
+  public boolean sendBulk() {
+    boolean outdated =
+        sentInvitationCount != null
+            && sentInvitationCount != discovery.getAdvertiser().getInvitationCount();
+    if (outdated) {
+      sendInvitationCount();
     }
-    reportReceived = true;
-    FieldReader fields = new FieldReader(message);
-    peer.setServedInvitationCount(
-        fields.hasField(INVITATION_COUNT_TAG)
-            ? (byte) fields.getBounded(INVITATION_COUNT_TAG, 0xFF)
-            : null);
-    discovery.mergeReport(peer.getNeighbor().getMember(), fields.getFields(CONTACTS_TAG));
+    return outdated;
+  }
+
+  private void sendInvitationCount() {
+    sentInvitationCount = discovery.getAdvertiser().getInvitationCount();
+    session.send(
+        Channel.DISCOVERY,
+        new ByteWriter().writeByte(INVITATION_COUNT_CODE).writeByte(sentInvitationCount & 0xFF));
   }
 }

@@ -106,7 +106,9 @@ final class PeerState {
 
   /** Requests a session if the latest advert invites the peers that its sender does not hear. */
   void checkInvitation() {
-    if (servedInvitationCount != null && servedInvitationCount != neighbor.getInvitationCount()) {
+    if (!neighbor.isInSession()
+        && servedInvitationCount != null
+        && servedInvitationCount != neighbor.getInvitationCount()) {
       servedInvitationCount = neighbor.getInvitationCount();
       raiseRequest(Reopening.ROUTINE);
     }

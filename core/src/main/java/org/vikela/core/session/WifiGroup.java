@@ -100,7 +100,7 @@ final class WifiGroup implements Protocol {
   }
 
   private boolean canAffordJoin() {
-    return discovery.getSpareJoules(EnergyUse.URGENT_NOTES)
+    return discovery.getSpareJoules(EnergyUse.ROUTINE_NOTES)
         > wifi.joinJoules() + wifi.idleWatts() * getSetupMicros() / Micros.SECOND;
   }
 

@@ -92,8 +92,13 @@ final class LivePaths {
   }
 
   /** Renews a link. Among more neighbors than can be advertised, only sessions do that. */
+  /**
+   * Keeps a live path alive. Reviving one would make each rare scan of a neighbor look like news.
+   */
   void recordAdvert(int peerIndex) {
-    if (neighborhood.getCount() <= MAX_ADVERTISED_PATHS && linkedDevices.contains(peerIndex)) {
+    if (neighborhood.getCount() <= MAX_ADVERTISED_PATHS
+        && linkedDevices.contains(peerIndex)
+        && findNextHop(peerIndex) != NO_PATH) {
       recordLink(peerIndex);
     }
   }

@@ -42,8 +42,6 @@ public final class MessageProtocol implements Protocol {
   private final Reconnector reconnector;
   private final Neighborhood neighborhood;
 
-  private boolean carryingUrgent;
-
   public MessageProtocol(
       Kernel kernel,
       Membership membership,
@@ -85,10 +83,7 @@ public final class MessageProtocol implements Protocol {
 
   /** Offers the step's changes to the open sessions, and asks for sessions with other neighbors. */
   public void drainChanges() {
-    if (carryingUrgent != (relay.buffer().getUrgentCount() > 0)) {
-      carryingUrgent = !carryingUrgent;
-      discovery.setCarryingUrgent(carryingUrgent);
-    }
+
     Set<Integer> pathSources = paths.drainChangeSources();
     if (!pathSources.isEmpty()) {
       IntPredicate uninformed = index -> pathSources.size() > 1 || !pathSources.contains(index);
@@ -104,6 +99,14 @@ public final class MessageProtocol implements Protocol {
       List<Copy> copies = relay.changes().drainCopies();
       List<Rumor> rumors = relay.changes().drainRumors();
       exchangesByPeer.values().forEach(exchange -> exchange.offerChanges(copies, rumors));
+      if (copies.stream()
+          .anyMatch(
+              copy ->
+                  copy.isUrgent()
+                      && relay.buffer().isOwn(copy)
+                      && copy.getSourceIndex() == Rumor.NO_PEER)) {
+        discovery.recordUrgentNote();
+      }
       reconnector.onChanges(copies, rumors, this::hasNoSession);
     }
   }

@@ -375,6 +375,9 @@ components:
         state: {$ref: "#/components/schemas/MessageState"}
         reason: {enum: [destination_reset, destination_replaced, destination_revoked, sender_revoked, damaged]}
         overdue: {type: boolean, description: Urgent and in need of escalation by other means}
+        arrival_probability_24h: {type: number, description: "That it is shown within 24 h of sending. Forecasts are given until the outcome is known; in lists, for urgent notes only"}
+        arrived_probability: {type: number, description: That it has been shown already}
+        likely_arrival_in_s: {type: [integer, "null"], description: "The median; negative if past, null if beyond 3 days of age or the lifetime"}
         index: {type: integer}
         destination: {type: string}
         destination_name: {type: string}

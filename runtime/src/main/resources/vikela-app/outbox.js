@@ -3,6 +3,7 @@ import { startDraft } from './compose.js';
 import {
   createBadge, createButton, createElement, createHint, createRow, renderList, showText,
 } from './dom.js';
+import { describeArrival, describeWarning } from './forecast.js';
 import { formatCount, formatTime } from './format.js';
 import { createNoteBody, decodeText } from './note-body.js';
 import { createPager } from './paging.js';
@@ -21,6 +22,8 @@ const REASONS = {
   sender_revoked: 'This phone has left the programme',
   damaged: "This phone's storage was damaged",
 };
+
+const CHANGING_FIELDS = ['age_s', 'min_age_s', 'arrival_probability_24h', 'arrived_probability', 'likely_arrival_in_s'];
 
 const getAfterIndex = createPager('outbox-more');
 const bodiesByMessageId = new Map();
@@ -47,20 +50,26 @@ function createNote(note) {
     note.body_base64 && createNoteBody(note),
     note.state === 'saved' && note.age_uncertain &&
       createHint('This phone was switched off or its clock changed, so the age of this note is uncertain.'),
-    note.prompted && createElement('p.banner',
-      'This note is overdue. Do not wait for it: call, send someone, or go yourself.'),
-    note.prompted && createButton('I have reached them another way', () => dismissPrompt(note)),
+    note.arrival && createHint(note.arrival),
+    note.warning && createElement('p.banner', note.warning),
+    note.warning && createButton('I have reached them another way', () => dismissPrompt(note)),
     createRow(
       createHint(details.filter(Boolean).join(' · ')),
       note.state !== 'delivered' && createResendButton(note)));
 }
 
-/** Adds the note's body, which the device keeps until delivery. */
-async function addBody(note) {
+/** Adds the note's body, which the device keeps until delivery, and replaces changing figures by text. */
+async function prepareNote(note) {
   if (note.state !== 'delivered' && !bodiesByMessageId.has(note.message_id)) {
     bodiesByMessageId.set(note.message_id, (await callApi(`messages/${note.message_id}`)).body_base64);
   }
-  return { ...note, age_s: undefined, min_age_s: undefined, body_base64: bodiesByMessageId.get(note.message_id) };
+  return {
+    ...note,
+    ...Object.fromEntries(CHANGING_FIELDS.map((name) => [name, undefined])),
+    arrival: describeArrival(note),
+    warning: !loadValue('escalated', []).includes(note.message_id) && describeWarning(note),
+    body_base64: bodiesByMessageId.get(note.message_id),
+  };
 }
 
 /** Finds the overdue notes, and points to them from every view but the outbox. */
@@ -76,8 +85,8 @@ export async function refreshOutbox(status) {
   const { messages } = await callApi(`messages?after=${getAfterIndex(status.queues.outbox_count)}`);
   const overdueIds = new Set(overdueNotes.map((note) => note.message_id));
   const notes = [
-    ...overdueNotes.map((note) => ({ ...note, prompted: true })),
+    ...overdueNotes,
     ...messages.reverse().filter((note) => !overdueIds.has(note.message_id)),
   ];
-  renderList('outbox-list', await Promise.all(notes.map(addBody)), createNote);
+  renderList('outbox-list', await Promise.all(notes.map(prepareNote)), createNote);
 }

@@ -87,6 +87,8 @@ class RunAnalysisTest {
             Map.entry("urgent_24h_share", 0.5),
             Map.entry("urgent_24h_oracle_share", 0.75),
             Map.entry("avoidable_late_share", 0.25),
+            Map.entry("forecast_calibration_error", 0.3),
+            Map.entry("forecast_brier_score", 0.09),
             Map.entry("urgent_72h_ratio", 1.0),
             Map.entry("worst_village_72h_share", 0.75),
             Map.entry("contact_capture_ratio", 0.75),
@@ -105,6 +107,8 @@ class RunAnalysisTest {
         .forEach(
             (key, expected) ->
                 assertThat(summary.path(key).asDouble(-1)).as(key).isEqualTo(expected));
+    assertThat(summary.path("urgent_to_other_village").findValuesAsText("24h_ratio"))
+        .containsExactly("0.666667");
     assertThat(summary.path("urgent_wait_p50_s").asDouble()).isCloseTo(36_036, within(360.0));
     assertThat(summary.path("urgent_wait_p90_s").isNull())
         .as("a refused note waits forever")
@@ -181,6 +185,10 @@ class RunAnalysisTest {
             List.of(
                 "host_count",
                 "late_cause_counts",
+                "forecast_bins",
+                "forecast_calibration_error",
+                "forecast_brier_score",
+                "urgent_to_other_village",
                 "peak_copies_mean",
                 "peak_copies_max",
                 "gathering_handover_count",
@@ -242,7 +250,7 @@ class RunAnalysisTest {
         createTokenChange(4, 3, TokenCause.CREATED));
     history.records.add(
         new NoteSubmitted(
-            SENDER, toMicros(200), 3, DESTINATION, true, toMicros(40), BODY_DIGEST, 4, ""));
+            SENDER, toMicros(200), 3, DESTINATION, true, toMicros(40), BODY_DIGEST, 4, "", 700));
     history.showNote(4, 210.01, 3);
     return List.of(
         timely,

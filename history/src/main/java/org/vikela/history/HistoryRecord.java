@@ -43,8 +43,35 @@ public sealed interface HistoryRecord {
       long ttlMicros,
       int bodyDigest,
       long messageId,
-      String refusal)
-      implements DeviceRecord {}
+      String refusal,
+      int forecastPermille)
+      implements DeviceRecord {
+    /** The {@code forecastPermille} of a note whose arrival within 24 h was not forecast. */
+    public static final int NO_FORECAST = -1;
+
+    public NoteSubmitted(
+        int device,
+        long timeMicros,
+        int rowIndex,
+        int destination,
+        boolean urgent,
+        long ttlMicros,
+        int bodyDigest,
+        long messageId,
+        String refusal) {
+      this(
+          device,
+          timeMicros,
+          rowIndex,
+          destination,
+          urgent,
+          ttlMicros,
+          bodyDigest,
+          messageId,
+          refusal,
+          NO_FORECAST);
+    }
+  }
 
   /** The workload submitted a row of {@code files.csv}. */
   record FileSubmitted(

@@ -37,4 +37,9 @@ public record DeviceSpec(
         OptionalLong.of(newCacheBytes),
         enrolledMicros);
   }
+
+  public DeviceSpec withEnrolledMicros(long newEnrolledMicros) {
+    return new DeviceSpec(
+        id, village, role, clockDriftPpm, clockOffsetMicros, cacheBytes, newEnrolledMicros);
+  }
 }

@@ -4,14 +4,17 @@ import static org.vikela.history.HistoryRecord.NEVER;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.ForkJoinTask;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.vikela.analysis.check.CheckedHistory;
 import org.vikela.analysis.check.CopyCheck;
 import org.vikela.analysis.load.RunHistory;
 import org.vikela.analysis.scan.OutboxNote;
+import org.vikela.history.HistoryRecord;
 import org.vikela.scenario.Note;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.oracle.Oracle;
@@ -84,6 +87,7 @@ public final class Measurement {
 
     gatherings.addRequests(scenario.requests(), requests, tally);
     if (history.isWholeRun()) {
+      addUrgentNotes(tally);
       gatherings.addAttendeeNotes(scenario.notes(), notes, tally);
     }
     return new HostFigures(
@@ -113,6 +117,35 @@ public final class Measurement {
         (part, stream) ->
             new NoteFigures(checked.getRun(), part)
                 .addStream(stream, getVillage(stream.key().sender())));
+  }
+
+  private void addUrgentNotes(Tally tally) {
+    Map<Integer, Integer> forecasts =
+        checked.getHistory().getDevices().parallelStream()
+            .flatMap(device -> device.streamRecords(HistoryRecord.NoteSubmitted.class))
+            .filter(row -> row.forecastPermille() != HistoryRecord.NoteSubmitted.NO_FORECAST)
+            .collect(
+                Collectors.toMap(
+                    HistoryRecord.NoteSubmitted::rowIndex,
+                    HistoryRecord.NoteSubmitted::forecastPermille,
+                    Math::max));
+    for (int index = 0; index < oracleArrivals.length; index++) {
+      Note note = scenario.notes().get(index);
+      if (note.urgent() && scenario.header().isScored(note.timeMicros(), note.expiryMicros())) {
+        long deadlineMicros = note.timeMicros() + NoteFigures.URGENT_TARGET_MICROS;
+        boolean shownInTime = getResult(note).deliveredMicros() <= deadlineMicros;
+        UrgentFigures.addDestination(
+            tally,
+            scenario.devices().get(note.sender()),
+            scenario.devices().get(note.destination()),
+            shownInTime,
+            oracleArrivals[index] <= deadlineMicros);
+        Integer forecast = forecasts.get(note.rowIndex());
+        if (forecast != null) {
+          UrgentFigures.addForecast(tally, forecast, shownInTime);
+        }
+      }
+    }
   }
 
   private void addSavedNotes(Tally tally) {

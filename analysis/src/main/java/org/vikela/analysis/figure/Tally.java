@@ -50,6 +50,15 @@ public final class Tally {
     return getCount(metric, ALL);
   }
 
+  /** Returns the groups that have a counter of {@code metric}, sorted. */
+  public List<String> listGroups(Metric metric) {
+    return counters.keySet().stream()
+        .filter(key -> key.metric() == metric)
+        .map(Key::group)
+        .sorted()
+        .toList();
+  }
+
   public Histogram getHistogram(Metric metric, String group) {
     return histograms.computeIfAbsent(
         new Key(metric, group), key -> new Histogram(SIGNIFICANT_DIGITS));

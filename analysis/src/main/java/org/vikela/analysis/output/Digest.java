@@ -38,6 +38,8 @@ public final class Digest {
       {urgent_wait_p90_oracle_s:hours} / {urgent_wait_p99_oracle_s:hours})
       Urgent receipt p50/p90 {urgent_receipt_p50_s:hours} / {urgent_receipt_p90_s:hours} \
       (oracle {urgent_receipt_p50_oracle_s:hours} / {urgent_receipt_p90_oracle_s:hours})
+      Forecast       calibration error {forecast_calibration_error:percent}; Brier score \
+      {forecast_brier_score:ratio}, {forecast_brier_ratio:ratio} of the base rate's
       Copies         per note: peak {peak_copies_mean:number} (max {peak_copies_max:count}), \
       {copies_made_per_note:number} made; {refused_note_count:count} notes refused
       Capture        {contact_capture_ratio:percent}; under 30 s \

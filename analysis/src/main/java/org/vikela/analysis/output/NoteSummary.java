@@ -48,6 +48,7 @@ final class NoteSummary {
         "worst_village_72h", Metric.SHOWN_72H, NoteFigures.toVillageGroup(worstVillage.orElse("")));
     putCounts();
     putTokenCounts();
+    UrgentSummary.putFigures(merged, summary);
   }
 
   /** A destroyed token was debited for a handover, and then neither received nor taken back. */

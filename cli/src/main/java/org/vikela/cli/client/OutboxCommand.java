@@ -71,7 +71,22 @@ public final class OutboxCommand extends ClientCommand {
   static String formatState(JsonNode note) {
     return note.path("state").asText()
         + (note.has("reason") ? " (" + note.path("reason").asText() + ")" : "")
-        + (note.path("overdue").asBoolean() ? ", OVERDUE: escalate by other means" : "");
+        + (note.path("overdue").asBoolean() ? ", OVERDUE: escalate by other means" : "")
+        + (note.has("arrival_probability_24h") ? "; " + formatForecast(note) : "");
+  }
+
+  static String formatForecast(JsonNode note) {
+    long dayPercent = Math.round(100 * note.path("arrival_probability_24h").asDouble());
+    JsonNode wait = note.path("likely_arrival_in_s");
+    if (note.path("overdue").asBoolean() || (wait.isNumber() && wait.asLong() <= 0)) {
+      return Math.round(100 * note.path("arrived_probability").asDouble())
+          + "% likely to have arrived";
+    }
+    boolean unlikely = dayPercent < 50 && note.path("priority").asText().equals("urgent");
+    return dayPercent
+        + "% likely to arrive within 24 h"
+        + (wait.isNumber() ? ", expected in " + Terminal.formatSeconds(wait) : "")
+        + (unlikely ? "; UNLIKELY: escalate by other means" : "");
   }
 
   private static String formatNote(JsonNode note) {

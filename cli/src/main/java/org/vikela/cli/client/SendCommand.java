@@ -75,6 +75,9 @@ public final class SendCommand extends ClientCommand {
         client.sendMessage(
             new NoteRequest(
                 destination, readBody(), priority, ttlMicros, contentType, idempotencyKey));
+    if (urgent && !isJson()) {
+      printForecast(client, note);
+    }
     if (wait) {
       printNotice(formatNote(note) + "; waiting for the receipt");
       do {
@@ -85,6 +88,18 @@ public final class SendCommand extends ClientCommand {
     }
     printResult(note, this::formatNote);
     return !wait || note.path("state").asText().equals("delivered") ? 0 : 1;
+  }
+
+  private void printForecast(DeviceClient client, JsonNode saved) {
+    try {
+      JsonNode note = client.getJson("/v1/messages/" + saved.path("message_id").asText());
+      if (note.has("arrival_probability_24h")) {
+        printNotice("Forecast: " + OutboxCommand.formatForecast(note));
+      }
+    } catch (IOException e) {
+      // The note is saved, so the command must not fail.
+      printNotice("No forecast: " + e.getMessage());
+    }
   }
 
   private String formatNote(JsonNode note) {

@@ -138,6 +138,19 @@ class NodeIT {
   }
 
   @Test
+  void tripIsDeclaredAndForecastIsPrinted() throws Exception {
+    runCommand(0, "program enroll program nurse --village Maseno");
+    String nurse = " -d program/devices/nurse";
+    startNode(nurse);
+
+    assertThat(runCommand(0, "trip Maseno --in 10000" + nurse)).contains("Maseno", "in 2 h");
+    assertThat(runCommand(2, "trip Atlantis" + nurse)).contains("not in the roster");
+    assertThat(runCommand(0, "trip Maseno --cancel" + nurse)).contains("No trip");
+    assertThat(runCommand(0, "send --urgent --to clinic help" + nurse))
+        .contains("likely to arrive within 24 h");
+  }
+
+  @Test
   void nameSurvivesALocaleThatIsNotInstalled() throws Exception {
     // The shell makes the bytes, so that this JVM's own encoding does not matter.
     ProcessBuilder builder =

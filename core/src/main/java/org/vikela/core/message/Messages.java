@@ -27,22 +27,20 @@ import org.vikela.core.message.outbox.OutboxLog;
 import org.vikela.core.message.relay.Receipts;
 import org.vikela.core.message.relay.Relay;
 import org.vikela.core.routing.Routing;
+import org.vikela.core.routing.forecast.Forecast;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Sessions;
 
 /** The app's interface to notes. */
 public final class Messages {
   public static final List<Parameter> PARAMETERS =
-      List.of(
-          OutboxLog.OVERDUE_SECONDS,
-          Receipts.URGENT_TOKENS,
-          Receipts.ROUTINE_TOKENS,
-          CursorPublisher.MIN_SENDERS);
+      List.of(OutboxLog.OVERDUE_SECONDS, Receipts.ROUTINE_TOKENS, CursorPublisher.MIN_SENDERS);
 
   private final MessageProtocol protocol;
   private final Membership membership;
   private final Relay relay;
   private final OutboxLog outboxLog;
+  private final NoteForecasts forecasts;
 
   public Messages(
       Kernel kernel,
@@ -55,6 +53,7 @@ public final class Messages {
     protocol = new MessageProtocol(kernel, membership, sessions, discovery, routing, relay);
     sessions.register(Channel.MESSAGE, protocol);
     outboxLog = relay.outbox().getLog();
+    forecasts = new NoteForecasts(outboxLog, routing);
   }
 
   /**
@@ -82,6 +81,11 @@ public final class Messages {
 
   public @Nullable OutboxEntry findOutboxEntry(long messageId) {
     return outboxLog.findEntry(messageId);
+  }
+
+  /** Returns when the note of {@code entry} is likely to be shown, unless its outcome is known. */
+  public @Nullable Forecast forecastArrival(OutboxEntry entry) {
+    return forecasts.forecastArrival(entry);
   }
 
   /** Returns the content of a sent note, which is kept unless the note is confirmed delivered. */

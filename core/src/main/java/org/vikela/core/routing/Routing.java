@@ -3,11 +3,15 @@ package org.vikela.core.routing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Parameter;
 import org.vikela.core.platform.TableMigration;
 import org.vikela.core.routing.estimate.Situation;
+import org.vikela.core.routing.forecast.Forecast;
+import org.vikela.core.routing.forecast.PendingNote;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Conversation;
 import org.vikela.core.session.Session;
@@ -81,12 +85,22 @@ public final class Routing {
     router.onNoteReceived(sender);
   }
 
+  /** Forecasts one of this device's own notes, unless its router cannot. */
+  public @Nullable Forecast forecastArrival(PendingNote note) {
+    Forecast forecast = router.forecastArrival(note, describeSituation());
+    boolean audible = sessions.getNeighborhood().findNeighbor(note.destination()) != null;
+    return forecast != null && audible
+        ? forecast.expectArrivalBy(note.ageMicros() + Micros.MINUTE)
+        : forecast;
+  }
+
+  private Situation describeSituation() {
+    return new Situation(sessions.getNeighborhood().getCount(), trips.findCurrentTrip());
+  }
+
   private Conversation openConversation(Session session) {
     ByteWriter content = new ByteWriter();
-    int neighborCount = sessions.getNeighborhood().getCount();
-    Router.AdvertHandler handler =
-        router.meetPeer(
-            session.getPeer(), new Situation(neighborCount, trips.findCurrentTrip()), content);
+    Router.AdvertHandler handler = router.meetPeer(session.getPeer(), describeSituation(), content);
     ByteWriter advert = new ByteWriter().writeByte(ADVERT_CODE);
     new FieldWriter(advert)
         .writeString(NAME, router.getAdvertName())

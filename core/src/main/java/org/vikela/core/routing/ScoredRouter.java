@@ -1,7 +1,9 @@
 package org.vikela.core.routing;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.DeviceClock;
@@ -14,6 +16,9 @@ import org.vikela.core.routing.estimate.Advert;
 import org.vikela.core.routing.estimate.CarrierEstimator;
 import org.vikela.core.routing.estimate.SenderSketch;
 import org.vikela.core.routing.estimate.Situation;
+import org.vikela.core.routing.forecast.Forecast;
+import org.vikela.core.routing.forecast.Forecaster;
+import org.vikela.core.routing.forecast.PendingNote;
 import org.vikela.core.routing.score.CarrierInputs;
 import org.vikela.core.routing.score.Network;
 import org.vikela.core.routing.score.TokenSplit;
@@ -27,19 +32,21 @@ final class ScoredRouter implements Router {
 
   private static final byte[] SENDERS_KEY = {0};
   private static final Network NETWORK =
-      Network.loadResource(ScoredRouter.class, "score-network.txt", CarrierInputs.MEETING_COUNT);
+      Network.loadResource("score-network.txt", CarrierInputs.MEETING_COUNT);
 
   private final DeviceClock clock;
   private final Transaction transaction;
   private final Membership membership;
   private final Address self;
   private final CarrierEstimator estimator;
+  private final Forecaster forecaster;
   private SenderSketch senders;
 
   ScoredRouter(Kernel kernel, Membership membership) {
     this.membership = membership;
     clock = kernel.getClock();
     transaction = kernel.getTransaction();
+    forecaster = new Forecaster(transaction);
     self = Address.of(membership.getSelf());
     estimator =
         new CarrierEstimator(
@@ -79,6 +86,13 @@ final class ScoredRouter implements Router {
     }
   }
 
+  @Override
+  public Forecast forecastArrival(PendingNote note, Situation situation) {
+    Advert own = createAdvert(CarrierEstimator.NO_PEER, situation);
+    return forecaster.forecastArrival(
+        note, own, findAddress(note.destination()), clock.getHabitMicros());
+  }
+
   private Advert createAdvert(int peerIndex, Situation situation) {
     estimator.setBusy(senders.isBusy(getNowMinutes()));
     return estimator.createAdvert(getNowMinutes(), peerIndex, situation);
@@ -98,6 +112,7 @@ final class ScoredRouter implements Router {
     private final Advert own;
     private final Advert peer;
     private final Map<Integer, TokenSplit> splits = new HashMap<>();
+    private final Set<Integer> ownDestinations = new HashSet<>();
 
     Route(Advert own, Advert peer) {
       this.own = own;
@@ -107,12 +122,22 @@ final class ScoredRouter implements Router {
     @Override
     public boolean shouldOffer(RoutedNote note) {
       // A peer that is not worth a new copy may still be worth spare tokens.
-      return chooseTokenCount(note, 1) > 0
-          || (note.getSender() != peer.address().device() && chooseTokenCount(note, 0) > 0);
+      return countTokensToGive(note, 1) > 0
+          || (note.getSender() != peer.address().device() && countTokensToGive(note, 0) > 0);
     }
 
     @Override
     public int chooseTokenCount(RoutedNote note, int peerTokenCount) {
+      int count = countTokensToGive(note, peerTokenCount);
+      if (count > 0
+          && note.getSender() == self.device()
+          && ownDestinations.add(note.getDestination())) {
+        forecaster.recordCopy(findAddress(note.getDestination()), peer, clock.getHabitMicros());
+      }
+      return count;
+    }
+
+    private int countTokensToGive(RoutedNote note, int peerTokenCount) {
       return splits
           .computeIfAbsent(
               note.getDestination(),

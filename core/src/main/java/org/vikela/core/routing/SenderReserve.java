@@ -6,7 +6,7 @@ import org.vikela.core.kernel.Kernel;
 /**
  * Hides some tokens of a routine note from every router while they are at the note's sender. They
  * are released when the note becomes urgent, so that they leave together with the urgent successor
- * that waits for it, or when half of its lifetime has passed without a receipt.
+ * that waits for it, or when two thirds of its lifetime have passed without a receipt.
  */
 final class SenderReserve {
   private final DeviceClock clock;
@@ -51,7 +51,8 @@ final class SenderReserve {
         holderIndex == note.getSender()
             && tokenCount > 0
             && !note.isUrgent()
-            && clock.getAgeMicros() < (note.getPriorityStartMicros() + note.getExpiryMicros()) / 2;
+            && 3 * (note.getExpiryMicros() - clock.getAgeMicros())
+                > note.getExpiryMicros() - note.getPriorityStartMicros();
     return reserving ? Math.max(1, tokenCount - reservedCount) : tokenCount;
   }
 

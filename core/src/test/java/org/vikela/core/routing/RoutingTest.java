@@ -3,10 +3,12 @@ package org.vikela.core.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Policies;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
 import org.vikela.core.testing.TestRouters;
@@ -60,5 +62,26 @@ class RoutingTest {
     network.runSessions(network.getDevice(0), network.getDevice(1));
 
     assertThat(TestApp.getTokenCount(network.getDevice(1), messageId)).isBetween(15, 30);
+  }
+
+  @Test
+  void routeIsLearnedToDeviceThatWasEnrolledLater() {
+    DeviceSettings settings = TestSettings.create(Policies.OWN, 2);
+    TestNetwork network = new TestNetwork(1, 3, settings);
+    TestDevice sender = network.getDevice(0);
+    TestDevice neighbor = network.getDevice(1);
+    TestDevice courier = network.getDevice(2);
+    TestDevice newcomer = new TestAuthority(network).enrollDevice(settings);
+    for (int day = 0; day < 6; day++) {
+      network.runSessions(newcomer, courier, neighbor, sender);
+      network.runFor(Micros.DAY);
+    }
+    long messageId = TestApp.sendNote(sender, newcomer, "referral", Priority.URGENT);
+
+    network.runSessions(sender, neighbor, courier, neighbor);
+
+    assertThat(network.getDevices())
+        .extracting(device -> TestApp.getTokenCount(device, messageId))
+        .containsExactly(1, 0, 1, 0);
   }
 }

@@ -42,9 +42,9 @@ class SenderReserveTest {
   }
 
   @Test
-  void reserveEndsAfterHalfOfTheLifetime() {
+  void reserveEndsAfterTwoThirdsOfTheLifetime() {
     network.runSessions(sender, firstCarrier);
-    network.runFor(130 * Micros.MINUTE);
+    network.runFor(170 * Micros.MINUTE);
 
     network.runSessions(sender, secondCarrier);
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
 import java.util.Base64;
 import java.util.List;
@@ -60,6 +61,24 @@ class WebAppTest {
     if (browser != null) {
       browser.driver().quit();
     }
+  }
+
+  @Test
+  void urgentNoteWithNoRouteGetsWarningAtOnce() throws Exception {
+    TestNode amina = program.startNode("amina");
+    browser.openApp(amina, "compose");
+    browser.typeText("#recipient", "clinic");
+    browser.clickElement("#recipient-matches button");
+    browser.typeText("#note-text", REFERRAL);
+    browser.clickElement("#urgent");
+
+    browser.clickElement("#send");
+
+    browser.waitForText("#outbox-list", "unlikely to arrive within a day");
+    JsonNode note = amina.client().getJson("/v1/messages").at("/messages/0");
+    assertThat(note.required("arrival_probability_24h").asDouble()).isBetween(0.0, 0.5);
+    assertThat(note.required("overdue").asBoolean()).isFalse();
+    browser.saveScreenshot("forecast");
   }
 
   @Test

@@ -3,15 +3,19 @@ package org.vikela.replay.handset;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.Services;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.message.api.NoteEvent;
 import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.platform.StoreFullException;
+import org.vikela.core.routing.forecast.Forecast;
 import org.vikela.history.HistoryRecord;
 import org.vikela.scenario.FileRequest;
+import org.vikela.scenario.Micros;
 import org.vikela.scenario.Note;
 import org.vikela.scenario.PlannedTrip;
 
@@ -35,11 +39,13 @@ final class WorkloadClient {
     try {
       commitWithOutcome(
           sequence,
-          services ->
-              describeNote(
-                  note, bodyDigest, services.messages().send(request).messageId(), ACCEPTED));
+          services -> {
+            OutboxEntry entry = services.messages().send(request);
+            Forecast forecast = note.urgent() ? services.messages().forecastArrival(entry) : null;
+            return describeNote(note, bodyDigest, entry.messageId(), ACCEPTED, forecast);
+          });
     } catch (RequestRejectedException | StoreFullException e) {
-      store.stageCompletion(sequence, describeNote(note, bodyDigest, 0, describeRefusal(e)));
+      store.stageCompletion(sequence, describeNote(note, bodyDigest, 0, describeRefusal(e), null));
     }
   }
 
@@ -128,7 +134,7 @@ final class WorkloadClient {
   }
 
   private static HistoryRecord describeNote(
-      Note note, int bodyDigest, long messageId, String refusal) {
+      Note note, int bodyDigest, long messageId, String refusal, @Nullable Forecast forecast) {
     return new HistoryRecord.NoteSubmitted(
         note.sender(),
         note.timeMicros(),
@@ -138,7 +144,10 @@ final class WorkloadClient {
         note.ttlMicros(),
         bodyDigest,
         messageId,
-        refusal);
+        refusal,
+        forecast == null
+            ? HistoryRecord.NoteSubmitted.NO_FORECAST
+            : (int) Math.round(1_000 * forecast.computeProbability(Micros.PER_DAY)));
   }
 
   private static String describeRefusal(RuntimeException refusal) {

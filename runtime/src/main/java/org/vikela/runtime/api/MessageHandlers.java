@@ -76,7 +76,10 @@ final class MessageHandlers {
                 services -> Optional.ofNullable(services.messages().findOutboxEntry(messageId)),
                 found -> found.isEmpty() || found.get().state() != OutboxState.SAVED)
             .orElseThrow(() -> notFound);
-    ObjectNode json = MessageJson.encodeOutboxEntry(entry);
+    ObjectNode json =
+        request
+            .getDevice()
+            .query(services -> MessageJson.encodeWithForecast(entry, services.messages()));
     request
         .getDevice()
         .query(services -> Optional.ofNullable(services.messages().findOutboxContent(messageId)))
@@ -95,7 +98,11 @@ final class MessageHandlers {
                     : messages.listOutbox(afterIndex, count))
                 .stream()
                     .filter(entry -> entry.state() == state.orElse(entry.state()))
-                    .map(MessageJson::encodeOutboxEntry)
+                    .map(
+                        entry ->
+                            entry.priority() == Priority.URGENT
+                                ? MessageJson.encodeWithForecast(entry, messages)
+                                : MessageJson.encodeOutboxEntry(entry))
                     .toList();
     return new LogListing(
             "messages",

@@ -2,13 +2,16 @@ package org.vikela.runtime.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
+import java.util.OptionalLong;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.Messages;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.UndeliverableReason;
+import org.vikela.core.routing.forecast.Forecast;
 import org.vikela.runtime.http.Json;
 
 /** The JSON form of outbox and inbox entries. */
@@ -41,6 +44,27 @@ final class MessageJson {
             .put("saved_at", Instant.ofEpochMilli(entry.savedWallMillis()).toString());
     UndeliverableReason reason = entry.reason();
     return reason == null ? json : json.put("reason", Json.formatEnum(reason));
+  }
+
+  /** Returns the entry with its forecast, if it has one. */
+  static ObjectNode encodeWithForecast(OutboxEntry entry, Messages messages) {
+    ObjectNode json = encodeOutboxEntry(entry);
+    Forecast forecast = messages.forecastArrival(entry);
+    if (forecast == null) {
+      return json;
+    }
+    long ageMicros = entry.age().estimateMicros();
+    OptionalLong median = forecast.findMedianMicros();
+    return json.put(
+            "arrival_probability_24h", roundProbability(forecast.computeProbability(Micros.DAY)))
+        .put("arrived_probability", roundProbability(forecast.computeProbability(ageMicros)))
+        .put(
+            "likely_arrival_in_s",
+            median.isPresent() ? (median.getAsLong() - ageMicros) / Micros.SECOND : null);
+  }
+
+  private static double roundProbability(double probability) {
+    return Math.rint(100 * probability) / 100;
   }
 
   static ObjectNode encodeInboxEntry(InboxEntry entry) {

@@ -2,7 +2,6 @@ package org.vikela.scenario.generate;
 
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.vikela.scenario.Attendance;
 import org.vikela.scenario.Contact;
 import org.vikela.scenario.Fault;
@@ -17,7 +16,7 @@ record GeneratedSource(
     ScenarioHeader header,
     Consumer<Consumer<Contact>> contacts,
     List<Attendance> attendances,
-    Supplier<NoteTraffic> notes,
+    Consumer<Consumer<Note>> notes,
     FileTraffic files,
     Consumer<Consumer<Fault>> faults)
     implements ScenarioSource {
@@ -38,7 +37,7 @@ record GeneratedSource(
 
   @Override
   public void forEachNote(Consumer<Note> consumer) {
-    notes.get().emitNotes(consumer);
+    notes.accept(consumer);
   }
 
   @Override

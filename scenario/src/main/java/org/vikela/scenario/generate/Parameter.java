@@ -20,6 +20,12 @@ public enum Parameter {
   MARKET_NOTES(0, 1_000_000, "Extra urgent notes between attendees of the first market."),
   MOBILITY(0, 0, "routine (habits and courier routes, the default) or waypoint (random trips)."),
   HABIT_CHANGE_DAY(0, 366, "Day, from 0, on which all habits and courier routes change."),
+  OUTBREAK_DAY(
+      0,
+      366,
+      "Day, from 0, from which the first clinic's villages send only urgent notes, and its courier's phone is off."),
+  LATE_PERCENT(
+      0, 50, "Percentage of the devices that are enrolled during the first half of the run."),
   HAMLET_SIZE(0, 1_000, "Extra devices in a hamlet reached only by 30-second contacts at night."),
   HOUSEHOLD_PERCENT(
       0, 100, "Percentage of workers who live in pairs, in range from 18:00 to 08:00."),

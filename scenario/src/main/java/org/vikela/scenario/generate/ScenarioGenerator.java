@@ -12,7 +12,11 @@ import org.vikela.scenario.ScenarioSource;
 /** Generates the scenario of a recipe. docs/scenarios.md describes the model. */
 public final class ScenarioGenerator {
   private static final List<Parameter> DAY_PARAMETERS =
-      List.of(Parameter.WARMUP_DAYS, Parameter.HABIT_CHANGE_DAY, Parameter.WIPE_PUBLISHERS_DAY);
+      List.of(
+          Parameter.WARMUP_DAYS,
+          Parameter.HABIT_CHANGE_DAY,
+          Parameter.OUTBREAK_DAY,
+          Parameter.WIPE_PUBLISHERS_DAY);
 
   private ScenarioGenerator() {}
 
@@ -53,16 +57,19 @@ public final class ScenarioGenerator {
     }
     Set<Integer> publishers = files.collectPublishers();
     List<DeviceSpec> devices = limitCaches(recipe, population.devices, publishers);
+    Disruptions disruptions = new Disruptions(recipe, population, devices);
+    FaultSchedule faults = new FaultSchedule(recipe, devices.size(), publishers);
     return new GeneratedSource(
-        headerFactory.apply(devices),
+        headerFactory.apply(disruptions.getDevices()),
         consumer -> new Mobility(recipe, population, consumer).emitContacts(),
         markets.attendances,
-        () ->
+        consumer ->
             new NoteTraffic(population, traffic)
                 .addAttendeeNotes(
-                    markets.listFirstAttendances(), recipe.getInt(Parameter.MARKET_NOTES, 0)),
+                    markets.listFirstAttendances(), recipe.getInt(Parameter.MARKET_NOTES, 0))
+                .emitNotes(disruptions.filterNotes(consumer)),
         files,
-        new FaultSchedule(recipe, devices.size(), publishers)::emitFaults);
+        consumer -> disruptions.emitFaults(faults, consumer));
   }
 
   private static void validateDays(Recipe recipe) {

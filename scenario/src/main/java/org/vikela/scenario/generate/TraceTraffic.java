@@ -52,7 +52,7 @@ public record TraceTraffic(long seed, double notesPerDeviceDay, OptionalInt titl
             durationMicros, Math.min(WEEK_MICROS, durationMicros / 4), population.devices),
         contacts::forEach,
         List.of(),
-        () -> new NoteTraffic(population, spec),
+        consumer -> new NoteTraffic(population, spec).emitNotes(consumer),
         new FileTraffic(population, spec),
         consumer -> {});
   }

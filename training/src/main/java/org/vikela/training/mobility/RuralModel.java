@@ -59,8 +59,8 @@ final class RuralModel implements ScenarioSource {
       addSchedules();
     }
     sampler.nextSubset(map.listInhabited(), sampler.nextInt(1, 3)).forEach(this::addMarket);
-    addChanceTrips(scheduled ? 0.3 : 1);
-    addVillageLife(scheduled ? sampler.nextUniform(0.1, 0.4) : sampler.nextUniform(0.6, 1.3));
+    addChanceTrips(scheduled ? sampler.nextUniform(0.1, 0.35) : 1);
+    addVillageLife(scheduled ? sampler.nextUniform(0.1, 0.6) : sampler.nextUniform(0.7, 1.4));
     if (scheduled) {
       map.listInhabited().forEach(this::addNeighborHabits);
     }
@@ -213,7 +213,7 @@ final class RuralModel implements ScenarioSource {
 
   /** Adds patient escorts, and errands that sometimes last overnight. */
   private void addChanceTrips(double scale) {
-    double escortRate = scale * sampler.nextUniform(0.03, 0.08);
+    double escortRate = scale * sampler.nextUniform(0.04, 0.1);
     double errandRate = scale * sampler.nextUniform(0.04, 0.1);
     for (Village village : map.listInhabited()) {
       double[] attractions =
@@ -257,8 +257,8 @@ final class RuralModel implements ScenarioSource {
 
   /** Adds visits to the village's centre, and chance contacts with neighbors and others. */
   private void addVillageLife(double centreRate) {
-    double neighborRate = sampler.nextUniform(0.4, 1.4) * Math.sqrt(centreRate);
-    double villagerRate = sampler.nextUniform(0.2, 0.8);
+    double neighborRate = sampler.nextUniform(0.6, 1.7) * Math.sqrt(centreRate);
+    double villagerRate = sampler.nextUniform(0.3, 1.1);
     for (Village village : map.listInhabited()) {
       for (int worker : village.workers) {
         for (double hour : sampleChanceHours(centreRate * sampler.nextLogNormal(-0.1, 0.5))) {

@@ -2,6 +2,7 @@ package org.vikela.training.rollout;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -12,9 +13,6 @@ import org.vikela.scenario.Note;
 final class Rollout {
   static final int TOKEN_COUNT = DeviceSettings.DEFAULT.urgentCopyLimit();
 
-  /** A sender's {@code slot}, and the tokens that it no longer held afterwards. */
-  record SenderMeeting(int slot, int givenCount) {}
-
   private final DestinationWindow window;
   private final MeetingLog log;
   private final int firstSlot;
@@ -24,8 +22,9 @@ final class Rollout {
 
   private final BitSet reachedMeetings = new BitSet();
   private final IntList splitMeetings = new IntArrayList();
+  private final List<Integer> senderTakers = new ArrayList<>();
   private int sender;
-  private int totalCount;
+
   private boolean urgent;
   private int nextMeeting;
   private int endMeeting;
@@ -44,7 +43,7 @@ final class Rollout {
     reachedMeetings.clear();
     splitMeetings.clear();
     sender = note.sender();
-    totalCount = tokenCount;
+    senderTakers.clear();
     urgent = asUrgent;
     nextMeeting = window.getFirstMeeting();
     endMeeting = log.findMeeting(note.timeMicros() + DestinationWindow.HORIZON_MICROS);
@@ -89,13 +88,9 @@ final class Rollout {
     return splitMeetings;
   }
 
-  List<SenderMeeting> listSenderMeetings() {
-    return splitMeetings
-        .intStream()
-        .map(meeting -> log.getDevice(2 * meeting) == sender ? 2 * meeting : 2 * meeting + 1)
-        .filter(slot -> log.getDevice(slot) == sender)
-        .mapToObj(slot -> new SenderMeeting(slot, totalCount - getTokenCount(slot)))
-        .toList();
+  /** Returns the slots so far that took tokens from the sender itself. */
+  List<Integer> listSenderTakers() {
+    return List.copyOf(senderTakers);
   }
 
   int getEndMeeting() {
@@ -122,6 +117,9 @@ final class Rollout {
                   .countTokensToGive(getTokenCount(slot), getTokenCount(slot ^ 1), urgent));
       tokenCounts[slot - firstSlot] -= count;
       tokenCounts[(slot ^ 1) - firstSlot] += count;
+    }
+    if (count > 0 && log.getDevice(slot) == sender) {
+      senderTakers.add(slot ^ 1);
     }
     return count > 0;
   }

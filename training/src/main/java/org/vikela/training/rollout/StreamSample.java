@@ -41,7 +41,7 @@ public final class StreamSample {
   /** By row: the first urgent note of its stream that is not before it. */
   private final Map<Integer, Note> releasingNotes = new HashMap<>();
 
-  private final Map<Integer, List<Rollout.SenderMeeting>> senderMeetings = new HashMap<>();
+  private final Map<Integer, List<Integer>> takerSlots = new HashMap<>();
   private final long[] shownMicros;
   private final long[] receiptMicros;
 
@@ -95,7 +95,7 @@ public final class StreamSample {
       boolean decided =
           note.timeMicros() + DestinationWindow.HORIZON_MICROS <= scenario.durationMicros();
       if (decided && (note.urgent() || random.nextDouble() < ROUTINE_QUERY_SHARE)) {
-        senderMeetings.put(note.rowIndex(), List.of());
+        takerSlots.put(note.rowIndex(), List.of());
         double ageShare = random.nextDouble() * random.nextDouble();
         queries.add(new MeetingLog.Query(note, note.timeMicros()));
         queries.add(
@@ -117,10 +117,10 @@ public final class StreamSample {
         }
         shownMicros[note.rowIndex()] =
             routeNote(log, rollout, note, note.urgent() ? Rollout.TOKEN_COUNT : SPEND_COUNT);
-        if (senderMeetings.containsKey(note.rowIndex())) {
+        if (takerSlots.containsKey(note.rowIndex())) {
           // A sender goes on giving tokens until it learns of the delivery.
           rollout.runUntilHorizon();
-          senderMeetings.put(note.rowIndex(), rollout.listSenderMeetings());
+          takerSlots.put(note.rowIndex(), rollout.listSenderTakers());
         }
       }
     }
@@ -151,15 +151,11 @@ public final class StreamSample {
     Note note = query.note();
     Address destination = log.getAddress(note.destination());
     List<GivenCopy> givenCopies = new ArrayList<>();
-    int givenCount = 0;
-    for (Rollout.SenderMeeting meeting : senderMeetings.getOrDefault(note.rowIndex(), List.of())) {
-      long micros = log.getTimeMicros(meeting.slot() / 2);
-      if (micros >= query.timeMicros()) {
-        break;
-      } else if (meeting.givenCount() > givenCount) {
-        givenCopies.add(GivenCopy.of(micros, log.getAdvert(meeting.slot() ^ 1), destination));
+    for (int slot : takerSlots.getOrDefault(note.rowIndex(), List.of())) {
+      if (log.getTimeMicros(slot / 2) < query.timeMicros()) {
+        givenCopies.add(
+            GivenCopy.of(log.getTimeMicros(slot / 2), log.getAdvert(slot), destination));
       }
-      givenCount = meeting.givenCount();
     }
     PendingNote pending =
         new PendingNote(
@@ -167,7 +163,6 @@ public final class StreamSample {
             query.timeMicros() - note.timeMicros(),
             note.ttlMicros(),
             note.urgent(),
-            givenCount,
             listPredecessors(query));
     List<GivenCopy> remembered =
         givenCopies.subList(

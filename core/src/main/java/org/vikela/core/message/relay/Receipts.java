@@ -2,6 +2,7 @@ package org.vikela.core.message.relay;
 
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Parameter;
 import org.vikela.core.message.api.Priority;
@@ -20,33 +21,34 @@ import org.vikela.core.routing.PeerRoute;
 
 /**
  * Receipts purge copies and tell senders. They reach a carrier as the answer to its offer, and are
- * pushed only toward the sender, with a few tokens (journal/receipts.md).
+ * pushed only toward the sender: a routine one with a few tokens, and an urgent one to every peer
+ * that is closer or lives in the sender's village (journal/receipts.md).
  */
 public final class Receipts implements Topic {
-  /** The tokens of a receipt at the destination, and at each carrier that got it there. */
-  public static final Parameter URGENT_TOKENS =
-      new Parameter("message.urgent_receipt_tokens", 8, 0, 100);
-
+  /** The tokens of a routine receipt at the destination, and at each carrier that got it there. */
   public static final Parameter ROUTINE_TOKENS =
       new Parameter("message.routine_receipt_tokens", 2, 0, 100);
 
   private static final int MAX_RECEIPTS = 65_536;
 
   private final RumorLog log;
+  private final Membership membership;
   private final int selfIndex;
   private final CopyBuffer buffer;
   private final Outbox outbox;
   private final ChangeQueue changes;
-  private final int urgentTokenCount;
+
   private final int routineTokenCount;
 
-  Receipts(Kernel kernel, int selfIndex, CopyBuffer buffer, Outbox outbox, ChangeQueue changes) {
+  Receipts(
+      Kernel kernel, Membership membership, CopyBuffer buffer, Outbox outbox, ChangeQueue changes) {
     log = new RumorLog(kernel, MessageTables.RECEIPT, MAX_RECEIPTS);
-    this.selfIndex = selfIndex;
+    this.membership = membership;
+    selfIndex = membership.getSelf().index();
     this.buffer = buffer;
     this.outbox = outbox;
     this.changes = changes;
-    urgentTokenCount = (int) kernel.getPolicies().getValue(URGENT_TOKENS);
+
     routineTokenCount = (int) kernel.getPolicies().getValue(ROUTINE_TOKENS);
   }
 
@@ -62,12 +64,14 @@ public final class Receipts implements Topic {
 
   @Override
   public boolean isSpreading(Rumor receipt) {
-    return receipt.getPeerTokenCount() > 0;
+    return receipt.isUrgent() ? !receipt.hasArrived() : receipt.getPeerTokenCount() > 0;
   }
 
   @Override
   public boolean shouldForward(Rumor receipt, Member peer, PeerRoute route) {
-    return route.isCloserTo(receipt.getTarget());
+    Member sender = receipt.isUrgent() ? membership.findMember(receipt.getTarget()) : null;
+    return (sender != null && sender.villageIndex() == peer.villageIndex())
+        || route.isCloserTo(receipt.getTarget());
   }
 
   @Override
@@ -113,7 +117,7 @@ public final class Receipts implements Topic {
 
   /** Accepts a receipt at its origin, where it gets the tokens that take it to the sender. */
   private void acceptFromDestination(Rumor receipt) {
-    receipt.addTokens(receipt.isUrgent() ? urgentTokenCount : routineTokenCount);
+    receipt.addTokens(receipt.isUrgent() ? 0 : routineTokenCount);
     accept(receipt);
   }
 

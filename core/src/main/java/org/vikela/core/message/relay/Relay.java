@@ -33,7 +33,7 @@ public record Relay(
     Incarnations incarnations = new Incarnations(kernel, membership);
     NoteCipher cipher = new NoteCipher(kernel, membership);
     Outbox outbox = new Outbox(kernel, membership, buffer, incarnations, cipher);
-    Receipts receipts = new Receipts(kernel, selfIndex, buffer, outbox, changes);
+    Receipts receipts = new Receipts(kernel, membership, buffer, outbox, changes);
     CursorPublisher publisher = new CursorPublisher(kernel, membership);
     Inbox inbox = new Inbox(kernel, membership, cipher, publisher, receipts::issue);
     Relay relay =

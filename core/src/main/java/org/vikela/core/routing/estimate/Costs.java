@@ -24,12 +24,18 @@ public final class Costs {
   private static final int FLOAT_SHIFT = 16;
 
   private static final float[] VALUE_BY_COST = new float[MAX_COST + 1];
+  private static final float[][] RELAYED_VALUES = new float[MEASURE_COUNT][MAX_COST + 1];
   private static final byte[] COST_BY_FLOAT_BITS =
       new byte[(Float.floatToRawIntBits(1f) >>> FLOAT_SHIFT) + 1];
 
   static {
     for (int cost = 0; cost < MAX_COST; cost++) {
       VALUE_BY_COST[cost] = (float) StrictMath.exp(-cost / COST_PER_LOG_UNIT);
+      for (int measure = 0; measure < MEASURE_COUNT; measure++) {
+        // A peer with cost 0 is the target itself, and no relay.
+        RELAYED_VALUES[measure][cost] =
+            cost == 0 ? 1 : RELAY_FACTORS[measure] * VALUE_BY_COST[cost];
+      }
     }
     for (int bits = 0; bits < COST_BY_FLOAT_BITS.length; bits++) {
       double cost = -StrictMath.log(Float.intBitsToFloat(bits << FLOAT_SHIFT)) * COST_PER_LOG_UNIT;
@@ -55,6 +61,6 @@ public final class Costs {
 
   /** Returns what a peer's {@code cost} in {@code column} is worth to a device that meets it. */
   static float decodeRelayedCost(byte cost, int column) {
-    return decodeCost(cost) * (cost == 0 ? 1 : RELAY_FACTORS[column % MEASURE_COUNT]);
+    return RELAYED_VALUES[column % MEASURE_COUNT][cost & 0xff];
   }
 }

@@ -11,7 +11,7 @@ import java.util.function.Function;
  */
 final class MeanRouteSolver {
   /** Newton's method converges from below, and exactly once the set of better peers is right. */
-  private static final int ITERATION_COUNT = 4;
+  private static final int ITERATION_COUNT = 3;
 
   private final int[] keys;
   private final float[] values;
@@ -63,12 +63,16 @@ final class MeanRouteSolver {
     for (int peer = 0; peer < indexes.length; peer++) {
       float rate = rates.get(peer).perHour();
       byte[] costs = tables.get(peer).costs();
-      for (int peerColumn = 0; peerColumn < costs.length; peerColumn++) {
-        int column = RouteTable.mapColumn(indexes[peer], peerColumn);
-        float peerValue = Costs.decodeRelayedCost(costs[peerColumn], peerColumn);
-        if (peerValue > values[column]) {
-          weightedSums[column] += rate * peerValue;
-          totalRates[column] += rate;
+      for (int measure = 0; measure < Costs.MEASURE_COUNT; measure++) {
+        for (int row = 0; row < indexes[peer].length; row++) {
+          int column = indexes[peer][row] * Costs.MEASURE_COUNT + measure;
+          float peerValue =
+              Costs.decodeRelayedCost(costs[row * Costs.MEASURE_COUNT + measure], measure);
+          // The sign bit selects the better peers; a branch would be mispredicted half the time.
+          float weight =
+              rate * (Float.floatToRawIntBits(values[column] - peerValue) >>> (Integer.SIZE - 1));
+          weightedSums[column] += weight * peerValue;
+          totalRates[column] += weight;
         }
       }
     }

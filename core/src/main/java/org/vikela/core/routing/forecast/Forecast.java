@@ -1,6 +1,5 @@
 package org.vikela.core.routing.forecast;
 
-import java.util.Arrays;
 import java.util.OptionalLong;
 import org.vikela.core.kernel.Micros;
 
@@ -21,7 +20,11 @@ public final class Forecast {
 
   private final long lifetimeMicros;
 
-  private Forecast(double[] cumulative, long lifetimeMicros) {
+  /** The age at which the destination is audible, or {@link Long#MAX_VALUE}. */
+  private final long audibleMicros;
+
+  private Forecast(double[] cumulative, long lifetimeMicros, long audibleMicros) {
+    this.audibleMicros = audibleMicros;
     this.cumulative = cumulative;
     this.lifetimeMicros = lifetimeMicros;
   }
@@ -32,14 +35,15 @@ public final class Forecast {
       cumulative[index + 1] =
           cumulative[index] + (1 - cumulative[index]) * toProbability(logOdds[index]);
     }
-    return new Forecast(cumulative, lifetimeMicros);
+    return new Forecast(cumulative, lifetimeMicros, Long.MAX_VALUE);
   }
 
-  /** Returns the forecast for a new note whose destination is audible. */
-  public static Forecast createImmediate() {
-    double[] cumulative = new double[INTERVAL_COUNT + 1];
-    Arrays.fill(cumulative, IN_RANGE_PROBABILITY);
-    return new Forecast(cumulative, Long.MAX_VALUE);
+  /**
+   * Returns this forecast given that the destination is audible, and can have the note by {@code
+   * ageMicros}.
+   */
+  public Forecast expectArrivalBy(long ageMicros) {
+    return new Forecast(cumulative, lifetimeMicros, ageMicros);
   }
 
   public static double toProbability(float logOdds) {
@@ -59,24 +63,27 @@ public final class Forecast {
   public double computeProbability(long ageMicros) {
     long micros = Math.max(0, Math.min(ageMicros, lifetimeMicros));
     int index = findInterval(micros);
-    if (index == INTERVAL_COUNT) {
-      return cumulative[index];
+    double probability = cumulative[index];
+    if (index < INTERVAL_COUNT) {
+      double fraction = (double) (micros - getStartMicros(index)) / (double) getLengthMicros(index);
+      probability += fraction * (cumulative[index + 1] - probability);
     }
-    double fraction = (double) (micros - getStartMicros(index)) / getLengthMicros(index);
-    return cumulative[index] + fraction * (cumulative[index + 1] - cumulative[index]);
+    return micros >= audibleMicros ? Math.max(probability, IN_RANGE_PROBABILITY) : probability;
   }
 
   /** Returns the median age at arrival, unless it is beyond three days or the note's lifetime. */
   public OptionalLong findMedianMicros() {
+    long micros = audibleMicros;
     for (int index = 0; index < INTERVAL_COUNT; index++) {
-      if (cumulative[index + 1] >= 0.5) {
-        double missing = 0.5 - cumulative[index];
-        double fraction = missing <= 0 ? 0 : missing / (cumulative[index + 1] - cumulative[index]);
-        long micros = getStartMicros(index) + Math.round(fraction * getLengthMicros(index));
-        return micros <= lifetimeMicros ? OptionalLong.of(micros) : OptionalLong.empty();
+      if (cumulative[index] < 0.5 && cumulative[index + 1] >= 0.5) {
+        double fraction = (0.5 - cumulative[index]) / (cumulative[index + 1] - cumulative[index]);
+        micros =
+            Math.min(
+                micros,
+                getStartMicros(index) + Math.round(fraction * (double) getLengthMicros(index)));
       }
     }
-    return OptionalLong.empty();
+    return micros <= lifetimeMicros ? OptionalLong.of(micros) : OptionalLong.empty();
   }
 
   private static long getStartMicros(int interval) {

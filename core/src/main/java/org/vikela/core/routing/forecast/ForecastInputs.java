@@ -12,7 +12,7 @@ public final class ForecastInputs {
   /** Receipts are counted among the predecessors of about each of these ages. */
   private static final int[] RECEIPT_AGE_DAYS = {1, 2, 4, 8};
 
-  public static final int COUNT = CarrierInputs.CARRIER_COUNT + 12 + RECEIPT_AGE_DAYS.length;
+  public static final int COUNT = CarrierInputs.CARRIER_COUNT + 11 + RECEIPT_AGE_DAYS.length;
 
   private ForecastInputs() {}
 
@@ -30,7 +30,7 @@ public final class ForecastInputs {
     inputs
         .put(scaleDuration(note.ageMicros()))
         .put(Math.min(3, (float) note.ageMicros() / Micros.DAY));
-    inputs.put(scaleCount(note.givenTokenCount() / 8.0));
+
     addGivenCopies(inputs, givenCopies, nowMicros - note.ageMicros());
     addPredecessors(inputs, note);
     return values;

@@ -5,7 +5,6 @@ import java.util.List;
 /**
  * What a sender's outbox says about one unconfirmed note.
  *
- * @param givenTokenCount the tokens that the sender no longer holds
  * @param predecessors the latest earlier notes to the same destination, the newest first
  */
 public record PendingNote(
@@ -13,7 +12,6 @@ public record PendingNote(
     long ageMicros,
     long lifetimeMicros,
     boolean urgent,
-    int givenTokenCount,
     List<Predecessor> predecessors) {
   /** Predecessors are searched for among this many of the sender's notes. */
   public static final int SEARCHED_NOTE_COUNT = 32;

@@ -34,10 +34,13 @@ public record Network(float[][][] matrices) {
         });
   }
 
-  /** Reads a resource next to {@code owner}, which must be for {@code inputCount} inputs. */
-  public static Network loadResource(Class<?> owner, String name, int inputCount) {
+  /** Reads shipped weights, which must be for {@code inputCount} inputs. */
+  public static Network loadResource(String name, int inputCount) {
     try (Scanner scanner =
-        new Scanner(Objects.requireNonNull(owner.getResourceAsStream(name), name), "UTF-8")) {
+        new Scanner(
+            Objects.requireNonNull(
+                Network.class.getResourceAsStream("/org/vikela/core/routing/" + name), name),
+            "UTF-8")) {
       Network network = parseText(scanner);
       if (network.getInputCount() != inputCount) {
         throw new IllegalStateException(

@@ -15,6 +15,7 @@ final class BurnRun {
   private final FileChecker fileChecker;
   private final FaultInjector faults;
   private final PromiseMonitor monitor;
+  private final HandoverCutter cutter;
 
   BurnRun(long seed) {
     world = new World(seed);
@@ -25,6 +26,8 @@ final class BurnRun {
     faults = new FaultInjector(world);
     monitor = new PromiseMonitor(world, notes.getSubmissions(), fileChecker);
     network.addObserver(monitor);
+    cutter = new HandoverCutter(world);
+    network.addObserver(cutter);
   }
 
   World getWorld() {
@@ -33,6 +36,7 @@ final class BurnRun {
 
   /** Most actions follow within milliseconds, so they fall inside the sessions of earlier ones. */
   void runActions(int actionCount, boolean withFaults) {
+    cutter.setEnabled(withFaults);
     long gatheringEndMicros = 0;
     for (int index = 0; index < actionCount; index++) {
       if (network.getDevices().size() == World.CROWD_SIZE && index == actionCount / 3) {
@@ -56,6 +60,7 @@ final class BurnRun {
               : world.random.nextLong(1, 150 * Micros.MILLISECOND));
       faults.bootStoppedDevices(withFaults ? 0.4 : 1);
     }
+    cutter.setEnabled(false);
   }
 
   /** Ends all faults, and returns the run's notes. */

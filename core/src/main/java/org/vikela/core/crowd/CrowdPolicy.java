@@ -1,5 +1,6 @@
 package org.vikela.core.crowd;
 
+import org.vikela.core.discovery.EnergyUse;
 import java.util.List;
 import java.util.Objects;
 import org.vikela.core.discovery.Advertiser;
@@ -33,7 +34,10 @@ public final class CrowdPolicy implements SessionPolicy {
   /** A sender advertises fast, so after two silent scan windows it has gone. */
   private static final long SENDER_TTL_MICROS = 15 * Micros.SECOND;
 
-  /** The sessions to keep open for each that the base bearer carries at its full rate. */
+  /** A newcomer advertises fast for three low-power scan periods. */
+private static final long ARRIVAL_MICROS = 3 * ScanMode.LOW_POWER.getPeriodMicros();
+
+/** The sessions to keep open for each that the base bearer carries at its full rate. */
   private static final double SESSIONS_PER_FLOW = 2;
 
   /** Adverts slow down before an advert overlaps more than this many others on average. */
@@ -54,7 +58,8 @@ public final class CrowdPolicy implements SessionPolicy {
   private final Timers.Timer scanTimer;
   private long nextDecisionMicros = Long.MIN_VALUE;
   private long scanEndMicros = Long.MIN_VALUE;
-  private int previousNeighborCount;
+  private long arrivalMicros;
+private AdvertInterval fastestInterval = AdvertInterval.MILLIS_100;
   private double dialCredit;
   private boolean advertHeard;
 
@@ -73,6 +78,7 @@ public final class CrowdPolicy implements SessionPolicy {
   @Override
   public SessionPlan createPlan(Session session, boolean crowded) {
     transfers.onSessionOpened(session);
+if (crowded) { sessions.keepLinkFree(); }
     return new SessionPlan(
         crowded,
         (use, byteCount) ->
@@ -93,11 +99,12 @@ public final class CrowdPolicy implements SessionPolicy {
 
   @Override
   public boolean decidePacedDial() {
-    boolean decisionDue = advertHeard && getNowMicros() >= nextDecisionMicros;
+    updateFastestInterval();
+boolean decisionDue = advertHeard && getNowMicros() >= nextDecisionMicros;
     advertHeard = false;
-    int neighborCount = discovery.getNeighborhood().getCount();
+    
     if (!sessions.isCrowded()) {
-      previousNeighborCount = neighborCount;
+      
       return true;
     }
     if (!decisionDue) {
@@ -108,9 +115,9 @@ public final class CrowdPolicy implements SessionPolicy {
     transfers.contendForChannel(survey);
     double probability =
         survey.computeDialProbability(
-            survey.estimateDeviceCount(previousNeighborCount, neighborCount),
+            discovery.getNeighborhood().getCount() + 1,
             SESSIONS_PER_FLOW * radio.link().sharedRateFactor());
-    previousNeighborCount = neighborCount;
+    
     return !sessions.isUsingBaseBearer() && accumulateDial(probability);
   }
 
@@ -120,19 +127,39 @@ public final class CrowdPolicy implements SessionPolicy {
     long hints = transfers.updateHints(crowded);
     Advertiser advertiser = discovery.getAdvertiser();
     advertiser.setCrowdHints(CrowdHints.addLinked(hints, crowded && sessions.isUsingBaseBearer()));
-    // Every scan window must hear the few devices that load a channel.
-    if (crowded && CrowdHints.isSending(hints)) {
+    // Every scan window must hear the few devices that are new or that load a channel.
+    if (hasArrivedWithin(ARRIVAL_MICROS) || (crowded && CrowdHints.isSending(hints))) {
       advertiser.setIntervalLimits(AdvertInterval.MILLIS_100, AdvertInterval.MILLIS_100);
     } else {
-      advertiser.setIntervalLimits(AdvertInterval.OFF, selectFastestInterval());
+      advertiser.setIntervalLimits(AdvertInterval.OFF, fastestInterval);
     }
-    if (crowded && (transfers.isActive() || sessions.hasPeersToMeet())) {
+    discovery.getScanner().setMinimumScan(selectMinimumScan(crowded));
+  }
+
+  private ScanMode selectMinimumScan(boolean crowded) {
+    if (crowded && (hasArrivedWithin(DECISION_MICROS) || transfers.isActive() || sessions.hasPeersToMeet())) {
       scanEndMicros = getNowMicros() + HINT_TTL_MICROS;
     }
     boolean scanNeeded = crowded && getNowMicros() < scanEndMicros;
     // With no neighbor left, no advert causes the step that ends the scan.
     scanTimer.scheduleAt(scanNeeded ? scanEndMicros : Long.MAX_VALUE);
-    discovery.getScanner().setMinimumScan(scanNeeded ? ScanMode.LOW_POWER : ScanMode.OFF);
+    if (!scanNeeded) { return ScanMode.OFF; }
+    return hasArrivedWithin(DECISION_MICROS) ? ScanMode.CONTINUOUS : ScanMode.LOW_POWER;
+  }
+
+  /** Returns whether the device has just entered a crowd whose adverts are slowed down. */
+  private boolean hasArrivedWithin(long durationMicros) {
+    return fastestInterval != AdvertInterval.MILLIS_100 && getNowMicros() < arrivalMicros + durationMicros && discovery.getSpareJoules(EnergyUse.URGENT_NOTES) > 0;
+  }
+
+  /** A newcomer has heard only part of the crowd, and scans for the rest before it decides. */
+  private void updateFastestInterval() {
+    AdvertInterval next = selectFastestInterval();
+    if (fastestInterval == AdvertInterval.MILLIS_100 && next != fastestInterval) {
+      arrivalMicros = getNowMicros();
+      nextDecisionMicros = arrivalMicros + DECISION_MICROS;
+    }
+    fastestInterval = next;
   }
 
   /** Returns true as often as a draw with {@code probability} would, but at even intervals. */

@@ -58,23 +58,13 @@ final class CrowdSurvey {
     }
   }
 
-  /**
-   * Estimates the devices in range, this one included, by capture and recapture: a newcomer has
-   * heard only part of a crowd. The fresh hints have raised the number of known neighbors from
-   * {@code previousCount} to {@code neighborCount}. Infinite if all of them were new.
-   */
-  double estimateDeviceCount(int previousCount, int neighborCount) {
-    int recapturedCount = freshCount - Math.max(0, neighborCount - previousCount);
-    return recapturedCount <= 0
-        ? Double.POSITIVE_INFINITY
-        : 1 + Math.max(neighborCount, (double) previousCount * freshCount / recapturedCount);
-  }
+  
 
   /**
    * Returns the probability with which an unlinked device should dial, so that about {@code
    * targetCount} sessions are open among {@code deviceCount} devices.
    */
-  double computeDialProbability(double deviceCount, double targetCount) {
+  double computeDialProbability(int deviceCount, double targetCount) {
     double linkedShare = (double) linkedCount / (freshCount + 1);
     return (targetCount / deviceCount - linkedShare / 2) / (1 - linkedShare);
   }

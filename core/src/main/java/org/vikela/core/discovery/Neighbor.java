@@ -9,12 +9,17 @@ import org.vikela.core.platform.RadioEvent;
 /** An enrolled device during one contact. */
 public final class Neighbor {
   private final Member member;
-  private RadioEvent.@Nullable AdvertHeard advert;
-  private AdvertHints hints = AdvertHints.EMPTY;
+  
+// The latest advert is unpacked, because each indirection is a cache miss for every advert heard.
+private byte @Nullable [] payload;
+private int address;
+private long crowdHints;
+private byte invitationCount;
   private long heardMicros = Long.MIN_VALUE;
   private long seenMicros;
   private long seenReceiveMicros;
   private boolean inSession;
+private boolean hadSession;
   private boolean present = true;
 
   Neighbor(Member member) {
@@ -27,12 +32,12 @@ public final class Neighbor {
 
   /** Returns false for a device that is known only from the sessions that it opened. */
   public boolean isHeard() {
-    return advert != null;
+    return payload != null;
   }
 
   /** Returns the address of the latest advert. Requires {@link #isHeard}. */
   public int getAddress() {
-    return Objects.requireNonNull(advert).address();
+    return address;
   }
 
   /** Returns the monotonic time of the latest advert, or {@code Long.MIN_VALUE}. */
@@ -42,29 +47,28 @@ public final class Neighbor {
 
   /** Returns what the neighbor passed to {@link Advertiser#setCrowdHints}. */
   public long getCrowdHints() {
-    return hints.crowdHints();
+    return crowdHints;
   }
 
   public byte getInvitationCount() {
-    return hints.invitationCount();
+    return invitationCount;
   }
 
   public boolean isInSession() {
     return inSession;
   }
 
-  /** Returns false once the contact has ended. The next contact has a new instance. */
+  public boolean hasHadSession() { return hadSession; }
+
+/** Returns false once the contact has ended. The next contact has a new instance. */
   public boolean isPresent() {
     return present;
   }
 
-  boolean hasPayload(byte[] payload) {
-    return advert != null && Arrays.equals(advert.payload(), payload);
-  }
+  boolean hasPayload(byte[] heardPayload) { return Arrays.equals(payload, heardPayload); }
 
   void setAdvert(RadioEvent.AdvertHeard heard, AdvertHints heardHints) {
-    advert = heard;
-    hints = heardHints;
+    payload = heard.payload(); address = heard.address(); crowdHints = heardHints.crowdHints(); invitationCount = heardHints.invitationCount();
   }
 
   void setHeardMicros(long nowMicros) {
@@ -72,7 +76,7 @@ public final class Neighbor {
   }
 
   void setInSession(boolean inSession) {
-    this.inSession = inSession;
+    this.inSession = inSession; hadSession |= inSession;
   }
 
   /** Records evidence of presence, on the monotonic clock and the scanner's receive clock. */

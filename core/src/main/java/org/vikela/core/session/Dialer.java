@@ -361,7 +361,7 @@ final class Dialer {
   }
 
   private void onAdvertHeard(Neighbor neighbor) {
-    getPeer(neighbor.getMember()).checkInvitation();
+    if (neighbor.hasHadSession()) { getPeer(neighbor.getMember()).checkInvitation(); }
     selectionNeeded = true;
   }
 
@@ -373,7 +373,7 @@ final class Dialer {
     return attemptsByLink.values().stream().anyMatch(attempt -> attempt.address == address);
   }
 
-  private int countFreeLinks() {
+  int countFreeLinks() {
     int count = limits.maxLinks();
     for (Attempt attempt : attemptsByLink.values()) {
       count -= attempt.bearer == Bearer.BASE ? 1 : 0;

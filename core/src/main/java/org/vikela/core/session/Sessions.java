@@ -84,6 +84,16 @@ public final class Sessions {
     return dialer.isUsingBaseBearer();
   }
 
+  /**
+   * If every link is in use, closes the oldest session that has no Wi-Fi group, so that an urgent
+   * dial in either direction can succeed. That session is dialed again in its turn.
+   */
+  public void keepLinkFree() {
+    if (dialer.countFreeLinks() <= 0) {
+      sessionsByPeer.values().stream().limit(Math.max(0, sessionsByPeer.size() - 1)).filter(session -> wifiGroup == null || !wifiGroup.isUsedBy(session)).findFirst().ifPresent(Session::close);
+    }
+  }
+
   /** Returns about how many bytes the open sessions have to send. */
   public long getBacklogBytes() {
     return sessionsByPeer.values().stream().mapToLong(Session::getBacklogBytes).sum();

@@ -78,6 +78,11 @@ final class WifiGroup implements Protocol {
     negotiationsByLink.values().forEach(Negotiation::offerIfNeeded);
   }
 
+  boolean isUsedBy(Session session) {
+    Negotiation negotiation = negotiationsByLink.get(session.getLinkId());
+    return negotiation != null && negotiation.use != Use.NONE;
+  }
+
   void leaveIfUnused() {
     if (role != Role.NONE && countUsers() == 0) {
       kernel.submit(new RadioCommand.LeaveGroup());

@@ -10,8 +10,7 @@ final class Advertiser {
   private final RadioContext context;
   private final int address;
   private RadioState.Advert advert;
-  private byte[] previousPayload;
-  private long payloadChangeMicros;
+  private RadioState.Advert previous;
 
   /** The mean interval, or 0 while no advert is sent. */
   private long intervalMicros;
@@ -24,7 +23,7 @@ final class Advertiser {
     this.context = context;
     this.address = address;
     this.advert = advert;
-    previousPayload = advert.payload();
+    previous = advert;
   }
 
   RadioState.Advert exportState() {
@@ -39,9 +38,8 @@ final class Advertiser {
       double phase = context.drawUniform(RandomStream.ADVERT_PHASE, address, nowMicros, 0);
       firstMicros = nowMicros + (long) (phase * command.interval().getMeanMicros());
     }
-    previousPayload = advert.payload();
-    payloadChangeMicros = nowMicros;
-    advert = new RadioState.Advert(command.payload(), command.interval(), firstMicros);
+    previous = advert;
+    advert = new RadioState.Advert(command.payload(), nowMicros, command.interval(), firstMicros);
     updateRate();
   }
 
@@ -69,10 +67,8 @@ final class Advertiser {
     return timeMicros < enabledMicros ? -1 : timeMicros;
   }
 
-  /** Returns the payload of a recent advert that was sent at {@code timeMicros}. */
-  byte[] getPayload(long timeMicros) {
-    return timeMicros < payloadChangeMicros ? previousPayload : advert.payload();
-  }
+  /** Returns the recent advert that was sent at {@code timeMicros}. */
+RadioState.Advert getAdvert(long timeMicros) { return timeMicros < advert.changeMicros() ? previous : advert; }
 
   private void updateRate() {
     AdvertInterval interval = enabled ? advert.interval() : AdvertInterval.OFF;

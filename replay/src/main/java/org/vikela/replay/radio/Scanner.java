@@ -3,6 +3,8 @@ package org.vikela.replay.radio;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -30,7 +32,7 @@ final class Scanner {
   private final Radio radio;
   private final RadioProfile.Scan limits;
   private final List<Long> startMicros;
-  private final Int2ObjectMap<RadioState.Report> reports = new Int2ObjectOpenHashMap<>(2);
+  private final Int2LongMap reports = new Int2LongOpenHashMap(2);
   private ScanMode mode;
   private long phaseMicros;
 
@@ -48,11 +50,13 @@ final class Scanner {
     mode = state.mode();
     phaseMicros = state.phaseMicros();
     startMicros = new ArrayList<>(state.startMicros());
-    state.reports().forEach(report -> reports.put(report.address(), report));
+    reports.defaultReturnValue(-RadioProfile.UNLIMITED_MICROS);
+state.reports().forEach(report -> reports.put(report.address(), report.timeMicros()));
   }
 
   RadioState.Scan exportState() {
-    List<RadioState.Report> recent = new ArrayList<>(reports.values());
+    List<RadioState.Report> recent = new ArrayList<>();
+reports.int2LongEntrySet().forEach(entry -> recent.add(new RadioState.Report(entry.getIntKey(), entry.getLongValue())));
     recent.removeIf(report -> !canDial(report.address()));
     recent.sort(Comparator.comparingInt(RadioState.Report::address));
     return new RadioState.Scan(mode, phaseMicros, List.copyOf(startMicros), recent);
@@ -64,9 +68,7 @@ final class Scanner {
 
   /** Returns whether {@code address} was reported recently enough to be dialled. */
   boolean canDial(int address) {
-    RadioState.Report report = reports.get(address);
-    return report != null
-        && context.getNowMicros() - report.timeMicros()
+    return context.getNowMicros() - reports.get(address)
             <= context.profile().link().addressTtlMicros();
   }
 
@@ -152,7 +154,7 @@ final class Scanner {
       long heardMicros = findHeardAdvert(peer, closeMicros, survival);
       if (heardMicros >= 0) {
         lastMicros = Math.max(lastMicros, heardMicros);
-        reportAdvert(peer, peer.advertiser.getPayload(heardMicros), events);
+        reportAdvert(peer, heardMicros, events);
       }
     }
     if (lastMicros >= 0) {
@@ -183,15 +185,14 @@ final class Scanner {
     return -1;
   }
 
-  private void reportAdvert(Radio peer, byte[] payload, List<TimedEvent> events) {
+  private void reportAdvert(Radio peer, long heardMicros, List<TimedEvent> events) {
     long arrivalMicros = context.getArrivalMicros();
     radio.range.markHeard(peer, arrivalMicros);
-    RadioState.Report last = reports.get(peer.address);
-    if (last == null
-        || arrivalMicros - last.timeMicros() >= RadioEvent.AdvertHeard.REPEAT_FILTER_MICROS
-        || !Arrays.equals(last.payload(), payload)) {
-      reports.put(peer.address, new RadioState.Report(peer.address, arrivalMicros, payload));
-      events.add(new TimedEvent(arrivalMicros, new RadioEvent.AdvertHeard(peer.address, payload)));
+    RadioState.Advert advert = peer.advertiser.getAdvert(heardMicros);
+    long lastMicros = reports.get(peer.address);
+    if (closeMicros - lastMicros > RadioEvent.AdvertHeard.REPEAT_FILTER_MICROS || advert.changeMicros() > lastMicros) {
+      reports.put(peer.address, heardMicros);
+      events.add(new TimedEvent(arrivalMicros, new RadioEvent.AdvertHeard(peer.address, advert.payload())));
     }
   }
 

@@ -23,9 +23,13 @@ public record RadioState(
   public static final RadioState INITIAL =
       new RadioState(Advert.OFF, Scan.OFF, 1, List.of(), null, null);
 
-  /** An advert that is first sent at {@code firstMicros}, and then once in each mean interval. */
-  public record Advert(byte[] payload, AdvertInterval interval, long firstMicros) {
-    public static final Advert OFF = new Advert(new byte[0], AdvertInterval.OFF, 0);
+  /**
+   * An advert that is first sent at {@code firstMicros}, and then once in each mean interval.
+   *
+   * @param changeMicros when {@code payload} was set
+   */
+  public record Advert(byte[] payload, long changeMicros, AdvertInterval interval, long firstMicros) {
+    public static final Advert OFF = new Advert(new byte[0], 0, AdvertInterval.OFF, 0);
   }
 
   /**
@@ -39,8 +43,8 @@ public record RadioState(
     public static final Scan OFF = new Scan(ScanMode.OFF, 0, List.of(), List.of());
   }
 
-  /** The last advert that was reported from {@code address}. */
-  public record Report(int address, long timeMicros, byte[] payload) {}
+  /** The transmit time of the last advert that was reported from {@code address}. */
+  public record Report(int address, long timeMicros) {}
 
   /**
    * A link whose peer is unreachable, which the device learns at {@code timeoutMicros}.

@@ -37,10 +37,6 @@ public record GatheringResult(
     return (double) controlAirMicros / (double) (endMicros - startMicros);
   }
 
-  public double computePayloadShare() {
-    return (double) payloadAirMicros / (double) (endMicros - startMicros);
-  }
-
   /** Returns control's share of all transmitted bytes, or 0 if there were none. */
   public double computeControlByteShare() {
     return (double) controlBytes / (double) Math.max(1, controlBytes + payloadBytes);

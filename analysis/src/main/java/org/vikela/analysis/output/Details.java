@@ -114,8 +114,8 @@ public final class Details {
   private static void putGathering(ObjectNode row, GatheringResult gathering) {
     row.put("place", gathering.place()).put("day", gathering.startMicros() / Micros.PER_DAY + 1);
     row.put("device_count", gathering.deviceCount())
-        .put("requested_bytes", gathering.requestedBytes());
-    Json.putNumber(row, "control_share", gathering.computeControlShare());
-    Json.putNumber(row, "payload_share", gathering.computePayloadShare());
+        .put("requested_bytes", gathering.requestedBytes())
+        .put("completed_bytes", gathering.completedBytes());
+    Json.putNumber(row, "control_byte_share", gathering.computeControlByteShare());
   }
 }

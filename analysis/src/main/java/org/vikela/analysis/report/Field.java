@@ -49,9 +49,9 @@ record Field(String label, String template) {
           new Field("Place", "{place:text}"),
           new Field("Day", "{day:count}"),
           new Field("Devices", "{device_count:count}"),
-          new Field("Control airtime", "{control_share:percent}"),
-          new Field("Payload airtime", "{payload_share:percent}"),
-          new Field("Requested data received", "{requested_bytes:gigabytes}"));
+          new Field("Control's share of bytes", "{control_byte_share:percent}"),
+          new Field("Requested data received", "{requested_bytes:gigabytes}"),
+          new Field("Requested files completed", "{completed_bytes:gigabytes}"));
 
   private static Field compareShare(String label, String key) {
     return new Field(

@@ -25,7 +25,7 @@ import picocli.CommandLine.Spec;
     footerHeading = "%nExamples:%n",
     footer = {
       "  vikela simulate ward --output runs/ward",
-      "  vikela simulate ward --output runs/ble --set radio.profile=ble-wifi --seed 2"
+      "  vikela simulate ward --output runs/slow --set radio.profile=android-slow --seed 2"
     })
 public final class SimulateCommand implements Callable<Integer> {
   /** File content may fill one part in this many of the heap. */

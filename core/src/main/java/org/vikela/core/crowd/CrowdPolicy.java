@@ -1,10 +1,10 @@
 package org.vikela.core.crowd;
 
-import org.vikela.core.discovery.EnergyUse;
 import java.util.List;
 import java.util.Objects;
 import org.vikela.core.discovery.Advertiser;
 import org.vikela.core.discovery.Discovery;
+import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.discovery.Neighbor;
 import org.vikela.core.file.FileLibrary;
 import org.vikela.core.kernel.Kernel;
@@ -35,9 +35,9 @@ public final class CrowdPolicy implements SessionPolicy {
   private static final long SENDER_TTL_MICROS = 15 * Micros.SECOND;
 
   /** A newcomer advertises fast for three low-power scan periods. */
-private static final long ARRIVAL_MICROS = 3 * ScanMode.LOW_POWER.getPeriodMicros();
+  private static final long ARRIVAL_MICROS = 3 * ScanMode.LOW_POWER.getPeriodMicros();
 
-/** The sessions to keep open for each that the base bearer carries at its full rate. */
+  /** The sessions to keep open for each that the base bearer carries at its full rate. */
   private static final double SESSIONS_PER_FLOW = 2;
 
   /** Adverts slow down before an advert overlaps more than this many others on average. */
@@ -59,7 +59,7 @@ private static final long ARRIVAL_MICROS = 3 * ScanMode.LOW_POWER.getPeriodMicro
   private long nextDecisionMicros = Long.MIN_VALUE;
   private long scanEndMicros = Long.MIN_VALUE;
   private long arrivalMicros;
-private AdvertInterval fastestInterval = AdvertInterval.MILLIS_100;
+  private AdvertInterval fastestInterval = AdvertInterval.MILLIS_100;
   private double dialCredit;
   private boolean advertHeard;
 
@@ -78,7 +78,7 @@ private AdvertInterval fastestInterval = AdvertInterval.MILLIS_100;
   @Override
   public SessionPlan createPlan(Session session, boolean crowded) {
     transfers.onSessionOpened(session);
-if (crowded) { sessions.keepLinkFree(); }
+
     return new SessionPlan(
         crowded,
         (use, byteCount) ->
@@ -100,11 +100,11 @@ if (crowded) { sessions.keepLinkFree(); }
   @Override
   public boolean decidePacedDial() {
     updateFastestInterval();
-boolean decisionDue = advertHeard && getNowMicros() >= nextDecisionMicros;
+    boolean decisionDue = advertHeard && getNowMicros() >= nextDecisionMicros;
     advertHeard = false;
-    
+
     if (!sessions.isCrowded()) {
-      
+
       return true;
     }
     if (!decisionDue) {
@@ -117,7 +117,7 @@ boolean decisionDue = advertHeard && getNowMicros() >= nextDecisionMicros;
         survey.computeDialProbability(
             discovery.getNeighborhood().getCount() + 1,
             SESSIONS_PER_FLOW * radio.link().sharedRateFactor());
-    
+
     return !sessions.isUsingBaseBearer() && accumulateDial(probability);
   }
 
@@ -137,19 +137,26 @@ boolean decisionDue = advertHeard && getNowMicros() >= nextDecisionMicros;
   }
 
   private ScanMode selectMinimumScan(boolean crowded) {
-    if (crowded && (hasArrivedWithin(DECISION_MICROS) || transfers.isActive() || sessions.hasPeersToMeet())) {
+    if (crowded
+        && (hasArrivedWithin(DECISION_MICROS)
+            || transfers.isActive()
+            || sessions.hasPeersToMeet())) {
       scanEndMicros = getNowMicros() + HINT_TTL_MICROS;
     }
     boolean scanNeeded = crowded && getNowMicros() < scanEndMicros;
     // With no neighbor left, no advert causes the step that ends the scan.
     scanTimer.scheduleAt(scanNeeded ? scanEndMicros : Long.MAX_VALUE);
-    if (!scanNeeded) { return ScanMode.OFF; }
+    if (!scanNeeded) {
+      return ScanMode.OFF;
+    }
     return hasArrivedWithin(DECISION_MICROS) ? ScanMode.CONTINUOUS : ScanMode.LOW_POWER;
   }
 
   /** Returns whether the device has just entered a crowd whose adverts are slowed down. */
   private boolean hasArrivedWithin(long durationMicros) {
-    return fastestInterval != AdvertInterval.MILLIS_100 && getNowMicros() < arrivalMicros + durationMicros && discovery.getSpareJoules(EnergyUse.URGENT_NOTES) > 0;
+    return fastestInterval != AdvertInterval.MILLIS_100
+        && getNowMicros() < arrivalMicros + durationMicros
+        && discovery.getSpareJoules(EnergyUse.URGENT_NOTES) > 0;
   }
 
   /** A newcomer has heard only part of the crowd, and scans for the rest before it decides. */

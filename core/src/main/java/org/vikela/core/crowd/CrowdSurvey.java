@@ -23,9 +23,16 @@ final class CrowdSurvey {
     long missingBytes = Long.MAX_VALUE;
     int tieCount;
 
-    /** A popular title gets more airtime, but not so much that the others starve. */
-    double getWeight() {
-      return Math.sqrt(requesterCount);
+    /** Titles weigh the same, except one with more requesters than senders, which must multiply. */
+    double computeWeight(int senderCount) {
+      return requesterCount == 0 || senderCount == 0
+          ? 0
+          : Math.max(1, (double) requesterCount / senderCount);
+    }
+
+    /** Returns this device's part of the weight, if it contends too. */
+    double computeOwnWeight() {
+      return computeWeight(contenderCount + 1) / (contenderCount + 1);
     }
   }
 
@@ -57,8 +64,6 @@ final class CrowdSurvey {
       servedDemands.add(getDemand(CrowdHints.getTag(hints, 0)));
     }
   }
-
-  
 
   /**
    * Returns the probability with which an unlinked device should dial, so that about {@code
@@ -96,8 +101,7 @@ final class CrowdSurvey {
       if (demand != null && demand.requesterCount > 0) {
         Offer offer =
             new Offer(demand.peerIndex, tag, Math.min(held.getValue(), demand.missingBytes));
-        double score =
-            demand.getWeight() / (demand.contenderCount + 1) / (double) offer.byteCount();
+        double score = demand.computeOwnWeight() / (double) offer.byteCount();
         if (score > bestScore && eligible.test(offer)) {
           best = offer;
           bestScore = score;
@@ -113,11 +117,11 @@ final class CrowdSurvey {
    */
   double computeRequestedShare(Offer offer) {
     Demand own = getDemand(offer.tag());
-    double totalWeight = own.contenderCount == 0 ? own.getWeight() : 0;
+    double totalWeight = 0;
     for (Demand demand : demandsByTag.values()) {
-      totalWeight += demand.contenderCount > 0 ? demand.getWeight() : 0;
+      totalWeight += demand.computeWeight(demand.contenderCount + (demand == own ? 1 : 0));
     }
-    return own.getWeight() / totalWeight / (own.contenderCount + 1);
+    return own.computeOwnWeight() / totalWeight;
   }
 
   /** Returns the share of new airtime that is due to a deferred transfer. */

@@ -1,7 +1,6 @@
 package org.vikela.core.discovery;
 
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.platform.RadioEvent;
@@ -9,17 +8,17 @@ import org.vikela.core.platform.RadioEvent;
 /** An enrolled device during one contact. */
 public final class Neighbor {
   private final Member member;
-  
-// The latest advert is unpacked, because each indirection is a cache miss for every advert heard.
-private byte @Nullable [] payload;
-private int address;
-private long crowdHints;
-private byte invitationCount;
+
+  // The latest advert is unpacked, because each indirection is a cache miss for every advert heard.
+  private byte @Nullable [] payload;
+  private int address;
+  private long crowdHints;
+  private byte invitationCount;
   private long heardMicros = Long.MIN_VALUE;
   private long seenMicros;
   private long seenReceiveMicros;
   private boolean inSession;
-private boolean hadSession;
+  private boolean hadSession;
   private boolean present = true;
 
   Neighbor(Member member) {
@@ -58,17 +57,24 @@ private boolean hadSession;
     return inSession;
   }
 
-  public boolean hasHadSession() { return hadSession; }
+  public boolean hasHadSession() {
+    return hadSession;
+  }
 
-/** Returns false once the contact has ended. The next contact has a new instance. */
+  /** Returns false once the contact has ended. The next contact has a new instance. */
   public boolean isPresent() {
     return present;
   }
 
-  boolean hasPayload(byte[] heardPayload) { return Arrays.equals(payload, heardPayload); }
+  boolean hasPayload(byte[] heardPayload) {
+    return Arrays.equals(payload, heardPayload);
+  }
 
   void setAdvert(RadioEvent.AdvertHeard heard, AdvertHints heardHints) {
-    payload = heard.payload(); address = heard.address(); crowdHints = heardHints.crowdHints(); invitationCount = heardHints.invitationCount();
+    payload = heard.payload();
+    address = heard.address();
+    crowdHints = heardHints.crowdHints();
+    invitationCount = heardHints.invitationCount();
   }
 
   void setHeardMicros(long nowMicros) {
@@ -76,7 +82,8 @@ private boolean hadSession;
   }
 
   void setInSession(boolean inSession) {
-    this.inSession = inSession; hadSession |= inSession;
+    this.inSession = inSession;
+    hadSession |= inSession;
   }
 
   /** Records evidence of presence, on the monotonic clock and the scanner's receive clock. */

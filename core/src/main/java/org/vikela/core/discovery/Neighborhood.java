@@ -29,10 +29,12 @@ public final class Neighborhood {
   private static final long ABSENCE_RECEIVE_MICROS = 6 * Micros.SECOND;
   private static final long EXPIRY_INTERVAL_MICROS = 10 * Micros.SECOND;
 
-  /** Both the absence and the expiry interval double at this many neighbors, whose adverts collide. */
-private static final int DOUBLING_NEIGHBOR_COUNT = 300;
+  /**
+   * Both the absence and the expiry interval double at this many neighbors, whose adverts collide.
+   */
+  private static final int DOUBLING_NEIGHBOR_COUNT = 300;
 
-/** Neighbors are expected to stay once the device has not been alone for this long. */
+  /** Neighbors are expected to stay once the device has not been alone for this long. */
   private static final long PERMANENT_MICROS = 10 * Micros.MINUTE;
 
   private final DeviceClock clock;
@@ -163,8 +165,8 @@ private static final int DOUBLING_NEIGHBOR_COUNT = 300;
     long nowMicros = clock.getMonotonicMicros();
     if (nowMicros >= nextExpiryMicros) {
       double scale = 1 + (double) neighborsByIndex.size() / DOUBLING_NEIGHBOR_COUNT;
-long startMicros = nowMicros - (long) (scale * ABSENCE_MICROS);
-nextExpiryMicros = nowMicros + (long) (scale * EXPIRY_INTERVAL_MICROS);
+      long startMicros = nowMicros - (long) (scale * ABSENCE_MICROS);
+      nextExpiryMicros = nowMicros + (long) (scale * EXPIRY_INTERVAL_MICROS);
       long startReceiveMicros = scanner.getReceiveMicros() - ABSENCE_RECEIVE_MICROS;
       removeNeighbors(
           neighbor ->

@@ -109,6 +109,12 @@ final class Dialer {
                         && peer.getRetryMicros() <= nowMicros);
   }
 
+  /** Returns whether both ends would count a cut of the link as progress. */
+  boolean hasMadeProgress(long linkId) {
+    return getNowMicros() - getAttempt(linkId).linkStartMicros
+        > PeerState.PROGRESS_MICROS + Micros.SECOND;
+  }
+
   boolean isUsingBaseBearer() {
     return pendingDial != null || countFreeLinks() < limits.maxLinks();
   }
@@ -223,7 +229,7 @@ final class Dialer {
     if (completed) {
       peer.recordCompletedSession(getNowMicros());
     } else {
-      peer.recordCutSession(getNowMicros(), getNowMicros() - attempt.linkStartMicros);
+      peer.recordCutSession(getNowMicros(), getNowMicros() - attempt.linkStartMicros, isCrowded());
     }
     if (!peer.getNeighbor().isHeard()) {
       invitingUntilMicros = getNowMicros() + 2 * PeerState.MAX_RESYNC_MICROS;
@@ -361,7 +367,9 @@ final class Dialer {
   }
 
   private void onAdvertHeard(Neighbor neighbor) {
-    if (neighbor.hasHadSession()) { getPeer(neighbor.getMember()).checkInvitation(); }
+    if (neighbor.hasHadSession()) {
+      getPeer(neighbor.getMember()).checkInvitation();
+    }
     selectionNeeded = true;
   }
 

@@ -20,7 +20,7 @@ final class PeerState {
   private static final long RETRY_WINDOW_MICROS = 20 * Micros.SECOND;
 
   /** A session that lasted this long before it was cut ends a series of failures. */
-  private static final long PROGRESS_MICROS = 10 * Micros.SECOND;
+  static final long PROGRESS_MICROS = 10 * Micros.SECOND;
 
   private final Neighbor neighbor;
   private final long contactStartMicros;
@@ -130,9 +130,13 @@ final class PeerState {
     clearFailures();
   }
 
-  void recordCutSession(long nowMicros, long durationMicros) {
+  /** In a crowd, what remains after the first seconds is not urgent, and waits for its turn. */
+  void recordCutSession(long nowMicros, long durationMicros, boolean crowded) {
     if (durationMicros >= PROGRESS_MICROS) {
       clearFailures();
+      if (crowded && servedRequest == Reopening.URGENT) {
+        servedRequest = Reopening.PREFERRED;
+      }
     }
     raiseRequest(servedRequest);
     recordFailure(nowMicros);

@@ -85,12 +85,16 @@ public final class Sessions {
   }
 
   /**
-   * If every link is in use, closes the oldest session that has no Wi-Fi group, so that an urgent
-   * dial in either direction can succeed. That session is dialed again in its turn.
+   * If every link is in use in a crowd, closes the oldest session that has had time for its urgent
+   * notes and has no Wi-Fi group, so that an urgent dial in either direction can succeed.
    */
-  public void keepLinkFree() {
-    if (dialer.countFreeLinks() <= 0) {
-      sessionsByPeer.values().stream().limit(Math.max(0, sessionsByPeer.size() - 1)).filter(session -> wifiGroup == null || !wifiGroup.isUsedBy(session)).findFirst().ifPresent(Session::close);
+  private void keepLinkFree(WifiGroup group) {
+    if (dialer.isCrowded() && dialer.countFreeLinks() <= 0) {
+      sessionsByPeer.values().stream()
+          .filter(session -> dialer.hasMadeProgress(session.getLinkId()))
+          .filter(session -> !group.isUsedBy(session))
+          .findFirst()
+          .ifPresent(Session::close);
     }
   }
 
@@ -153,6 +157,7 @@ public final class Sessions {
   public void flush() {
     if (wifiGroup != null) {
       wifiGroup.offerGroup();
+      keepLinkFree(wifiGroup);
     }
     // Flushing or closing one session can give another something to send.
     boolean flushNeeded = !connections.isEmpty();

@@ -49,7 +49,7 @@ class CrowdSurveyTest {
             Map.of(VIDEO_KEY, 64 * MEBIBYTE, FORM_KEY, 8 * MEBIBYTE), candidate -> true);
 
     assertThat(offer).isEqualTo(new Offer(8, 0x12345, 32 * MEBIBYTE));
-    assertThat(survey.computeRequestedShare(Objects.requireNonNull(offer))).isEqualTo(0.75);
+    assertThat(survey.computeRequestedShare(Objects.requireNonNull(offer))).isEqualTo(0.9);
     assertThat(survey.computeDeferredShare()).isZero();
   }
 
@@ -60,7 +60,6 @@ class CrowdSurveyTest {
 
     // A tenth of 100 devices are linked in 5 sessions, so the other 90 start 9.
     assertThat(survey.computeDialProbability(100, 14)).isCloseTo(0.1, within(1e-9));
-    
   }
 
   private void addRequest(int peerIndex, long titleKey, long missingBytes) {

@@ -68,7 +68,9 @@ final class Advertiser {
   }
 
   /** Returns the recent advert that was sent at {@code timeMicros}. */
-RadioState.Advert getAdvert(long timeMicros) { return timeMicros < advert.changeMicros() ? previous : advert; }
+  RadioState.Advert getAdvert(long timeMicros) {
+    return timeMicros < advert.changeMicros() ? previous : advert;
+  }
 
   private void updateRate() {
     AdvertInterval interval = enabled ? advert.interval() : AdvertInterval.OFF;

@@ -1,11 +1,8 @@
 package org.vikela.replay.radio;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.vikela.core.platform.RadioEvent;
@@ -51,12 +48,15 @@ final class Scanner {
     phaseMicros = state.phaseMicros();
     startMicros = new ArrayList<>(state.startMicros());
     reports.defaultReturnValue(-RadioProfile.UNLIMITED_MICROS);
-state.reports().forEach(report -> reports.put(report.address(), report.timeMicros()));
+    state.reports().forEach(report -> reports.put(report.address(), report.timeMicros()));
   }
 
   RadioState.Scan exportState() {
     List<RadioState.Report> recent = new ArrayList<>();
-reports.int2LongEntrySet().forEach(entry -> recent.add(new RadioState.Report(entry.getIntKey(), entry.getLongValue())));
+    reports
+        .int2LongEntrySet()
+        .forEach(
+            entry -> recent.add(new RadioState.Report(entry.getIntKey(), entry.getLongValue())));
     recent.removeIf(report -> !canDial(report.address()));
     recent.sort(Comparator.comparingInt(RadioState.Report::address));
     return new RadioState.Scan(mode, phaseMicros, List.copyOf(startMicros), recent);
@@ -69,7 +69,7 @@ reports.int2LongEntrySet().forEach(entry -> recent.add(new RadioState.Report(ent
   /** Returns whether {@code address} was reported recently enough to be dialled. */
   boolean canDial(int address) {
     return context.getNowMicros() - reports.get(address)
-            <= context.profile().link().addressTtlMicros();
+        <= context.profile().link().addressTtlMicros();
   }
 
   /** Forgets the reports and the starts, as a boot does. */
@@ -190,9 +190,12 @@ reports.int2LongEntrySet().forEach(entry -> recent.add(new RadioState.Report(ent
     radio.range.markHeard(peer, arrivalMicros);
     RadioState.Advert advert = peer.advertiser.getAdvert(heardMicros);
     long lastMicros = reports.get(peer.address);
-    if (closeMicros - lastMicros > RadioEvent.AdvertHeard.REPEAT_FILTER_MICROS || advert.changeMicros() > lastMicros) {
+    if (closeMicros - lastMicros > RadioEvent.AdvertHeard.REPEAT_FILTER_MICROS
+        || advert.changeMicros() > lastMicros) {
       reports.put(peer.address, heardMicros);
-      events.add(new TimedEvent(arrivalMicros, new RadioEvent.AdvertHeard(peer.address, advert.payload())));
+      events.add(
+          new TimedEvent(
+              arrivalMicros, new RadioEvent.AdvertHeard(peer.address, advert.payload())));
     }
   }
 

@@ -1,4 +1,4 @@
-/** The radio medium of one encounter: range, beacons, links, broadcasts and shared airtime. */
+/** The radio medium of one encounter: range, adverts, links, Wi-Fi groups and shared airtime. */
 @NullMarked
 package org.vikela.replay.radio;
 

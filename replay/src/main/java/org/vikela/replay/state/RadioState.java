@@ -28,7 +28,8 @@ public record RadioState(
    *
    * @param changeMicros when {@code payload} was set
    */
-  public record Advert(byte[] payload, long changeMicros, AdvertInterval interval, long firstMicros) {
+  public record Advert(
+      byte[] payload, long changeMicros, AdvertInterval interval, long firstMicros) {
     public static final Advert OFF = new Advert(new byte[0], 0, AdvertInterval.OFF, 0);
   }
 

@@ -98,3 +98,46 @@ and 23 contacts of 20 s between publisher and carrier, then 23 between carrier a
 bytes were published over HTTP. `kill -9` hit the publisher when the carrier had 68 MB, the carrier at 149 MB, the
 carrier again when the requester had 109 MB, and the requester at 151 MB. The content call gave 409 on 1,867 polls,
 no answer or 503 on 20, as while restarting, and then the identical bytes. The run had no violation.
+
+## Pieces for Bluetooth
+
+At 12 kB/s a chunk takes 172 s and a block 5 s, and a batch was 4 s of a nominal 2 MB/s. With the
+broadcast protocol gone, every sender is authenticated, so pieces no longer need to verify alone.
+
+| option | verdict |
+| --- | --- |
+| Blocks with Merkle paths, as before | A note waits 5 s, and a cut loses as much. |
+| Smaller leaves | Signed manifests fix the tree. |
+| Byte ranges of a chunk, stored unverified until the chunk is complete (chosen) | One mechanism at every rate. A dishonest enrolled peer can waste one chunk. |
+
+That deleted block proofs, block bitmaps, the slow-link flag and its estimator, and the ping that held
+content back. Pieces stay on the heap until the chunk is complete, 10 s pass or the session ends, so a fast
+link writes nearly every byte once. In `TransferTest`, each 20 s contact at 12 kB/s adds at least 200 kB
+across a restart, and an urgent note arrives within 1.5 s in either direction.
+
+A session can now last an hour, during which the old protocol would have exchanged no news. Closing it
+to start again would cost a dial and a Wi-Fi join. Fetches name titles by key instead of by position, so
+the catalog and summaries are exchanged again while the transfers continue.
+
+Each paused HTTP reader held two chunks. They now hold 128 KiB, and share four verified chunks with
+the sessions; 100 paused readers of a 200 MB file fit a 64 MB heap. An idle upload moves its incomplete chunk
+to flash, so the limit of four uploads is gone.
+
+## CPU of a real transfer
+
+200 MB between two fresh nodes on a loaded 32-core machine; a bare copy with SHA-256 and fsync took
+0.34-0.45 CPU seconds. The guess was copying and triple hashing. The profile showed 72% of the sender's
+samples and 90% of the receiver's in AES-GCM's Java fallback: HotSpot uses the processor's instructions only
+from fully compiled callers, and with 2 MB frames those are called too seldom to get there.
+
+| change, cumulative | CPU s, both nodes |
+| --- | --- |
+| None; default heap, and the receiver's first API calls included | 8.1-8.8 |
+| A compile threshold of 0.001 for `GHASH.update` and `CounterMode.crypt` | 3.3 |
+| With a 16 MB young generation; with the same threshold for SHA-256 (both dropped) | 3.4; 3.5 |
+| The second row in `TransferBenchmark`, 64 MB heaps, three transfers in turn | 2.38, 1.96, 1.81 |
+| Batches end with a chunk, and a chunk that was sent whole is not cached | 2.06, 1.58, 1.72 |
+
+What remains is three SHA-256 passes, two of AES-GCM, and copies. Hashing the file as it arrives would save
+reading it back, but could report a file whose earlier chunks have since been lost as complete, so it was
+not done.

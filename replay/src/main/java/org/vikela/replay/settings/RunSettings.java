@@ -10,7 +10,6 @@ import org.vikela.core.PolicyCatalog;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Parameter;
 import org.vikela.core.kernel.Policies;
-import org.vikela.core.platform.FileScale;
 import org.vikela.core.platform.RadioProfile;
 import org.vikela.scenario.DeviceSpec;
 import org.vikela.scenario.ScenarioException;
@@ -19,13 +18,13 @@ import org.vikela.scenario.ScenarioHeader;
 /**
  * Everything besides the scenario that a run's results depend on.
  *
- * @param device the settings of a device that has no {@code cache_bytes} of its own
+ * @param common the settings of a device that has no {@code cache_bytes} of its own
  * @param rangeMeters the range between two attendees of a gathering that both have a position
  * @param values the effective value of every setting by key, defaults included
  */
 public record RunSettings(
     long seed,
-    DeviceSettings device,
+    CommonSettings common,
     long commitMicros,
     double wanderPpm,
     double rangeMeters,
@@ -54,13 +53,13 @@ public record RunSettings(
             values.readPolicyName("routing", RoutingBaselines.NAMES)));
     RadioSettings radio = new RadioSettings(values);
     DeviceSettings defaults = DeviceSettings.DEFAULT;
-    DeviceSettings device =
-        new DeviceSettings(
+    CommonSettings common =
+        new CommonSettings(
             radio.readProfile(),
             readCopyLimit(values, "copy_limit.urgent", defaults.urgentCopyLimit()),
             readCopyLimit(values, "copy_limit.routine", defaults.routineCopyLimit()),
             values.readInteger("cache_bytes", defaults.cacheBytes(), 0, MAX_CACHE_BYTES),
-            FileScale.NONE,
+            1,
             readPolicies(values));
     values.readNumber(DECLARED_TRIP_SHARE, 0, 0, 1);
     long commitMicros = radio.readDelayMicros("flash.commit_s", DEFAULT_COMMIT_MICROS);
@@ -68,29 +67,28 @@ public record RunSettings(
     header.devices().forEach(spec -> checkClockError(spec, wanderPpm));
     return new RunSettings(
         seed,
-        device,
+        common,
         commitMicros,
         wanderPpm,
         radio.readRangeMeters(),
         values.getEffectiveValues());
   }
 
+  public DeviceSettings device() {
+    return common.createDeviceSettings(common.cacheBytes());
+  }
+
   public RadioProfile radio() {
-    return device.radio();
+    return common.radio();
   }
 
   public int fileScale() {
-    return device.fileScale().getRatio();
+    return common.fileScale();
   }
 
   public RunSettings withFileScale(int fileScale) {
     return new RunSettings(
-        seed,
-        deriveDevice(device.cacheBytes(), new DivisorScale(fileScale)),
-        commitMicros,
-        wanderPpm,
-        rangeMeters,
-        values);
+        seed, common.withFileScale(fileScale), commitMicros, wanderPpm, rangeMeters, values);
   }
 
   public double getDeclaredTripShare() {
@@ -98,17 +96,7 @@ public record RunSettings(
   }
 
   public DeviceSettings getDeviceSettings(DeviceSpec spec) {
-    return deriveDevice(spec.cacheBytes().orElse(device.cacheBytes()), device.fileScale());
-  }
-
-  private DeviceSettings deriveDevice(long cacheBytes, FileScale fileScale) {
-    return new DeviceSettings(
-        device.radio(),
-        device.urgentCopyLimit(),
-        device.routineCopyLimit(),
-        cacheBytes,
-        fileScale,
-        device.policies());
+    return common.createDeviceSettings(spec.cacheBytes().orElse(common.cacheBytes()));
   }
 
   private static int readCopyLimit(SettingValues values, String key, int defaultLimit) {

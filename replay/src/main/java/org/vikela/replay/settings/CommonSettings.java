@@ -1,0 +1,29 @@
+package org.vikela.replay.settings;
+
+import org.vikela.core.kernel.DeviceSettings;
+import org.vikela.core.kernel.Policies;
+import org.vikela.core.platform.RadioProfile;
+
+/** The values of {@link DeviceSettings}, in a form that a run can send to its processes. */
+public record CommonSettings(
+    RadioProfile radio,
+    int urgentCopyLimit,
+    int routineCopyLimit,
+    long cacheBytes,
+    int fileScale,
+    Policies policies) {
+  CommonSettings withFileScale(int divisor) {
+    return new CommonSettings(
+        radio, urgentCopyLimit, routineCopyLimit, cacheBytes, divisor, policies);
+  }
+
+  DeviceSettings createDeviceSettings(long deviceCacheBytes) {
+    return new DeviceSettings(
+        radio,
+        urgentCopyLimit,
+        routineCopyLimit,
+        deviceCacheBytes,
+        new DivisorScale(fileScale),
+        policies);
+  }
+}

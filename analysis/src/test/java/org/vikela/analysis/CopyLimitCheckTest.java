@@ -112,4 +112,17 @@ class CopyLimitCheckTest extends CheckFixture {
     assertThat(history.checkRun(directory).digest())
         .contains("Not checked: the copy limit", "PASSED");
   }
+
+  @Test
+  void countsTheTokensOfEverySealedFormOfANote() {
+    history.saveNote(1, 200);
+    history.giveTokens(1, 201, 2);
+    history.addCommit(
+        HistoryBuilder.SENDER,
+        202,
+        new CommitEvent.NoteResealed(1, 9, 2, 1),
+        HistoryBuilder.createTokenChange(1, 0, TokenCause.DROPPED),
+        HistoryBuilder.createTokenChange(9, 3, TokenCause.CREATED));
+    assertViolation(history.checkRun(directory), Rule.COPIES, "has 5 tokens; the limit is 4");
+  }
 }

@@ -123,13 +123,25 @@ public final class CheckedHistory {
             messageId -> {
               NoteTrace trace = getTrace(messageId);
               copyCounts.put(
-                  messageId, check.checkCopies(messageId, trace.getNote(), trace.listChanges()));
+                  messageId,
+                  check.checkCopies(messageId, trace.getNote(), listChangesOfAllForms(trace)));
             });
     if (history.isWholeRun()) {
       getDevices().parallelStream()
           .map(ScannedDevice::outbox)
           .forEach(new StuckCopyCheck(this)::checkOutbox);
     }
+  }
+
+  /** The sealed forms of a note share its copy limit. */
+  private List<NoteTrace.Change> listChangesOfAllForms(NoteTrace trace) {
+    OutboxNote note = trace.getNote();
+    return note == null || note.getSealedIds().size() == 1
+        ? trace.listChanges()
+        : note.getSealedIds().stream()
+            .flatMap(sealedId -> getTrace(sealedId).listChanges().stream())
+            .sorted(Comparator.comparingLong(NoteTrace.Change::timeMicros))
+            .toList();
   }
 
   private void checkStreams() {

@@ -79,12 +79,10 @@ public final class Kernel {
       transaction.getLostRows().reportItem(DamagedItem.Kind.STORE, "", false);
     }
     commitNumber = Math.max(counter, header.commitNumber());
-    if (counterLost) {
-      commitNumber = chooseCommitNumberAbove(commitNumber);
-    }
+
     if (fencedAtBoot) {
       // Consuming a number first keeps incarnations distinct if the fencing commit is lost too.
-      commitNumber++;
+      commitNumber = chooseCommitNumberAbove(commitNumber);
       incarnation = firstIncarnation + commitNumber;
       transaction.audit(new Fenced(incarnation, header.commitNumber()));
       transaction.requireCommit();
@@ -221,9 +219,9 @@ public final class Kernel {
   }
 
   /**
-   * Returns a commit number above {@code knownNumber} and this store's, for a device that cannot
-   * know its highest. The wall clock makes it higher than any that a lost branch chose; if the wall
-   * clock is behind, randomness makes it different.
+   * Returns a commit number above {@code knownNumber} and this store's, for a fence: a restored
+   * device cannot know its highest. The wall clock makes it higher than any that a lost branch
+   * chose; if the wall clock is behind, randomness makes it different.
    */
   public long chooseCommitNumberAbove(long knownNumber) {
     long baseNumber = Math.max(knownNumber, commitNumber) + 1;

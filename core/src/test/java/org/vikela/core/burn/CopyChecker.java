@@ -1,7 +1,9 @@
 package org.vikela.core.burn;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.vikela.core.kernel.Fenced;
 import org.vikela.core.message.MessageInspector;
@@ -17,6 +19,9 @@ final class CopyChecker {
   private final World world;
   private final Map<TestDevice, Map<Long, Integer>> storedTokens = new HashMap<>();
 
+  /** The ids of all sealed forms of each note that has several. They share one copy limit. */
+  private final Map<Long, List<Long>> formsBySealedId = new HashMap<>();
+
   CopyChecker(World world) {
     this.world = world;
   }
@@ -29,6 +34,12 @@ final class CopyChecker {
       if (event instanceof Fenced) {
         audited.clear();
         comparable = true;
+      } else if (event instanceof NoteEvent.NoteResealed resealed) {
+        List<Long> forms =
+            formsBySealedId.computeIfAbsent(
+                resealed.messageId(), id -> new ArrayList<>(List.of(id)));
+        forms.add(resealed.sealedId());
+        formsBySealedId.put(resealed.sealedId(), forms);
       } else if (event instanceof NoteEvent.CopyHeld held) {
         boolean wasHeld = audited.put(held.messageId(), held.tokenCount()) != null;
         if (held.cause() == NoteEvent.CopyHeld.Cause.RECEIVED
@@ -72,15 +83,16 @@ final class CopyChecker {
 
   private void checkCopyLimit(long messageId) {
     int tokenCount = 0;
-    for (Map.Entry<TestDevice, Map<Long, Integer>> holder : storedTokens.entrySet()) {
-      if (!world.unloaded.contains(holder.getKey())) {
-        tokenCount += holder.getValue().getOrDefault(messageId, 0);
+    for (long sealedId : formsBySealedId.getOrDefault(messageId, List.of(messageId))) {
+      tokenCount -= world.revivedTokenCounts.getOrDefault(sealedId, 0);
+      for (Map.Entry<TestDevice, Map<Long, Integer>> holder : storedTokens.entrySet()) {
+        if (!world.unloaded.contains(holder.getKey())) {
+          tokenCount += holder.getValue().getOrDefault(sealedId, 0);
+        }
       }
     }
     world.assertTrue(
-        tokenCount
-            <= world.settings.urgentCopyLimit()
-                + world.revivedTokenCounts.getOrDefault(messageId, 0),
+        tokenCount <= world.settings.urgentCopyLimit(),
         "the copy limit is exceeded",
         messageId,
         tokenCount);

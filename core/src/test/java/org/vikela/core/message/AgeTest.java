@@ -144,6 +144,19 @@ class AgeTest extends NoteFixture {
   }
 
   @Test
+  void senderWithOneTokenDeliversANoteWhosePredecessorAloneWasProvedOld() {
+    sendNoteWithoutSpareTokens("first", Micros.DAY);
+    network.runSessions(sender, carrier);
+    network.runFor(Micros.MINUTE);
+    sendNoteWithoutSpareTokens("second", 3 * Micros.DAY);
+    stayAway(sender, Absence.POWER_OFF, TWO_DAYS_MICROS);
+
+    network.runSessions(carrier, sender, destination);
+
+    assertThat(readTexts(destination)).containsExactly(TestApp.GAP, "second");
+  }
+
+  @Test
   void outageCountsOnceAndOnlyForTheNotesThatExistedBeforeIt() {
     long oldId = sendUrgentNote();
     network.runSessions(carrier, sender, secondCarrier);

@@ -107,6 +107,25 @@ class ForkTest extends NoteFixture {
   }
 
   @Test
+  void rewoundCounterDoesNotRepeatAnIncarnation() {
+    commitDeferredWrites();
+    Runnable restore = backUpWithCounter(destination);
+    List<Fenced> fences = recordEvents(Fenced.class);
+
+    for (int count = 0; count < 2; count++) {
+      network.runFor(Micros.MINUTE);
+      restore.run();
+      restoreAndBoot(destination, new MemoryStore());
+    }
+
+    assertThat(fences)
+        .extracting(Fenced::incarnation)
+        .hasSize(2)
+        .isSorted()
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void twoRunningClonesDeliverAllTheirNotesAndAreTold() {
     TestDevice clone = network.addDevice(sender.getIdentity(), SETTINGS, 7);
     List<String> originalTexts = sendNotes(sender, "original", 6);

@@ -177,6 +177,11 @@ public final class CopyBuffer {
     return sorted.getRange(stream);
   }
 
+  /** Returns this device's notes for {@code destination} in send order, across its fences. */
+  public List<Copy> getOwnCopies(int destination) {
+    return sorted.getRange(destination, selfIndex);
+  }
+
   public List<Copy> getCopies(int destination) {
     return sorted.getRange(destination);
   }

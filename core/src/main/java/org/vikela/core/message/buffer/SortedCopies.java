@@ -66,6 +66,11 @@ final class SortedCopies {
         findLowerBound(sortKey, copy -> copy.getStream().compareTo(stream) <= 0));
   }
 
+  List<Copy> getRange(int destination, int sender) {
+    long sortKey = createSortKey(destination, sender);
+    return getView(findLowerBound(sortKey, copy -> false), findLowerBound(sortKey, copy -> true));
+  }
+
   List<Copy> getRange(int destination) {
     return getView(findFirstIndex(destination), findFirstIndex(destination + 1));
   }

@@ -3,39 +3,55 @@ package org.vikela.core.message.exchange;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Timers;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
+import org.vikela.core.session.Channel;
 import org.vikela.core.session.Session;
 
 /**
  * Repeats, in sequence order, the stream of an own note that its destination would have to hold
  * back and for which no token is spare. The sender holds every live predecessor, so the repeat
- * needs none. It also renews the age of held-back notes, which lets the destination release the
- * gaps before them. Each copy is repeated at most once in a session.
+ * needs none. The sender also names its oldest pending note, which lets the destination release the
+ * gaps before it: a peer may have proved their expiry without proving that note any older. A copy
+ * is repeated once for each such statement.
  */
 final class BlockedNoteRetry {
-  /** Rounding lets the destination see an expiry up to three seconds after the sender does. */
+  /** Predecessors that are already on their way usually arrive within this time. */
   private static final long DELAY_MICROS = 4 * Micros.SECOND;
 
   private final CopyBuffer buffer;
+  private final Session session;
   private final Timers.Timer timer;
   private final Set<Copy> scheduledCopies = new HashSet<>();
   private final Deque<Copy> repeats = new ArrayDeque<>();
+  private @Nullable Copy announcedCopy;
 
   BlockedNoteRetry(Timers timers, CopyBuffer buffer, Session session) {
     this.buffer = buffer;
+    this.session = session;
     timer = timers.createTimer(session::requestPoll);
   }
 
   void scheduleRepeats(Copy blocked) {
-    if (blocked.getTokenCount() > 0 && !scheduledCopies.contains(blocked)) {
-      buffer.getCopies(blocked.getStream()).stream()
-          .filter(scheduledCopies::add)
-          .forEach(repeats::add);
+    if (blocked.getTokenCount() == 0) {
+      return;
+    }
+    List<Copy> ownCopies = buffer.getOwnCopies(blocked.getDestination());
+    if (!ownCopies.isEmpty() && !ownCopies.get(0).equals(announcedCopy)) {
+      announcedCopy = ownCopies.get(0);
+      session.send(
+          Channel.MESSAGE,
+          MessageType.OLDEST_PENDING.createMessage().writeLong(announcedCopy.getMessageId()));
+      scheduledCopies.clear();
+      repeats.clear();
+    }
+    if (!scheduledCopies.contains(blocked)) {
+      ownCopies.stream().filter(scheduledCopies::add).forEach(repeats::add);
       timer.scheduleAfter(DELAY_MICROS);
     }
   }

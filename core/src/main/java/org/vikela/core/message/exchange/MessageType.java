@@ -19,6 +19,7 @@ enum MessageType {
   SETTLEMENT_QUERY(11),
   SETTLEMENT(12),
   PATHS(13),
+  OLDEST_PENDING(14),
   /** A record of a later version, which is skipped. */
   UNKNOWN(-1);
 

@@ -78,6 +78,8 @@ final class PeerExchange implements Conversation {
       case SETTLEMENT_QUERY -> protocol.settlement.onQuery(session, message);
       case SETTLEMENT -> onSettlement(message);
       case PATHS -> onPaths(message);
+      case OLDEST_PENDING ->
+          relay.inbox().acceptOldestPending(session.getPeer().index(), message.readLong());
       case ANNOUNCEMENT ->
           relay
               .notices()

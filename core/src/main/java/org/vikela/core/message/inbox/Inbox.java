@@ -3,9 +3,11 @@ package org.vikela.core.message.inbox;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -23,6 +25,7 @@ import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.NoteEvent;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.cursor.CursorPublisher;
+import org.vikela.core.message.cursor.RecencyMaps;
 import org.vikela.core.message.note.EpochStream;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.NoteCipher;
@@ -46,6 +49,8 @@ public final class Inbox {
     void onReceiptIssued(NoteHeader header, byte[] receipt);
   }
 
+  private static final int MAX_OLDEST_PENDING_IDS = 64;
+
   private final Kernel kernel;
   private final DeviceClock clock;
   private final Transaction transaction;
@@ -55,6 +60,9 @@ public final class Inbox {
   private final CursorPublisher publisher;
   private final ReceiptListener receiptListener;
   private final Timers.Timer gapTimer;
+
+  /** The sealed id of the note that each recent sender has named as its oldest pending one. */
+  private final Map<Integer, Long> oldestPendingIds = new LinkedHashMap<>();
 
   private long nextReleaseMicros = Long.MAX_VALUE;
   private @Nullable List<MissingNotes> missingNotes;
@@ -121,6 +129,17 @@ public final class Inbox {
       missingNotes.addAll(findMissing(Priority.ROUTINE));
     }
     return Collections.unmodifiableList(missingNotes);
+  }
+
+  /**
+   * Takes the word of {@code sender} that its notes before {@code sealedId} are delivered or
+   * expired.
+   */
+  public void acceptOldestPending(int sender, long sealedId) {
+    RecencyMaps.putNewest(oldestPendingIds, sender, sealedId, MAX_OLDEST_PENDING_IDS);
+    if (isHeldBack(sealedId)) {
+      releaseGaps();
+    }
   }
 
   /** Returns whether {@code sender} sealed {@code note} for this handset. */
@@ -242,6 +261,9 @@ public final class Inbox {
 
   /** Returns the time until every missing predecessor of {@code note} has certainly expired. */
   private long computeWaitMicros(ArrivedNote note) {
+    if (Objects.equals(oldestPendingIds.get(note.header().stream().sender()), note.sealedId())) {
+      return 0;
+    }
     long releaseSeconds = 0;
     for (Predecessors range : note.header().listPredecessors()) {
       long cursor = readCursor(range.source(), range.firstSequence());

@@ -3,6 +3,7 @@ package org.vikela.core.message.outbox;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
@@ -131,7 +132,7 @@ public final class Outbox {
 
   /**
    * Seals the notes that a reset {@code destination} cannot have shown for its new incarnation.
-   * Each gets new tokens, as it would if a person sent it again; the old copies are undeliverable.
+   * Each keeps the tokens that are still here, so both forms together stay within the copy limit.
    */
   public void readdressNotes(Member destination) {
     OutboundStream stream = OutboundStream.load(transaction, destination.index());
@@ -160,7 +161,10 @@ public final class Outbox {
       SealedNote sealed =
           cipher.seal(header, destination, createEnvelope(note, log.readContent(note)));
       note.withSealedForm(sealed).saveWithIndex(transaction::put);
-      replaceCopy(note, sealed, header.priority().getCopyLimit(kernel.getSettings()));
+      replaceCopy(
+          note,
+          sealed,
+          Objects.requireNonNull(buffer.findCopy(note.hash().messageId())).getTokenCount());
     }
     stream.save(transaction::put);
   }

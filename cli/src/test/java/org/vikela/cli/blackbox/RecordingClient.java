@@ -20,8 +20,7 @@ final class RecordingClient {
   /** Longer than the time after which a device that does not run answers 503. */
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
 
-  private static final int MIN_BACKOFF_MILLIS = 250;
-  private static final int MAX_BACKOFF_MILLIS = 8_000;
+  private static final int RETRY_MILLIS = 500;
 
   record Reply(Event.Call call, int status, byte[] body) {
     boolean isSuccess() {
@@ -96,10 +95,8 @@ final class RecordingClient {
   Reply retryUntilSuccess(String device, String path, HttpRequest.Builder builder)
       throws IOException, InterruptedException {
     Reply reply = sendRequest(device, path, builder);
-    int backoffMillis = MIN_BACKOFF_MILLIS;
     while (!reply.isSuccess()) {
-      Thread.sleep(backoffMillis);
-      backoffMillis = Math.min(MAX_BACKOFF_MILLIS, 2 * backoffMillis);
+      Thread.sleep(RETRY_MILLIS);
       reply = sendRequest(device, path, builder);
     }
     return reply;

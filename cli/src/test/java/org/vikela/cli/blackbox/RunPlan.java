@@ -16,7 +16,7 @@ final class RunPlan {
   int villageCount = 3;
 
   @Option(names = "--village-size")
-  int villageSize = 4;
+  int villageSize = 5;
 
   @Option(names = "--devices-per-process")
   int devicesPerProcess = 3;
@@ -25,7 +25,7 @@ final class RunPlan {
   int replayerCount = 2;
 
   @Option(names = "--speed", description = "Virtual seconds per wall second.")
-  int speed = 30;
+  int speed = 60;
 
   @Option(names = "--urgent-copy-limit")
   int urgentCopyLimit = 5;
@@ -40,13 +40,13 @@ final class RunPlan {
   int recoverySeconds = 60;
 
   @Option(names = "--notes-per-s", description = "On each machine, per wall second.")
-  int notesPerSecond = 8;
+  int notesPerSecond = 15;
 
   @Option(names = "--titles")
-  int titleCount = 8;
+  int titleCount = 12;
 
   @Option(names = "--fault-interval-ms", description = "Mean time between signals; 0 for none.")
-  int faultIntervalMillis = 3_500;
+  int faultIntervalMillis = 2_500;
 
   @Option(names = "--snapshot-interval-ms", description = "Time between freezes; 0 for none.")
   int snapshotIntervalMillis = 11_000;

@@ -16,7 +16,7 @@ class ReplayIT {
   void resultsDoNotDependOnPackingReplayersOrMachines() throws IOException {
     ClusterProcess.runCommand(
         directory, "scenario generate tiny --days 3 --faults 40 --market-size 8 --output tiny");
-    // Short charge periods end while devices are lent to the other machine.
+    // Short charge periods end while devices are delegated to the other machine.
     String options = "tiny --file-scale 1024 --set energy.period_s=7200 ";
     ClusterProcess.runCommand(directory, "simulate " + options + "--output simulated");
     String replay = "replay " + options;

@@ -10,7 +10,7 @@ public interface RemotePort {
   boolean isLocal(int device);
 
   /** Calls {@link Scheduler#admitDevice} on the home replayer of {@code arbiterDevice}. */
-  void lendDevice(int arbiterDevice, Stay stay, Handover handover);
+  void delegateDevice(int arbiterDevice, Stay stay, Handover handover);
 
   /** Calls {@link Scheduler#returnDevice} on the device's home replayer. */
   void returnDevice(Stay stay, DeviceState state);

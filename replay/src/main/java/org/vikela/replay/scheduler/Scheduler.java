@@ -34,7 +34,7 @@ public final class Scheduler {
   private final Scenario scenario;
   private final RemotePort remote;
   private final EncounterTask.Host host;
-  private final Map<Integer, Itinerary> itineraries = new HashMap<>();
+  private final Map<Integer, DeviceSchedule> schedules = new HashMap<>();
 
   /** The stays of the encounters that this replayer arbitrates. */
   private final Map<Stay, EncounterTask> tasksByStay;
@@ -51,14 +51,14 @@ public final class Scheduler {
     host =
         new EncounterTask.Host(
             run, ports, new Listener(), this::handleBlocked, new CompletableFuture<>());
-    ForkJoinTask<?> itineraryCreation = ForkJoinTask.adapt(this::createItineraries).fork();
+    ForkJoinTask<?> scheduleCreation = ForkJoinTask.adapt(this::createSchedules).fork();
     List<Encounter> encounters = Encounters.listEncounters(scenario);
     long[] ranks = Encounters.computeRanks(encounters, scenario.devices().size());
-    itineraryCreation.join();
+    scheduleCreation.join();
     IntStream.range(0, ranks.length)
         .parallel()
-        .forEach(index -> planVisits(encounters.get(index), ranks[index]));
-    itineraries.values().parallelStream().forEach(Itinerary::sortVisits);
+        .forEach(index -> planAssignments(encounters.get(index), ranks[index]));
+    schedules.values().parallelStream().forEach(DeviceSchedule::sortAssignments);
   }
 
   /**
@@ -74,12 +74,12 @@ public final class Scheduler {
     resumeMicros = startMicros;
     scenario.faults().forEach(this::recordFault);
     Map<Integer, DeviceState> states = new TreeMap<>();
-    itineraries.forEach((device, itinerary) -> states.put(device, itinerary.getCheckpoint()));
+    schedules.forEach((device, schedule) -> states.put(device, schedule.getCheckpoint()));
     savedStates.forEach(state -> states.put(state.device(), state));
     states.forEach(
-        (device, state) -> getItinerary(device).skipVisitsBefore(findResumeMicros(state)));
+        (device, state) -> getSchedule(device).skipAssignmentsBefore(findResumeMicros(state)));
     states.values().forEach(state -> continueDevice(state.suspendUntil(findResumeMicros(state))));
-    if (itineraries.isEmpty()) {
+    if (schedules.isEmpty()) {
       host.completion().complete(null);
     }
     return host.completion();
@@ -95,23 +95,23 @@ public final class Scheduler {
     getTask(stay).postMessage(participants -> participants.skipStay(stay));
   }
 
-  /** Releases the device of {@code stay} early; its home may lend it again. */
+  /** Releases the device of {@code stay} early; its home may delegate it again. */
   public void evictDevice(Stay stay) {
     getTask(stay).postMessage(participants -> participants.evictDevice(stay));
   }
 
   /** Continues a local device after {@code stay}; ignored if the device was reclaimed. */
   public void returnDevice(Stay stay, DeviceState state) {
-    if (getItinerary(stay.device()).endVisit(stay)) {
+    if (getSchedule(stay.device()).endAssignment(stay)) {
       continueDevice(state);
     }
   }
 
   /** Steps a local device at {@code timeMicros}, or as soon after as it can run, wherever it is. */
   public void wakeDevice(int device, long timeMicros) {
-    Itinerary.Visit visit = getItinerary(device).recordWake(timeMicros);
-    if (visit != null) {
-      wakeVisit(visit, timeMicros);
+    DeviceSchedule.Assignment assignment = getSchedule(device).recordWake(timeMicros);
+    if (assignment != null) {
+      wakeAssignment(assignment, timeMicros);
     }
   }
 
@@ -122,12 +122,12 @@ public final class Scheduler {
 
   /** Returns whether a local device has left or skipped {@code stay}, and so will not be sent. */
   public boolean hasPassed(Stay stay) {
-    return getItinerary(stay.device()).hasPassed(stay);
+    return getSchedule(stay.device()).hasPassed(stay);
   }
 
   /** Returns a recent state of each local device, for {@link #start} after a restart. */
   public List<DeviceState> listCheckpoints() {
-    return itineraries.values().stream().map(Itinerary::getCheckpoint).toList();
+    return schedules.values().stream().map(DeviceSchedule::getCheckpoint).toList();
   }
 
   /** Returns a time that every local device has reached. */
@@ -150,16 +150,16 @@ public final class Scheduler {
     return Math.max(resumeMicros, state.getResumeMicros());
   }
 
-  private void createItineraries() {
+  private void createSchedules() {
     Workloads workloads = new Workloads(scenario);
     IntStream.range(0, scenario.devices().size())
         .filter(remote::isLocal)
         .forEach(
             device ->
-                itineraries.put(device, new Itinerary(host, device, workloads.listItems(device))));
+                schedules.put(device, new DeviceSchedule(host, device, workloads.listItems(device))));
   }
 
-  private void planVisits(Encounter encounter, long rank) {
+  private void planAssignments(Encounter encounter, long rank) {
     int arbiterDevice = encounter.findArbiterDevice();
     EncounterTask task =
         remote.isLocal(arbiterDevice) ? new EncounterTask(host, encounter, rank) : null;
@@ -168,37 +168,37 @@ public final class Scheduler {
         tasksByStay.put(stay, task);
       }
       if (remote.isLocal(stay.device())) {
-        getItinerary(stay.device()).addVisit(new Itinerary.Visit(stay, arbiterDevice, task, rank));
+        getSchedule(stay.device()).addAssignment(new DeviceSchedule.Assignment(stay, arbiterDevice, task, rank));
       }
     }
   }
 
   private void continueDevice(DeviceState state) {
-    Itinerary.Departure departure = getItinerary(state.device()).beginNextVisit(state);
-    if (departure == null) {
-      if (finishedCount.incrementAndGet() == itineraries.size()) {
+    DeviceSchedule.Dispatch dispatch = getSchedule(state.device()).beginNextAssignment(state);
+    if (dispatch == null) {
+      if (finishedCount.incrementAndGet() == schedules.size()) {
         host.completion().complete(null);
       }
       return;
     }
-    Itinerary.Visit visit = departure.visit();
-    EncounterTask task = visit.task();
+    DeviceSchedule.Assignment assignment = dispatch.assignment();
+    EncounterTask task = assignment.task();
     if (task == null) {
-      remote.lendDevice(visit.arbiterDevice(), visit.stay(), departure.handover());
+      remote.delegateDevice(assignment.arbiterDevice(), assignment.stay(), dispatch.handover());
     } else {
-      task.admitDevice(visit.stay(), departure.handover());
+      task.admitDevice(assignment.stay(), dispatch.handover());
     }
-    if (departure.wakeMicros() != EventQueue.NEVER) {
-      wakeVisit(visit, departure.wakeMicros());
+    if (dispatch.wakeMicros() != EventQueue.NEVER) {
+      wakeAssignment(assignment, dispatch.wakeMicros());
     }
   }
 
-  private void wakeVisit(Itinerary.Visit visit, long timeMicros) {
-    EncounterTask task = visit.task();
+  private void wakeAssignment(DeviceSchedule.Assignment assignment, long timeMicros) {
+    EncounterTask task = assignment.task();
     if (task == null) {
-      remote.forwardWake(visit.arbiterDevice(), visit.stay(), timeMicros);
+      remote.forwardWake(assignment.arbiterDevice(), assignment.stay(), timeMicros);
     } else {
-      task.postMessage(participants -> participants.wakeParticipant(visit.stay(), timeMicros));
+      task.postMessage(participants -> participants.wakeParticipant(assignment.stay(), timeMicros));
     }
   }
 
@@ -224,8 +224,8 @@ public final class Scheduler {
     }
   }
 
-  private Itinerary getItinerary(int device) {
-    return Objects.requireNonNull(itineraries.get(device), "the device is not local");
+  private DeviceSchedule getSchedule(int device) {
+    return Objects.requireNonNull(schedules.get(device), "the device is not local");
   }
 
   private EncounterTask getTask(Stay stay) {
@@ -245,7 +245,7 @@ public final class Scheduler {
     @Override
     public void onCheckpoint(Stay stay, DeviceState state) {
       if (remote.isLocal(stay.device())) {
-        getItinerary(stay.device()).saveCheckpoint(stay, state);
+        getSchedule(stay.device()).saveCheckpoint(stay, state);
       }
     }
   }

@@ -13,7 +13,7 @@ public final class SingleReplayer implements RemotePort {
   }
 
   @Override
-  public void lendDevice(int arbiterDevice, Stay stay, Handover handover) {
+  public void delegateDevice(int arbiterDevice, Stay stay, Handover handover) {
     throw createError(stay);
   }
 

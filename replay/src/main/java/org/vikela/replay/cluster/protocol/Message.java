@@ -65,21 +65,21 @@ public sealed interface Message {
       implements Message {}
 
   /** A home hands a device to the arbiter of the encounter that {@code stay} belongs to. */
-  record Lend(Stay stay, Handover handover) implements Message {}
+  record Delegate(Stay stay, Handover handover) implements Message {}
 
-  /** An arbiter's record of a lent device's energy, which belongs in its home's history. */
+  /** An arbiter's record of a delegated device's energy, which belongs in its home's history. */
   record History(HistoryRecord.DeviceRecord record) implements Message {}
 
   /** An arbiter hands a device back. */
   record Return(Stay stay, DeviceState state) implements Message {}
 
-  /** An arbiter is waiting for {@code stay}; the home answers only if it will never lend it. */
+  /** An arbiter is waiting for {@code stay}; the home answers only if it will never delegate it. */
   record Await(Stay stay) implements Message {}
 
   /** The device has passed {@code stay}, and the encounter goes on without it. */
   record Skip(Stay stay) implements Message {}
 
-  /** A home asks the arbiter to step a lent device, for HTTP calls or after a restart. */
+  /** A home asks the arbiter to step a delegated device, for HTTP calls or after a restart. */
   record Wake(Stay stay, long timeMicros) implements Message {}
 
   /**

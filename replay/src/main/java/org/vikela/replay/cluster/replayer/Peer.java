@@ -12,28 +12,28 @@ import org.vikela.replay.scheduler.Scheduler;
 final class Peer {
   private final ProcessLink link;
   private final Scheduler scheduler;
-  private final Loans loans;
-  private final Borrowings borrowings;
+  private final OutboundDelegations outbound;
+  private final InboundDelegations inbound;
   private volatile long sharedMicros;
   private volatile boolean done;
 
   Peer(ProcessLink link, Scheduler scheduler, LocalDevices devices, long durationMicros) {
     this.link = link;
     this.scheduler = scheduler;
-    loans = new Loans(link, scheduler, devices);
-    borrowings = new Borrowings(link, scheduler, durationMicros);
+    outbound = new OutboundDelegations(link, scheduler, devices);
+    inbound = new InboundDelegations(link, scheduler, durationMicros);
   }
 
   ProcessLink getLink() {
     return link;
   }
 
-  Loans getLoans() {
-    return loans;
+  OutboundDelegations getOutboundDelegations() {
+    return outbound;
   }
 
-  Borrowings getBorrowings() {
-    return borrowings;
+  InboundDelegations getInboundDelegations() {
+    return inbound;
   }
 
   /** Returns the time of the latest step that either side asked of the other. */
@@ -60,8 +60,8 @@ final class Peer {
   void dropConnection(boolean timedOut) {
     if (link.isConnected()) {
       link.dropConnection(timedOut);
-      borrowings.revokeLoans();
-      loans.reclaimDevices();
+      inbound.revokeDelegations();
+      outbound.reclaimDevices();
       retryWaiting();
     }
   }
@@ -75,23 +75,23 @@ final class Peer {
 
   CompletableFuture<List<HandsetReply>> stepHandsets(List<HandsetRequest> requests) {
     requests.forEach(request -> raiseSharedMicros(request.timeMicros()));
-    return borrowings.stepHandsets(requests);
+    return inbound.stepHandsets(requests);
   }
 
   void handleMessage(Connection<Message> connection, Message message) {
     if (message instanceof Message.Step step) {
       step.requests().forEach(request -> raiseSharedMicros(request.timeMicros()));
-      loans.forwardStep(connection, step);
+      outbound.forwardStep(connection, step);
     } else if (message instanceof Message.StepReply reply) {
       link.completeStep(reply);
-    } else if (message instanceof Message.Lend lend) {
-      borrowings.admitDevice(lend);
+    } else if (message instanceof Message.Delegate delegate) {
+      inbound.admitDevice(delegate);
     } else if (message instanceof Message.Return returned) {
-      loans.acceptReturn(returned);
+      outbound.acceptReturn(returned);
     } else if (message instanceof Message.Await await) {
-      loans.answerAwait(await.stay());
+      outbound.answerAwait(await.stay());
     } else if (message instanceof Message.Skip skip) {
-      borrowings.skipStay(skip.stay());
+      inbound.skipStay(skip.stay());
     } else if (message instanceof Message.Wake wake) {
       scheduler.wakeParticipant(wake.stay(), wake.timeMicros());
     } else if (message instanceof Message.Done) {
@@ -100,7 +100,7 @@ final class Peer {
   }
 
   private void retryWaiting() {
-    loans.retryUnsent();
-    borrowings.retryAwaited();
+    outbound.retryUnsent();
+    inbound.retryAwaited();
   }
 }

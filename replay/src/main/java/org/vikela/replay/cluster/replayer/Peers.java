@@ -32,7 +32,7 @@ final class Peers implements RemotePort {
     driversByReplayer.put(replayer, localDriver);
   }
 
-  /** Returns the replayers that lend devices to this one, or borrow from it. */
+  /** Returns the replayers that delegate devices to this one, or to which it delegates. */
   Set<Integer> findNeighbors(Collection<Encounter> encounters) {
     Set<Integer> neighbors = new TreeSet<>();
     for (Encounter encounter : encounters) {
@@ -78,10 +78,10 @@ final class Peers implements RemotePort {
     executor.execute(() -> peersByReplayer.values().forEach(action));
   }
 
-  /** Sends a borrowed device's record to its home, and any other to {@code localHistory}. */
+  /** Sends a delegated device's record to its home, and any other to {@code localHistory}. */
   void routeRecord(HistoryRecord record, Consumer<HistoryRecord> localHistory) {
     if (record instanceof HistoryRecord.DeviceRecord owned && !isLocal(owned.device())) {
-      runWithHome(owned.device(), peer -> peer.getBorrowings().forwardRecord(owned));
+      runWithHome(owned.device(), peer -> peer.getInboundDelegations().forwardRecord(owned));
     } else {
       localHistory.accept(record);
     }
@@ -97,13 +97,13 @@ final class Peers implements RemotePort {
   }
 
   @Override
-  public void lendDevice(int arbiterDevice, Stay stay, Handover handover) {
-    runWithHome(arbiterDevice, peer -> peer.getLoans().lendDevice(stay, handover));
+  public void delegateDevice(int arbiterDevice, Stay stay, Handover handover) {
+    runWithHome(arbiterDevice, peer -> peer.getOutboundDelegations().delegateDevice(stay, handover));
   }
 
   @Override
   public void returnDevice(Stay stay, DeviceState state) {
-    runWithHome(stay.device(), peer -> peer.getBorrowings().returnDevice(stay, state));
+    runWithHome(stay.device(), peer -> peer.getInboundDelegations().returnDevice(stay, state));
   }
 
   @Override
@@ -114,7 +114,7 @@ final class Peers implements RemotePort {
 
   @Override
   public void reportBlocked(Stay stay) {
-    runWithHome(stay.device(), peer -> peer.getBorrowings().awaitStay(stay));
+    runWithHome(stay.device(), peer -> peer.getInboundDelegations().awaitStay(stay));
   }
 
   private void runWithHome(int device, Consumer<Peer> action) {

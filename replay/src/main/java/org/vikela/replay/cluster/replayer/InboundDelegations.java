@@ -17,10 +17,10 @@ import org.vikela.replay.scheduler.Scheduler;
 import org.vikela.replay.state.DeviceState;
 
 /**
- * One peer's devices in the encounters that this replayer arbitrates. A loan is valid only on the
+ * One peer's devices in the encounters that this replayer arbitrates. A delegation is valid only on the
  * connection that carried it. Not thread-safe.
  */
-final class Borrowings {
+final class InboundDelegations {
   private final Map<Integer, Stay> staysByDevice = new HashMap<>();
   private final Set<Stay> revokedStays = new HashSet<>();
   private final Set<Stay> awaitedStays = new HashSet<>();
@@ -28,20 +28,20 @@ final class Borrowings {
   private final Scheduler scheduler;
   private final long durationMicros;
 
-  Borrowings(ProcessLink link, Scheduler scheduler, long durationMicros) {
+  InboundDelegations(ProcessLink link, Scheduler scheduler, long durationMicros) {
     this.link = link;
     this.scheduler = scheduler;
     this.durationMicros = durationMicros;
   }
 
-  void admitDevice(Message.Lend lend) {
-    Stay stay = lend.stay();
+  void admitDevice(Message.Delegate message) {
+    Stay stay = message.stay();
     awaitedStays.remove(stay);
     if (revokedStays.contains(stay)) {
-      link.sendMessage(new Message.Return(stay, lend.handover().state()));
+      link.sendMessage(new Message.Return(stay, message.handover().state()));
     } else {
       staysByDevice.put(stay.device(), stay);
-      scheduler.admitDevice(stay, lend.handover());
+      scheduler.admitDevice(stay, message.handover());
     }
   }
 
@@ -52,7 +52,7 @@ final class Borrowings {
     }
   }
 
-  /** Drops the record of a revoked loan, since the home accounts for that time itself. */
+  /** Drops the record of a revoked delegation, since the home accounts for that time itself. */
   void forwardRecord(HistoryRecord.DeviceRecord record) {
     if (staysByDevice.containsKey(record.device())) {
       link.sendMessage(new Message.History(record));
@@ -80,9 +80,9 @@ final class Borrowings {
   }
 
   /**
-   * Evicts every borrowed device. A new loan of one is refused until its encounter has released it.
+   * Evicts every delegated device. A new delegation of one is refused until its encounter has released it.
    */
-  void revokeLoans() {
+  void revokeDelegations() {
     List<Stay> stays = List.copyOf(staysByDevice.values());
     revokedStays.addAll(stays);
     staysByDevice.clear();
@@ -95,10 +95,10 @@ final class Borrowings {
         part ->
             CompletableFuture.completedFuture(
                 Collections.nCopies(part.size(), new HandsetReply.Unavailable(durationMicros)));
-    return new RoutingDriver(request -> hasLoan(request) ? link : revoked).stepHandsets(requests);
+    return new RoutingDriver(request -> hasDelegation(request) ? link : revoked).stepHandsets(requests);
   }
 
-  private boolean hasLoan(HandsetRequest request) {
+  private boolean hasDelegation(HandsetRequest request) {
     Stay stay = staysByDevice.get(request.device());
     return stay != null
         && request.timeMicros() >= stay.startMicros()

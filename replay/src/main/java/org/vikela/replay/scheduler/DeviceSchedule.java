@@ -17,35 +17,35 @@ import org.vikela.scenario.Micros;
 /**
  * A local device's position in its sequence of encounters and the intervals between. Thread-safe.
  */
-final class Itinerary {
+final class DeviceSchedule {
   /**
    * A stay, and where it runs.
    *
    * @param task null if the home replayer of {@code arbiterDevice} is another one
    * @param rank the {@link RankedTask#rank} of the encounter
    */
-  record Visit(Stay stay, int arbiterDevice, @Nullable EncounterTask task, long rank) {}
+  record Assignment(Stay stay, int arbiterDevice, @Nullable EncounterTask task, long rank) {}
 
-  /** A visit that begins, with a wake that may have been lost at the end of the previous one. */
-  record Departure(Visit visit, Handover handover, long wakeMicros) {}
+  /** An assignment that begins, with a wake that may have been lost at the end of the previous one. */
+  record Dispatch(Assignment assignment, Handover handover, long wakeMicros) {}
 
   /** How long a device runs alone between its attempts to rejoin a stay. */
   private static final long REJOIN_INTERVAL_MICROS = 60 * Micros.PER_SECOND;
 
   private final EncounterTask.Host host;
-  private final Deque<Visit> visits = new ArrayDeque<>();
+  private final Deque<Assignment> assignments = new ArrayDeque<>();
   private final List<WorkloadItem> workload;
   private int workloadIndex;
-  private @Nullable Visit current;
+  private @Nullable Assignment current;
 
   /** The latest stay in an encounter; if it is not over, a failure has interrupted it. */
-  private @Nullable Visit latestEncounter;
+  private @Nullable Assignment latestEncounter;
 
   private boolean rejoinDue;
   private long wakeMicros = EventQueue.NEVER;
   private volatile DeviceState checkpoint;
 
-  Itinerary(EncounterTask.Host host, int device, List<WorkloadItem> workload) {
+  DeviceSchedule(EncounterTask.Host host, int device, List<WorkloadItem> workload) {
     this.host = host;
     this.workload = workload;
     checkpoint = DeviceState.createInitial(device);
@@ -55,28 +55,28 @@ final class Itinerary {
     return checkpoint;
   }
 
-  synchronized void addVisit(Visit visit) {
-    visits.add(visit);
+  synchronized void addAssignment(Assignment assignment) {
+    assignments.add(assignment);
   }
 
-  /** Orders the added visits by start time. Call this before any method that reads them. */
-  synchronized void sortVisits() {
-    List<Visit> sorted = new ArrayList<>(visits);
-    sorted.sort(Comparator.comparingLong(visit -> visit.stay().startMicros()));
-    visits.clear();
-    visits.addAll(sorted);
+  /** Orders the added assignments by start time. Call this before any method that reads them. */
+  synchronized void sortAssignments() {
+    List<Assignment> sorted = new ArrayList<>(assignments);
+    sorted.sort(Comparator.comparingLong(assignment -> assignment.stay().startMicros()));
+    assignments.clear();
+    assignments.addAll(sorted);
   }
 
-  synchronized void skipVisitsBefore(long timeMicros) {
-    while (!visits.isEmpty() && visits.element().stay().endMicros() <= timeMicros) {
-      visits.remove();
+  synchronized void skipAssignmentsBefore(long timeMicros) {
+    while (!assignments.isEmpty() && assignments.element().stay().endMicros() <= timeMicros) {
+      assignments.remove();
     }
   }
 
   /** Returns whether {@code stay} has been left or skipped. */
   synchronized boolean hasPassed(Stay stay) {
     return !isCurrent(stay)
-        && (visits.isEmpty() || visits.element().stay().startMicros() > stay.startMicros());
+        && (assignments.isEmpty() || assignments.element().stay().startMicros() > stay.startMicros());
   }
 
   synchronized void saveCheckpoint(Stay stay, DeviceState state) {
@@ -86,7 +86,7 @@ final class Itinerary {
   }
 
   /** Ends {@code stay}, and returns false if it had already ended. */
-  synchronized boolean endVisit(Stay stay) {
+  synchronized boolean endAssignment(Stay stay) {
     boolean ended = isCurrent(stay);
     if (ended) {
       current = null;
@@ -95,32 +95,32 @@ final class Itinerary {
   }
 
   /** Begins what follows {@code state}, or returns null at the end of the run. */
-  synchronized @Nullable Departure beginNextVisit(DeviceState state) {
+  synchronized @Nullable Dispatch beginNextAssignment(DeviceState state) {
     checkpoint = state;
     long durationMicros = host.run().header().durationMicros();
     if (state.timeMicros() >= durationMicros) {
       return null;
     }
-    current = selectVisit(state, durationMicros);
-    Departure departure =
-        new Departure(
+    current = selectAssignment(state, durationMicros);
+    Dispatch dispatch =
+        new Dispatch(
             current,
             new Handover(state, selectWorkload(state.timeMicros(), current.stay().endMicros())),
             wakeMicros);
     if (wakeMicros < current.stay().endMicros()) {
       wakeMicros = EventQueue.NEVER;
     }
-    return departure;
+    return dispatch;
   }
 
-  /** Remembers a wake for the next visit, and returns the current one. */
-  synchronized @Nullable Visit recordWake(long timeMicros) {
+  /** Remembers a wake for the next assignment, and returns the current one. */
+  synchronized @Nullable Assignment recordWake(long timeMicros) {
     wakeMicros = timeMicros;
     return current;
   }
 
-  private Visit selectVisit(DeviceState state, long durationMicros) {
-    Visit latest = latestEncounter;
+  private Assignment selectAssignment(DeviceState state, long durationMicros) {
+    Assignment latest = latestEncounter;
     if (latest != null && rejoinDue) {
       rejoinDue = false;
       return latest;
@@ -128,23 +128,23 @@ final class Itinerary {
     if (latest != null
         && state.getResumeMicros() < latest.stay().endMicros() - REJOIN_INTERVAL_MICROS) {
       rejoinDue = true;
-      return createSolitaryVisit(
+      return createSolitaryAssignment(
           state, state.getResumeMicros() + REJOIN_INTERVAL_MICROS, latest.rank());
     }
-    Visit next = visits.peek();
+    Assignment next = assignments.peek();
     if (next == null) {
-      return createSolitaryVisit(state, durationMicros, 0);
+      return createSolitaryAssignment(state, durationMicros, 0);
     }
     if (next.stay().startMicros() > state.timeMicros()) {
-      return createSolitaryVisit(state, next.stay().startMicros(), next.rank());
+      return createSolitaryAssignment(state, next.stay().startMicros(), next.rank());
     }
-    latestEncounter = visits.remove();
+    latestEncounter = assignments.remove();
     return next;
   }
 
-  private Visit createSolitaryVisit(DeviceState state, long endMicros, long rank) {
+  private Assignment createSolitaryAssignment(DeviceState state, long endMicros, long rank) {
     Stay stay = new Stay(state.device(), state.timeMicros(), endMicros);
-    return new Visit(
+    return new Assignment(
         stay, stay.device(), new EncounterTask(host, Encounter.createSolitary(stay), rank), rank);
   }
 

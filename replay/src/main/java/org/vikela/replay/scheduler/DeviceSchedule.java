@@ -26,7 +26,9 @@ final class DeviceSchedule {
    */
   record Assignment(Stay stay, int arbiterDevice, @Nullable EncounterTask task, long rank) {}
 
-  /** An assignment that begins, with a wake that may have been lost at the end of the previous one. */
+  /**
+   * An assignment that begins, with a wake that may have been lost at the end of the previous one.
+   */
   record Dispatch(Assignment assignment, Handover handover, long wakeMicros) {}
 
   /** How long a device runs alone between its attempts to rejoin a stay. */
@@ -76,7 +78,8 @@ final class DeviceSchedule {
   /** Returns whether {@code stay} has been left or skipped. */
   synchronized boolean hasPassed(Stay stay) {
     return !isCurrent(stay)
-        && (assignments.isEmpty() || assignments.element().stay().startMicros() > stay.startMicros());
+        && (assignments.isEmpty()
+            || assignments.element().stay().startMicros() > stay.startMicros());
   }
 
   synchronized void saveCheckpoint(Stay stay, DeviceState state) {

@@ -156,7 +156,8 @@ public final class Scheduler {
         .filter(remote::isLocal)
         .forEach(
             device ->
-                schedules.put(device, new DeviceSchedule(host, device, workloads.listItems(device))));
+                schedules.put(
+                    device, new DeviceSchedule(host, device, workloads.listItems(device))));
   }
 
   private void planAssignments(Encounter encounter, long rank) {
@@ -168,7 +169,8 @@ public final class Scheduler {
         tasksByStay.put(stay, task);
       }
       if (remote.isLocal(stay.device())) {
-        getSchedule(stay.device()).addAssignment(new DeviceSchedule.Assignment(stay, arbiterDevice, task, rank));
+        getSchedule(stay.device())
+            .addAssignment(new DeviceSchedule.Assignment(stay, arbiterDevice, task, rank));
       }
     }
   }

@@ -60,6 +60,8 @@ final class ChildProcess {
             }
           } catch (IOException e) {
             failure = e;
+          } catch (RuntimeException | LinkageError e) {
+            failure = new IOException("cannot run " + name + ": " + e, e);
           }
         });
   }

@@ -37,7 +37,8 @@ record Components(
   /**
    * Loads the slice of the assigned replayer and plans it.
    *
-   * @param initialGraceMillis how long steps and outbound wait for the first connection to a process
+   * @param initialGraceMillis how long steps and outbound wait for the first connection to a
+   *     process
    */
   static Components create(
       Control.RunReplayer assignment,

@@ -17,8 +17,8 @@ import org.vikela.replay.scheduler.Scheduler;
 import org.vikela.replay.state.DeviceState;
 
 /**
- * One peer's devices in the encounters that this replayer arbitrates. A delegation is valid only on the
- * connection that carried it. Not thread-safe.
+ * One peer's devices in the encounters that this replayer arbitrates. A delegation is valid only on
+ * the connection that carried it. Not thread-safe.
  */
 final class InboundDelegations {
   private final Map<Integer, Stay> staysByDevice = new HashMap<>();
@@ -80,7 +80,8 @@ final class InboundDelegations {
   }
 
   /**
-   * Evicts every delegated device. A new delegation of one is refused until its encounter has released it.
+   * Evicts every delegated device. A new delegation of one is refused until its encounter has
+   * released it.
    */
   void revokeDelegations() {
     List<Stay> stays = List.copyOf(staysByDevice.values());
@@ -95,7 +96,8 @@ final class InboundDelegations {
         part ->
             CompletableFuture.completedFuture(
                 Collections.nCopies(part.size(), new HandsetReply.Unavailable(durationMicros)));
-    return new RoutingDriver(request -> hasDelegation(request) ? link : revoked).stepHandsets(requests);
+    return new RoutingDriver(request -> hasDelegation(request) ? link : revoked)
+        .stepHandsets(requests);
   }
 
   private boolean hasDelegation(HandsetRequest request) {

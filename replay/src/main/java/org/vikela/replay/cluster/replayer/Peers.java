@@ -98,7 +98,8 @@ final class Peers implements RemotePort {
 
   @Override
   public void delegateDevice(int arbiterDevice, Stay stay, Handover handover) {
-    runWithHome(arbiterDevice, peer -> peer.getOutboundDelegations().delegateDevice(stay, handover));
+    runWithHome(
+        arbiterDevice, peer -> peer.getOutboundDelegations().delegateDevice(stay, handover));
   }
 
   @Override

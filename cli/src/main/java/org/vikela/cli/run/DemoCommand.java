@@ -1,5 +1,7 @@
 package org.vikela.cli.run;
 
+import org.vikela.scenario.io.ScenarioReader;
+import org.vikela.replay.cluster.config.Fingerprint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -61,15 +63,15 @@ public final class DemoCommand implements Callable<Integer> {
     ScenarioWriter.writeTables(village, scenarioDirectory);
     Scenario scenario = village.load();
     RunSettings settings = RunSettings.resolve(scenario.header(), Map.of(), 1);
-    ClusterConfig config =
+    Topology topology = Topology.createLocal(1);
+ ClusterConfig config =
         new ClusterConfig(
             scenarioDirectory.toString(),
             layout.outputDirectory().toString(),
-            settings,
-            Topology.createLocal(1),
+            settings, topology,
             timing,
             1,
-            "demo");
+            Fingerprint.compute(ScenarioReader.open(scenarioDirectory), settings, topology, timing));
     try (RunDirectory directory = new RunDirectory(layout);
         Cluster cluster = new Cluster(config, scenario)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteRun(cluster, layout)));

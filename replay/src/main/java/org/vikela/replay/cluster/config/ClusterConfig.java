@@ -5,8 +5,7 @@ import org.vikela.replay.settings.RunSettings;
 
 /**
  * What the launcher tells each of its processes about the run.
- *
- * @param fingerprint a digest of everything that must be equal on all machines
+ 
  */
 public record ClusterConfig(
     String scenarioDirectory,
@@ -15,7 +14,7 @@ public record ClusterConfig(
     Topology topology,
     Timing timing,
     int devicesPerProcess,
-    String fingerprint) {
+    Fingerprint fingerprint) {
   public RunLayout getLayout() {
     return new RunLayout(Path.of(outputDirectory));
   }

@@ -1,5 +1,8 @@
 package org.vikela.replay.cluster.launcher;
 
+import org.vikela.core.wire.MalformedDataException;
+import org.vikela.replay.cluster.config.Fingerprint;
+import java.util.List;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,7 +20,7 @@ public final class RunDirectory implements Closeable {
   private static final RecordCodec<Marker> CODEC = new RecordCodec<>(Marker.class);
 
   /** The file scale is kept because its default depends on the free disk space. */
-  private record Marker(String fingerprint, int machineIndex, int fileScale) {}
+  private record Marker(Fingerprint fingerprint, int machineIndex, int fileScale) {}
 
   private final RunLayout layout;
   private final DirectoryLock lock;
@@ -34,10 +37,7 @@ public final class RunDirectory implements Closeable {
     DurableFiles.createDirectories(layout.getStateDirectory());
     lock = DirectoryLock.acquire(layout.outputDirectory());
     markerFile = layout.getStateDirectory().resolve("run");
-    marker =
-        Files.exists(markerFile)
-            ? Optional.of(CODEC.decode(Files.readAllBytes(markerFile)))
-            : Optional.empty();
+    marker = Files.exists(markerFile) ? Optional.of(readMarker()) : Optional.empty();
   }
 
   /** Returns the file scale of the run to resume, or nothing if a new run begins. */
@@ -57,10 +57,8 @@ public final class RunDirectory implements Closeable {
       DurableFiles.createDirectories(layout.getDevicesDirectory());
       DurableFiles.writeAtomically(markerFile, CODEC.encode(expected));
     } else if (!marker.get().equals(expected)) {
-      throw new IllegalArgumentException(
-          layout.outputDirectory()
-              + " holds a resumable run with another scenario or other options;"
-              + " repeat its command, delete the directory, or choose another --output");
+      List<String> inputs = config.fingerprint().listDifferences(marker.get().fingerprint());
+ throw createMismatchError(inputs.isEmpty() ? "--host-index" : String.join(", ", inputs));
     }
     Files.deleteIfExists(layout.getClusterFile());
     DurableFiles.deleteRecursively(layout.getTemporaryDirectory());
@@ -81,5 +79,19 @@ public final class RunDirectory implements Closeable {
   @Override
   public void close() throws IOException {
     lock.close();
+  }
+
+  private Marker readMarker() throws IOException {
+    try {
+      return CODEC.decode(Files.readAllBytes(markerFile));
+    } catch (MalformedDataException e) {
+      throw createMismatchError("its format");
+    }
+  }
+
+  private IllegalArgumentException createMismatchError(String difference) {
+    return new IllegalArgumentException(
+        layout.outputDirectory() + " holds a resumable run that differs in " + difference
+            + "; repeat its command with its scenario, delete the directory, or choose another --output");
   }
 }

@@ -1,5 +1,6 @@
 package org.vikela.replay.cluster.protocol;
 
+import org.vikela.scenario.ScenarioException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -46,7 +47,9 @@ public final class LauncherChannel {
       System.err.println("vikela: " + cause.getMessage());
       Runtime.getRuntime().halt(EXIT_IO_ERROR);
     }
-    failure.printStackTrace(System.err);
+    if (cause instanceof ScenarioException) {
+      System.err.println("vikela: " + cause.getMessage());
+    } else { failure.printStackTrace(System.err); }
     Runtime.getRuntime().halt(EXIT_SOFTWARE_ERROR);
   }
 

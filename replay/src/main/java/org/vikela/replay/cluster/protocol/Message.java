@@ -22,7 +22,7 @@ public sealed interface Message {
     Set<String> reported = ConcurrentHashMap.newKeySet();
     return new Transport<>(
         Message.class,
-        new Authenticator(config.topology().hosts().secret(), config.fingerprint()),
+        new Authenticator(config.topology().hosts().secret(), config.fingerprint().toString()),
         config.timing().failureTimeoutMillis(),
         threads.spinNanos(),
         reason -> {

@@ -1,5 +1,7 @@
 package org.vikela.replay.cluster.replayer;
 
+import org.vikela.scenario.ScenarioException;
+import org.vikela.replay.cluster.config.Fingerprint;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -34,6 +36,9 @@ public final class Replayer {
     index = assignment.replayer();
     Optional<Checkpoint> saved = Checkpoint.read(config.getLayout().getCheckpointFile(index));
     ScenarioSource source = ScenarioReader.open(Path.of(config.scenarioDirectory()));
+    if (saved.isPresent()) {
+      requireUnchangedScenario(source, config);
+    }
     int graceMillis =
         saved.isPresent() ? config.timing().failureTimeoutMillis() : FIRST_CONNECTION_MILLIS;
     components = Components.create(assignment, launcher, source, graceMillis);
@@ -53,6 +58,18 @@ public final class Replayer {
     launcher.sendReport(new Control.Listening(replayer.openConnections(), List.of()));
     launcher.awaitMachineReady();
     replayer.runScenario();
+  }
+
+  /** A restarted replayer reads the scenario again, possibly long after the launcher did. */
+  private static void requireUnchangedScenario(ScenarioSource source, ClusterConfig config) {
+    List<String> inputs =
+        Fingerprint.compute(source, config.settings(), config.topology(), config.timing())
+            .listDifferences(config.fingerprint());
+    if (!inputs.isEmpty()) {
+      throw new ScenarioException(
+          config.scenarioDirectory(),
+          String.join(", ", inputs) + " changed during the run; undo that and repeat the command");
+    }
   }
 
   /** Listens, and dials the neighbors with a lower index. Returns the listening port. */

@@ -61,6 +61,11 @@ public final class EncounterRun {
    * events, the ends of frames, device steps.
    */
   public Demand advanceUntil(long limitMicros) {
+    Stay interrupted = participants.findInterruptedStay();
+    if (interrupted != null) {
+      return new Demand.Arrival(interrupted);
+    }
+
     while (!trace.isEmpty()) {
       TraceEntry entry = trace.element();
       long eventMicros = queue.getNextEventMicros();

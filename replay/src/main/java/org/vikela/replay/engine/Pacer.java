@@ -19,6 +19,11 @@ public interface Pacer {
   /** Returns the latest true time of any event or handset request. Never decreases. */
   long getLimitMicros();
 
+  /** Returns whether an encounter that waits for nothing could run to its end at once. */
+  default boolean isUnlimited() {
+    return getLimitMicros() == Long.MAX_VALUE;
+  }
+
   /** Calls {@code callback} once, from any thread, when the limit is {@code timeMicros} or more. */
   void runWhenReached(long timeMicros, Runnable callback);
 }

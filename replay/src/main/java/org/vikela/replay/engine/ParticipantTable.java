@@ -1,5 +1,7 @@
 package org.vikela.replay.engine;
 
+import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -34,6 +36,9 @@ public final class ParticipantTable {
   /** The stays that the encounter does not wait for, or has begun without their device. */
   private final Set<Stay> vacantStays = new HashSet<>();
 
+  /** The vacant stays in progress for whose device the encounter is blocked. */
+  private final Set<Stay> interruptedStays = new LinkedHashSet<>();
+
   private final Map<Stay, Participant> participants = new LinkedHashMap<>();
   private final Map<Stay, Long> earlyWakeMicros = new HashMap<>();
 
@@ -61,6 +66,7 @@ public final class ParticipantTable {
       return;
     }
     arrivals.put(stay, handover);
+ interruptedStays.remove(stay);
     if (vacantStays.contains(stay) || handover.state().timeMicros() > stay.startMicros()) {
       vacantStays.add(stay);
       queue.scheduleAction(handover.state().timeMicros(), () -> joinLate(stay));
@@ -69,13 +75,23 @@ public final class ParticipantTable {
 
   /** Lets the encounter run without the device of {@code stay}, until that is admitted. */
   public void skipStay(Stay stay) {
+ interruptedStays.remove(stay);
     vacantStays.add(stay);
   }
 
-  /** Releases the device of {@code stay} now, if it is here, and cuts its links. */
-  public void evictDevice(Stay stay) {
+  /** Releases the device of {@code stay} now, if it is here, and cuts its links.
+   *
+   * @param awaitsRejoin whether no more of the stay runs until it is admitted again or skipped
+   */
+  public void evictDevice(Stay stay, boolean awaitsRejoin) {
     vacantStays.add(stay);
     Participant participant = participants.get(stay);
+    if (awaitsRejoin && queue.getNowMicros() < stay.startMicros()) {
+      vacantStays.remove(stay);
+    } else if (awaitsRejoin && (participant != null || arrivals.containsKey(stay))) {
+      interruptedStays.add(stay);
+    }
+
     if (participant != null) {
       participant.leaveRange();
     }
@@ -94,6 +110,10 @@ public final class ParticipantTable {
 
   boolean isAwaited(Stay stay) {
     return !arrivals.containsKey(stay) && !vacantStays.contains(stay);
+  }
+
+  @Nullable Stay findInterruptedStay() {
+    return interruptedStays.isEmpty() ? null : interruptedStays.iterator().next();
   }
 
   void reportCheckpoints() {

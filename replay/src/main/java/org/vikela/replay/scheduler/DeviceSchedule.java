@@ -26,9 +26,7 @@ final class DeviceSchedule {
    */
   record Assignment(Stay stay, int arbiterDevice, @Nullable EncounterTask task, long rank) {}
 
-  /**
-   * An assignment that begins, with a wake that may have been lost at the end of the previous one.
-   */
+  /** An assignment that begins, with a wake that may have been lost at the end of the previous one. */
   record Dispatch(Assignment assignment, Handover handover, long wakeMicros) {}
 
   /** How long a device runs alone between its attempts to rejoin a stay. */
@@ -75,11 +73,12 @@ final class DeviceSchedule {
     }
   }
 
-  /** Returns whether {@code stay} has been left or skipped. */
+  /** Returns whether {@code stay} has been left or skipped. A paced encounter does not wait for a rejoin, as its clients would too. */
   synchronized boolean hasPassed(Stay stay) {
-    return !isCurrent(stay)
-        && (assignments.isEmpty()
-            || assignments.element().stay().startMicros() > stay.startMicros());
+    boolean rejoinAwaited =
+        rejoinDue && host.ports().pacer().isUnlimited() && latestEncounter != null && latestEncounter.stay().equals(stay);
+    return !isCurrent(stay) && !rejoinAwaited
+        && (assignments.isEmpty() || assignments.element().stay().startMicros() > stay.startMicros());
   }
 
   synchronized void saveCheckpoint(Stay stay, DeviceState state) {

@@ -62,8 +62,27 @@ final class EncounterTask {
   void admitDevice(Stay stay, Handover handover) {
     enqueueMessage(
         new Message(
-            participants -> participants.admitDevice(stay, handover),
+            participants -> {
+ resetDemand(stay);
+ participants.admitDevice(stay, handover);
+ },
             () -> host.listener().onReleased(stay, handover.state())));
+  }
+
+  /** Releases the device of {@code stay}. An unpaced encounter then waits for it to rejoin. */
+  void evictDevice(Stay stay) {
+    postMessage(
+        participants -> {
+          resetDemand(stay);
+          participants.evictDevice(stay, host.ports().pacer().isUnlimited());
+        });
+  }
+
+  /** Has the next demand for {@code stay} announced, even if it equals the last one. */
+  private void resetDemand(Stay stay) {
+    if (lastDemand instanceof Demand.Arrival arrival && arrival.stay().equals(stay)) {
+      lastDemand = null;
+    }
   }
 
   private void enqueueMessage(Message message) {

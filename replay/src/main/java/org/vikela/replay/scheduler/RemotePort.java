@@ -20,7 +20,7 @@ public interface RemotePort {
 
   /**
    * Reports that an encounter is blocked until a remote device's {@code stay} is admitted or
-   * skipped. Called at most once for a stay.
+   * skipped. Called again for a stay only after a failure.
    */
   void reportBlocked(Stay stay);
 }

@@ -97,7 +97,7 @@ public final class Scheduler {
 
   /** Releases the device of {@code stay} early; its home may delegate it again. */
   public void evictDevice(Stay stay) {
-    getTask(stay).postMessage(participants -> participants.evictDevice(stay));
+    getTask(stay).evictDevice(stay);
   }
 
   /** Continues a local device after {@code stay}; ignored if the device was reclaimed. */

@@ -61,7 +61,7 @@ final class InboundDelegations {
 
   void awaitStay(Stay stay) {
     awaitedStays.add(stay);
-    if (link.isUnreachable()) {
+    if (link.maySkipInterval(stay.startMicros(), stay.endMicros())) {
       skipStay(stay);
     } else {
       link.sendMessage(new Message.Await(stay));
@@ -74,7 +74,7 @@ final class InboundDelegations {
     }
   }
 
-  /** Asks a new connection for the awaited stays, or skips them if the peer is unreachable. */
+  /** Asks a new connection for the awaited stays, or skips those within the outage window. */
   void retryAwaited() {
     List.copyOf(awaitedStays).forEach(this::awaitStay);
   }

@@ -36,7 +36,7 @@ final class OutboundDelegations {
 
   void delegateDevice(Stay stay, Handover handover) {
     Message.Delegate message = new Message.Delegate(stay, handover);
-    if (link.isUnreachable()) {
+    if (link.maySkipInterval(handover.state().timeMicros(), stay.endMicros())) {
       scheduler.returnDevice(stay, handover.state());
     } else {
       Phase phase = link.sendMessage(message) ? Phase.SENT : Phase.UNSENT;
@@ -44,9 +44,7 @@ final class OutboundDelegations {
     }
   }
 
-  /**
-   * Sends the delegations that waited for a connection, or ends them if the peer is unreachable.
-   */
+  /** Sends the delegations that waited for a connection, or ends those that may be skipped. */
   void retryUnsent() {
     for (Delegation delegation : List.copyOf(delegationsByDevice.values())) {
       if (delegation.phase() == Phase.UNSENT) {
@@ -56,9 +54,7 @@ final class OutboundDelegations {
     }
   }
 
-  /**
-   * After a lost connection, takes back the devices that ran; the others may be delegated again.
-   */
+  /** After a lost connection, takes back the devices that ran; the others may be delegated again. */
   void reclaimDevices() {
     for (Delegation delegation : List.copyOf(delegationsByDevice.values())) {
       Stay stay = delegation.message().stay();
@@ -90,10 +86,8 @@ final class OutboundDelegations {
   void forwardStep(Connection<Message> connection, Message.Step step) {
     for (HandsetRequest request : step.requests()) {
       Delegation delegation =
-          Objects.requireNonNull(
-              delegationsByDevice.get(request.device()), "step without a delegation");
-      delegationsByDevice.put(
-          request.device(), new Delegation(delegation.message(), Phase.STEPPED));
+          Objects.requireNonNull(delegationsByDevice.get(request.device()), "step without a delegation");
+      delegationsByDevice.put(request.device(), new Delegation(delegation.message(), Phase.STEPPED));
     }
     LauncherChannel.haltOnFailure(
         devices

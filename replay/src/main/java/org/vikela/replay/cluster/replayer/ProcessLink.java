@@ -17,13 +17,13 @@ import org.vikela.scenario.Micros;
 /**
  * The successive connections to one other process, and the steps in flight on the current one.
  * Between connections the process is first awaited for a grace period, during which steps are held,
- * and then unreachable. Thread-safe; futures complete outside the monitor.
+ * and then unreachable: steps fail once the {@link OutageWindow} covers them. Thread-safe; futures complete outside the monitor.
  */
 final class ProcessLink implements HandsetDriver {
   /** Grace periods are counted in ticks, so that a pause of this process does not consume them. */
   static final int TICK_MILLIS = 100;
 
-  private static final long UNPACED_RETRY_MICROS = 600 * Micros.PER_SECOND;
+  private static final long MAX_UNPACED_RETRY_MICROS = 600 * Micros.PER_SECOND;
 
   private record PendingStep(
       List<HandsetRequest> requests, CompletableFuture<List<HandsetReply>> replies) {}
@@ -33,12 +33,14 @@ final class ProcessLink implements HandsetDriver {
   private final Map<Long, PendingStep> pendingSteps = new LinkedHashMap<>();
   private @Nullable Connection<Message> connection;
   private int graceMillis;
+ private OutageWindow outage;
   private long lastStepId;
 
   ProcessLink(Timing timing, PaceClock clock, int initialGraceMillis) {
     this.timing = timing;
     this.clock = clock;
     graceMillis = initialGraceMillis;
+ outage = new OutageWindow(timing);
   }
 
   synchronized boolean isConnected() {
@@ -49,6 +51,11 @@ final class ProcessLink implements HandsetDriver {
     return connection == null && graceMillis <= 0;
   }
 
+  /** Returns whether the run may go from {@code startMicros} to {@code endMicros} without the process. */
+  synchronized boolean maySkipInterval(long startMicros, long endMicros) {
+    return isUnreachable() && endMicros - startMicros < outage.computeRemainingMicros(startMicros);
+  }
+
   synchronized boolean isCurrent(Connection<Message> candidate) {
     return candidate.equals(connection);
   }
@@ -56,6 +63,7 @@ final class ProcessLink implements HandsetDriver {
   /** Makes {@code opened} current, after {@link #dropConnection}, and sends the held steps. */
   synchronized void attachConnection(Connection<Message> opened) {
     connection = opened;
+ outage = new OutageWindow(timing);
     pendingSteps.forEach((id, step) -> opened.send(new Message.Step(id, step.requests())));
   }
 
@@ -79,14 +87,17 @@ final class ProcessLink implements HandsetDriver {
     failed.forEach(step -> failStep(step, Micros.PER_SECOND));
   }
 
-  /** Counts one tick of the grace period, and fails the held steps at its end. */
+  /** Counts one tick of the grace period or the outage, and fails the held steps that are due. */
   void countTick() {
-    List<PendingStep> failed;
+    List<PendingStep> failed = new ArrayList<>();
     synchronized (this) {
+      if (isUnreachable()) {
+        outage.addElapsedMillis(TICK_MILLIS);
+      }
       graceMillis = Math.max(0, graceMillis - TICK_MILLIS);
-      failed = isUnreachable() ? takePendingSteps() : List.of();
+      pendingSteps.values().removeIf(step -> computeRetryDelayMicros(step) > 0 && failed.add(step));
     }
-    failed.forEach(step -> failStep(step, UNPACED_RETRY_MICROS));
+    failed.forEach(step -> failStep(step, Micros.PER_SECOND));
   }
 
   /** Returns whether there was a connection to send {@code message} on. */
@@ -103,9 +114,10 @@ final class ProcessLink implements HandsetDriver {
     Connection<Message> current;
     long id;
     synchronized (this) {
-      if (isUnreachable()) {
-        // No callback is registered yet, so none runs in the monitor.
-        failStep(step, UNPACED_RETRY_MICROS);
+      long delayMicros = computeRetryDelayMicros(step);
+ if (delayMicros > 0) {
+ // No callback is registered yet, so none runs in the monitor.
+        failStep(step, delayMicros);
         return step.replies();
       }
       id = ++lastStepId;
@@ -126,6 +138,15 @@ final class ProcessLink implements HandsetDriver {
     if (step != null) {
       step.replies().complete(reply.replies());
     }
+  }
+
+  /** Returns a positive delay if {@code step} must fail now. */
+  private long computeRetryDelayMicros(PendingStep step) {
+    if (!isUnreachable()) {
+      return 0;
+    }
+    long stepMicros = step.requests().get(0).timeMicros();
+    return Math.min(MAX_UNPACED_RETRY_MICROS, outage.computeRemainingMicros(stepMicros));
   }
 
   private List<PendingStep> takePendingSteps() {

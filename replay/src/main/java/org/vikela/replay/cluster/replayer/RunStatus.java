@@ -106,6 +106,7 @@ final class RunStatus {
   }
 
   void announceDone() {
+ components.devices().endOutages(durationMicros);
     done = true;
     components.peers().runWithEachPeer(peer -> peer.getLink().sendMessage(new Message.Done()));
   }
@@ -139,7 +140,10 @@ final class RunStatus {
   }
 
   private long findStartMicros(@Nullable Checkpoint saved) {
-    if (saved == null && listRunningPeers().findAny().isEmpty()) {
+    // An unpaced run has no common present, so each device continues from its own checkpoint.
+    if (saved == null
+        ? listRunningPeers().findAny().isEmpty()
+        : !components.config().timing().isPaced()) {
       return 0;
     }
     long peerMicros =

@@ -58,11 +58,14 @@ final class StepLog {
     } else {
       unsyncedOperations.addAll(request.operations());
     }
-    if (outageStartMicros <= request.timeMicros()) {
-      long durationMicros = request.timeMicros() - outageStartMicros;
+    endOutage(request.device(), request.timeMicros(), history);
+  }
+
+  synchronized void endOutage(int device, long endMicros, Consumer<HistoryRecord> history) {
+    if (outageStartMicros <= endMicros) {
       history.accept(
           new HistoryRecord.FaultInjected(
-              request.device(), outageStartMicros, FaultKind.CRASH.toString(), durationMicros, 0));
+              device, outageStartMicros, FaultKind.CRASH.toString(), endMicros - outageStartMicros, 0));
       outageStartMicros = NO_OUTAGE;
     }
   }

@@ -32,7 +32,6 @@ final class FaultInjector {
 
   private record Snapshot(MemoryStore store, long counter, int generation) {}
 
-  private final Set<TestDevice> rewoundCounters = new HashSet<>();
   private final World world;
   private final TestNetwork network;
   private final TestAuthority authority;
@@ -161,7 +160,7 @@ final class FaultInjector {
     }
     Snapshot image = world.pickFrom(images);
     device.getCounter().write(image.counter());
-    rewoundCounters.add(device);
+    world.rewoundCounters.add(device);
     restoreDisk(device, image.store());
     world.countEvent("restored with the counter");
   }
@@ -192,7 +191,7 @@ final class FaultInjector {
     device.restoreDisk(snapshot);
     // A rewound counter repeats its numbers, so a store of another branch can match it.
     long lead = Kernel.readCommitNumber(snapshot) - device.getCounter().read();
-    if (rewoundCounters.contains(device) && (lead == 0 || lead == 1)) {
+    if (world.rewoundCounters.contains(device) && (lead == 0 || lead == 1)) {
       world.restoredWithCounter.add(device);
       MessageInspector.listCopies(snapshot)
           .forEach(

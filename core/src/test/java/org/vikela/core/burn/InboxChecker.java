@@ -17,7 +17,9 @@ final class InboxChecker {
 
   private record Stream(long destinationIncarnation, int sender, long incarnation, long epoch) {}
 
-  /** What one device's present inbox has resolved, up to {@code entryCount}. */
+  private record Correspondence(TestDevice destination, int sender, long incarnation) {}
+
+ /** What one device's present inbox has resolved, up to {@code entryCount}. */
   private static final class Log {
     final Map<Stream, Long> lastSequences = new HashMap<>();
     final Set<Submission> shown = new HashSet<>();
@@ -29,7 +31,8 @@ final class InboxChecker {
   private final World world;
   private final List<Submission> submissions;
   private final Map<Position, List<Long>> seenEntries = new HashMap<>();
-  private final Map<TestDevice, Log> logs = new HashMap<>();
+  private final Map<Correspondence, Integer> lastSerials = new HashMap<>();
+ private final Map<TestDevice, Log> logs = new HashMap<>();
 
   InboxChecker(World world, List<Submission> submissions) {
     this.world = world;
@@ -154,6 +157,7 @@ final class InboxChecker {
     if (unread) {
       note.shown = true;
       note.mayRepeat = false;
+ checkOrderAcrossResets(entry, note);
       world.assertTrue(
           note.isAtLeastAsOldAs(message.delay(), world.network.getNowMicros()),
           "the lower bound exceeds the delay",
@@ -162,6 +166,15 @@ final class InboxChecker {
       world.countEvent("inbox " + entry.kind());
     }
     return note;
+  }
+
+  /** The app remembers what an erased inbox showed. Only a restored counter excuses a reordering. */
+  private void checkOrderAcrossResets(InboxEntry entry, Submission note) {
+    Integer previous = lastSerials.put(new Correspondence(note.destination, entry.sender().index(), entry.incarnation()), note.serial);
+    world.assertTrue(
+        previous == null || previous < note.serial || world.rewoundCounters.contains(note.sender) || world.rewoundCounters.contains(note.destination),
+        "a message was shown after a later one",
+        note);
   }
 
   private Submission checkGap(TestDevice device, Log log, InboxEntry gap) {
@@ -184,7 +197,7 @@ final class InboxChecker {
     Submission note = missing.get(0);
     world.assertTrue(
         !log.shown.contains(note)
-            && (note.getExpiryMicros() <= world.network.getNowMicros() || note.showingErased),
+            && (!note.shown || note.showingErased) && (note.getExpiryMicros() <= world.network.getNowMicros() || note.showingErased),
         "a gap does not stand for an expired note",
         gap,
         note);

@@ -46,7 +46,10 @@ final class World {
   /** Devices whose disk was swapped and which have not loaded it yet. */
   final Set<TestDevice> unloaded = new HashSet<>();
 
-  /** Devices that were restored with their counter, and whose inbox has not been read since. */
+  /** Devices whose counter has ever been restored. */
+ final Set<TestDevice> rewoundCounters = new HashSet<>();
+
+ /** Devices that were restored with their counter, and whose inbox has not been read since. */
   final Set<TestDevice> restoredWithCounter = new HashSet<>();
 
   /** The tokens that such restores have revived, by sealed id. */

@@ -1,5 +1,8 @@
 package org.vikela.core.fuzz;
 
+import org.vikela.core.testing.TestDevice;
+import org.vikela.core.discovery.AdvertCodec;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
@@ -18,6 +21,8 @@ import org.vikela.core.testing.TestRouters;
 /** Replays the stored inputs; with {@code JAZZER_FUZZ=1}, fuzzes the one selected method. */
 class RadioInputFuzzTest {
   private static final List<String> ROUTERS = List.of(Policies.OWN, TestRouters.CLIMB);
+ private static final int CROWD_SIZE = 20;
+ private static final int DISTINCT_HINT_COUNT = 7;
 
   @FuzzTest
   void survivesMessagesFromEnrolledPeer(FuzzedDataProvider data) {
@@ -56,6 +61,25 @@ class RadioInputFuzzTest {
     for (int index = 0; index < 8; index++) {
       fixture.victim.deliverEvent(new RadioEvent.AdvertHeard(address, edits.editFrame(advert)));
       fixture.network.runFor(index * Micros.HOUR);
+    }
+    fixture.assertVictimUnharmed();
+  }
+
+  /** An altered advert fails its MAC, so only sealed ones reach the policies that read hints. */
+  @FuzzTest
+  void survivesHintsFromEnrolledCrowd(FuzzedDataProvider data) {
+    FuzzFixture fixture = new FuzzFixture(Policies.OWN, CROWD_SIZE);
+    long[] hints = Arrays.copyOf(data.consumeLongs(DISTINCT_HINT_COUNT), DISTINCT_HINT_COUNT);
+    for (int round = 0; round < DISTINCT_HINT_COUNT; round++) {
+      for (TestDevice device : fixture.network.getDevices()) {
+        long hint = hints[round * (device.getIndex() + 1) % DISTINCT_HINT_COUNT];
+        byte[] advert = device.read(services -> new AdvertCodec(services.membership(), services.kernel().getEntropy()).sealAdvert(hint));
+        fixture.victim.deliverEvent(new RadioEvent.AdvertHeard(device.getIndex(), advert));
+      }
+      if (round == 1) {
+        fixture.network.getRadio().startContact(fixture.hostile, fixture.victim);
+      }
+      fixture.network.runFor(10 * Micros.SECOND);
     }
     fixture.assertVictimUnharmed();
   }

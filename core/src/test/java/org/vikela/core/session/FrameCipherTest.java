@@ -1,5 +1,8 @@
 package org.vikela.core.session;
 
+import org.vikela.core.testing.TestNetwork;
+import org.vikela.core.platform.Entropy;
+import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,6 +40,23 @@ class FrameCipherTest {
   @Test
   void frameShorterThanItsTagIsRejected() {
     assertRejected(PLAINTEXT);
+  }
+
+  @Test
+  void reflectedFrameIsRejected() {
+    TestNetwork network = new TestNetwork(2);
+    Entropy entropy = new SplittableRandom(1)::nextBytes;
+    NoiseExchange first = NoiseExchange.start(true, network.getDevice(0).getIdentity().keys(), entropy);
+    NoiseExchange second = NoiseExchange.start(false, network.getDevice(1).getIdentity().keys(), entropy);
+    second.readMessage(first.writeMessage(PLAINTEXT));
+    first.readMessage(second.writeMessage(PLAINTEXT));
+    second.readMessage(first.writeMessage(PLAINTEXT));
+    SessionKeys keys = first.deriveKeys();
+
+    byte[] frame = keys.outbound().encrypt(PLAINTEXT);
+
+    assertThat(second.deriveKeys().inbound().decrypt(frame.clone())).isEqualTo(PLAINTEXT);
+    assertThatThrownBy(() -> keys.inbound().decrypt(frame)).isInstanceOf(ProtocolException.class);
   }
 
   private void assertRejected(byte[] frame) {

@@ -1,5 +1,9 @@
 package org.vikela.cli.blackbox;
 
+import org.vikela.cli.run.ClusterProcess;
+import picocli.CommandLine;
+import java.util.concurrent.ForkJoinTask;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -15,6 +19,7 @@ import org.vikela.cli.blackbox.log.EventLog;
 
 /** The promises as HTTP clients see them, while devices and replayers get SIGKILL and SIGSTOP. */
 class BlackBoxIT {
+ private static final int START_DELAY_SECONDS = 8;
   private static final List<String> REQUIRED_STATISTICS =
       List.of(
           "notes_delivered",
@@ -35,17 +40,60 @@ class BlackBoxIT {
   @Test
   void promisesHoldThroughKillsAndPauses(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
       throws IOException, InterruptedException {
-    Path recordFile = directory.resolve("record.jsonl");
-    BlackBoxRun.recordRun(new RunPlan(), directory, recordFile);
+    assertPromisesHold(List.of(recordMachine(new RunPlan(), directory)), REQUIRED_STATISTICS, 1);
+  }
 
-    List<Event> events = EventLog.readEvents(recordFile);
+  @Test
+  void orderHoldsThroughMissingNotesAndALostMachine(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    Path hostsFile = directory.resolve("hosts");
+    ClusterProcess.writeHostsFile(hostsFile);
+    long startEpochSeconds = Instant.now().getEpochSecond() + START_DELAY_SECONDS;
+    RunPlan surviving = createDeadEndPlan(0, startEpochSeconds);
+    RunPlan lost = createDeadEndPlan(1, startEpochSeconds);
+    lost.lostAfterSeconds = lost.loadSeconds / 4;
+    RunPlan replacement = createDeadEndPlan(1, startEpochSeconds);
+    replacement.replaced = true;
+
+    ForkJoinTask<Path> survivingRun =
+        ForkJoinTask.adapt(() -> recordMachine(surviving, directory.resolve("surviving"))).fork();
+    List<Path> recordFiles =
+        List.of(
+            recordMachine(lost, directory.resolve("lost")),
+            recordMachine(replacement, directory.resolve("replacement")),
+            survivingRun.get());
+
+    assertPromisesHold(
+        recordFiles, List.of("gaps_at_expiry", "notes_undeliverable", "streams_resumed"), 2);
+  }
+
+  private static RunPlan createDeadEndPlan(int hostIndex, long startEpochSeconds) {
+    String options =
+        "--dead-end --urgent-copy-limit 2 --routine-copy-limit 2 --short-ttl-share 1 --titles 0"
+            + " --load-s 28 --recovery-s 25 --fault-interval-ms 0 --snapshot-interval-ms 0"
+            + " --replayers 1 --hosts ../hosts --host-index %d --start-epoch-s %d"
+                .formatted(hostIndex, startEpochSeconds);
+    return CommandLine.populateCommand(new RunPlan(), options.split(" "));
+  }
+
+  private static Path recordMachine(RunPlan plan, Path directory)
+      throws IOException, InterruptedException {
+    Path recordFile = directory.resolve("record.jsonl");
+    BlackBoxRun.recordRun(plan, directory, recordFile);
+    return recordFile;
+  }
+
+  private static void assertPromisesHold(
+      List<Path> recordFiles, List<String> requiredStatistics, int machineCount)
+      throws IOException {
+    List<Event> events = EventLog.readEvents(recordFiles);
     Judge judge = new Judge(events);
-    assertThat(judge.findViolations()).as("violations in %s", recordFile).isEmpty();
+    assertThat(judge.findViolations()).as("violations in %s", recordFiles).isEmpty();
     Map<String, Long> statistics = judge.computeStatistics();
-    assertThat(REQUIRED_STATISTICS)
+    assertThat(requiredStatistics)
         .allSatisfy(name -> assertThat(statistics.get(name)).as(name).isPositive());
     assertThat(EventLog.selectEvents(events, Event.RunEnded.class))
-        .singleElement()
-        .satisfies(end -> assertThat(end.exitStatus()).as(end.output()).isZero());
+        .hasSize(machineCount)
+        .allSatisfy(end -> assertThat(end.exitStatus()).as(end.output()).isZero());
   }
 }

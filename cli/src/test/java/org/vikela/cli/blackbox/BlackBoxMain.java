@@ -37,11 +37,7 @@ public final class BlackBoxMain {
   @Command(name = "judge", description = "Check the records of all machines of a run.")
   int judgeRecords(@Parameters(paramLabel = "RECORD_FILE", arity = "1..*") List<Path> recordFiles)
       throws IOException {
-    List<Event> events = new ArrayList<>();
-    for (Path recordFile : recordFiles) {
-      events.addAll(EventLog.readEvents(recordFile));
-    }
-    Judge judge = new Judge(events);
+    Judge judge = new Judge(EventLog.readEvents(recordFiles));
     List<Violation> violations = judge.findViolations();
     violations.forEach(System.out::println);
     judge.computeStatistics().forEach((name, value) -> System.out.println(name + " " + value));

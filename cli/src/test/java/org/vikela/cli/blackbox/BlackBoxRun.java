@@ -24,7 +24,7 @@ final class BlackBoxRun {
    */
   static void recordRun(RunPlan plan, Path directory, Path recordFile)
       throws IOException, InterruptedException {
-    FaultScenario scenario = new FaultScenario(plan);
+    ContactScenario scenario = plan.deadEnd ? new DeadEndScenario(plan) : new FaultScenario(plan);
     scenario.writeFiles(directory.resolve("scenario"));
     Path clusterFile = directory.resolve(OUTPUT_DIRECTORY).resolve("cluster.json");
     // After a power loss, the file names processes and ports that no longer exist.
@@ -47,6 +47,13 @@ final class BlackBoxRun {
       Process launcher = cluster.getProcess();
       startClients(context, launchMillis);
       tasks.startTask(new FaultInjector(context, launcher.toHandle())::injectFaults);
+      if (plan.lostAfterSeconds != null) {
+        LoadContext.sleepUntil(startMillis + TimeUnit.SECONDS.toMillis(plan.lostAfterSeconds));
+        launcher.descendants().forEach(ProcessHandle::destroyForcibly);
+        launcher.destroyForcibly();
+        return;
+      }
+
       long timeoutSeconds = plan.loadSeconds + plan.recoverySeconds + EXIT_TIMEOUT_SECONDS;
       assertThat(launcher.waitFor(timeoutSeconds, TimeUnit.SECONDS))
           .as(() -> "the launcher exits within " + timeoutSeconds + " s:\n" + cluster.readLog())
@@ -71,9 +78,11 @@ final class BlackBoxRun {
       }
       context.tasks().startTask(new DevicePoller(context, device)::pollDevice);
     }
-    FileLoad files = new FileLoad(context);
     context.tasks().startTask(new NoteLoad(context)::sendNotes);
-    context.tasks().startTask(files::publishTitles);
-    context.tasks().startTask(files::requestAndFetchTitles);
+    if (plan.titleCount > 0) {
+      FileLoad files = new FileLoad(context);
+      context.tasks().startTask(files::publishTitles);
+      context.tasks().startTask(files::requestAndFetchTitles);
+    }
   }
 }

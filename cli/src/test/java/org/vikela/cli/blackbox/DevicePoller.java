@@ -1,5 +1,6 @@
 package org.vikela.cli.blackbox;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Instant;
@@ -78,6 +79,9 @@ final class DevicePoller {
     List<Event.InboxEntry> entries = new ArrayList<>();
     for (JsonNode entry : json.required("entries")) {
       boolean gap = entry.required("kind").asText().equals("gap");
+      // No run revokes a handset, damages flash or restores a backup.
+      assertThat(entry.required(gap ? "reason" : "kind").asText()).as("%s", entry).isIn("expired", "message");
+      assertThat(entry.required("recovered").asBoolean()).as("%s", entry).isFalse();
       entries.add(
           new Event.InboxEntry(
               entry.required("index").asLong(),
@@ -88,13 +92,22 @@ final class DevicePoller {
               entry.required(gap ? "last_sequence" : "sequence").asLong(),
               gap ? "" : entry.required("message_id").asText(),
               gap ? "" : Payloads.computeSha256(entry.required("body_base64").binaryValue()),
-              Instant.parse(entry.required("received_at").asText()).toEpochMilli()));
+              parseMillis(entry, "received_at"),
+ new Event.Epochs(entry.required("epoch").asLong(), entry.required("device_epoch").asLong()), gap ? null : parseAge(entry)));
     }
     long incarnation = json.required("device_incarnation").asLong();
     long lastIndex = json.required("last_index").asLong();
     Event read = new Event.InboxRead(call, incarnation, afterIndex, lastIndex, entries);
     afterIndex = lastIndex;
     return read;
+  }
+
+  private static Event.StatedAge parseAge(JsonNode entry) {
+    return new Event.StatedAge(parseMillis(entry, "sent_at"), entry.required("delay_s").asLong(), entry.required("min_delay_s").asLong(), entry.required("late").asBoolean());
+  }
+
+  private static long parseMillis(JsonNode entry, String field) {
+    return Instant.parse(entry.required(field).asText()).toEpochMilli();
   }
 
   private Event parseOutbox(Event.Call call, JsonNode json) {
@@ -106,7 +119,7 @@ final class DevicePoller {
                 new Event.OutboxEntry(
                     entry.required("state").asText(),
                     entry.path("reason").asText(),
-                    Instant.parse(entry.required("saved_at").asText()).toEpochMilli()));
+                    parseMillis(entry, "saved_at"), entry.required("sequence").asLong(), entry.required("ttl_s").asLong()));
     return outbox.encodeListing(
         current, (full, entries) -> new Event.OutboxRead(call, full, entries));
   }

@@ -13,7 +13,7 @@ import java.util.Random;
  * each cycle has a short market, so any sender meets any destination and progress can be required.
  * Clocks have no drift or offset, so the timestamps of two devices are comparable.
  */
-final class FaultScenario {
+final class FaultScenario implements ContactScenario {
   /** Has no contacts, so its notes and requests must be reported as expired. */
   static final String ISOLATED_DEVICE = "isolated";
 
@@ -32,7 +32,7 @@ final class FaultScenario {
   }
 
   /** Returns the hubs first, then the couriers, so that a skewed choice favors them. */
-  List<String> listDevices() {
+  @Override public List<String> listDevices() {
     List<String> devices = new ArrayList<>();
     for (int member = 0; member < plan.villageSize; member++) {
       for (int village = 0; village < plan.villageCount; village++) {
@@ -43,19 +43,11 @@ final class FaultScenario {
     return devices;
   }
 
-  void writeFiles(Path directory) throws IOException {
+  @Override public void writeFiles(Path directory) throws IOException {
     int loadEnd = plan.loadSeconds * plan.speed;
-    int duration = loadEnd + plan.recoverySeconds * plan.speed;
+    int duration = plan.getDurationSeconds();
     Random random = new Random(plan.seed);
-    Files.createDirectories(directory);
-    Files.write(
-        directory.resolve("scenario.toml"),
-        List.of(
-            "duration_s = " + duration,
-            "copy_limit.urgent = " + plan.urgentCopyLimit,
-            "copy_limit.routine = " + plan.routineCopyLimit,
-            "# An hour here has the contacts and traffic of several days.",
-            "energy.budget_j = 600000"));
+    plan.writeSettings(directory, "vikela");
     List<String> devices = new ArrayList<>(List.of("device_id,village,role"));
     for (String device : listDevices()) {
       String village = device.equals(ISOLATED_DEVICE) ? "v0" : device.split("-")[0];

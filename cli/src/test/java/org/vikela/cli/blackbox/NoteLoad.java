@@ -17,7 +17,6 @@ import org.vikela.cli.blackbox.log.Event.NoteSent;
 final class NoteLoad {
   private static final String PATH = "/v1/messages";
   private static final List<Integer> SHORT_TTL_WALL_SECONDS = List.of(2, 6, 15);
-  private static final double SHORT_TTL_SHARE = 0.4;
   private static final double URGENT_SHARE = 0.3;
   private static final double RETRIED_SHARE = 0.8;
   private static final double REPEATED_KEY_SHARE = 0.15;
@@ -73,7 +72,7 @@ final class NoteLoad {
     destinations.remove(sender);
     String destination = Payloads.chooseSkewed(destinations, random);
     boolean shortLived =
-        random.nextDouble() < SHORT_TTL_SHARE
+        random.nextDouble() < context.plan().shortTtlShare
             || List.of(sender, destination).contains(FaultScenario.ISOLATED_DEVICE);
     long wallSeconds = SHORT_TTL_WALL_SECONDS.get(random.nextInt(SHORT_TTL_WALL_SECONDS.size()));
     int sizeBytes =

@@ -1,5 +1,9 @@
 package org.vikela.cli.blackbox;
 
+import java.util.List;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -11,6 +15,9 @@ final class RunPlan {
 
   @Option(names = "--seed", description = "Seeds the contacts, the traffic and the faults.")
   long seed = 1;
+
+  @Option(names = "--dead-end", description = "Use four devices, of which one strands notes.")
+  boolean deadEnd;
 
   @Option(names = "--villages")
   int villageCount = 3;
@@ -42,6 +49,9 @@ final class RunPlan {
   @Option(names = "--notes-per-s", description = "On each machine, per wall second.")
   int notesPerSecond = 15;
 
+  @Option(names = "--short-ttl-share", description = "The share of notes that can expire in a run.")
+  double shortTtlShare = 0.4;
+
   @Option(names = "--titles")
   int titleCount = 12;
 
@@ -64,6 +74,26 @@ final class RunPlan {
 
   @Option(names = "--replaced", description = "This machine replaces one whose disk is lost.")
   boolean replaced;
+
+  @Option(names = "--lost-after-s", description = "Kill this machine's cluster during the load.")
+  @Nullable Integer lostAfterSeconds;
+
+  int getDurationSeconds() {
+    return (loadSeconds + recoverySeconds) * speed;
+  }
+
+  void writeSettings(Path scenarioDirectory, String routing) throws IOException {
+    Files.createDirectories(scenarioDirectory);
+    Files.write(
+        scenarioDirectory.resolve("scenario.toml"),
+        List.of(
+            "duration_s = " + getDurationSeconds(),
+            "routing = '" + routing + "'",
+            "copy_limit.urgent = " + urgentCopyLimit,
+            "copy_limit.routine = " + routineCopyLimit,
+            "# An hour here has the contacts and traffic of several days.",
+            "energy.budget_j = 600000"));
+  }
 
   String formatReplayCommand(String outputDirectory) {
     return "replay scenario --output %s --file-scale 1 --seed %d --speed %d --replayers %d --devices-per-process %d"

@@ -61,7 +61,7 @@ public final class ClusterProcess implements AutoCloseable {
   }
 
   /** Writes a hosts file for two machines on loopback. */
-  static void writeHostsFile(Path file) throws IOException {
+  public static void writeHostsFile(Path file) throws IOException {
     try (ServerSocket first = new ServerSocket(0);
         ServerSocket second = new ServerSocket(0)) {
       Files.write(

@@ -1,5 +1,6 @@
 package org.vikela.cli.run;
 
+import java.nio.file.StandardOpenOption;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -67,16 +68,19 @@ class ReplayFaultIT {
 
   @Test
   void checkFailsIfAnUndeclaredDiskFaultErasesSavedNotes() throws IOException {
-    ClusterProcess.writeCarrierScenario(directory.resolve("line"), 30_000);
-    String command = "replay line --output run --speed ";
-    try (ClusterProcess run = new ClusterProcess(directory, command + "20")) {
+    Path scenario = directory.resolve("line");
+    ClusterProcess.writeCarrierScenario(scenario, LONG_DURATION_SECONDS);
+    Files.writeString(scenario.resolve("contacts.csv"), "start_s,end_s,device_a,device_b\n");
+    try (ClusterProcess run = new ClusterProcess(directory, "replay line --output run --speed 200")) {
+      while (sentIds.size() < 10) {
+        sendNote(run, "sender");
+      }
+      ClusterProcess.sendSignal("STOP", run.awaitClusterFile().getDevice("sender").pid());
+      Files.write(directory.resolve("run/devices/0/store/commit.log"), new byte[0], StandardOpenOption.TRUNCATE_EXISTING);
+      run.killDevice("sender");
       sendNote(run, "sender");
-      run.stopLauncher("TERM");
-    }
-    Files.write(directory.resolve("run/devices/sender/store/commit.log"), new byte[0]);
-    try (ClusterProcess run = new ClusterProcess(directory, command + "max")) {
-      run.awaitExit(1);
-      assertThat(run.readLog()).contains("FAILED", "fenced itself although its disk had no fault");
+      
+      run.createPoller().untilAsserted(this::assertCheckReportsUndeclaredFault);
     }
   }
 
@@ -161,6 +165,13 @@ class ReplayFaultIT {
             .until(() -> client.getJson(path).path("state").asText(), "expired"::equals);
         assertThat(Duration.ofNanos(System.nanoTime() - requestedNanos)).isGreaterThan(lifetime);
       }
+    }
+  }
+
+  private void assertCheckReportsUndeclaredFault() throws IOException {
+    try (ClusterProcess check = new ClusterProcess(directory, "check run --allow-incomplete")) {
+      check.awaitExit(1);
+      assertThat(check.readLog()).contains("FAILED", "its disk had no fault");
     }
   }
 

@@ -19,9 +19,11 @@ record AvailabilityRules(ClientRecord record, NoteIndex notes) {
           Rule.UNEXPECTED_STATUS, notWhole || FAULT_STATUSES.contains(failure.status()), failure);
     }
     for (Event.NoteSent sent : notes.sentByBody.values()) {
-      record.checkRule(
+      // A lost machine takes its clients with it, so they cannot retry.
+      boolean clientLost = !record.isFinal(record.findDisk(sent.sender(), sent.timeMillis()));
+ record.checkRule(
           Rule.DEVICE_UNRESPONSIVE,
-          !sent.retried() || notes.answersByKey.containsKey(sent.key()),
+          !sent.retried() || clientLost || notes.answersByKey.containsKey(sent.key()),
           sent);
     }
     Set<String> savedHashes =

@@ -1,5 +1,7 @@
 package org.vikela.cli.blackbox.judge;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.List;
 import java.util.Set;
 import org.vikela.cli.blackbox.judge.ClientRecord.Disk;
@@ -14,6 +16,7 @@ record InboxRules(ClientRecord record, NoteIndex notes) {
   void checkRules() {
     notes.readsByDisk.forEach(this::checkAppendOnly);
     notes.readsByDisk.forEach(this::checkIncarnation);
+ checkEpochs();
     Set<String> refusedKeys =
         record.groupEvents(Event.NoteRefused.class, Event.NoteRefused::key).keySet();
     for (List<ShownEntry> entries : notes.shownByBody.values()) {
@@ -60,6 +63,30 @@ record InboxRules(ClientRecord record, NoteIndex notes) {
         Rule.WRONG_INCARNATION, incarnations.size() == 1 && !reused, disk, incarnations);
   }
 
+  /** A cursor is an epoch and an index, so a replaced disk must repeat no epoch. */
+  private void checkEpochs() {
+    Map<List<?>, Disk> disksByEpoch = new HashMap<>();
+    notes.inboxByDisk.forEach(
+        (disk, inbox) -> {
+          for (ShownEntry shown : inbox.values()) {
+            List<?> epoch = List.of(disk.device(), shown.entry().epochs().destination());
+            Disk first = disksByEpoch.computeIfAbsent(epoch, key -> disk);
+            record.checkRule(Rule.WRONG_INCARNATION, first.equals(disk), "repeated epoch", epoch);
+          }
+        });
+  }
+
+  /** Only a note to a replaced disk may have a new sequence, which its sender's outbox shows. */
+  private boolean hasSequenceOf(ShownEntry shown, SavedNote note) {
+    long sequence = shown.entry().sequence();
+    if (record.findDisk(shown.call()).generation() == 0) {
+      return sequence == note.saved().sequence();
+    }
+    return record.isFinal(record.findDisk(note.saved().call()))
+        ? notes.listSequences(note).contains(sequence)
+        : sequence >= note.saved().sequence();
+  }
+
   private void checkOrigin(ShownEntry shown, Set<String> refusedKeys) {
     InboxEntry entry = shown.entry();
     Event.NoteSent sent = notes.sentByBody.get(entry.bodySha256());
@@ -72,7 +99,7 @@ record InboxRules(ClientRecord record, NoteIndex notes) {
         note == null
             || (note.saved().messageId().equals(entry.messageId())
                 && note.saved().incarnation() == entry.incarnation()
-                && note.saved().sequence() == entry.sequence());
+                && hasSequenceOf(shown, note));
     record.checkRule(Rule.WRONG_NOTE_SHOWN, matchesSend && matchesAnswer, shown, sent, note);
     record.checkRule(
         Rule.REFUSED_NOTE_SHOWN, sent == null || !refusedKeys.contains(sent.key()), shown, sent);

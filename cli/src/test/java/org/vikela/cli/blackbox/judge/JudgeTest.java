@@ -1,5 +1,9 @@
 package org.vikela.cli.blackbox.judge;
 
+import static org.vikela.cli.blackbox.judge.SampleRecord.createMessageOnNewDisk;
+import static org.vikela.cli.blackbox.judge.SampleRecord.createAge;
+import org.vikela.cli.blackbox.log.Event.StatedAge;
+import org.vikela.cli.blackbox.log.Event.Epochs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.vikela.cli.blackbox.judge.SampleRecord.createCall;
 import static org.vikela.cli.blackbox.judge.SampleRecord.createCarrierFlash;
@@ -43,6 +47,7 @@ class JudgeTest {
         List.of(
             sample -> {},
             JudgeTest::skipNotesOnNewDisk,
+ sample -> showWithNewSequence(sample).changeOutboxEntry(21, 3, "delivered", 4, 10),
             // A late receipt.
             sample -> sample.setSend(1, 1, 2, true).setOutbox(6, EXPIRED, "saved", "saved"),
             // A note whose answer was lost.
@@ -81,9 +86,17 @@ class JudgeTest {
   private static SampleRecord skipNotesOnNewDisk(SampleRecord sample) {
     return sample
         .replaceDisk("b", 8)
-        .setInbox(9, 1, createMessage(1, 3))
-        .setInbox(20, 1, createMessage(1, 3))
+        .setInbox(9, 1, createMessageOnNewDisk(1, 3, 3)).setInbox(20, 1, createMessageOnNewDisk(1, 3, 3))
         .setOutbox(20, "undeliverable", "undeliverable", "delivered");
+  }
+
+  private static SampleRecord showWithNewSequence(SampleRecord sample) {
+    InboxEntry readdressed = createMessageOnNewDisk(1, 3, 4);
+    return skipNotesOnNewDisk(sample).setInbox(9, 1, readdressed).setInbox(20, 1, readdressed);
+  }
+
+  private static Consumer<SampleRecord> stateAge(StatedAge age) {
+    return sample -> sample.setInbox(20, 0, createMessage(1, 1, 1, FIRST.epochs(), age), GAP, THIRD);
   }
 
   private static List<Rule> findBrokenRules(Consumer<SampleRecord> change) {
@@ -134,7 +147,8 @@ class JudgeTest {
 
   private static List<Consumer<SampleRecord>> listInboxCorruptions(Rule rule) {
     InboxEntry fourth = createMessage(4, 4);
-    InboxEntry wrongId = new InboxEntry(3, false, "a", 0, 3, 3, "other", "body3", 0);
+    InboxEntry wrongId = new InboxEntry(3, false, "a", 0, 3, 3, "other", "body3", 3_000, THIRD.epochs(), THIRD.age());
+ InboxEntry otherEpoch = createMessage(3, 3, 3, new Epochs(2, 1), createAge(3));
     return switch (rule) {
       case REFUSED_NOTE_SHOWN ->
           List.of(
@@ -146,13 +160,15 @@ class JudgeTest {
       case WRONG_INCARNATION ->
           List.of(
               sample -> sample.setInbox(30, 1, FIRST, GAP, THIRD),
-              sample -> sample.replaceDisk("b", 25).setInbox(30, 0));
+              sample -> sample.replaceDisk("b", 25).setInbox(30, 0),
+ sample -> skipNotesOnNewDisk(sample).setInbox(6, 0, FIRST).setInbox(9, 1, createMessage(1, 3)).setInbox(20, 1, createMessage(1, 3)));
       case NOTE_SHOWN_TWICE ->
-          List.of(sample -> sample.replaceDisk("b", 25).setInbox(30, 1, FIRST));
+          List.of(sample -> sample.replaceDisk("b", 25).setInbox(30, 1, createMessageOnNewDisk(1, 1, 1)));
       case WRONG_NOTE_SHOWN ->
           List.of(
               sample -> sample.setInbox(30, 0, FIRST, GAP, THIRD, fourth),
-              sample -> sample.setInbox(20, 0, FIRST, GAP, wrongId));
+              JudgeTest::showWithNewSequence,
+ sample -> sample.setInbox(20, 0, FIRST, GAP, wrongId));
       case INBOX_NOT_APPEND_ONLY ->
           List.of(
               sample ->
@@ -167,10 +183,15 @@ class JudgeTest {
               sample -> sample.setInbox(20, 0, FIRST, createMessage(2, 3)),
               sample -> sample.setInbox(20, 0, createMessage(1, 3), GAP, createMessage(3, 1)),
               sample -> skipNotesOnNewDisk(sample).setOutbox(10, "saved", "saved", "saved"),
-              sample -> sample.setSend(1, 4, 99, true));
+              // The sender is not polled between the skip and the expiry.
+ sample -> skipNotesOnNewDisk(sample).setOutbox(20, "undeliverable", EXPIRED, "delivered"),
+ sample -> sample.setSend(4, 4, 99, false).setInbox(20, 0, FIRST, GAP, otherEpoch, fourth),
+ sample -> sample.setSend(1, 4, 99, true));
       case EARLY_GAP ->
           List.of(
               sample -> sample.setInbox(6, 0, FIRST, GAP),
+ // The sender extended the lifetime by its lag.
+ sample -> sample.setOutbox(20, "delivered", "saved", "delivered").changeOutboxEntry(30, 2, EXPIRED, 2, 20),
               sample -> sample.setInbox(20, 0, FIRST, createGap(2, 2, 10), THIRD));
       default -> listReportCorruptions(rule);
     };
@@ -191,7 +212,8 @@ class JudgeTest {
               sample -> sample.setOutbox(6, "saved", EXPIRED, "saved"),
               sample -> sample.setTitleTtl(21).setCatalog("a", 20, "expired", "none"),
               sample -> sample.setCatalog("b", 20, "available", "expired"));
-      case OUTCOME_CHANGED ->
+      case WRONG_AGE -> List.of(stateAge(new StatedAge(0, 0, 0, false)), stateAge(new StatedAge(1_000, 3, 0, false)), stateAge(new StatedAge(1_000, 0, 3, false)), stateAge(new StatedAge(1_000, 0, 0, true)));
+ case OUTCOME_CHANGED ->
           List.of(
               sample ->
                   sample

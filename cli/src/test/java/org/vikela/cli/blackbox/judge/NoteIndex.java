@@ -1,5 +1,7 @@
 package org.vikela.cli.blackbox.judge;
 
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -31,6 +33,7 @@ final class NoteIndex {
   final Map<Disk, List<InboxRead>> readsByDisk;
   final Map<String, List<NoteSaved>> answersByKey;
   final Timelines<Event.OutboxEntry> outboxes;
+ final List<ShownEntry> gaps = new ArrayList<>();
 
   NoteIndex(ClientRecord record) {
     outboxes = new Timelines<>(record, Event.OutboxRead.class);
@@ -53,6 +56,38 @@ final class NoteIndex {
     return outboxes.findFinalValue(note.saved().call(), note.saved().messageId());
   }
 
+  /** Returns the sequence in the note's answer, then those that readdressing gave it. */
+  List<Long> listSequences(SavedNote note) {
+    return Stream.concat(
+            Stream.of(note.saved().sequence()), streamEntries(note).map(Event.OutboxEntry::sequence))
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the gaps that stand for {@code note}, on any disk of its destination. */
+  List<ShownEntry> listGaps(SavedNote note) {
+    List<Long> sequences = listSequences(note);
+    return gaps.stream()
+        .filter(gap -> gap.call().device().equals(note.sent().destination()))
+        .filter(gap -> gap.entry().sender().equals(note.sent().sender()))
+        .filter(gap -> gap.entry().incarnation() == note.saved().incarnation())
+        .filter(gap -> sequences.stream().anyMatch(sequence -> gap.entry().sequence() <= sequence && sequence <= gap.entry().lastSequence()))
+        .toList();
+  }
+
+  /** Returns the time from the note's expiry to {@code shown}, by the two handsets' clocks. */
+  long computeGapDelayMillis(SavedNote note, ShownEntry shown) {
+    Optional<Event.OutboxEntry> saved = findFinalEntry(note);
+    long ttlSeconds = Math.max(note.sent().ttlSeconds(), saved.map(Event.OutboxEntry::ttlSeconds).orElse(0L));
+    return shown.entry().deviceClockMillis()
+        - saved.map(Event.OutboxEntry::deviceClockMillis).orElse(0L)
+        - TimeUnit.SECONDS.toMillis(ttlSeconds);
+  }
+
+  Optional<String> findFirstOutcome(SavedNote note) {
+    return streamEntries(note).map(Event.OutboxEntry::state).filter(state -> !state.equals("saved")).findFirst();
+  }
+
   /** Whether an outbox listing that started after {@code timeMillis} shows no outcome. */
   boolean isPendingAfter(SavedNote note, long timeMillis) {
     Event.Call instant = new Event.Call(note.sent().sender(), timeMillis, timeMillis);
@@ -60,12 +95,19 @@ final class NoteIndex {
         .anyMatch(change -> change.value() != null && change.value().state().equals("saved"));
   }
 
+  private Stream<Event.OutboxEntry> streamEntries(SavedNote note) {
+    return outboxes.listChanges(note.saved().call(), note.saved().messageId()).stream()
+        .flatMap(change -> Stream.ofNullable(change.value()));
+  }
+
   private void indexInbox(Disk disk, List<InboxRead> reads) {
     NavigableMap<Long, ShownEntry> inbox = new TreeMap<>();
     for (InboxRead read : reads) {
       for (InboxEntry entry : read.entries()) {
         ShownEntry shown = new ShownEntry(read.call(), entry);
-        if (inbox.putIfAbsent(entry.index(), shown) == null && !entry.gap()) {
+        if (inbox.putIfAbsent(entry.index(), shown) != null) {
+ continue; }
+ if (entry.gap()) { gaps.add(shown); } else {
           shownByBody.computeIfAbsent(entry.bodySha256(), body -> new ArrayList<>()).add(shown);
         }
       }

@@ -1,5 +1,8 @@
 package org.vikela.cli.blackbox.judge;
 
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -29,11 +32,10 @@ record OrderRules(ClientRecord record, NoteIndex notes) {
           (stream, entries) -> {
             checkSequences(disk, entries, notesByStream.getOrDefault(stream, List.of()));
             checkSendOrder(entries);
-            for (SavedNote note : notesByStream.getOrDefault(stream, List.of())) {
-              checkGaps(note, entries);
-            }
-          });
+ checkEpochOrder(entries);
+            });
     }
+    notes.savedByBody.values().forEach(this::checkGaps);
   }
 
   private static StreamId getSentStream(SavedNote note) {
@@ -78,34 +80,51 @@ record OrderRules(ClientRecord record, NoteIndex notes) {
     }
   }
 
-  private void checkGaps(SavedNote note, List<ShownEntry> entries) {
-    Event.NoteSent sent = note.sent();
-    long sequence = note.saved().sequence();
+  /** A sender never returns to an earlier epoch. */
+  private void checkEpochOrder(List<ShownEntry> entries) {
+    Set<Long> seenEpochs = new HashSet<>();
+    long previousEpoch = 0;
     for (ShownEntry shown : entries) {
-      InboxEntry gap = shown.entry();
-      if (gap.gap() && gap.sequence() <= sequence && sequence <= gap.lastSequence()) {
-        long savedMillis =
-            notes.findFinalEntry(note).map(Event.OutboxEntry::deviceClockMillis).orElse(0L);
-        boolean expiredOnDevices =
-            gap.deviceClockMillis() - savedMillis + DEVICE_CLOCK_TOLERANCE_MILLIS
-                >= TimeUnit.SECONDS.toMillis(sent.ttlSeconds());
-        boolean expiredOnClient =
-            record.mayHaveExpired(sent.timeMillis(), sent.ttlSeconds(), shown.call().endMillis());
-        record.checkRule(Rule.EARLY_GAP, expiredOnDevices, "device clocks", shown, note);
-        record.checkRule(Rule.EARLY_GAP, expiredOnClient, "client clock", shown, note);
-      }
+      long epoch = shown.entry().epochs().sender();
+      record.checkRule(Rule.OUT_OF_ORDER, seenEpochs.add(epoch) || epoch == previousEpoch, "epoch", shown);
+      previousEpoch = epoch;
+    }
+  }
+
+  private void checkGaps(SavedNote note) {
+    Event.NoteSent sent = note.sent();
+    for (ShownEntry shown : notes.listGaps(note)) {
+      boolean expiredOnDevices =
+          notes.computeGapDelayMillis(note, shown) >= -DEVICE_CLOCK_TOLERANCE_MILLIS;
+      boolean expiredOnClient =
+          record.mayHaveExpired(sent.timeMillis(), sent.ttlSeconds(), shown.call().endMillis());
+      record.checkRule(Rule.EARLY_GAP, expiredOnDevices, "device clocks", shown, note);
+      record.checkRule(Rule.EARLY_GAP, expiredOnClient, "client clock", shown, note);
     }
   }
 
   /**
-   * A replaced destination shows no gap for the notes to its old disk. Its first entry may
-   * therefore skip notes, but only those whose sender has already reported an outcome.
+   * A replaced destination shows no gap for the notes to its old disk. Each note that its first
+   * entry skips needs an outcome that could be true at that time, whenever the sender was polled.
    */
   private void checkSkippedNote(SavedNote note, ShownEntry first) {
-    Event.Call call = first.call();
-    boolean skippedWhilePending =
-        note.saved().sequence() < first.entry().sequence()
-            && notes.isPendingAfter(note, call.endMillis() + ClientRecord.CLOCK_TOLERANCE_MILLIS);
-    record.checkRule(Rule.OUT_OF_ORDER, !skippedWhilePending, first, "skips", note);
+    long firstSequence = first.entry().sequence();
+    if (Collections.max(notes.listSequences(note)) >= firstSequence
+        || notes.listShownEntries(note.sent()).stream()
+            .anyMatch(shown -> shown.entry().sequence() >= firstSequence)) {
+      return;
+    }
+
+    long skipMillis = first.call().endMillis();
+    boolean expired =
+        record.mayHaveExpired(note.sent().timeMillis(), note.sent().ttlSeconds(), skipMillis)
+            && notes.computeGapDelayMillis(note, first) >= -DEVICE_CLOCK_TOLERANCE_MILLIS;
+    boolean outboxLost = !record.isFinal(record.findDisk(note.saved().call()));
+    boolean justified =
+        notes.findFirstOutcome(note)
+            .map(outcome -> expired || !outcome.equals("expired_unconfirmed"))
+            .orElse(outboxLost);
+    boolean pending = notes.isPendingAfter(note, skipMillis + ClientRecord.CLOCK_TOLERANCE_MILLIS);
+    record.checkRule(Rule.OUT_OF_ORDER, justified && !pending, first, "skips", note);
   }
 }

@@ -1,5 +1,7 @@
 package org.vikela.cli.blackbox.judge;
 
+import org.vikela.cli.blackbox.log.Event.StatedAge;
+import org.vikela.cli.blackbox.log.Event.Epochs;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +22,8 @@ import org.vikela.cli.blackbox.log.Event.OutboxEntry;
  */
 final class SampleRecord {
   private static final long LONG_TTL_SECONDS = 1_000;
-  private static final String TITLE = "title";
+  private static final Epochs FIRST_EPOCHS = new Epochs(1, 1);
+ private static final String TITLE = "title";
 
   private final Map<String, Event> eventsByName = new TreeMap<>();
 
@@ -47,12 +50,26 @@ final class SampleRecord {
   }
 
   static InboxEntry createMessage(int index, int number) {
-    return new InboxEntry(index, false, "a", 0, number, number, "id" + number, "body" + number, 0);
+    return createMessage(index, number, number, FIRST_EPOCHS, createAge(number));
+  }
+
+  static InboxEntry createMessage(int index, int number, int sequence, Epochs epochs, StatedAge age) {
+    return new InboxEntry(index, false, "a", 0, sequence, sequence, "id" + number, "body" + number, toMillis(number), epochs, age);
+  }
+
+  /** Returns an entry of the disk that replaced the destination's first one. */
+  static InboxEntry createMessageOnNewDisk(int index, int number, int sequence) {
+    return createMessage(index, number, sequence, new Epochs(1, 2), createAge(number));
+  }
+
+  /** By the handsets' clocks, each note arrives as it is saved. */
+  static StatedAge createAge(int number) {
+    return new StatedAge(toMillis(number), 0, 0, false);
   }
 
   static InboxEntry createGap(int index, int number, int deviceClockSeconds) {
     return new InboxEntry(
-        index, true, "a", 0, number, number, "", "", toMillis(deviceClockSeconds));
+        index, true, "a", 0, number, number, "", "", toMillis(deviceClockSeconds), FIRST_EPOCHS, null);
   }
 
   static Flash createSenderFlash(boolean hasTitle) {
@@ -101,10 +118,17 @@ final class SampleRecord {
     for (int number = 1; number <= states.length; number++) {
       String state = states[number - 1];
       String reason = state.equals("undeliverable") ? "destination_reset" : "";
-      entries.put("id" + number, new OutboxEntry(state, reason, toMillis(number)));
+      entries.put("id" + number, new OutboxEntry(state, reason, toMillis(number), number, 10));
     }
     Call call = createCall("a", seconds);
     return setEvent(formatName("outbox", call), new Event.OutboxRead(call, true, entries));
+  }
+
+  /** Adds a listing in which only note {@code number} has changed. */
+  SampleRecord changeOutboxEntry(int seconds, int number, String state, int sequence, int ttlSeconds) {
+    Call call = createCall("a", seconds);
+    OutboxEntry entry = new OutboxEntry(state, "", toMillis(number), sequence, ttlSeconds);
+    return setEvent(formatName("outbox", call), new Event.OutboxRead(call, false, Map.of("id" + number, entry)));
   }
 
   SampleRecord setTitleTtl(long ttlSeconds) {

@@ -1,5 +1,8 @@
 package org.vikela.cli.blackbox.judge;
 
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -16,6 +19,9 @@ import org.vikela.cli.blackbox.log.Event;
 /** What a run exercised, and its delays. A count that would be 0 is absent. */
 final class Statistics {
   private static final List<Integer> PERCENTILES = List.of(50, 90, 99, 100);
+
+  /** A gap that is this close to the expiry was released by the destination's timer. */
+  private static final long MAX_TIMER_DELAY_MILLIS = 10_000;
 
   private final ClientRecord record;
   private final NoteIndex notes;
@@ -64,6 +70,8 @@ final class Statistics {
     for (SavedNote note : notes.savedByBody.values()) {
       countOutcome(
           "notes_", note.saved().call(), notes.findFinalEntry(note).map(Event.OutboxEntry::state));
+      addCount("notes_renumbered", notes.listSequences(note).size() - 1);
+      addCount("gaps_at_expiry", notes.listGaps(note).stream().filter(gap -> notes.computeGapDelayMillis(note, gap) < MAX_TIMER_DELAY_MILLIS).count());
     }
     addCount("notes_confirmed", notes.savedByBody.size());
     addCount("notes_shown", notes.shownByBody.size());
@@ -71,8 +79,17 @@ final class Statistics {
         .answersByKey
         .values()
         .forEach(answers -> addCount("repeated_answers", answers.size() - 1));
-    for (Map<Long, NoteIndex.ShownEntry> inbox : notes.inboxByDisk.values()) {
-      addCount("gaps", inbox.values().stream().filter(shown -> shown.entry().gap()).count());
+    addCount("gaps", notes.gaps.size());
+    notes.inboxByDisk.values().forEach(inbox -> countResumedStreams(inbox.values()));
+  }
+
+  /** Counts the streams whose first entry on a disk skips sequences. */
+  private void countResumedStreams(Collection<NoteIndex.ShownEntry> inbox) {
+    Set<String> senders = new HashSet<>();
+    for (NoteIndex.ShownEntry shown : inbox) {
+      if (senders.add(shown.entry().sender()) && shown.entry().sequence() > 1) {
+        addCount("streams_resumed", 1);
+      }
     }
   }
 

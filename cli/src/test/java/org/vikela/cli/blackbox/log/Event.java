@@ -1,5 +1,6 @@
 package org.vikela.cli.blackbox.log;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +56,12 @@ public sealed interface Event {
   /** The only attempt for {@code key} was answered with an error status. */
   record NoteRefused(String key) implements Event {}
 
-  /** A gap has an empty {@code messageId} and {@code bodySha256}. */
+  record StatedAge(long sentMillis, long delaySeconds, long minDelaySeconds, boolean late) {}
+
+  /** The epochs in which the sender saved a note and the destination appended its entry. */
+  record Epochs(long sender, long destination) {}
+
+  /** A gap has an empty {@code messageId} and {@code bodySha256}, and no {@code age}. */
   record InboxEntry(
       long index,
       boolean gap,
@@ -65,13 +71,14 @@ public sealed interface Event {
       long lastSequence,
       String messageId,
       String bodySha256,
-      long deviceClockMillis) {}
+      long deviceClockMillis, Epochs epochs, @Nullable StatedAge age) {}
 
   record InboxRead(
       Call call, long incarnation, long afterIndex, long lastIndex, List<InboxEntry> entries)
       implements Event {}
 
-  record OutboxEntry(String state, String reason, long deviceClockMillis) {}
+  /** Readdressing may change {@code sequence}, and a lagging device extends {@code ttlSeconds}. */
+ record OutboxEntry(String state, String reason, long deviceClockMillis, long sequence, long ttlSeconds) {}
 
   /** Entries are by message id. */
   record OutboxRead(Call call, boolean full, Map<String, OutboxEntry> entries)

@@ -1,5 +1,6 @@
 package org.vikela.cli.blackbox.log;
 
+import java.util.ArrayList;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.Closeable;
 import java.io.IOException;
@@ -29,6 +30,14 @@ public final class EventLog implements Closeable {
 
   public static List<Event> readEvents(Path file) throws IOException {
     return MAPPER.readerFor(Event.class).<Event>readValues(readCompleteLines(file)).readAll();
+  }
+
+  public static List<Event> readEvents(List<Path> files) throws IOException {
+    List<Event> events = new ArrayList<>();
+    for (Path file : files) {
+      events.addAll(readEvents(file));
+    }
+    return events;
   }
 
   public static <T> List<T> selectEvents(List<Event> events, Class<T> type) {

@@ -1,7 +1,5 @@
 package org.vikela.cli.run;
 
-import org.vikela.scenario.io.ScenarioReader;
-import org.vikela.replay.cluster.config.Fingerprint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -11,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.vikela.replay.cluster.config.ClusterConfig;
+import org.vikela.replay.cluster.config.Fingerprint;
 import org.vikela.replay.cluster.config.RunLayout;
 import org.vikela.replay.cluster.config.Timing;
 import org.vikela.replay.cluster.config.Topology;
@@ -24,6 +23,7 @@ import org.vikela.replay.settings.RunSettings;
 import org.vikela.runtime.store.DurableFiles;
 import org.vikela.scenario.DeviceSpec;
 import org.vikela.scenario.Scenario;
+import org.vikela.scenario.io.ScenarioReader;
 import org.vikela.scenario.io.ScenarioWriter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -64,14 +64,16 @@ public final class DemoCommand implements Callable<Integer> {
     Scenario scenario = village.load();
     RunSettings settings = RunSettings.resolve(scenario.header(), Map.of(), 1);
     Topology topology = Topology.createLocal(1);
- ClusterConfig config =
+    ClusterConfig config =
         new ClusterConfig(
             scenarioDirectory.toString(),
             layout.outputDirectory().toString(),
-            settings, topology,
+            settings,
+            topology,
             timing,
             1,
-            Fingerprint.compute(ScenarioReader.open(scenarioDirectory), settings, topology, timing));
+            Fingerprint.compute(
+                ScenarioReader.open(scenarioDirectory), settings, topology, timing));
     try (RunDirectory directory = new RunDirectory(layout);
         Cluster cluster = new Cluster(config, scenario)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteRun(cluster, layout)));

@@ -1,25 +1,25 @@
 package org.vikela.cli.blackbox;
 
-import org.vikela.cli.run.ClusterProcess;
-import picocli.CommandLine;
-import java.util.concurrent.ForkJoinTask;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ForkJoinTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.vikela.cli.blackbox.judge.Judge;
 import org.vikela.cli.blackbox.log.Event;
 import org.vikela.cli.blackbox.log.EventLog;
+import org.vikela.cli.run.ClusterProcess;
+import picocli.CommandLine;
 
 /** The promises as HTTP clients see them, while devices and replayers get SIGKILL and SIGSTOP. */
 class BlackBoxIT {
- private static final int START_DELAY_SECONDS = 8;
+  private static final int START_DELAY_SECONDS = 8;
   private static final List<String> REQUIRED_STATISTICS =
       List.of(
           "notes_delivered",

@@ -2,11 +2,9 @@ package org.vikela.cli.blackbox;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import org.vikela.cli.blackbox.judge.Judge;
 import org.vikela.cli.blackbox.judge.Violation;
-import org.vikela.cli.blackbox.log.Event;
 import org.vikela.cli.blackbox.log.EventLog;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;

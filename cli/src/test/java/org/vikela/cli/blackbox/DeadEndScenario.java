@@ -8,9 +8,9 @@ import java.util.List;
 
 /**
  * Makes a destination hold notes back until their predecessors expire. In each cycle the sender
- * meets a device with no other contact, then a courier, who meets the destination. With a copy limit
- * of 2, spray-and-wait gives a note's only spare token to whichever comes first, so about half of
- * the sender's notes never arrive. With two machines, the second has only the destination.
+ * meets a device with no other contact, then a courier, who meets the destination. With a copy
+ * limit of 2, spray-and-wait gives a note's only spare token to whichever comes first, so about
+ * half of the sender's notes never arrive. With two machines, the second has only the destination.
  */
 record DeadEndScenario(RunPlan plan) implements ContactScenario {
   private static final List<String> PAIRS =

@@ -1,6 +1,7 @@
 package org.vikela.cli.blackbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Instant;
@@ -80,7 +81,9 @@ final class DevicePoller {
     for (JsonNode entry : json.required("entries")) {
       boolean gap = entry.required("kind").asText().equals("gap");
       // No run revokes a handset, damages flash or restores a backup.
-      assertThat(entry.required(gap ? "reason" : "kind").asText()).as("%s", entry).isIn("expired", "message");
+      assertThat(entry.required(gap ? "reason" : "kind").asText())
+          .as("%s", entry)
+          .isIn("expired", "message");
       assertThat(entry.required("recovered").asBoolean()).as("%s", entry).isFalse();
       entries.add(
           new Event.InboxEntry(
@@ -93,7 +96,9 @@ final class DevicePoller {
               gap ? "" : entry.required("message_id").asText(),
               gap ? "" : Payloads.computeSha256(entry.required("body_base64").binaryValue()),
               parseMillis(entry, "received_at"),
- new Event.Epochs(entry.required("epoch").asLong(), entry.required("device_epoch").asLong()), gap ? null : parseAge(entry)));
+              new Event.Epochs(
+                  entry.required("epoch").asLong(), entry.required("device_epoch").asLong()),
+              gap ? null : parseAge(entry)));
     }
     long incarnation = json.required("device_incarnation").asLong();
     long lastIndex = json.required("last_index").asLong();
@@ -103,7 +108,11 @@ final class DevicePoller {
   }
 
   private static Event.StatedAge parseAge(JsonNode entry) {
-    return new Event.StatedAge(parseMillis(entry, "sent_at"), entry.required("delay_s").asLong(), entry.required("min_delay_s").asLong(), entry.required("late").asBoolean());
+    return new Event.StatedAge(
+        parseMillis(entry, "sent_at"),
+        entry.required("delay_s").asLong(),
+        entry.required("min_delay_s").asLong(),
+        entry.required("late").asBoolean());
   }
 
   private static long parseMillis(JsonNode entry, String field) {
@@ -119,7 +128,9 @@ final class DevicePoller {
                 new Event.OutboxEntry(
                     entry.required("state").asText(),
                     entry.path("reason").asText(),
-                    parseMillis(entry, "saved_at"), entry.required("sequence").asLong(), entry.required("ttl_s").asLong()));
+                    parseMillis(entry, "saved_at"),
+                    entry.required("sequence").asLong(),
+                    entry.required("ttl_s").asLong()));
     return outbox.encodeListing(
         current, (full, entries) -> new Event.OutboxRead(call, full, entries));
   }

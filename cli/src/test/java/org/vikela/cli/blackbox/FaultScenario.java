@@ -32,7 +32,8 @@ final class FaultScenario implements ContactScenario {
   }
 
   /** Returns the hubs first, then the couriers, so that a skewed choice favors them. */
-  @Override public List<String> listDevices() {
+  @Override
+  public List<String> listDevices() {
     List<String> devices = new ArrayList<>();
     for (int member = 0; member < plan.villageSize; member++) {
       for (int village = 0; village < plan.villageCount; village++) {
@@ -43,7 +44,8 @@ final class FaultScenario implements ContactScenario {
     return devices;
   }
 
-  @Override public void writeFiles(Path directory) throws IOException {
+  @Override
+  public void writeFiles(Path directory) throws IOException {
     int loadEnd = plan.loadSeconds * plan.speed;
     int duration = plan.getDurationSeconds();
     Random random = new Random(plan.seed);

@@ -1,12 +1,12 @@
 package org.vikela.cli.run;
 
-import java.nio.file.StandardOpenOption;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,15 +71,19 @@ class ReplayFaultIT {
     Path scenario = directory.resolve("line");
     ClusterProcess.writeCarrierScenario(scenario, LONG_DURATION_SECONDS);
     Files.writeString(scenario.resolve("contacts.csv"), "start_s,end_s,device_a,device_b\n");
-    try (ClusterProcess run = new ClusterProcess(directory, "replay line --output run --speed 200")) {
+    try (ClusterProcess run =
+        new ClusterProcess(directory, "replay line --output run --speed 200")) {
       while (sentIds.size() < 10) {
         sendNote(run, "sender");
       }
       ClusterProcess.sendSignal("STOP", run.awaitClusterFile().getDevice("sender").pid());
-      Files.write(directory.resolve("run/devices/0/store/commit.log"), new byte[0], StandardOpenOption.TRUNCATE_EXISTING);
+      Files.write(
+          directory.resolve("run/devices/0/store/commit.log"),
+          new byte[0],
+          StandardOpenOption.TRUNCATE_EXISTING);
       run.killDevice("sender");
       sendNote(run, "sender");
-      
+
       run.createPoller().untilAsserted(this::assertCheckReportsUndeclaredFault);
     }
   }

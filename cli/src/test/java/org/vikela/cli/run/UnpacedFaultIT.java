@@ -30,16 +30,16 @@ class UnpacedFaultIT {
     ClusterProcess.writeCarrierScenario(scenario, durationSeconds);
     appendText("devices.csv", "neighbor,hamlet,worker\nnurse,town,worker\n");
     appendText("contacts.csv", "0," + durationSeconds + ",neighbor,nurse\n");
- appendText("contacts.csv", "0," + durationSeconds + ",clinic,nurse\n");
+    appendText("contacts.csv", "0," + durationSeconds + ",clinic,nurse\n");
     appendText("scenario.toml", "\nenergy.budget_j = 600000\n");
 
-    List<String> notes = new ArrayList<>(List.of("time_s,sender,destination,size_bytes,priority,ttl_s"));
+    List<String> notes =
+        new ArrayList<>(List.of("time_s,sender,destination,size_bytes,priority,ttl_s"));
     for (int index = 0; index < NOTES_PER_SENDER; index++) {
       notes.add(index * NOTE_INTERVAL_SECONDS + ",sender,clinic,100,urgent,86400");
       notes.add(index * NOTE_INTERVAL_SECONDS + ",neighbor,nurse,100,urgent,86400");
     }
     Files.write(scenario.resolve("notes.csv"), notes);
-    
   }
 
   @Test
@@ -51,7 +51,8 @@ class UnpacedFaultIT {
         for (int index = 0; index < 3; index++) {
           awaitNewNote(run);
           ClusterFile cluster = run.awaitClusterFile();
-          long pid = index < 2 ? cluster.replayers().get(index).pid() : cluster.getDevice("sender").pid();
+          long pid =
+              index < 2 ? cluster.replayers().get(index).pid() : cluster.getDevice("sender").pid();
           ClusterProcess.sendSignal(signal, pid);
           if (signal.equals("STOP")) {
             Thread.sleep(PAUSE_MILLIS);
@@ -68,7 +69,7 @@ class UnpacedFaultIT {
         .allSatisfy(
             row -> {
               int submittedSeconds = Integer.parseInt(row[0]) / 2 * NOTE_INTERVAL_SECONDS;
-assertThat(row[3]).as("delivered_s of row %s", row[0]).isNotEmpty();
+              assertThat(row[3]).as("delivered_s of row %s", row[0]).isNotEmpty();
               assertThat(Double.parseDouble(row[3]) - submittedSeconds)
                   .isLessThan(MAX_DELAY_SECONDS);
             });

@@ -132,7 +132,7 @@ final class EnergyGovernor {
           case ROUTINE_NOTES ->
               computeListeningJoules(Math.min(floorWatts, protectedWatts))
                   + getSessionForecastJoules() / 2
-                  + URGENT_SHARE * radio.budget().joules();
+                  + computeMarginJoules(URGENT_SHARE, getLinkWatts());
           case REQUESTED_FILES -> computeFileReserve(protectedWatts, REQUEST_MARGIN_SHARE);
           case CUSTODY -> computeFileReserve(protectedWatts, CUSTODY_MARGIN_SHARE);
           case PREFETCH -> computeFileReserve(forecastWatts, PREFETCH_MARGIN_SHARE);
@@ -166,13 +166,15 @@ final class EnergyGovernor {
     return wattHours / hourCount;
   }
 
-  /** Energy does not carry over, so the margin is no larger than what could still be spent. */
   private double computeFileReserve(double listeningWatts, double marginShare) {
     return computeListeningJoules(listeningWatts)
         + getNoteJoules()
-        + Math.min(
-            marginShare * radio.budget().joules(),
-            radio.scan().windowWatts() * getSecondsUntilCharge());
+        + computeMarginJoules(marginShare, radio.scan().windowWatts());
+  }
+
+  /** Energy does not carry over, so a margin is no more than {@code maxWatts} could still spend. */
+  private double computeMarginJoules(double budgetShare, double maxWatts) {
+    return Math.min(budgetShare * radio.budget().joules(), maxWatts * getSecondsUntilCharge());
   }
 
   /** Returns the cost of the current plan, followed by {@code laterWatts} until the next charge. */
@@ -184,13 +186,16 @@ final class EnergyGovernor {
   }
 
   private double getUsableJoules() {
+    RadioProfile.Wifi wifi = radio.wifi();
+    double peakWatts = getLinkWatts() + (wifi == null ? 0 : wifi.sendWatts());
     return clock.getReading().remainingJoules()
-        - OVERRUN_SHARE * radio.budget().joules()
+        - computeMarginJoules(OVERRUN_SHARE, peakWatts)
         - radio.cpu().sleepWatts() * getSecondsUntilCharge();
   }
 
   private double getNoteJoules() {
-    return (URGENT_SHARE + ROUTINE_SHARE) * radio.budget().joules() + getSessionForecastJoules();
+    return computeMarginJoules(URGENT_SHARE + ROUTINE_SHARE, getLinkWatts())
+        + getSessionForecastJoules();
   }
 
   private double getSessionForecastJoules() {

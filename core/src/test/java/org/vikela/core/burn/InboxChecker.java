@@ -19,7 +19,7 @@ final class InboxChecker {
 
   private record Correspondence(TestDevice destination, int sender, long incarnation) {}
 
- /** What one device's present inbox has resolved, up to {@code entryCount}. */
+  /** What one device's present inbox has resolved, up to {@code entryCount}. */
   private static final class Log {
     final Map<Stream, Long> lastSequences = new HashMap<>();
     final Set<Submission> shown = new HashSet<>();
@@ -32,7 +32,7 @@ final class InboxChecker {
   private final List<Submission> submissions;
   private final Map<Position, List<Long>> seenEntries = new HashMap<>();
   private final Map<Correspondence, Integer> lastSerials = new HashMap<>();
- private final Map<TestDevice, Log> logs = new HashMap<>();
+  private final Map<TestDevice, Log> logs = new HashMap<>();
 
   InboxChecker(World world, List<Submission> submissions) {
     this.world = world;
@@ -157,7 +157,7 @@ final class InboxChecker {
     if (unread) {
       note.shown = true;
       note.mayRepeat = false;
- checkOrderAcrossResets(entry, note);
+      checkOrderAcrossResets(entry, note);
       world.assertTrue(
           note.isAtLeastAsOldAs(message.delay(), world.network.getNowMicros()),
           "the lower bound exceeds the delay",
@@ -168,11 +168,19 @@ final class InboxChecker {
     return note;
   }
 
-  /** The app remembers what an erased inbox showed. Only a restored counter excuses a reordering. */
+  /**
+   * The app remembers what an erased inbox showed. Only a restored counter excuses a reordering.
+   */
   private void checkOrderAcrossResets(InboxEntry entry, Submission note) {
-    Integer previous = lastSerials.put(new Correspondence(note.destination, entry.sender().index(), entry.incarnation()), note.serial);
+    Integer previous =
+        lastSerials.put(
+            new Correspondence(note.destination, entry.sender().index(), entry.incarnation()),
+            note.serial);
     world.assertTrue(
-        previous == null || previous < note.serial || world.rewoundCounters.contains(note.sender) || world.rewoundCounters.contains(note.destination),
+        previous == null
+            || previous < note.serial
+            || world.rewoundCounters.contains(note.sender)
+            || world.rewoundCounters.contains(note.destination),
         "a message was shown after a later one",
         note);
   }
@@ -197,7 +205,8 @@ final class InboxChecker {
     Submission note = missing.get(0);
     world.assertTrue(
         !log.shown.contains(note)
-            && (!note.shown || note.showingErased) && (note.getExpiryMicros() <= world.network.getNowMicros() || note.showingErased),
+            && (!note.shown || note.showingErased)
+            && (note.getExpiryMicros() <= world.network.getNowMicros() || note.showingErased),
         "a gap does not stand for an expired note",
         gap,
         note);

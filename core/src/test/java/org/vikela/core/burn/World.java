@@ -47,9 +47,9 @@ final class World {
   final Set<TestDevice> unloaded = new HashSet<>();
 
   /** Devices whose counter has ever been restored. */
- final Set<TestDevice> rewoundCounters = new HashSet<>();
+  final Set<TestDevice> rewoundCounters = new HashSet<>();
 
- /** Devices that were restored with their counter, and whose inbox has not been read since. */
+  /** Devices that were restored with their counter, and whose inbox has not been read since. */
   final Set<TestDevice> restoredWithCounter = new HashSet<>();
 
   /** The tokens that such restores have revived, by sealed id. */

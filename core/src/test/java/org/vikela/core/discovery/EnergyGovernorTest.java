@@ -64,6 +64,14 @@ class EnergyGovernorTest {
             EnergyUse.URGENT_NOTES);
   }
 
+  @Test
+  void noReserveExceedsWhatCanBeSpentBeforeTheCharge() {
+    clock.advance(new Reading(0, 0, 0.02 * RADIO.budget().joules(), 30 * Micros.SECOND));
+
+    assertThat(planHour(0.3, 0)).isNotIn(ListeningMode.MINIMUM, ListeningMode.UNCONNECTABLE);
+    assertThat(governor.getSpareJoules(EnergyUse.REQUESTED_FILES)).isPositive();
+  }
+
   private ListeningMode planHour(double contactsPerHour, int neighborCount) {
     ListeningPolicy.Conditions conditions =
         new ListeningPolicy.Conditions(

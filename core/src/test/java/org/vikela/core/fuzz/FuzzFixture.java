@@ -33,9 +33,10 @@ final class FuzzFixture {
   private final FileId fileId;
 
   FuzzFixture(String routing) {
- this(routing, 5); }
+    this(routing, 5);
+  }
 
- FuzzFixture(String routing, int deviceCount) {
+  FuzzFixture(String routing, int deviceCount) {
     network = new TestNetwork(1, deviceCount, TestSettings.create(routing, 16));
     hostile = network.getDevice(0);
     victim = network.getDevice(1);

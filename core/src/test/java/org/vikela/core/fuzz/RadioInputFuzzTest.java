@@ -1,14 +1,13 @@
 package org.vikela.core.fuzz;
 
-import org.vikela.core.testing.TestDevice;
-import org.vikela.core.discovery.AdvertCodec;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.vikela.core.discovery.AdvertCodec;
 import org.vikela.core.file.FileInspector;
 import org.vikela.core.file.model.StoredFile;
 import org.vikela.core.kernel.Micros;
@@ -16,13 +15,14 @@ import org.vikela.core.kernel.Policies;
 import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.session.PlaintextFilter;
 import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestRouters;
 
 /** Replays the stored inputs; with {@code JAZZER_FUZZ=1}, fuzzes the one selected method. */
 class RadioInputFuzzTest {
   private static final List<String> ROUTERS = List.of(Policies.OWN, TestRouters.CLIMB);
- private static final int CROWD_SIZE = 20;
- private static final int DISTINCT_HINT_COUNT = 7;
+  private static final int CROWD_SIZE = 20;
+  private static final int DISTINCT_HINT_COUNT = 7;
 
   @FuzzTest
   void survivesMessagesFromEnrolledPeer(FuzzedDataProvider data) {
@@ -73,7 +73,11 @@ class RadioInputFuzzTest {
     for (int round = 0; round < DISTINCT_HINT_COUNT; round++) {
       for (TestDevice device : fixture.network.getDevices()) {
         long hint = hints[round * (device.getIndex() + 1) % DISTINCT_HINT_COUNT];
-        byte[] advert = device.read(services -> new AdvertCodec(services.membership(), services.kernel().getEntropy()).sealAdvert(hint));
+        byte[] advert =
+            device.read(
+                services ->
+                    new AdvertCodec(services.membership(), services.kernel().getEntropy())
+                        .sealAdvert(hint));
         fixture.victim.deliverEvent(new RadioEvent.AdvertHeard(device.getIndex(), advert));
       }
       if (round == 1) {

@@ -1,13 +1,13 @@
 package org.vikela.core.session;
 
-import org.vikela.core.testing.TestNetwork;
-import org.vikela.core.platform.Entropy;
-import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.identity.Hashes;
+import org.vikela.core.platform.Entropy;
+import org.vikela.core.testing.TestNetwork;
 import org.vikela.core.wire.MalformedDataException;
 
 class FrameCipherTest {
@@ -46,8 +46,10 @@ class FrameCipherTest {
   void reflectedFrameIsRejected() {
     TestNetwork network = new TestNetwork(2);
     Entropy entropy = new SplittableRandom(1)::nextBytes;
-    NoiseExchange first = NoiseExchange.start(true, network.getDevice(0).getIdentity().keys(), entropy);
-    NoiseExchange second = NoiseExchange.start(false, network.getDevice(1).getIdentity().keys(), entropy);
+    NoiseExchange first =
+        NoiseExchange.start(true, network.getDevice(0).getIdentity().keys(), entropy);
+    NoiseExchange second =
+        NoiseExchange.start(false, network.getDevice(1).getIdentity().keys(), entropy);
     second.readMessage(first.writeMessage(PLAINTEXT));
     first.readMessage(second.writeMessage(PLAINTEXT));
     second.readMessage(first.writeMessage(PLAINTEXT));

@@ -15,7 +15,8 @@ class JdbcConnectionTest {
 
   @Test
   void fullDatabaseRefusesAWriteAndRecovers(@TempDir Path directory) throws IOException {
-    try (SqlConnection connection = JdbcConnection.PORTS.sql().openConnection(directory.resolve("store.db"))) {
+    try (SqlConnection connection =
+        JdbcConnection.PORTS.sql().openConnection(directory.resolve("store.db"))) {
       connection.executeStatement("CREATE TABLE sample (value BLOB)");
       connection.executeStatement("PRAGMA max_page_count = 10");
       assertThatThrownBy(() -> connection.executeStatement(INSERT, new byte[100_000]))

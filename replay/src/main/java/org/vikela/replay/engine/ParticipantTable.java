@@ -1,13 +1,13 @@
 package org.vikela.replay.engine;
 
-import org.jspecify.annotations.Nullable;
-import java.util.LinkedHashSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.vikela.replay.plan.Encounter;
 import org.vikela.replay.plan.Stay;
 import org.vikela.replay.radio.Medium;
@@ -66,7 +66,7 @@ public final class ParticipantTable {
       return;
     }
     arrivals.put(stay, handover);
- interruptedStays.remove(stay);
+    interruptedStays.remove(stay);
     if (vacantStays.contains(stay) || handover.state().timeMicros() > stay.startMicros()) {
       vacantStays.add(stay);
       queue.scheduleAction(handover.state().timeMicros(), () -> joinLate(stay));
@@ -75,11 +75,12 @@ public final class ParticipantTable {
 
   /** Lets the encounter run without the device of {@code stay}, until that is admitted. */
   public void skipStay(Stay stay) {
- interruptedStays.remove(stay);
+    interruptedStays.remove(stay);
     vacantStays.add(stay);
   }
 
-  /** Releases the device of {@code stay} now, if it is here, and cuts its links.
+  /**
+   * Releases the device of {@code stay} now, if it is here, and cuts its links.
    *
    * @param awaitsRejoin whether no more of the stay runs until it is admitted again or skipped
    */

@@ -26,7 +26,9 @@ final class DeviceSchedule {
    */
   record Assignment(Stay stay, int arbiterDevice, @Nullable EncounterTask task, long rank) {}
 
-  /** An assignment that begins, with a wake that may have been lost at the end of the previous one. */
+  /**
+   * An assignment that begins, with a wake that may have been lost at the end of the previous one.
+   */
   record Dispatch(Assignment assignment, Handover handover, long wakeMicros) {}
 
   /** How long a device runs alone between its attempts to rejoin a stay. */
@@ -73,12 +75,20 @@ final class DeviceSchedule {
     }
   }
 
-  /** Returns whether {@code stay} has been left or skipped. A paced encounter does not wait for a rejoin, as its clients would too. */
+  /**
+   * Returns whether {@code stay} has been left or skipped. A paced encounter does not wait for a
+   * rejoin, as its clients would too.
+   */
   synchronized boolean hasPassed(Stay stay) {
     boolean rejoinAwaited =
-        rejoinDue && host.ports().pacer().isUnlimited() && latestEncounter != null && latestEncounter.stay().equals(stay);
-    return !isCurrent(stay) && !rejoinAwaited
-        && (assignments.isEmpty() || assignments.element().stay().startMicros() > stay.startMicros());
+        rejoinDue
+            && host.ports().pacer().isUnlimited()
+            && latestEncounter != null
+            && latestEncounter.stay().equals(stay);
+    return !isCurrent(stay)
+        && !rejoinAwaited
+        && (assignments.isEmpty()
+            || assignments.element().stay().startMicros() > stay.startMicros());
   }
 
   synchronized void saveCheckpoint(Stay stay, DeviceState state) {

@@ -63,9 +63,9 @@ final class EncounterTask {
     enqueueMessage(
         new Message(
             participants -> {
- resetDemand(stay);
- participants.admitDevice(stay, handover);
- },
+              resetDemand(stay);
+              participants.admitDevice(stay, handover);
+            },
             () -> host.listener().onReleased(stay, handover.state())));
   }
 

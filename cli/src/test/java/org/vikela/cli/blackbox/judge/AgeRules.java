@@ -33,8 +33,8 @@ record AgeRules(ClientRecord record, NoteIndex notes) {
             && TimeUnit.MILLISECONDS.toSeconds(age.sentMillis() - saved.deviceClockMillis()) == 0
             && age.minDelaySeconds() <= age.delaySeconds()
             && age.delaySeconds() <= delaySeconds + TOLERANCE_SECONDS
- && age.delaySeconds() >= delaySeconds - MAX_UNCOUNTED_SECONDS
- && (age.late() ? overrunSeconds >= 0 : overrunSeconds <= 0);
+            && age.delaySeconds() >= delaySeconds - MAX_UNCOUNTED_SECONDS
+            && (age.late() ? overrunSeconds >= 0 : overrunSeconds <= 0);
     record.checkRule(Rule.WRONG_AGE, correct, shown, saved);
   }
 }

@@ -21,7 +21,7 @@ record AvailabilityRules(ClientRecord record, NoteIndex notes) {
     for (Event.NoteSent sent : notes.sentByBody.values()) {
       // A lost machine takes its clients with it, so they cannot retry.
       boolean clientLost = !record.isFinal(record.findDisk(sent.sender(), sent.timeMillis()));
- record.checkRule(
+      record.checkRule(
           Rule.DEVICE_UNRESPONSIVE,
           !sent.retried() || clientLost || notes.answersByKey.containsKey(sent.key()),
           sent);

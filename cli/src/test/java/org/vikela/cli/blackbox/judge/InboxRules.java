@@ -1,8 +1,8 @@
 package org.vikela.cli.blackbox.judge;
 
 import java.util.HashMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.vikela.cli.blackbox.judge.ClientRecord.Disk;
 import org.vikela.cli.blackbox.judge.NoteIndex.SavedNote;
@@ -16,7 +16,7 @@ record InboxRules(ClientRecord record, NoteIndex notes) {
   void checkRules() {
     notes.readsByDisk.forEach(this::checkAppendOnly);
     notes.readsByDisk.forEach(this::checkIncarnation);
- checkEpochs();
+    checkEpochs();
     Set<String> refusedKeys =
         record.groupEvents(Event.NoteRefused.class, Event.NoteRefused::key).keySet();
     for (List<ShownEntry> entries : notes.shownByBody.values()) {

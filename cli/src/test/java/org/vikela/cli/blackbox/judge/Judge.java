@@ -26,7 +26,7 @@ public final class Judge {
     new InboxRules(record, notes).checkRules();
     new OrderRules(record, notes).checkRules();
     new AgeRules(record, notes).checkRules();
- new OutboxRules(record, notes).checkRules();
+    new OutboxRules(record, notes).checkRules();
     new SnapshotRules(record, notes, files).checkRules();
     new AvailabilityRules(record, notes).checkRules();
     return record.listViolations();

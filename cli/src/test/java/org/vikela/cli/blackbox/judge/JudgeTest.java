@@ -1,14 +1,12 @@
 package org.vikela.cli.blackbox.judge;
 
-import static org.vikela.cli.blackbox.judge.SampleRecord.createMessageOnNewDisk;
-import static org.vikela.cli.blackbox.judge.SampleRecord.createAge;
-import org.vikela.cli.blackbox.log.Event.StatedAge;
-import org.vikela.cli.blackbox.log.Event.Epochs;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.vikela.cli.blackbox.judge.SampleRecord.createAge;
 import static org.vikela.cli.blackbox.judge.SampleRecord.createCall;
 import static org.vikela.cli.blackbox.judge.SampleRecord.createCarrierFlash;
 import static org.vikela.cli.blackbox.judge.SampleRecord.createGap;
 import static org.vikela.cli.blackbox.judge.SampleRecord.createMessage;
+import static org.vikela.cli.blackbox.judge.SampleRecord.createMessageOnNewDisk;
 import static org.vikela.cli.blackbox.judge.SampleRecord.createSenderFlash;
 
 import java.io.IOException;
@@ -23,7 +21,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.vikela.cli.blackbox.log.Event;
+import org.vikela.cli.blackbox.log.Event.Epochs;
 import org.vikela.cli.blackbox.log.Event.InboxEntry;
+import org.vikela.cli.blackbox.log.Event.StatedAge;
 import org.vikela.cli.blackbox.log.EventLog;
 
 /** Every rule is reported, and no other, for records that break only that rule. */
@@ -47,7 +47,7 @@ class JudgeTest {
         List.of(
             sample -> {},
             JudgeTest::skipNotesOnNewDisk,
- sample -> showWithNewSequence(sample).changeOutboxEntry(21, 3, "delivered", 4, 10),
+            sample -> showWithNewSequence(sample).changeOutboxEntry(21, 3, "delivered", 4, 10),
             // A late receipt.
             sample -> sample.setSend(1, 1, 2, true).setOutbox(6, EXPIRED, "saved", "saved"),
             // A note whose answer was lost.
@@ -86,7 +86,8 @@ class JudgeTest {
   private static SampleRecord skipNotesOnNewDisk(SampleRecord sample) {
     return sample
         .replaceDisk("b", 8)
-        .setInbox(9, 1, createMessageOnNewDisk(1, 3, 3)).setInbox(20, 1, createMessageOnNewDisk(1, 3, 3))
+        .setInbox(9, 1, createMessageOnNewDisk(1, 3, 3))
+        .setInbox(20, 1, createMessageOnNewDisk(1, 3, 3))
         .setOutbox(20, "undeliverable", "undeliverable", "delivered");
   }
 
@@ -96,7 +97,8 @@ class JudgeTest {
   }
 
   private static Consumer<SampleRecord> stateAge(StatedAge age) {
-    return sample -> sample.setInbox(20, 0, createMessage(1, 1, 1, FIRST.epochs(), age), GAP, THIRD);
+    return sample ->
+        sample.setInbox(20, 0, createMessage(1, 1, 1, FIRST.epochs(), age), GAP, THIRD);
   }
 
   private static List<Rule> findBrokenRules(Consumer<SampleRecord> change) {
@@ -147,8 +149,10 @@ class JudgeTest {
 
   private static List<Consumer<SampleRecord>> listInboxCorruptions(Rule rule) {
     InboxEntry fourth = createMessage(4, 4);
-    InboxEntry wrongId = new InboxEntry(3, false, "a", 0, 3, 3, "other", "body3", 3_000, THIRD.epochs(), THIRD.age());
- InboxEntry otherEpoch = createMessage(3, 3, 3, new Epochs(2, 1), createAge(3));
+    InboxEntry wrongId =
+        new InboxEntry(
+            3, false, "a", 0, 3, 3, "other", "body3", 3_000, THIRD.epochs(), THIRD.age());
+    InboxEntry otherEpoch = createMessage(3, 3, 3, new Epochs(2, 1), createAge(3));
     return switch (rule) {
       case REFUSED_NOTE_SHOWN ->
           List.of(
@@ -161,14 +165,20 @@ class JudgeTest {
           List.of(
               sample -> sample.setInbox(30, 1, FIRST, GAP, THIRD),
               sample -> sample.replaceDisk("b", 25).setInbox(30, 0),
- sample -> skipNotesOnNewDisk(sample).setInbox(6, 0, FIRST).setInbox(9, 1, createMessage(1, 3)).setInbox(20, 1, createMessage(1, 3)));
+              sample ->
+                  skipNotesOnNewDisk(sample)
+                      .setInbox(6, 0, FIRST)
+                      .setInbox(9, 1, createMessage(1, 3))
+                      .setInbox(20, 1, createMessage(1, 3)));
       case NOTE_SHOWN_TWICE ->
-          List.of(sample -> sample.replaceDisk("b", 25).setInbox(30, 1, createMessageOnNewDisk(1, 1, 1)));
+          List.of(
+              sample ->
+                  sample.replaceDisk("b", 25).setInbox(30, 1, createMessageOnNewDisk(1, 1, 1)));
       case WRONG_NOTE_SHOWN ->
           List.of(
               sample -> sample.setInbox(30, 0, FIRST, GAP, THIRD, fourth),
               JudgeTest::showWithNewSequence,
- sample -> sample.setInbox(20, 0, FIRST, GAP, wrongId));
+              sample -> sample.setInbox(20, 0, FIRST, GAP, wrongId));
       case INBOX_NOT_APPEND_ONLY ->
           List.of(
               sample ->
@@ -184,14 +194,19 @@ class JudgeTest {
               sample -> sample.setInbox(20, 0, createMessage(1, 3), GAP, createMessage(3, 1)),
               sample -> skipNotesOnNewDisk(sample).setOutbox(10, "saved", "saved", "saved"),
               // The sender is not polled between the skip and the expiry.
- sample -> skipNotesOnNewDisk(sample).setOutbox(20, "undeliverable", EXPIRED, "delivered"),
- sample -> sample.setSend(4, 4, 99, false).setInbox(20, 0, FIRST, GAP, otherEpoch, fourth),
- sample -> sample.setSend(1, 4, 99, true));
+              sample ->
+                  skipNotesOnNewDisk(sample).setOutbox(20, "undeliverable", EXPIRED, "delivered"),
+              sample ->
+                  sample.setSend(4, 4, 99, false).setInbox(20, 0, FIRST, GAP, otherEpoch, fourth),
+              sample -> sample.setSend(1, 4, 99, true));
       case EARLY_GAP ->
           List.of(
               sample -> sample.setInbox(6, 0, FIRST, GAP),
- // The sender extended the lifetime by its lag.
- sample -> sample.setOutbox(20, "delivered", "saved", "delivered").changeOutboxEntry(30, 2, EXPIRED, 2, 20),
+              // The sender extended the lifetime by its lag.
+              sample ->
+                  sample
+                      .setOutbox(20, "delivered", "saved", "delivered")
+                      .changeOutboxEntry(30, 2, EXPIRED, 2, 20),
               sample -> sample.setInbox(20, 0, FIRST, createGap(2, 2, 10), THIRD));
       default -> listReportCorruptions(rule);
     };
@@ -212,8 +227,13 @@ class JudgeTest {
               sample -> sample.setOutbox(6, "saved", EXPIRED, "saved"),
               sample -> sample.setTitleTtl(21).setCatalog("a", 20, "expired", "none"),
               sample -> sample.setCatalog("b", 20, "available", "expired"));
-      case WRONG_AGE -> List.of(stateAge(new StatedAge(0, 0, 0, false)), stateAge(new StatedAge(1_000, 3, 0, false)), stateAge(new StatedAge(1_000, 0, 3, false)), stateAge(new StatedAge(1_000, 0, 0, true)));
- case OUTCOME_CHANGED ->
+      case WRONG_AGE ->
+          List.of(
+              stateAge(new StatedAge(0, 0, 0, false)),
+              stateAge(new StatedAge(1_000, 3, 0, false)),
+              stateAge(new StatedAge(1_000, 0, 3, false)),
+              stateAge(new StatedAge(1_000, 0, 0, true)));
+      case OUTCOME_CHANGED ->
           List.of(
               sample ->
                   sample

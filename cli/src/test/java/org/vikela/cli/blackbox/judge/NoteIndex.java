@@ -1,7 +1,5 @@
 package org.vikela.cli.blackbox.judge;
 
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,6 +9,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.vikela.cli.blackbox.judge.ClientRecord.Disk;
 import org.vikela.cli.blackbox.log.Event;
 import org.vikela.cli.blackbox.log.Event.InboxEntry;
@@ -33,7 +33,7 @@ final class NoteIndex {
   final Map<Disk, List<InboxRead>> readsByDisk;
   final Map<String, List<NoteSaved>> answersByKey;
   final Timelines<Event.OutboxEntry> outboxes;
- final List<ShownEntry> gaps = new ArrayList<>();
+  final List<ShownEntry> gaps = new ArrayList<>();
 
   NoteIndex(ClientRecord record) {
     outboxes = new Timelines<>(record, Event.OutboxRead.class);
@@ -59,7 +59,8 @@ final class NoteIndex {
   /** Returns the sequence in the note's answer, then those that readdressing gave it. */
   List<Long> listSequences(SavedNote note) {
     return Stream.concat(
-            Stream.of(note.saved().sequence()), streamEntries(note).map(Event.OutboxEntry::sequence))
+            Stream.of(note.saved().sequence()),
+            streamEntries(note).map(Event.OutboxEntry::sequence))
         .distinct()
         .toList();
   }
@@ -71,21 +72,31 @@ final class NoteIndex {
         .filter(gap -> gap.call().device().equals(note.sent().destination()))
         .filter(gap -> gap.entry().sender().equals(note.sent().sender()))
         .filter(gap -> gap.entry().incarnation() == note.saved().incarnation())
-        .filter(gap -> sequences.stream().anyMatch(sequence -> gap.entry().sequence() <= sequence && sequence <= gap.entry().lastSequence()))
+        .filter(
+            gap ->
+                sequences.stream()
+                    .anyMatch(
+                        sequence ->
+                            gap.entry().sequence() <= sequence
+                                && sequence <= gap.entry().lastSequence()))
         .toList();
   }
 
   /** Returns the time from the note's expiry to {@code shown}, by the two handsets' clocks. */
   long computeGapDelayMillis(SavedNote note, ShownEntry shown) {
     Optional<Event.OutboxEntry> saved = findFinalEntry(note);
-    long ttlSeconds = Math.max(note.sent().ttlSeconds(), saved.map(Event.OutboxEntry::ttlSeconds).orElse(0L));
+    long ttlSeconds =
+        Math.max(note.sent().ttlSeconds(), saved.map(Event.OutboxEntry::ttlSeconds).orElse(0L));
     return shown.entry().deviceClockMillis()
         - saved.map(Event.OutboxEntry::deviceClockMillis).orElse(0L)
         - TimeUnit.SECONDS.toMillis(ttlSeconds);
   }
 
   Optional<String> findFirstOutcome(SavedNote note) {
-    return streamEntries(note).map(Event.OutboxEntry::state).filter(state -> !state.equals("saved")).findFirst();
+    return streamEntries(note)
+        .map(Event.OutboxEntry::state)
+        .filter(state -> !state.equals("saved"))
+        .findFirst();
   }
 
   /** Whether an outbox listing that started after {@code timeMillis} shows no outcome. */
@@ -106,8 +117,11 @@ final class NoteIndex {
       for (InboxEntry entry : read.entries()) {
         ShownEntry shown = new ShownEntry(read.call(), entry);
         if (inbox.putIfAbsent(entry.index(), shown) != null) {
- continue; }
- if (entry.gap()) { gaps.add(shown); } else {
+          continue;
+        }
+        if (entry.gap()) {
+          gaps.add(shown);
+        } else {
           shownByBody.computeIfAbsent(entry.bodySha256(), body -> new ArrayList<>()).add(shown);
         }
       }

@@ -2,10 +2,9 @@ package org.vikela.cli.blackbox.judge;
 
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.Set;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.vikela.cli.blackbox.judge.ClientRecord.Disk;
 import org.vikela.cli.blackbox.judge.NoteIndex.SavedNote;
@@ -32,8 +31,8 @@ record OrderRules(ClientRecord record, NoteIndex notes) {
           (stream, entries) -> {
             checkSequences(disk, entries, notesByStream.getOrDefault(stream, List.of()));
             checkSendOrder(entries);
- checkEpochOrder(entries);
-            });
+            checkEpochOrder(entries);
+          });
     }
     notes.savedByBody.values().forEach(this::checkGaps);
   }
@@ -86,7 +85,8 @@ record OrderRules(ClientRecord record, NoteIndex notes) {
     long previousEpoch = 0;
     for (ShownEntry shown : entries) {
       long epoch = shown.entry().epochs().sender();
-      record.checkRule(Rule.OUT_OF_ORDER, seenEpochs.add(epoch) || epoch == previousEpoch, "epoch", shown);
+      record.checkRule(
+          Rule.OUT_OF_ORDER, seenEpochs.add(epoch) || epoch == previousEpoch, "epoch", shown);
       previousEpoch = epoch;
     }
   }
@@ -121,7 +121,8 @@ record OrderRules(ClientRecord record, NoteIndex notes) {
             && notes.computeGapDelayMillis(note, first) >= -DEVICE_CLOCK_TOLERANCE_MILLIS;
     boolean outboxLost = !record.isFinal(record.findDisk(note.saved().call()));
     boolean justified =
-        notes.findFirstOutcome(note)
+        notes
+            .findFirstOutcome(note)
             .map(outcome -> expired || !outcome.equals("expired_unconfirmed"))
             .orElse(outboxLost);
     boolean pending = notes.isPendingAfter(note, skipMillis + ClientRecord.CLOCK_TOLERANCE_MILLIS);

@@ -25,7 +25,7 @@ public enum Rule {
   FALSE_DELIVERY_REPORT,
   FALSE_UNDELIVERABLE_REPORT,
   EARLY_EXPIRY,
- WRONG_AGE,
+  WRONG_AGE,
   OUTCOME_CHANGED,
   UNEXPECTED_STATUS,
   // Progress after the faults have stopped.

@@ -1,7 +1,5 @@
 package org.vikela.cli.blackbox.judge;
 
-import org.vikela.cli.blackbox.log.Event.StatedAge;
-import org.vikela.cli.blackbox.log.Event.Epochs;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,9 +9,11 @@ import java.util.concurrent.TimeUnit;
 import org.vikela.cli.blackbox.log.Event;
 import org.vikela.cli.blackbox.log.Event.Call;
 import org.vikela.cli.blackbox.log.Event.CatalogEntry;
+import org.vikela.cli.blackbox.log.Event.Epochs;
 import org.vikela.cli.blackbox.log.Event.Flash;
 import org.vikela.cli.blackbox.log.Event.InboxEntry;
 import org.vikela.cli.blackbox.log.Event.OutboxEntry;
+import org.vikela.cli.blackbox.log.Event.StatedAge;
 
 /**
  * A correct record at speed 1 whose events a test can replace. Device a sends notes 1 to 3 to b and
@@ -23,7 +23,7 @@ import org.vikela.cli.blackbox.log.Event.OutboxEntry;
 final class SampleRecord {
   private static final long LONG_TTL_SECONDS = 1_000;
   private static final Epochs FIRST_EPOCHS = new Epochs(1, 1);
- private static final String TITLE = "title";
+  private static final String TITLE = "title";
 
   private final Map<String, Event> eventsByName = new TreeMap<>();
 
@@ -53,8 +53,20 @@ final class SampleRecord {
     return createMessage(index, number, number, FIRST_EPOCHS, createAge(number));
   }
 
-  static InboxEntry createMessage(int index, int number, int sequence, Epochs epochs, StatedAge age) {
-    return new InboxEntry(index, false, "a", 0, sequence, sequence, "id" + number, "body" + number, toMillis(number), epochs, age);
+  static InboxEntry createMessage(
+      int index, int number, int sequence, Epochs epochs, StatedAge age) {
+    return new InboxEntry(
+        index,
+        false,
+        "a",
+        0,
+        sequence,
+        sequence,
+        "id" + number,
+        "body" + number,
+        toMillis(number),
+        epochs,
+        age);
   }
 
   /** Returns an entry of the disk that replaced the destination's first one. */
@@ -69,7 +81,17 @@ final class SampleRecord {
 
   static InboxEntry createGap(int index, int number, int deviceClockSeconds) {
     return new InboxEntry(
-        index, true, "a", 0, number, number, "", "", toMillis(deviceClockSeconds), FIRST_EPOCHS, null);
+        index,
+        true,
+        "a",
+        0,
+        number,
+        number,
+        "",
+        "",
+        toMillis(deviceClockSeconds),
+        FIRST_EPOCHS,
+        null);
   }
 
   static Flash createSenderFlash(boolean hasTitle) {
@@ -125,10 +147,13 @@ final class SampleRecord {
   }
 
   /** Adds a listing in which only note {@code number} has changed. */
-  SampleRecord changeOutboxEntry(int seconds, int number, String state, int sequence, int ttlSeconds) {
+  SampleRecord changeOutboxEntry(
+      int seconds, int number, String state, int sequence, int ttlSeconds) {
     Call call = createCall("a", seconds);
     OutboxEntry entry = new OutboxEntry(state, "", toMillis(number), sequence, ttlSeconds);
-    return setEvent(formatName("outbox", call), new Event.OutboxRead(call, false, Map.of("id" + number, entry)));
+    return setEvent(
+        formatName("outbox", call),
+        new Event.OutboxRead(call, false, Map.of("id" + number, entry)));
   }
 
   SampleRecord setTitleTtl(long ttlSeconds) {

@@ -1,14 +1,14 @@
 package org.vikela.cli.blackbox.judge;
 
-import java.util.Collection;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -71,7 +71,11 @@ final class Statistics {
       countOutcome(
           "notes_", note.saved().call(), notes.findFinalEntry(note).map(Event.OutboxEntry::state));
       addCount("notes_renumbered", notes.listSequences(note).size() - 1);
-      addCount("gaps_at_expiry", notes.listGaps(note).stream().filter(gap -> notes.computeGapDelayMillis(note, gap) < MAX_TIMER_DELAY_MILLIS).count());
+      addCount(
+          "gaps_at_expiry",
+          notes.listGaps(note).stream()
+              .filter(gap -> notes.computeGapDelayMillis(note, gap) < MAX_TIMER_DELAY_MILLIS)
+              .count());
     }
     addCount("notes_confirmed", notes.savedByBody.size());
     addCount("notes_shown", notes.shownByBody.size());

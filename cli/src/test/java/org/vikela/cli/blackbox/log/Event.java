@@ -1,10 +1,10 @@
 package org.vikela.cli.blackbox.log;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One line of the client record. Times are the client's wall clock, unless named otherwise. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
@@ -71,14 +71,17 @@ public sealed interface Event {
       long lastSequence,
       String messageId,
       String bodySha256,
-      long deviceClockMillis, Epochs epochs, @Nullable StatedAge age) {}
+      long deviceClockMillis,
+      Epochs epochs,
+      @Nullable StatedAge age) {}
 
   record InboxRead(
       Call call, long incarnation, long afterIndex, long lastIndex, List<InboxEntry> entries)
       implements Event {}
 
   /** Readdressing may change {@code sequence}, and a lagging device extends {@code ttlSeconds}. */
- record OutboxEntry(String state, String reason, long deviceClockMillis, long sequence, long ttlSeconds) {}
+  record OutboxEntry(
+      String state, String reason, long deviceClockMillis, long sequence, long ttlSeconds) {}
 
   /** Entries are by message id. */
   record OutboxRead(Call call, boolean full, Map<String, OutboxEntry> entries)

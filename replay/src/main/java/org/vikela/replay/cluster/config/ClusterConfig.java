@@ -3,10 +3,7 @@ package org.vikela.replay.cluster.config;
 import java.nio.file.Path;
 import org.vikela.replay.settings.RunSettings;
 
-/**
- * What the launcher tells each of its processes about the run.
- 
- */
+/** What the launcher tells each of its processes about the run. */
 public record ClusterConfig(
     String scenarioDirectory,
     String outputDirectory,

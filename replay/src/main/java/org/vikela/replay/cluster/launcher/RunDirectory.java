@@ -1,14 +1,14 @@
 package org.vikela.replay.cluster.launcher;
 
-import org.vikela.core.wire.MalformedDataException;
-import org.vikela.replay.cluster.config.Fingerprint;
-import java.util.List;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import org.vikela.core.wire.MalformedDataException;
 import org.vikela.replay.cluster.config.ClusterConfig;
+import org.vikela.replay.cluster.config.Fingerprint;
 import org.vikela.replay.cluster.config.RunLayout;
 import org.vikela.replay.cluster.config.Topology;
 import org.vikela.replay.cluster.transport.RecordCodec;
@@ -58,7 +58,7 @@ public final class RunDirectory implements Closeable {
       DurableFiles.writeAtomically(markerFile, CODEC.encode(expected));
     } else if (!marker.get().equals(expected)) {
       List<String> inputs = config.fingerprint().listDifferences(marker.get().fingerprint());
- throw createMismatchError(inputs.isEmpty() ? "--host-index" : String.join(", ", inputs));
+      throw createMismatchError(inputs.isEmpty() ? "--host-index" : String.join(", ", inputs));
     }
     Files.deleteIfExists(layout.getClusterFile());
     DurableFiles.deleteRecursively(layout.getTemporaryDirectory());
@@ -91,7 +91,9 @@ public final class RunDirectory implements Closeable {
 
   private IllegalArgumentException createMismatchError(String difference) {
     return new IllegalArgumentException(
-        layout.outputDirectory() + " holds a resumable run that differs in " + difference
+        layout.outputDirectory()
+            + " holds a resumable run that differs in "
+            + difference
             + "; repeat its command with its scenario, delete the directory, or choose another --output");
   }
 }

@@ -1,6 +1,5 @@
 package org.vikela.replay.cluster.protocol;
 
-import org.vikela.scenario.ScenarioException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -11,6 +10,7 @@ import java.util.concurrent.CompletionException;
 import org.vikela.core.platform.StoreFullException;
 import org.vikela.replay.cluster.config.Topology;
 import org.vikela.runtime.driver.DaemonThreads;
+import org.vikela.scenario.ScenarioException;
 
 /** A child's end of the pipes to the launcher. The child halts as soon as the launcher is gone. */
 public final class LauncherChannel {
@@ -49,7 +49,9 @@ public final class LauncherChannel {
     }
     if (cause instanceof ScenarioException) {
       System.err.println("vikela: " + cause.getMessage());
-    } else { failure.printStackTrace(System.err); }
+    } else {
+      failure.printStackTrace(System.err);
+    }
     Runtime.getRuntime().halt(EXIT_SOFTWARE_ERROR);
   }
 

@@ -80,7 +80,9 @@ final class LocalDevices implements HandsetDriver {
     getLog(recovered.device()).beginOutage(recovered.getResumeMicros());
   }
 
-  /** Records the outage of each device that never ran again, so that no report is expected of it. */
+  /**
+   * Records the outage of each device that never ran again, so that no report is expected of it.
+   */
   void endOutages(long durationMicros) {
     logsByDevice.forEach((device, log) -> log.endOutage(device, durationMicros, history));
   }

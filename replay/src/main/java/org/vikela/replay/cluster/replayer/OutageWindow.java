@@ -6,8 +6,8 @@ import org.vikela.scenario.Micros;
 /**
  * The interval of virtual time that a run may cover without an unreachable process. In an unpaced
  * run it begins with the earliest operation that needs the process, and doubles each failure
- * timeout: a short outage costs seconds, and a permanent one delays the end by a time logarithmic in
- * the scenario's duration. A paced run is bounded by its clock instead. Not thread-safe.
+ * timeout: a short outage costs seconds, and a permanent one delays the end by a time logarithmic
+ * in the scenario's duration. A paced run is bounded by its clock instead. Not thread-safe.
  */
 final class OutageWindow {
   /** The length after one failure timeout. */

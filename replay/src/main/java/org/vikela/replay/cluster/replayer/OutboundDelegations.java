@@ -54,7 +54,9 @@ final class OutboundDelegations {
     }
   }
 
-  /** After a lost connection, takes back the devices that ran; the others may be delegated again. */
+  /**
+   * After a lost connection, takes back the devices that ran; the others may be delegated again.
+   */
   void reclaimDevices() {
     for (Delegation delegation : List.copyOf(delegationsByDevice.values())) {
       Stay stay = delegation.message().stay();
@@ -86,8 +88,10 @@ final class OutboundDelegations {
   void forwardStep(Connection<Message> connection, Message.Step step) {
     for (HandsetRequest request : step.requests()) {
       Delegation delegation =
-          Objects.requireNonNull(delegationsByDevice.get(request.device()), "step without a delegation");
-      delegationsByDevice.put(request.device(), new Delegation(delegation.message(), Phase.STEPPED));
+          Objects.requireNonNull(
+              delegationsByDevice.get(request.device()), "step without a delegation");
+      delegationsByDevice.put(
+          request.device(), new Delegation(delegation.message(), Phase.STEPPED));
     }
     LauncherChannel.haltOnFailure(
         devices

@@ -17,7 +17,8 @@ import org.vikela.scenario.Micros;
 /**
  * The successive connections to one other process, and the steps in flight on the current one.
  * Between connections the process is first awaited for a grace period, during which steps are held,
- * and then unreachable: steps fail once the {@link OutageWindow} covers them. Thread-safe; futures complete outside the monitor.
+ * and then unreachable: steps fail once the {@link OutageWindow} covers them. Thread-safe; futures
+ * complete outside the monitor.
  */
 final class ProcessLink implements HandsetDriver {
   /** Grace periods are counted in ticks, so that a pause of this process does not consume them. */
@@ -33,14 +34,14 @@ final class ProcessLink implements HandsetDriver {
   private final Map<Long, PendingStep> pendingSteps = new LinkedHashMap<>();
   private @Nullable Connection<Message> connection;
   private int graceMillis;
- private OutageWindow outage;
+  private OutageWindow outage;
   private long lastStepId;
 
   ProcessLink(Timing timing, PaceClock clock, int initialGraceMillis) {
     this.timing = timing;
     this.clock = clock;
     graceMillis = initialGraceMillis;
- outage = new OutageWindow(timing);
+    outage = new OutageWindow(timing);
   }
 
   synchronized boolean isConnected() {
@@ -51,7 +52,10 @@ final class ProcessLink implements HandsetDriver {
     return connection == null && graceMillis <= 0;
   }
 
-  /** Returns whether the run may go from {@code startMicros} to {@code endMicros} without the process. */
+  /**
+   * Returns whether the run may go from {@code startMicros} to {@code endMicros} without the
+   * process.
+   */
   synchronized boolean maySkipInterval(long startMicros, long endMicros) {
     return isUnreachable() && endMicros - startMicros < outage.computeRemainingMicros(startMicros);
   }
@@ -63,7 +67,7 @@ final class ProcessLink implements HandsetDriver {
   /** Makes {@code opened} current, after {@link #dropConnection}, and sends the held steps. */
   synchronized void attachConnection(Connection<Message> opened) {
     connection = opened;
- outage = new OutageWindow(timing);
+    outage = new OutageWindow(timing);
     pendingSteps.forEach((id, step) -> opened.send(new Message.Step(id, step.requests())));
   }
 
@@ -115,8 +119,8 @@ final class ProcessLink implements HandsetDriver {
     long id;
     synchronized (this) {
       long delayMicros = computeRetryDelayMicros(step);
- if (delayMicros > 0) {
- // No callback is registered yet, so none runs in the monitor.
+      if (delayMicros > 0) {
+        // No callback is registered yet, so none runs in the monitor.
         failStep(step, delayMicros);
         return step.replies();
       }

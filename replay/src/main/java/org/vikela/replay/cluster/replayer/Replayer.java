@@ -1,7 +1,5 @@
 package org.vikela.replay.cluster.replayer;
 
-import org.vikela.scenario.ScenarioException;
-import org.vikela.replay.cluster.config.Fingerprint;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -10,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.vikela.replay.cluster.config.ClusterConfig;
+import org.vikela.replay.cluster.config.Fingerprint;
 import org.vikela.replay.cluster.config.Topology;
 import org.vikela.replay.cluster.protocol.Control;
 import org.vikela.replay.cluster.protocol.LauncherChannel;
@@ -17,6 +16,7 @@ import org.vikela.replay.cluster.protocol.Message;
 import org.vikela.replay.cluster.transport.Threads;
 import org.vikela.replay.cluster.transport.Transport;
 import org.vikela.runtime.driver.DaemonThreads;
+import org.vikela.scenario.ScenarioException;
 import org.vikela.scenario.ScenarioSource;
 import org.vikela.scenario.io.ScenarioReader;
 

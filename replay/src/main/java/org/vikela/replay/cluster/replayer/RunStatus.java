@@ -106,7 +106,7 @@ final class RunStatus {
   }
 
   void announceDone() {
- components.devices().endOutages(durationMicros);
+    components.devices().endOutages(durationMicros);
     done = true;
     components.peers().runWithEachPeer(peer -> peer.getLink().sendMessage(new Message.Done()));
   }

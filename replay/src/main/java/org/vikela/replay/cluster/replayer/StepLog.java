@@ -65,7 +65,11 @@ final class StepLog {
     if (outageStartMicros <= endMicros) {
       history.accept(
           new HistoryRecord.FaultInjected(
-              device, outageStartMicros, FaultKind.CRASH.toString(), endMicros - outageStartMicros, 0));
+              device,
+              outageStartMicros,
+              FaultKind.CRASH.toString(),
+              endMicros - outageStartMicros,
+              0));
       outageStartMicros = NO_OUTAGE;
     }
   }

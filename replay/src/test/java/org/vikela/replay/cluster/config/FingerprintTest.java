@@ -22,14 +22,39 @@ class FingerprintTest {
 
   private static final List<Table> TABLES =
       List.of(
-          new Table("devices.csv", "device_id,village,role,clock_drift_ppm,clock_offset_s,cache_bytes,enrolled_s\n" + "a,v,r,,,,\nb,w,r,,,,\nc,v,r,,,,", "d,v,r,1,1,1,1", "e,w,s,2,2,2,2"),
-          new Table("contacts.csv", "start_s,end_s,device_a,device_b,bytes_per_s", "1,8,a,b,100", "2,9,c,c,200"),
-          new Table("gatherings.csv", "start_s,end_s,device_id,place,x_m,y_m", "1,8,a,p,1,1", "2,9,b,q,2,2"),
-          new Table("notes.csv", "time_s,sender,destination,size_bytes,priority,ttl_s", "1,a,b,10,urgent,60", "2,c,c,20,routine,70"),
-          new Table("files.csv", "time_s,file_id,publisher,size_bytes,ttl_s\n0,f,a,90,\n0,g,a,90,", "1,h,a,100,60", "2,i,b,200,70"),
+          new Table(
+              "devices.csv",
+              "device_id,village,role,clock_drift_ppm,clock_offset_s,cache_bytes,enrolled_s\n"
+                  + "a,v,r,,,,\nb,w,r,,,,\nc,v,r,,,,",
+              "d,v,r,1,1,1,1",
+              "e,w,s,2,2,2,2"),
+          new Table(
+              "contacts.csv",
+              "start_s,end_s,device_a,device_b,bytes_per_s",
+              "1,8,a,b,100",
+              "2,9,c,c,200"),
+          new Table(
+              "gatherings.csv",
+              "start_s,end_s,device_id,place,x_m,y_m",
+              "1,8,a,p,1,1",
+              "2,9,b,q,2,2"),
+          new Table(
+              "notes.csv",
+              "time_s,sender,destination,size_bytes,priority,ttl_s",
+              "1,a,b,10,urgent,60",
+              "2,c,c,20,routine,70"),
+          new Table(
+              "files.csv",
+              "time_s,file_id,publisher,size_bytes,ttl_s\n0,f,a,90,\n0,g,a,90,",
+              "1,h,a,100,60",
+              "2,i,b,200,70"),
           new Table("requests.csv", "time_s,device_id,file_id,ttl_s", "1,b,f,60", "2,c,g,70"),
           new Table("trips.csv", "time_s,device_id,village,departure_s", "1,a,w,8", "2,c,v,9"),
-          new Table("faults.csv", "time_s,device_id,kind,duration_s,value", "5,a,clock_step,0,1", "6,b,disk_rollback,1,2"));
+          new Table(
+              "faults.csv",
+              "time_s,device_id,kind,duration_s,value",
+              "5,a,clock_step,0,1",
+              "6,b,disk_rollback,1,2"));
 
   @TempDir Path directory;
 
@@ -66,7 +91,8 @@ class FingerprintTest {
     Fingerprint original = computeFingerprint();
     Files.writeString(directory.resolve("scenario.toml"), "duration_s = " + text);
 
-    assertThat(computeFingerprint().listDifferences(original)).containsExactly("scenario.toml or --set");
+    assertThat(computeFingerprint().listDifferences(original))
+        .containsExactly("scenario.toml or --set");
   }
 
   private void writeTable(Table table, String lastRow) throws IOException {

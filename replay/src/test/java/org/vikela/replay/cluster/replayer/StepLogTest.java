@@ -43,6 +43,16 @@ class StepLogTest {
   }
 
   @Test
+  void outageThatLastsUntilTheEndIsACrashInTheHistory() {
+    List<HistoryRecord> history = new ArrayList<>();
+    log.beginOutage(10);
+
+    log.endOutage(0, 100, history::add);
+
+    assertThat(history).containsExactly(new HistoryRecord.FaultInjected(0, 10, "crash", 90, 0));
+  }
+
+  @Test
   void consecutiveFailedStepsAreOneCrashInTheHistory() {
     List<HistoryRecord> history = new ArrayList<>();
     HandsetReply stepped = createReply();

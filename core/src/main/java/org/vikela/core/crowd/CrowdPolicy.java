@@ -40,6 +40,9 @@ public final class CrowdPolicy implements SessionPolicy {
   /** The sessions to keep open for each that the base bearer carries at its full rate. */
   private static final double SESSIONS_PER_FLOW = 2;
 
+  /** Most sessions end within half of a scan period, so each free one can be started twice. */
+  private static final double DIAL_GAIN = 2;
+
   /** Adverts slow down before an advert overlaps more than this many others on average. */
   private static final double MAX_ADVERT_LOAD = 0.4;
 
@@ -118,7 +121,7 @@ public final class CrowdPolicy implements SessionPolicy {
             discovery.getNeighborhood().getCount() + 1,
             SESSIONS_PER_FLOW * radio.link().sharedRateFactor());
 
-    return !sessions.isUsingBaseBearer() && accumulateDial(probability);
+    return !sessions.isUsingBaseBearer() && accumulateDial(DIAL_GAIN * probability);
   }
 
   @Override

@@ -30,7 +30,7 @@ final class TransferAdmission {
   private static final long REQUESTED_BACKLOG_SECONDS = 80;
 
   /** A deferred transfer only enters a channel that would soon be idle. */
-  private static final long DEFERRED_BACKLOG_SECONDS = 40;
+  private static final long DEFERRED_BACKLOG_SECONDS = 15;
 
   /** The number of groups with which the energy of a transfer is estimated to share its channel. */
   private static final int OTHER_GROUP_COUNT = 2;

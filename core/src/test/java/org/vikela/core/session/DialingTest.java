@@ -141,14 +141,14 @@ class DialingTest {
     network.runFor(5 * Micros.MINUTE);
     dialers.clear();
     network.runFor(Micros.HOUR);
-    assertThat(dialers).hasSizeBetween(12, 17);
+    assertThat(dialers).hasSizeBetween(25, 35);
 
     TestApp.sendNote(device, network.getDevice(77), "urgent", Priority.URGENT);
     network.runFor(10 * Micros.SECOND);
     assertThat(TestApp.readTexts(network.getDevice(77))).containsExactly("urgent");
 
     TestApp.sendNote(device, network.getDevice(78), "routine");
-    network.runFor(300 * Micros.SECOND);
+    network.runFor(150 * Micros.SECOND);
     assertThat(TestApp.readTexts(network.getDevice(78))).containsExactly("routine");
 
     TestDevice latecomer = network.getDevice(400);

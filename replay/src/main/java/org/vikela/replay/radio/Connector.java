@@ -78,6 +78,11 @@ final class Connector {
     target = null;
   }
 
+  /** A pending dial holds one of the links, for the radio that it dials. */
+  private boolean canAccept(int address) {
+    return radio.countFreeLinks() > (dial == null || dial.address() == address ? 0 : 1);
+  }
+
   private void finishDial(int address) {
     Radio peer = target;
     cancelDial();
@@ -85,7 +90,7 @@ final class Connector {
         || !radio.isOn()
         || !peer.isOn()
         || !radio.hasFreeLink()
-        || !peer.hasFreeLink()) {
+        || !peer.connector.canAccept(radio.address)) {
       // An instant dial fails after the latency, so that a retry loop advances the time.
       radio.deliverEvent(
           costs.micros() > 0 ? context.getNowMicros() : context.getArrivalMicros(),

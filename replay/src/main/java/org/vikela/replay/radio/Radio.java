@@ -194,7 +194,11 @@ public final class Radio {
   }
 
   boolean hasFreeLink() {
-    return sumOverLinks(Bearer.BASE, link -> 1) < context.profile().link().maxLinks();
+    return countFreeLinks() > 0;
+  }
+
+  int countFreeLinks() {
+    return context.profile().link().maxLinks() - sumOverLinks(Bearer.BASE, link -> 1);
   }
 
   int countBaseFlows() {

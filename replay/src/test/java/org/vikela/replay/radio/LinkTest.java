@@ -193,6 +193,18 @@ class LinkTest {
     assertThat(run.listEventSeconds(10, ConnectFailed.class)).containsExactly(30.02);
   }
 
+  @Test
+  void pendingDialHoldsALink() {
+    run.addAttendees(0, 50, 10, 5);
+    IntStream.range(11, 14).forEach(device -> run.addDial(device, device, 10));
+    run.addDial(15.5, 10, 14);
+
+    run.runScenario();
+
+    assertThat(run.listEventSeconds(13, ConnectFailed.class)).containsExactly(16.0);
+    assertThat(run.listEventSeconds(14, LinkOpened.class)).containsExactly(18.5);
+  }
+
   @ParameterizedTest
   @CsvSource({"1000, 13.0002", "1000000, 10.0602"})
   void contactRateCapsTheBearer(long bytesPerSecond, double expectedSeconds) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
 import org.vikela.node.client.DeviceClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -105,8 +106,18 @@ public final class StatusCommand extends ClientCommand {
                         storage.path("title_count").asLong(),
                         storage.path("complete_count").asLong(),
                         storage.path("open_request_count").asLong())),
+            List.of("Link errors", formatErrorCounts(status.path("protocol_errors"))),
             List.of("Nearby", formatDeviceIds(status.path("neighbors"))),
             List.of("Likely next", formatDeviceIds(status.path("predicted_contacts")))));
+  }
+
+  private static String formatErrorCounts(JsonNode countsByCause) {
+    StringJoiner text = new StringJoiner(", ").setEmptyValue("none");
+    countsByCause
+        .propertyStream()
+        .filter(entry -> entry.getValue().asLong() > 0)
+        .forEach(entry -> text.add(entry.getValue() + " " + entry.getKey()));
+    return text.toString();
   }
 
   private static String formatDeviceIds(JsonNode devices) {

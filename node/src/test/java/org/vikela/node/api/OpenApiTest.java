@@ -114,7 +114,12 @@ class OpenApiTest {
     assertThat(schema.path("required")).as(location).allMatch(name -> value.has(name.asText()));
     value.forEachEntry(
         (name, field) ->
-            assertMatches(location + "." + name, field, schema.path("properties").path(name)));
+            assertMatches(
+                location + "." + name,
+                field,
+                schema.path("properties").has(name)
+                    ? schema.path("properties").get(name)
+                    : schema.path("additionalProperties")));
     if (value.isArray()) {
       value.forEach(element -> assertMatches(location + "[]", element, schema.path("items")));
     }

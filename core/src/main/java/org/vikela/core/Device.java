@@ -44,7 +44,7 @@ public final class Device {
   private final Platform platform;
   private final DeviceClock clock;
   private final long firstIncarnation;
-  private @Nullable Services services;
+  private @Nullable Features features;
   private boolean essentialCommitPending;
 
   /** Whether the last load evicted files from a full flash, so that a failed call may now fit. */
@@ -114,11 +114,16 @@ public final class Device {
    * @throws StoreFullException if the transaction did not fit; nothing was saved
    */
   public <T extends @Nullable Object> T call(Reading reading, Function<Services, T> action) {
+    return runWithRecovery(reading, running -> action.apply(running.createServices()));
+  }
+
+  private <T extends @Nullable Object> T runWithRecovery(
+      Reading reading, Function<Features, T> action) {
     Supplier<T> attempt = () -> runTransaction(reading, action);
     try {
       return retryAfterDamage(attempt);
     } catch (StoreFullException e) {
-      services = retryAfterDamage(this::loadServices);
+      features = retryAfterDamage(this::loadFeatures);
       if (!flashReleased) {
         throw e;
       }
@@ -145,10 +150,10 @@ public final class Device {
   }
 
   private <T extends @Nullable Object> T runTransaction(
-      Reading reading, Function<Services, T> action) {
+      Reading reading, Function<Features, T> action) {
     clock.advance(reading);
-    Services running = services != null ? services : loadServices();
-    services = null;
+    Features running = features != null ? features : loadFeatures();
+    features = null;
     try {
       T result = action.apply(running);
       essentialCommitPending = running.kernel().getTransaction().hasEvent(Device::isEssential);
@@ -156,11 +161,11 @@ public final class Device {
         timersHeldUntilMicros = Long.MIN_VALUE;
       }
       essentialCommitPending = false;
-      services = running;
+      features = running;
       return result;
     } catch (RequestRejectedException e) {
       if (!running.kernel().getTransaction().isCommitRequired()) {
-        services = running;
+        features = running;
       }
       throw e;
     }
@@ -168,7 +173,7 @@ public final class Device {
 
   /** Commits the age clock and learned state. A host calls this before an orderly shutdown. */
   public void saveSoftState(Reading reading) {
-    call(
+    runWithRecovery(
         reading,
         running -> {
           running.kernel().getTransaction().requireCommit();
@@ -176,19 +181,19 @@ public final class Device {
         });
   }
 
-  private Services loadServices() {
+  private Features loadFeatures() {
     try {
-      return loadServices(true);
+      return loadFeatures(true);
     } catch (StoreFullException e) {
       // The flash may have no room even for a deletion.
-      return loadServices(false);
+      return loadFeatures(false);
     }
   }
 
-  private Services loadServices(boolean evictsFiles) {
+  private Features loadFeatures(boolean evictsFiles) {
     Kernel kernel = new Kernel(platform, settings, clock, firstIncarnation);
     kernel.submit(new RadioCommand.Reset());
-    Services loaded = Services.load(kernel, identity, policies);
+    Features loaded = Features.load(kernel, identity, policies);
     new DamageLog(kernel).recordLostRows();
     flashReleased = evictsFiles && loaded.files().releaseFlash(essentialCommitPending);
     essentialCommitPending = false;
@@ -196,7 +201,7 @@ public final class Device {
     return loaded;
   }
 
-  private Kernel runStep(Services running, List<RadioEvent> events) {
+  private Kernel runStep(Features running, List<RadioEvent> events) {
     events.forEach(running.sessions()::onEvent);
     Timers timers = running.kernel().getTimers();
     boolean timersHeld = clock.getMonotonicMicros() < timersHeldUntilMicros;

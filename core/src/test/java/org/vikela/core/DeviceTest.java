@@ -43,7 +43,7 @@ class DeviceTest {
     network.runFor(Micros.HOUR);
     device.call(
         services -> {
-          services.kernel().getTransaction().requireCommit();
+          Internals.getKernel(services).getTransaction().requireCommit();
           return services;
         });
     network.runFor(20 * Micros.HOUR);
@@ -59,7 +59,7 @@ class DeviceTest {
             () ->
                 device.call(
                     services -> {
-                      services.kernel().getTransaction().put(TABLE, KEY, KEY);
+                      Internals.getKernel(services).getTransaction().put(TABLE, KEY, KEY);
                       throw new IllegalStateException("interrupted");
                     }))
         .hasMessage("interrupted");
@@ -73,7 +73,7 @@ class DeviceTest {
   void deferredWriteWaitsForTheNextCommit() {
     device.read(
         services -> {
-          services.kernel().getTransaction().writeDeferred(TABLE, KEY, KEY);
+          Internals.getKernel(services).getTransaction().writeDeferred(TABLE, KEY, KEY);
           return services;
         });
     assertThat(device.getStore().get(TABLE, KEY)).isNull();
@@ -145,7 +145,7 @@ class DeviceTest {
   }
 
   private Kernel getKernel() {
-    return device.read(Services::kernel);
+    return device.read(Internals::getKernel);
   }
 
   private void commit() {

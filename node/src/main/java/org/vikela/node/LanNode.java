@@ -60,7 +60,7 @@ public final class LanNode implements AutoCloseable {
             radio,
             this::takeReading);
     resources.push(driver);
-    if (driver.query(services -> services.kernel().isFencedAtBoot())) {
+    if (driver.query(services -> services.status().isFencedAtBoot())) {
       LOG.warn(
           "The store in {} is old or empty, so the device took a new incarnation",
           directory.path());

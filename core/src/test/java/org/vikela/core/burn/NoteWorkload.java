@@ -63,7 +63,7 @@ final class NoteWorkload {
   }
 
   private OutboxEntry saveNote(Services services, Submission note) {
-    note.epoch = services.kernel().getEpoch();
+    note.epoch = services.status().getEpoch();
     note.parent =
         submissions.stream()
             .filter(

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.vikela.core.Internals;
 import org.vikela.core.identity.Hashes;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.platform.Frame;
@@ -69,11 +70,11 @@ final class PromiseMonitor implements NetworkObserver {
           services -> {
             inboxes.checkInbox(device, services.messages());
             outboxes.checkOutbox(device, services.messages());
-            if (services.kernel().getClock().getProvenOutageSeconds(0) > 0) {
+            if (Internals.getKernel(services).getClock().getProvenOutageSeconds(0) > 0) {
               world.countEvent("commit after a proven outage");
             }
             files.checkContent(device, services.files());
-            if (services.sessions().getOpenSessions().stream()
+            if (Internals.getSessions(services).getOpenSessions().stream()
                 .anyMatch(session -> session.getPlan().crowded())) {
               world.countEvent("commit in a crowd");
             }

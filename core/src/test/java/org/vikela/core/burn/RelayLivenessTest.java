@@ -76,7 +76,7 @@ class RelayLivenessTest {
 
   private static List<Long> listIncarnations(List<TestDevice> devices) {
     return devices.stream()
-        .map(device -> device.read(services -> services.kernel().getIncarnation()))
+        .map(device -> device.read(services -> services.status().getIncarnation()))
         .toList();
   }
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.vikela.core.Services;
+import org.vikela.core.Internals;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.platform.AdvertInterval;
@@ -18,7 +18,7 @@ import org.vikela.core.testing.TestNetwork;
 class ScannerTest {
   private static final RadioProfile.Scan LIMITS = RadioProfile.ANDROID.scan();
 
-  private final Kernel kernel = new TestNetwork(1).getDevice(0).read(Services::kernel);
+  private final Kernel kernel = new TestNetwork(1).getDevice(0).read(Internals::getKernel);
   private final Scanner scanner = new Scanner(kernel);
   private final List<Long> startsMicros = new ArrayList<>();
   private ScanMode activeScan = ScanMode.OFF;

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.vikela.core.Internals;
 import org.vikela.core.file.FileFixture.TestFile;
 import org.vikela.core.file.content.BitSets;
 import org.vikela.core.file.content.FileLayout;
@@ -127,8 +128,7 @@ class CorruptionTest {
         requester, publisher, () -> getStatus(requester).usedBytes() >= CHUNK_BYTES);
     holder.call(
         services -> {
-          services
-              .sessions()
+          Internals.getSessions(services)
               .register(Channel.FILE, session -> message -> serveOneCorruptChunk(session, message));
           return services;
         });

@@ -14,6 +14,7 @@ import static org.vikela.core.file.FileFixture.requestFile;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.vikela.core.Internals;
 import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.file.FileFixture.TestFile;
 import org.vikela.core.file.model.FileState;
@@ -212,7 +213,9 @@ class TransferTest {
 
     for (TestDevice drained : List.of(publisher, requester)) {
       for (int joules = 6_000;
-          drained.read(services -> services.discovery().getSpareJoules(EnergyUse.REQUESTED_FILES))
+          drained.read(
+                  services ->
+                      Internals.getDiscovery(services).getSpareJoules(EnergyUse.REQUESTED_FILES))
               > 0;
           joules -= 10) {
         drained.setRemainingJoules(joules);

@@ -7,6 +7,7 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.vikela.core.Internals;
 import org.vikela.core.discovery.AdvertCodec;
 import org.vikela.core.file.FileInspector;
 import org.vikela.core.file.model.StoredFile;
@@ -76,7 +77,8 @@ class RadioInputFuzzTest {
         byte[] advert =
             device.read(
                 services ->
-                    new AdvertCodec(services.membership(), services.kernel().getEntropy())
+                    new AdvertCodec(
+                            services.membership(), Internals.getKernel(services).getEntropy())
                         .sealAdvert(hint));
         fixture.victim.deliverEvent(new RadioEvent.AdvertHeard(device.getIndex(), advert));
       }

@@ -181,7 +181,7 @@ class ForkTest extends NoteFixture {
   }
 
   private static boolean isCloneDetected(TestDevice device) {
-    return device.read(services -> services.witnesses().isCloneDetected());
+    return device.read(services -> services.status().isCloneDetected());
   }
 
   private List<String> sendNotes(TestDevice device, String prefix, int count) {

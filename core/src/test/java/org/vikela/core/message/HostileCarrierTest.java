@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.Internals;
 import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.incarnation.Announcement;
@@ -136,6 +137,7 @@ class HostileCarrierTest extends NoteFixture {
   }
 
   private static NoteCipher createCipher(TestDevice device) {
-    return device.read(services -> new NoteCipher(services.kernel(), services.membership()));
+    return device.read(
+        services -> new NoteCipher(Internals.getKernel(services), services.membership()));
   }
 }

@@ -2,6 +2,7 @@ package org.vikela.core.message;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.vikela.core.Internals;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.platform.Frame;
@@ -50,7 +51,7 @@ abstract class NoteFixture {
     for (TestDevice device : network.getDevices()) {
       device.call(
           services -> {
-            services.kernel().getTransaction().requireCommit();
+            Internals.getKernel(services).getTransaction().requireCommit();
             return services;
           });
     }

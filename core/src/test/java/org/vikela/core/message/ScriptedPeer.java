@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.Internals;
 import org.vikela.core.kernel.Epochs;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.incarnation.Announcement;
@@ -116,7 +117,7 @@ final class ScriptedPeer {
   void runSession(TestDevice peer) {
     device.call(
         services -> {
-          services.sessions().register(Channel.MESSAGE, this::openConversation);
+          Internals.getSessions(services).register(Channel.MESSAGE, this::openConversation);
           return services;
         });
     network.runSessions(device, peer);

@@ -301,6 +301,6 @@ class HandshakeTest {
   }
 
   private static long countErrors(TestDevice device, ProtocolError error) {
-    return device.read(services -> services.sessions().getErrorLog().getCount(error));
+    return device.read(services -> services.status().getErrorLog().getCount(error));
   }
 }

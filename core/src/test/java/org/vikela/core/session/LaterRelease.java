@@ -65,7 +65,7 @@ public final class LaterRelease implements NetworkObserver {
   public void onStepCompleted(TestDevice device) {
     ProtocolErrorLog log;
     try {
-      log = device.read(services -> services.sessions().getErrorLog());
+      log = device.read(services -> services.status().getErrorLog());
     } catch (StoreFullException e) {
       // A device that cannot load its state has no link.
       return;

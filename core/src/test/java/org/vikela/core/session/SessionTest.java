@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.vikela.core.Services;
+import org.vikela.core.Internals;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
@@ -66,7 +66,7 @@ class SessionTest {
 
     Recorder(TestDevice device) {
       device
-          .read(Services::sessions)
+          .read(Internals::getSessions)
           .register(
               Channel.FILE,
               opened -> {

@@ -3,7 +3,7 @@ package org.vikela.core.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.vikela.core.Services;
+import org.vikela.core.Internals;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.platform.RadioProfile;
 import org.vikela.core.testing.TestDevice;
@@ -101,7 +101,7 @@ class WifiGroupTest {
   /** Replaces the file channel of {@code device} with one that sends batches in each session. */
   private void setBacklog(TestDevice device, int batchCount) {
     device
-        .read(Services::sessions)
+        .read(Internals::getSessions)
         .register(Channel.FILE, session -> new BulkSender(session, batchCount));
   }
 

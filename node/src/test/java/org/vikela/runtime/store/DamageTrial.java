@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import org.vikela.core.Internals;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileState;
 import org.vikela.core.kernel.DamageLog;
@@ -114,7 +115,8 @@ final class DamageTrial {
     Map<Long, Integer> counts =
         damaged.read(
             services ->
-                LoadedNetwork.countTokens(services.kernel().getTransaction().getCommitted()));
+                LoadedNetwork.countTokens(
+                    Internals.getKernel(services).getTransaction().getCommitted()));
     int freedCount = 0;
     for (Map.Entry<Long, Integer> before : loaded.tokenCounts.entrySet()) {
       int count = Objects.requireNonNullElse(counts.remove(before.getKey()), 0);
@@ -205,7 +207,7 @@ final class DamageTrial {
   }
 
   private boolean isFenced() {
-    return damaged.read(services -> services.kernel().getIncarnation() > 1);
+    return damaged.read(services -> services.status().getIncarnation() > 1);
   }
 
   private boolean isReported(DamagedItem.Kind kind, String id, boolean recoverable) {
@@ -214,7 +216,7 @@ final class DamageTrial {
 
   private List<DamagedItem> listDamagedItems() {
     return damaged
-        .read(services -> new DamageLog(services.kernel()).readEntries(0, Integer.MAX_VALUE))
+        .read(services -> services.status().getDamageLog().readEntries(0, Integer.MAX_VALUE))
         .stream()
         .map(DamageLog.Entry::item)
         .toList();

@@ -76,10 +76,7 @@ final class WorkloadClient {
     try {
       runTransaction(
           services ->
-              services
-                  .routing()
-                  .getTrips()
-                  .declareTrip(trip.village(), trip.departureMicros() - timeMicros));
+              services.trips().declareTrip(trip.village(), trip.departureMicros() - timeMicros));
     } catch (RequestRejectedException | StoreFullException e) {
       // The user travels without declaring it, as when the device was off until after the
       // departure.

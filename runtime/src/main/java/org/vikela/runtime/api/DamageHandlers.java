@@ -25,7 +25,7 @@ final class DamageHandlers {
         Status.OK,
         request
             .getDevice()
-            .query(services -> encodeEntries(new DamageLog(services.kernel()), after, limit)));
+            .query(services -> encodeEntries(services.status().getDamageLog(), after, limit)));
   }
 
   static ObjectNode encodeTotals(DamageLog log) {

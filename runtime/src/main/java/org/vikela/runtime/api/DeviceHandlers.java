@@ -3,18 +3,16 @@ package org.vikela.runtime.api;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Objects;
+import org.vikela.core.DeviceStatus;
 import org.vikela.core.Services;
 import org.vikela.core.discovery.ListeningStatus;
 import org.vikela.core.file.model.LibraryStatus;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
-import org.vikela.core.kernel.DamageLog;
-import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.QueueStatistics;
 import org.vikela.core.platform.RadioProfile;
 import org.vikela.core.platform.Reading;
-import org.vikela.core.session.Sessions;
 import org.vikela.runtime.http.Json;
 import org.vikela.runtime.http.Request;
 import org.vikela.runtime.http.Response;
@@ -32,7 +30,7 @@ final class DeviceHandlers {
   }
 
   static ObjectNode encodeStatus(Services services) {
-    Kernel kernel = services.kernel();
+    DeviceStatus status = services.status();
     Membership membership = services.membership();
     Member self = membership.getSelf();
     Member latest = Objects.requireNonNullElse(membership.findMember(self.index()), self);
@@ -40,31 +38,31 @@ final class DeviceHandlers {
         RosterJson.encodeMember(self)
             .put("revoked", latest.revoked() || latest.generation() > self.generation())
             .put("program_id", membership.getProgramId())
-            .put("incarnation", kernel.getIncarnation())
-            .put("epoch", kernel.getEpoch())
-            .put("clone_detected", services.witnesses().isCloneDetected())
+            .put("incarnation", status.getIncarnation())
+            .put("epoch", status.getEpoch())
+            .put("clone_detected", status.isCloneDetected())
             .put("roster_version", membership.getVersion());
-    ProtocolJson.putStatus(json, membership, services.sessions().getErrorLog());
-    Reading reading = kernel.getClock().getReading();
+    ProtocolJson.putStatus(json, membership, status.getErrorLog());
+    Reading reading = status.getReading();
     json.putObject("battery")
         .put(
-            "limited", !kernel.getSettings().radio().budget().equals(RadioProfile.Budget.UNLIMITED))
+            "limited", !status.getSettings().radio().budget().equals(RadioProfile.Budget.UNLIMITED))
         .put("remaining_j", reading.remainingJoules())
-        .put("budget_j", kernel.getSettings().radio().budget().joules())
+        .put("budget_j", status.getSettings().radio().budget().joules())
         .put("until_charge_s", reading.microsUntilCharge() / Micros.SECOND);
-    putStorage(json.putObject("storage"), kernel, services.files().getStatus());
-    json.set("damage", DamageHandlers.encodeTotals(new DamageLog(kernel)));
+    putStorage(json.putObject("storage"), status, services.files().getStatus());
+    json.set("damage", DamageHandlers.encodeTotals(status.getDamageLog()));
     putQueues(json.putObject("queues"), services.messages().getStatistics());
-    putContacts(json, services.sessions(), services.discovery().getStatus());
+    putContacts(json, status);
     return json;
   }
 
-  private static void putStorage(ObjectNode json, Kernel kernel, LibraryStatus library) {
-    json.put("free_bytes", kernel.getTransaction().getFreeBytes())
-        .put("commit_count", kernel.getCommitNumber())
+  private static void putStorage(ObjectNode json, DeviceStatus status, LibraryStatus library) {
+    json.put("free_bytes", status.getFreeBytes())
+        .put("commit_count", status.getCommitCount())
         .put("cache_bytes", library.cacheBytes())
         .put("cache_used_bytes", library.usedBytes())
-        .put("file_scale", kernel.getSettings().fileScale().getRatio())
+        .put("file_scale", status.getSettings().fileScale().getRatio())
         .put("title_count", library.titleCount())
         .put("complete_count", library.completeCount())
         .put("custody_count", library.custodyCount())
@@ -82,19 +80,19 @@ final class DeviceHandlers {
         .put("stored_bytes", queues.storedBytes());
   }
 
-  private static void putContacts(ObjectNode json, Sessions sessions, ListeningStatus listening) {
+  private static void putContacts(ObjectNode json, DeviceStatus status) {
+    ListeningStatus listening = status.getListening();
     json.putObject("radio")
         .put("listening_policy", listening.policy())
         .put(
             "advert_interval_s", (double) listening.mode().advert().getMeanMicros() / Micros.SECOND)
         .put("scan_mode", Json.formatEnum(listening.mode().scan()))
         .put("listening_w", listening.listeningWatts())
-        .put("link_count", sessions.getLinkCount());
+        .put("link_count", status.getLinkCount());
     ArrayNode neighbors = json.putArray("neighbors");
-    sessions
-        .getNeighborhood()
-        .listHeardWithin(NEIGHBOR_WINDOW_MICROS)
-        .forEach(neighbor -> neighbors.add(RosterJson.encodeMember(neighbor.getMember())));
+    status
+        .listNeighbors(NEIGHBOR_WINDOW_MICROS)
+        .forEach(neighbor -> neighbors.add(RosterJson.encodeMember(neighbor)));
     ArrayNode contacts = json.putArray("predicted_contacts");
     for (ListeningStatus.LikelyContact contact : listening.likelyContacts()) {
       contacts.add(

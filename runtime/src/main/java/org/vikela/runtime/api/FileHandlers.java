@@ -123,7 +123,7 @@ final class FileHandlers {
     boolean scaled =
         request
             .getDevice()
-            .query(services -> services.kernel().getSettings().fileScale().getRatio() > 1);
+            .query(services -> services.status().getSettings().fileScale().getRatio() > 1);
     return new PublishOptions(
         query.getText("name"),
         extendTtl(query.findMicros("ttl_s").orElse(PublishOptions.NO_EXPIRY), request.getDevice()),

@@ -63,7 +63,7 @@ record LogListing(
     return new Head(
         services.membership().getProgramId(),
         services.membership().getSelf().enrolment().deviceId(),
-        services.kernel().getIncarnation(),
+        services.status().getIncarnation(),
         positionTest.hasPosition(services.messages(), after) ? after : 0,
         lastIndex.applyAsLong(services.messages().getStatistics()));
   }
@@ -96,7 +96,7 @@ record LogListing(
     Optional<List<ObjectNode>> batch =
         device.query(
             services ->
-                services.kernel().getIncarnation() == head.incarnation()
+                services.status().getIncarnation() == head.incarnation()
                     ? Optional.of(reader.readBatch(services.messages(), afterIndex, count))
                     : Optional.empty());
     return batch.orElseThrow(

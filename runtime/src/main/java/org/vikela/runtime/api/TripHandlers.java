@@ -18,8 +18,7 @@ final class TripHandlers {
 
   static Response listTrips(Request request) {
     return Response.fromJson(
-        Status.OK,
-        request.getDevice().query(services -> encodeTrips(services.routing().getTrips())));
+        Status.OK, request.getDevice().query(services -> encodeTrips(services.trips())));
   }
 
   static Response declareTrip(Request request) throws IOException {
@@ -41,8 +40,8 @@ final class TripHandlers {
             .getDevice()
             .call(
                 services -> {
-                  change.accept(services.routing().getTrips());
-                  return encodeTrips(services.routing().getTrips());
+                  change.accept(services.trips());
+                  return encodeTrips(services.trips());
                 }));
   }
 

@@ -1,0 +1,84 @@
+package org.vikela.core;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import org.vikela.core.discovery.ListeningStatus;
+import org.vikela.core.discovery.Neighbor;
+import org.vikela.core.identity.Member;
+import org.vikela.core.kernel.DamageLog;
+import org.vikela.core.kernel.DeviceSettings;
+import org.vikela.core.platform.Reading;
+import org.vikela.core.session.ProtocolErrorLog;
+
+/** What an app may read about its device. */
+public final class DeviceStatus {
+  private final Features features;
+
+  DeviceStatus(Features features) {
+    this.features = features;
+  }
+
+  public DeviceSettings getSettings() {
+    return features.kernel().getSettings();
+  }
+
+  /** Returns the clocks and battery as of the current call. */
+  public Reading getReading() {
+    return features.kernel().getClock().getReading();
+  }
+
+  /** Returns a number that increases whenever the device is fenced or replaced. */
+  public long getIncarnation() {
+    return features.kernel().getIncarnation();
+  }
+
+  /** Returns a number that is drawn at random whenever the device loads its state. */
+  public long getEpoch() {
+    return features.kernel().getEpoch();
+  }
+
+  /** Returns whether the last load found an old or empty disk. */
+  public boolean isFencedAtBoot() {
+    return features.kernel().isFencedAtBoot();
+  }
+
+  /** Returns whether peers have met another running copy of this device. */
+  public boolean isCloneDetected() {
+    return features.witnesses().isCloneDetected();
+  }
+
+  public long getCommitCount() {
+    return features.kernel().getCommitNumber();
+  }
+
+  public long getFreeBytes() {
+    return features.kernel().getTransaction().getFreeBytes();
+  }
+
+  public DamageLog getDamageLog() {
+    return new DamageLog(features.kernel());
+  }
+
+  public ProtocolErrorLog getErrorLog() {
+    return features.sessions().getErrorLog();
+  }
+
+  public ListeningStatus getListening() {
+    return features.discovery().getStatus();
+  }
+
+  public int getLinkCount() {
+    return features.sessions().getLinkCount();
+  }
+
+  /** Returns the devices that were heard within the last {@code windowMicros}. */
+  public List<Member> listNeighbors(long windowMicros) {
+    return features.sessions().getNeighborhood().listHeardWithin(windowMicros).stream()
+        .map(Neighbor::getMember)
+        .collect(Collectors.toList());
+  }
+
+  Features getFeatures() {
+    return features;
+  }
+}

@@ -1,0 +1,49 @@
+package org.vikela.core;
+
+import org.vikela.core.discovery.Discovery;
+import org.vikela.core.file.FileLibrary;
+import org.vikela.core.identity.Identity;
+import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.message.Messages;
+import org.vikela.core.routing.Routing;
+import org.vikela.core.session.Channel;
+import org.vikela.core.session.Sessions;
+import org.vikela.core.witness.Witnesses;
+
+/** The parts of a running device, which it loads and discards together. */
+record Features(
+    Kernel kernel,
+    Membership membership,
+    Sessions sessions,
+    Witnesses witnesses,
+    Discovery discovery,
+    Routing routing,
+    Messages messages,
+    FileLibrary files) {
+  /** Loads every feature's state from the store. */
+  static Features load(Kernel kernel, Identity identity, PolicySet policies) {
+    Membership membership = new Membership(identity, kernel.getTransaction());
+    if (kernel.isFencedAtBoot()) {
+      membership.startRecovery();
+    }
+    Discovery discovery = new Discovery(kernel, membership, policies.listening().apply(kernel));
+    Sessions sessions = new Sessions(kernel, membership, discovery);
+    Witnesses witnesses = new Witnesses(kernel, identity.keys());
+    sessions.register(Channel.WITNESS, witnesses);
+    Routing routing = new Routing(kernel, membership, sessions, policies.routing());
+    Messages messages = new Messages(kernel, membership, sessions, discovery, routing);
+    FileLibrary files =
+        new FileLibrary(kernel, membership, sessions, discovery, policies.caching());
+
+    if (kernel.getSettings().radio().wifi() != null) {
+      sessions.setPolicy(policies.crowd().createPolicy(kernel, sessions, discovery, files));
+    }
+    return new Features(
+        kernel, membership, sessions, witnesses, discovery, routing, messages, files);
+  }
+
+  Services createServices() {
+    return new Services(messages, files, routing.getTrips(), membership, new DeviceStatus(this));
+  }
+}

@@ -106,10 +106,6 @@ final class LogRecovery {
     List<FoundRecord> records = new ArrayList<>();
     int offset = 0;
     for (FoundRecord found; (found = findNextRecord(offset, salt)) != null; ) {
-      syncedOffset = Math.max(syncedOffset, found.record().syncedOffset());
-      if (found.record().isEndMarker()) {
-        break;
-      }
       records.add(found);
       offset = found.record().getEndOffset();
     }
@@ -127,7 +123,11 @@ final class LogRecovery {
       if (record != null
           && record.startOffset() >= startOffset
           && (offset == record.startOffset() || offset == record.getCopyOffset())) {
-        return new FoundRecord(record, offset);
+        syncedOffset = Math.max(syncedOffset, record.syncedOffset());
+        // A record whose first header never replaced the marker must not depend on the marker.
+        if (!record.isEndMarker()) {
+          return new FoundRecord(record, offset);
+        }
       }
     }
     return null;

@@ -98,11 +98,7 @@ class StoreDamageTest {
 
   @Test
   void damageToTheLastRecordIsNotATornWrite() throws IOException {
-    Path log = directory.resolve(CommitLog.FILE_NAME);
-    String value = new String(TestNode.createRandomBytes(5_000), StandardCharsets.ISO_8859_1);
-    int offset =
-        Files.readString(log, StandardCharsets.ISO_8859_1).indexOf(value) + value.length() - 1;
-    zeroSectors(CommitLog.FILE_NAME, offset, 1);
+    zeroSectors(CommitLog.FILE_NAME, findLastValueEnd(), 1);
     try (SqliteStore store = new FaultyDisk(1).openStore(directory)) {
       assertThat(verifyRows(store, MODEL)).containsExactly(5_000);
     }
@@ -115,15 +111,31 @@ class StoreDamageTest {
       copyTemplate();
       FaultyDisk disk = new FaultyDisk(seed);
       Random random = new Random(seed);
+      Path log = directory.resolve(CommitLog.FILE_NAME);
+      long markerSectorIndex = findLastValueEnd() / FilePort.SECTOR_BYTES + 1L;
+      boolean markerHit = false;
       for (int count = 0; count < 30; count++) {
-        FlashFault.selectFault(directory, random).injectFault(disk, random);
+        FlashFault fault = FlashFault.selectFault(directory, random);
+        fault.injectFault(disk, random);
+        markerHit |=
+            fault.file().equals(log) && fault.offset() / FilePort.SECTOR_BYTES == markerSectorIndex;
       }
       try (SqliteStore store = disk.openStore(directory)) {
         if (StoreModel.listDamage(store).contains(StoreDamage.UNKNOWN_ROWS)) {
           unknownCount++;
           assertThat(measureIntactShare(store)).as("seed %d", seed).isGreaterThan(0.5);
         } else {
-          verifyRows(store, MODEL);
+          // With its end marker lost too, a damaged last record is a torn write to the store. The
+          // commit counter then shows the loss, which DeviceDamageTest checks.
+          WriteBatch.Write last = StoreModel.createWrite(-2, null);
+          StoreKey lastKey = new StoreKey(StoreModel.TABLE.id(), last.key());
+          MemoryStore model = MODEL.takeSnapshot();
+          if (markerHit
+              && findValue(store, lastKey) == null
+              && !StoreModel.listDamage(store).contains(StoreDamage.ofRow(lastKey))) {
+            StoreModel.putValue(model, -2, null);
+          }
+          verifyRows(store, model);
         }
       }
     }
@@ -254,7 +266,10 @@ class StoreDamageTest {
     Map<StoreKey, ByteBuffer> expected = StoreModel.readRows(model);
     Map<StoreKey, ByteBuffer> found = new TreeMap<>();
     expected.keySet().forEach(key -> found.compute(key, (same, absent) -> findValue(store, key)));
-    assertThat(StoreModel.readRows(store).equals(found)).as("scans agree with lookups").isTrue();
+    assertThat(expected.entrySet().containsAll(found.entrySet()))
+        .as("no value is altered")
+        .isTrue();
+    Map<StoreKey, ByteBuffer> scanned = StoreModel.readRows(store);
     List<StoreDamage> damage = StoreModel.listDamage(store);
     assertThat(damage).doesNotContain(StoreDamage.UNKNOWN_ROWS);
     List<Integer> lostLengths =
@@ -264,7 +279,11 @@ class StoreDamageTest {
             .map(key -> expected.remove(key).capacity())
             .sorted()
             .toList();
-    assertThat(found.equals(expected)).as("all other rows are intact").isTrue();
+    // SQLite's cache may have served a row before its loss was found.
+    assertThat(found.keySet().containsAll(expected.keySet()))
+        .as("lookups omit no other row")
+        .isTrue();
+    assertThat(scanned.equals(expected)).as("all other rows are intact").isTrue();
     assertThat(lostLengths).allMatch(length -> length > Descriptor.MAX_INLINE_BYTES);
     return lostLengths;
   }
@@ -283,6 +302,14 @@ class StoreDamageTest {
     return (double)
             StoreModel.readRows(store).entrySet().stream().filter(expected::contains).count()
         / expected.size();
+  }
+
+  /** Returns the log offset of the last byte of the last commit's value. */
+  private int findLastValueEnd() throws IOException {
+    String value = new String(TestNode.createRandomBytes(5_000), StandardCharsets.ISO_8859_1);
+    String log =
+        Files.readString(directory.resolve(CommitLog.FILE_NAME), StandardCharsets.ISO_8859_1);
+    return log.indexOf(value) + value.length() - 1;
   }
 
   private void zeroSectors(String fileName, long offset, int sectorCount) throws IOException {

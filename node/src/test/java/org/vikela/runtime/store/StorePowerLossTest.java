@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +25,7 @@ import org.vikela.core.platform.StoreKey;
 import org.vikela.core.platform.WriteBatch;
 import org.vikela.node.store.JdbcConnection;
 import org.vikela.node.testing.TestFiles;
+import org.vikela.runtime.store.port.FilePort;
 
 class StorePowerLossTest {
   private static final byte[] CHUNK = new byte[1 << 20];
@@ -60,6 +64,25 @@ class StorePowerLossTest {
         assertThat(StoreModel.listDamage(recovered)).as("seed %d", seed).isEmpty();
       }
     }
+  }
+
+  @Test
+  void outcomeOfATornCommitDoesNotDependOnTheEndMarker() throws IOException {
+    FaultyDisk disk = new FaultyDisk(1);
+    Path log = parent.resolve(CommitLog.FILE_NAME);
+    byte[] markerSector;
+    try (SqliteStore store = disk.openStore(parent)) {
+      markerSector = Arrays.copyOf(Files.readAllBytes(log), FilePort.SECTOR_BYTES);
+      StoreModel.putValue(store, 0, new byte[1]);
+    }
+    Set<Integer> rowCounts = new HashSet<>();
+    for (byte[] firstSector : List.of(markerSector, new byte[FilePort.SECTOR_BYTES])) {
+      Files.write(log, firstSector, StandardOpenOption.WRITE);
+      try (SqliteStore store = disk.openStore(parent)) {
+        rowCounts.add(StoreModel.readRows(store).size());
+      }
+    }
+    assertThat(rowCounts).hasSize(1);
   }
 
   @Test

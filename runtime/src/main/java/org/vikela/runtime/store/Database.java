@@ -141,6 +141,10 @@ final class Database implements Closeable {
     requireIntact(!messages.isEmpty() && Arrays.equals(messages.get(0)[0], "ok".getBytes(UTF_8)));
   }
 
+  long measureFileBytes() throws IOException {
+    return connection.queryLong("PRAGMA page_count") * PAGE_BYTES;
+  }
+
   /** Commits {@code work} and {@code logSalt} durably, or rolls them back and throws. */
   void runTransaction(long logSalt, Work work) throws IOException {
     DatabaseHeader committed = header;

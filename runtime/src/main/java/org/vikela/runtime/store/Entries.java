@@ -30,6 +30,9 @@ final class Entries implements Closeable {
   /** Bounds the heap of the index to about 4 MB, however small the rows are. */
   private static final int MAX_LOGGED_KEY_COUNT = 32_768;
 
+  /** Keeps what a checkpoint reads to a few times what it writes. */
+  private static final long MAX_PRECHECKED_BYTES = 16 << 20;
+
   private final Database database;
   private final CommitLog log;
 
@@ -144,6 +147,10 @@ final class Entries implements Closeable {
    * {@code overridingRows} in place of logged rows with their keys.
    */
   void checkpointLog(List<Row> overridingRows) throws IOException {
+    if (database.measureFileBytes() <= MAX_PRECHECKED_BYTES) {
+      // SQLite moves cells by their stored sizes, so a write can spread damage over a page.
+      database.verifyStructure();
+    }
     Map<StoreKey, Descriptor> sorted = new TreeMap<>(loggedRows);
     overridingRows.forEach(row -> sorted.remove(row.key()));
     database.runTransaction(

@@ -103,8 +103,7 @@ final class StoreRecovery {
       damage.add(StoreDamage.UNKNOWN_ROWS);
     }
     List<StoreKey> lostKeys = new ArrayList<>();
-    if (isRebuilt
-        || Files.size(directory.resolve(Database.FILE_NAME)) <= MAX_VERIFIED_DATABASE_BYTES) {
+    if (isRebuilt || entries.getDatabase().measureFileBytes() <= MAX_VERIFIED_DATABASE_BYTES) {
       entries.getDatabase().verifyStructure();
       lostKeys.addAll(entries.listDamagedDatabaseKeys());
       // A blob that SQLite does not return may still be intact in the file.

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.testing.TestDevice;
@@ -31,12 +32,13 @@ class LivePathTest extends NoteFixture {
     assertThat(readTexts(destination)).containsExactly("referral");
   }
 
-  @Test
-  void relayAnnouncesADestinationThatItHearsAgain() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 130, 240, 900})
+  void relayAnnouncesADestinationThatItHearsAgain(int silenceSeconds) {
     network.getRadio().startContact(secondCarrier, destination);
     network.runFor(Micros.MINUTE);
     network.getRadio().endContact(secondCarrier, destination);
-    network.runFor(4 * Micros.MINUTE);
+    network.runFor(silenceSeconds * Micros.SECOND);
     strandNoteAtCarrier();
     network.getRadio().startContact(carrier, secondCarrier);
     network.runFor(Micros.MINUTE);

@@ -91,9 +91,9 @@ final class LivePaths {
     addPath(new Path(peerIndex, peerIndex, clock.getMonotonicMicros()));
   }
 
-  /** Renews a link. Among more neighbors than can be advertised, only sessions do that. */
   /**
-   * Keeps a live path alive. Reviving one would make each rare scan of a neighbor look like news.
+   * Renews a live link; reviving an expired one would make each rare scan look like news. Among
+   * more neighbors than can be advertised, only sessions renew links.
    */
   void recordAdvert(int peerIndex) {
     if (neighborhood.getCount() <= MAX_ADVERTISED_PATHS

@@ -13,9 +13,8 @@ import org.vikela.core.session.SessionPolicy;
  */
 record PairwisePolicy(Kernel kernel) implements SessionPolicy {
   @Override
-  public SessionPlan createPlan(Session session, boolean crowded) {
-    return new SessionPlan(
-        crowded, (use, byteCount) -> !crowded || use == EnergyUse.REQUESTED_FILES);
+  public SessionPlan.Admission createAdmission(Session session, boolean crowded) {
+    return (use, byteCount) -> !crowded || use == EnergyUse.REQUESTED_FILES;
   }
 
   @Override

@@ -48,14 +48,15 @@ final class CrowdHints {
   /**
    * Returns the hints of a device that has {@code backlogBytes} to send on {@code channel}.
    *
+   * @param delayBytes what an idle channel would carry until the backlog is sent at the present
+   *     rate
    * @param tag the title for which it reserved the channel, or 0
    */
-  static long encodeTransfer(int channel, long backlogBytes, int tag) {
-    return addRequest(
-        FIRST_CHANNEL_STATE + channel,
-        0,
-        tag,
-        Math.min(backlogBytes, CLASS_BYTES[UNBOUNDED_CLASS - 1]));
+  static long encodeTransfer(int channel, long backlogBytes, long delayBytes, int tag) {
+    long maxBytes = CLASS_BYTES[UNBOUNDED_CLASS - 1];
+    long hints =
+        addRequest(FIRST_CHANNEL_STATE + channel, 0, tag, Math.min(backlogBytes, maxBytes));
+    return addRequest(hints, 1, 0, Math.min(delayBytes, maxBytes));
   }
 
   /** Returns the hints of a device that uses no channel, with no request yet. */
@@ -105,6 +106,10 @@ final class CrowdHints {
 
   static boolean isSending(long hints) {
     return getChannel(hints) != SessionPolicy.NO_CHANNEL && getBacklogBytes(hints) > 0;
+  }
+
+  static long getDelayBytes(long hints) {
+    return getMissingBytes(hints, 1);
   }
 
   /** Returns the backlog of a sender that has a channel, rounded up. */

@@ -79,14 +79,12 @@ public final class CrowdPolicy implements SessionPolicy {
   }
 
   @Override
-  public SessionPlan createPlan(Session session, boolean crowded) {
+  public SessionPlan.Admission createAdmission(Session session, boolean crowded) {
     transfers.onSessionOpened(session);
 
-    return new SessionPlan(
-        crowded,
-        (use, byteCount) ->
-            !sessions.isCrowded()
-                || transfers.admitTransfer(session, use, byteCount, this::surveyCrowd));
+    return (use, byteCount) ->
+        !sessions.isCrowded()
+            || transfers.admitTransfer(session, use, byteCount, this::surveyCrowd);
   }
 
   @Override

@@ -38,6 +38,7 @@ final class CrowdSurvey {
 
   private final SplittableRandom random;
   private final double[] backlogBytes;
+  private final double[] delayBytes;
   private final Map<Integer, Demand> demandsByTag = new HashMap<>();
   private final List<Demand> servedDemands = new ArrayList<>();
   private int requestedCount;
@@ -48,6 +49,7 @@ final class CrowdSurvey {
   CrowdSurvey(int channelCount, SplittableRandom random) {
     this.random = random;
     backlogBytes = new double[channelCount];
+    delayBytes = new double[channelCount];
   }
 
   /** Adds a neighbor. Links last seconds, so only {@code fresh} hints count for them. */
@@ -61,6 +63,7 @@ final class CrowdSurvey {
       addIdleHints(peerIndex, hints);
     } else if (channel < backlogBytes.length) {
       backlogBytes[channel] += (double) CrowdHints.getBacklogBytes(hints);
+      delayBytes[channel] = Math.max(delayBytes[channel], (double) CrowdHints.getDelayBytes(hints));
       servedDemands.add(getDemand(CrowdHints.getTag(hints, 0)));
     }
   }
@@ -86,7 +89,7 @@ final class CrowdSurvey {
     int best = first;
     for (int offset = 1; offset < backlogBytes.length; offset++) {
       int channel = (first + offset) % backlogBytes.length;
-      best = backlogBytes[channel] < backlogBytes[best] ? channel : best;
+      best = getLoadBytes(channel) < getLoadBytes(best) ? channel : best;
     }
     return best;
   }
@@ -136,11 +139,18 @@ final class CrowdSurvey {
    */
   double computeStartProbability(double share, long byteCount, long targetBytes) {
     double deficitBytes = 0;
-    for (double channelBytes : backlogBytes) {
-      deficitBytes += Math.max(0, (double) targetBytes - channelBytes);
+    for (int channel = 0; channel < backlogBytes.length; channel++) {
+      deficitBytes += Math.max(0, (double) targetBytes - getLoadBytes(channel));
     }
     // A larger file fills one channel, as a file of the target's size does.
     return share * deficitBytes / (double) Math.min(byteCount, targetBytes);
+  }
+
+  /**
+   * A sender that is slower than the heard backlog explains shares its channel with unheard ones.
+   */
+  private double getLoadBytes(int channel) {
+    return Math.max(backlogBytes[channel], delayBytes[channel]);
   }
 
   private void addIdleHints(int peerIndex, long hints) {

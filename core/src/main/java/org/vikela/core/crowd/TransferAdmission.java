@@ -49,6 +49,7 @@ final class TransferAdmission {
   private final FileLibrary files;
   private final ToDoubleFunction<EnergyUse> spareJoules;
   private final RadioProfile.Wifi wifi;
+  private final SlowdownMeter meter;
   private final Map<Offer, Long> retryMicrosByOffer = new HashMap<>();
   private @Nullable Reservation reservation;
   private @Nullable Offer deferredOffer;
@@ -65,6 +66,7 @@ final class TransferAdmission {
     this.files = files;
     this.spareJoules = spareJoules;
     wifi = Objects.requireNonNull(kernel.getSettings().radio().wifi());
+    meter = new SlowdownMeter(wifi);
   }
 
   /** Returns the reserved channel, or {@link SessionPolicy#NO_CHANNEL}. */
@@ -88,6 +90,7 @@ final class TransferAdmission {
   /** A transfer that has lost its group must not continue on the base bearer. */
   void onGroupChanged(int channel) {
     groupChannel = channel;
+    meter.restartMeter(getNowMicros());
     if (channel == SessionPolicy.NO_CHANNEL) {
       if (reservation != null && reservation.session() != null) {
         reservation.session().close();
@@ -148,15 +151,17 @@ final class TransferAdmission {
       deferredOffer = null;
     }
     if (groupChannel != SessionPolicy.NO_CHANNEL) {
+      long backlogBytes = sessions.getBacklogBytes();
       return CrowdHints.encodeTransfer(
           groupChannel,
-          sessions.getBacklogBytes(),
+          backlogBytes,
+          meter.scaleBacklog(backlogBytes, getNowMicros()),
           reservation == null ? 0 : reservation.offer().tag());
     }
     return reservation == null
         ? idleHints
         : CrowdHints.encodeTransfer(
-            reservation.channel(), reservation.offer().byteCount(), reservation.offer().tag());
+            reservation.channel(), reservation.offer().byteCount(), 0, reservation.offer().tag());
   }
 
   private void drawReservation(CrowdSurvey survey, Offer offer, double share, long targetSeconds) {

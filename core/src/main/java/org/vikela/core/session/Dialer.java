@@ -45,6 +45,7 @@ final class Dialer {
     private long linkStartMicros;
     private boolean inSession;
     private boolean settled;
+    private boolean directOnly;
     private Bearer bearer = Bearer.BASE;
 
     Attempt(int address, long startMicros) {
@@ -113,6 +114,11 @@ final class Dialer {
   boolean hasMadeProgress(long linkId) {
     return getNowMicros() - getAttempt(linkId).linkStartMicros
         > PeerState.PROGRESS_MICROS + Micros.SECOND;
+  }
+
+  /** Returns whether this device dialed {@code linkId} in a crowd without waiting for its turn. */
+  boolean isDirectOnly(long linkId) {
+    return getAttempt(linkId).directOnly;
   }
 
   boolean isUsingBaseBearer() {
@@ -228,6 +234,9 @@ final class Dialer {
     discovery.getNeighborhood().recordSessionEnd(peer.getNeighbor());
     if (completed) {
       peer.recordCompletedSession(getNowMicros());
+      if (attempt.directOnly) {
+        peer.addRequest(Reopening.PREFERRED);
+      }
     } else {
       peer.recordCutSession(getNowMicros(), getNowMicros() - attempt.linkStartMicros, isCrowded());
     }
@@ -319,6 +328,7 @@ final class Dialer {
   private void startDial(int address, @Nullable PeerState peer, boolean paced) {
     Attempt attempt = new Attempt(address, getNowMicros());
     attempt.peer = peer;
+    attempt.directOnly = !paced && isCrowded();
     attempt.chargedMicros = paced ? pacer.chargeEstimate() : 0;
     pendingDial = attempt;
     kernel.submit(new RadioCommand.Connect(attempt.address));
@@ -374,7 +384,8 @@ final class Dialer {
   }
 
   private boolean isDialable(PeerState peer, long timeMicros) {
-    return peer.isDialable(timeMicros, limits.addressTtlMicros() - ADDRESS_MARGIN_MICROS);
+    return peer.isDialable(
+        timeMicros, limits.addressTtlMicros() - ADDRESS_MARGIN_MICROS, isCrowded());
   }
 
   private boolean isLinked(int address) {

@@ -13,10 +13,15 @@ final class PeerState {
   static final long MAX_RESYNC_MICROS = Micros.HOUR;
 
   private static final int IMMEDIATE_RETRY_COUNT = 3;
+  private static final double BACKOFF_FACTOR = 1.5;
+  private static final double URGENT_BACKOFF_FACTOR = 1.15;
   private static final long FIRST_BACKOFF_MICROS = 250 * Micros.MILLISECOND;
   private static final long MAX_BACKOFF_MICROS = 10 * Micros.MINUTE;
 
-  /** After a failure, a neighbor that has been silent for this long has probably left. */
+  /**
+   * After a failure, a neighbor that has been silent for this long has probably left, except in a
+   * crowd, where most adverts are missed.
+   */
   private static final long RETRY_WINDOW_MICROS = 20 * Micros.SECOND;
 
   /** A session that lasted this long before it was cut ends a series of failures. */
@@ -79,9 +84,11 @@ final class PeerState {
   }
 
   /** Returns whether the latest advert is recent enough for a dial at {@code timeMicros}. */
-  boolean isDialable(long timeMicros, long addressTtlMicros) {
+  boolean isDialable(long timeMicros, long addressTtlMicros, boolean crowded) {
     long maxAgeMicros =
-        failureCount == 0 ? addressTtlMicros : Math.min(addressTtlMicros, RETRY_WINDOW_MICROS);
+        failureCount == 0 || crowded
+            ? addressTtlMicros
+            : Math.min(addressTtlMicros, RETRY_WINDOW_MICROS);
     return neighbor.getHeardMicros() > timeMicros - maxAgeMicros;
   }
 
@@ -147,7 +154,13 @@ final class PeerState {
       backoffMicros =
           Math.max(
               FIRST_BACKOFF_MICROS,
-              Math.min(MAX_BACKOFF_MICROS, backoffMicros + backoffMicros / 2));
+              Math.min(
+                  MAX_BACKOFF_MICROS,
+                  (long)
+                      (backoffMicros
+                          * (request == Reopening.URGENT
+                              ? URGENT_BACKOFF_FACTOR
+                              : BACKOFF_FACTOR))));
       turn = nowMicros;
     }
     retryMicros = nowMicros + backoffMicros;

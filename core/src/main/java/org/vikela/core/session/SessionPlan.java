@@ -7,8 +7,10 @@ import org.vikela.core.discovery.EnergyUse;
  *
  * @param crowded whether more devices are in range than can all meet each other, so that the peer
  *     is a sample and says little about the device's habits
+ * @param directOnly whether notes must not seek carriers, because this end bypassed the pacing of a
+ *     crowd
  */
-public record SessionPlan(boolean crowded, Admission admission) {
+public record SessionPlan(boolean crowded, boolean directOnly, Admission admission) {
   /** Decides which files this end sends. */
   @FunctionalInterface
   public interface Admission {

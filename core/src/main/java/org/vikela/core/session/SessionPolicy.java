@@ -4,9 +4,9 @@ package org.vikela.core.session;
 public interface SessionPolicy {
   int NO_CHANNEL = -1;
 
-  /** Returns the plan of a session that either end has just opened. */
-  default SessionPlan createPlan(Session session, boolean crowded) {
-    return new SessionPlan(crowded, (use, byteCount) -> true);
+  /** Returns the admission of a session that either end has just opened. */
+  default SessionPlan.Admission createAdmission(Session session, boolean crowded) {
+    return (use, byteCount) -> true;
   }
 
   /**

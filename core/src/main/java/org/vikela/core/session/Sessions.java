@@ -200,7 +200,10 @@ public final class Sessions {
     }
     sessionsByPeer.put(session.getPeer().index(), session);
     dialer.onSessionOpened(session.getLinkId(), session.getPeer());
-    session.open(policy.createPlan(session, dialer.isCrowded()), protocols);
+    boolean crowded = dialer.isCrowded();
+    boolean directOnly = dialer.isDirectOnly(session.getLinkId());
+    session.open(
+        new SessionPlan(crowded, directOnly, policy.createAdmission(session, crowded)), protocols);
   }
 
   /**

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.crowd.CrowdHints.Contention;
+import org.vikela.core.platform.RadioProfile;
 
 class CrowdSurveyTest {
   private static final long MEBIBYTE = 1 << 20;
@@ -19,7 +20,7 @@ class CrowdSurveyTest {
 
   @Test
   void hintsHaveTheDocumentedLayout() {
-    assertThat(CrowdHints.addLinked(CrowdHints.encodeTransfer(2, 2 * MEBIBYTE, 0), true))
+    assertThat(CrowdHints.addLinked(CrowdHints.encodeTransfer(2, 2 * MEBIBYTE, 0, 0), true))
         .isEqualTo(0x4d);
     assertThat(CrowdHints.addRequest(CrowdHints.encodeOffer(0x1ffff), 0, VIDEO_KEY, Long.MAX_VALUE))
         .isEqualTo(0xffff_8246_8bf1L);
@@ -27,11 +28,11 @@ class CrowdSurveyTest {
 
   @Test
   void startProbabilityFillsTheDeficitOfTheChannels() {
-    survey.addHints(0, CrowdHints.encodeTransfer(0, 128 * MEBIBYTE, 0), true);
-    survey.addHints(1, CrowdHints.encodeTransfer(1, 32 * MEBIBYTE, 0), true);
-    survey.addHints(2, CrowdHints.encodeTransfer(2, 32 * MEBIBYTE, 0), true);
-    survey.addHints(3, CrowdHints.encodeTransfer(2, 16 * MEBIBYTE, 0), true);
-    survey.addHints(4, CrowdHints.encodeTransfer(4, MEBIBYTE, 0), true);
+    survey.addHints(0, CrowdHints.encodeTransfer(0, 128 * MEBIBYTE, 0, 0), true);
+    survey.addHints(1, CrowdHints.encodeTransfer(1, 32 * MEBIBYTE, 0, 0), true);
+    survey.addHints(2, CrowdHints.encodeTransfer(2, 32 * MEBIBYTE, 0, 0), true);
+    survey.addHints(3, CrowdHints.encodeTransfer(2, 16 * MEBIBYTE, 0, 0), true);
+    survey.addHints(4, CrowdHints.encodeTransfer(4, MEBIBYTE, 0, 0), true);
 
     assertThat(survey.selectChannel()).isEqualTo(1);
     assertThat(survey.computeStartProbability(0.25, 24 * MEBIBYTE, 64 * MEBIBYTE)).isEqualTo(0.5);
@@ -51,6 +52,20 @@ class CrowdSurveyTest {
     assertThat(offer).isEqualTo(new Offer(8, 0x12345, 32 * MEBIBYTE));
     assertThat(survey.computeRequestedShare(Objects.requireNonNull(offer))).isEqualTo(0.9);
     assertThat(survey.computeDeferredShare()).isZero();
+  }
+
+  @Test
+  void slowSenderRevealsTheLoadOfUnheardSenders() {
+    SlowdownMeter meter = new SlowdownMeter(Objects.requireNonNull(RadioProfile.ANDROID.wifi()));
+    meter.restartMeter(0);
+    assertThat(meter.scaleBacklog(21_000_000, 9_000_000)).isEqualTo(21_000_000);
+    assertThat(meter.scaleBacklog(20_000_000, 15_000_000)).isEqualTo(20_000_000);
+
+    long delayBytes = meter.scaleBacklog(15_000_000, 25_000_000);
+    survey.addHints(0, CrowdHints.encodeTransfer(0, 15_000_000, delayBytes, 0), true);
+
+    assertThat(delayBytes).isEqualTo(60_000_000);
+    assertThat(survey.computeStartProbability(1, 64 * MEBIBYTE, 64 * MEBIBYTE)).isEqualTo(2);
   }
 
   @Test

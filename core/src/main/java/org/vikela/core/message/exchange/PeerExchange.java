@@ -59,7 +59,9 @@ final class PeerExchange implements Conversation {
         relay.buffer().getOwnCount() + relay.buffer().getRelayedCount() > MAX_SMALL_BUFFER_COPIES;
     long knownIncarnation = relay.incarnations().getIncarnation(session.getPeer());
     byte[] paths = writePaths(new ByteWriter()).toByteArray();
-    session.send(Channel.MESSAGE, new Start(knownIncarnation, largeBuffer, paths).encode());
+    session.send(
+        Channel.MESSAGE,
+        new Start(knownIncarnation, largeBuffer, session.getPlan().directOnly(), paths).encode());
     protocol.settlement.sendQueries(session);
   }
 
@@ -168,8 +170,10 @@ final class PeerExchange implements Conversation {
     protocol.paths.readPaths(new ByteReader(start.paths()), peerIndex, protocol::needsPathTo);
     Kernel kernel = protocol.kernel;
     PeerRoute route = protocol.routing.getRoute(session);
+    boolean directOnly = session.getPlan().directOnly() || start.directOnly();
     TokenPolicy policy =
-        new TokenPolicy(peerIndex, route, protocol.paths, relay.buffer(), kernel.getClock());
+        new TokenPolicy(
+            peerIndex, route, directOnly, protocol.paths, relay.buffer(), kernel.getClock());
     TransferSender transfers =
         new TransferSender(
             kernel, session, relay.buffer(), protocol.intake, policy, this::hasEnergyFor);
@@ -231,6 +235,7 @@ final class PeerExchange implements Conversation {
   }
 
   private boolean hasEnergyFor(EnergyUse use) {
+
     return energyInStep.computeIfAbsent(use, key -> protocol.discovery.getSpareJoules(key) > 0);
   }
 }

@@ -10,18 +10,21 @@ import org.vikela.core.wire.FieldWriter;
  *
  * @param knownIncarnation the receiver's highest incarnation that the sender can prove to others
  * @param largeBuffer whether the sender holds so many copies that offers need whole ids
+ * @param directOnly whether neither end should offer the other notes to carry
  * @param paths the sender's encoded {@link LivePaths}
  */
-record Start(long knownIncarnation, boolean largeBuffer, byte[] paths) {
+record Start(long knownIncarnation, boolean largeBuffer, boolean directOnly, byte[] paths) {
   private static final int INCARNATION_TAG = 1;
   private static final int LARGE_BUFFER_TAG = 2;
   private static final int PATHS_TAG = 3;
+  private static final int DIRECT_ONLY_TAG = 4;
 
   static Start read(ByteReader reader) {
     FieldReader fields = new FieldReader(reader);
     return new Start(
         fields.getVarint(INCARNATION_TAG),
         fields.getBoolean(LARGE_BUFFER_TAG),
+        fields.getBoolean(DIRECT_ONLY_TAG),
         fields.getBytes(PATHS_TAG));
   }
 
@@ -30,7 +33,8 @@ record Start(long knownIncarnation, boolean largeBuffer, byte[] paths) {
     new FieldWriter(message)
         .writeVarint(INCARNATION_TAG, knownIncarnation)
         .writeBoolean(LARGE_BUFFER_TAG, largeBuffer)
-        .writeBytes(PATHS_TAG, paths);
+        .writeBytes(PATHS_TAG, paths)
+        .writeBoolean(DIRECT_ONLY_TAG, directOnly);
     return message;
   }
 }

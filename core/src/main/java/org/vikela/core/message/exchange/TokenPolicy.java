@@ -13,14 +13,21 @@ import org.vikela.core.routing.PeerRoute;
 final class TokenPolicy {
   private final int peerIndex;
   private final PeerRoute route;
+  private final boolean directOnly;
   private final LivePaths paths;
   private final CopyBuffer buffer;
   private final DeviceClock clock;
 
   TokenPolicy(
-      int peerIndex, PeerRoute route, LivePaths paths, CopyBuffer buffer, DeviceClock clock) {
+      int peerIndex,
+      PeerRoute route,
+      boolean directOnly,
+      LivePaths paths,
+      CopyBuffer buffer,
+      DeviceClock clock) {
     this.peerIndex = peerIndex;
     this.route = route;
+    this.directOnly = directOnly;
     this.paths = paths;
     this.buffer = buffer;
     this.clock = clock;
@@ -37,7 +44,7 @@ final class TokenPolicy {
 
   /** A sender with no token to give still asks the next hop, which may have the receipt. */
   boolean shouldRelay(Copy copy) {
-    return (countSpareTokens(copy) > 0 && route.shouldOffer(copy))
+    return (!directOnly && countSpareTokens(copy) > 0 && route.shouldOffer(copy))
         || isNextHop(copy.getDestination());
   }
 
@@ -51,7 +58,8 @@ final class TokenPolicy {
     if (spareCount == 0 || isDirect(copy)) {
       return Math.min(1, spareCount);
     }
-    int tokenCount = Math.min(spareCount, route.chooseTokenCount(copy, peerTokenCount));
+    int tokenCount =
+        directOnly ? 0 : Math.min(spareCount, route.chooseTokenCount(copy, peerTokenCount));
     int nextHop = paths.findNextHop(copy.getDestination());
     if (nextHop == peerIndex) {
       int peerSpareCount = peerTokenCount - (copy.getSender() == peerIndex ? 1 : 0);

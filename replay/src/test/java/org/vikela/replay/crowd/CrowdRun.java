@@ -6,9 +6,11 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.vikela.core.platform.RadioCommand;
+import org.vikela.core.platform.RadioEvent;
 import org.vikela.history.CommitEvent;
 import org.vikela.history.HistoryRecord;
 import org.vikela.replay.engine.EnginePorts;
@@ -33,12 +35,13 @@ final class CrowdRun {
   private static final int FILE_SCALE = 1_024;
 
   /** A batch of file content that a group's owner queued. */
-  record Batch(int device, int channel, double seconds) {}
+  record Batch(int device, int receiver, int channel, double seconds) {}
 
   private final Scenario scenario;
   private final List<Handset> handsets = new ArrayList<>();
   private final List<HistoryRecord> history = new ArrayList<>();
   private final Map<Integer, Integer> channelsByOwner = new HashMap<>();
+  private final Map<Map.Entry<Integer, Long>, Integer> peersByLink = new HashMap<>();
   private final List<Batch> batches = new ArrayList<>();
 
   CrowdRun(Scenario scenario, Map<String, String> overrides) {
@@ -127,6 +130,11 @@ final class CrowdRun {
     int device = request.device();
     double seconds = Micros.toSeconds(request.timeMicros());
     HandsetReply.Stepped reply = (HandsetReply.Stepped) handsets.get(device).handleRequest(request);
+    for (RadioEvent event : request.events()) {
+      if (event instanceof RadioEvent.LinkOpened opened) {
+        peersByLink.put(Map.entry(device, opened.linkId()), opened.address());
+      }
+    }
     for (RadioCommand command : reply.output().commands()) {
       Integer channel = channelsByOwner.get(device);
       if (command instanceof RadioCommand.CreateGroup group) {
@@ -137,7 +145,12 @@ final class CrowdRun {
           && channel != null
           && send.frames().stream().anyMatch(frame -> frame.paddingBytes() > 0)) {
         // Only file content has padding.
-        batches.add(new Batch(device, channel, seconds));
+        batches.add(
+            new Batch(
+                device,
+                Objects.requireNonNull(peersByLink.get(Map.entry(device, send.linkId()))),
+                channel,
+                seconds));
       }
     }
     return reply;

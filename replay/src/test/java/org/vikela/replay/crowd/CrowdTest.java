@@ -2,6 +2,7 @@ package org.vikela.replay.crowd;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -37,16 +38,19 @@ class CrowdTest {
   }
 
   @Test
-  void crashOfAGroupsOwnerStallsItsChannelForUnderAMinute() {
+  void crashOfAGroupsOwnerOrClientStallsItsChannelForUnderThirtySeconds() {
     addVideo();
     CrowdRun reference = runScenario(Map.of());
     CrowdRun.Batch batch = reference.listBatches().get(reference.listBatches().size() / 2);
 
-    CrowdRun run = reference.repeatWithCrash(batch.device(), batch.seconds());
-
-    assertThat(
-            run.computeLongestStallSeconds(batch.channel(), batch.seconds(), batch.seconds() + 300))
-        .isLessThan(60);
+    for (int device : List.of(batch.device(), batch.receiver())) {
+      CrowdRun run = reference.repeatWithCrash(device, batch.seconds());
+      assertThat(
+              run.computeLongestStallSeconds(
+                  batch.channel(), batch.seconds(), batch.seconds() + 120))
+          .as("stall after the crash of device %d", device)
+          .isLessThan(30);
+    }
   }
 
   @ParameterizedTest

@@ -1,7 +1,9 @@
 package org.vikela.core.crowd;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.vikela.core.discovery.Advertiser;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.discovery.EnergyUse;
@@ -59,6 +61,10 @@ public final class CrowdPolicy implements SessionPolicy {
   private final RadioProfile radio;
   private final TransferAdmission transfers;
   private final Timers.Timer scanTimer;
+
+  /** Sessions that began a large file outside a crowd, or before the device had heard the crowd. */
+  private final Set<Session> unreservedSessions = new LinkedHashSet<>();
+
   private long nextDecisionMicros = Long.MIN_VALUE;
   private long scanEndMicros = Long.MIN_VALUE;
   private long arrivalMicros;
@@ -75,16 +81,22 @@ public final class CrowdPolicy implements SessionPolicy {
     transfers = new TransferAdmission(kernel, sessions, files, discovery::getSpareJoules);
     dialCredit = kernel.getRandom().nextDouble();
     scanTimer = kernel.getTimers().createTimer(() -> {});
-    discovery.getNeighborhood().addAdvertListener(neighbor -> advertHeard = true);
+    discovery.getNeighborhood().addAdvertListener(neighbor -> onAdvertHeard());
   }
 
   @Override
   public SessionPlan.Admission createAdmission(Session session, boolean crowded) {
     transfers.onSessionOpened(session);
 
-    return (use, byteCount) ->
-        !sessions.isCrowded()
-            || transfers.admitTransfer(session, use, byteCount, this::surveyCrowd);
+    return (use, byteCount) -> {
+      if (sessions.isCrowded()) {
+        return transfers.admitTransfer(session, use, byteCount, this::surveyCrowd);
+      }
+      if (byteCount > radio.getWifiThresholdBytes()) {
+        unreservedSessions.add(session);
+      }
+      return true;
+    };
   }
 
   @Override
@@ -125,6 +137,7 @@ public final class CrowdPolicy implements SessionPolicy {
   @Override
   public void flush() {
     boolean crowded = sessions.isCrowded();
+    unreservedSessions.retainAll(sessions.getOpenSessions());
     long hints = transfers.updateHints(crowded);
     Advertiser advertiser = discovery.getAdvertiser();
     advertiser.setCrowdHints(CrowdHints.addLinked(hints, crowded && sessions.isUsingBaseBearer()));
@@ -135,6 +148,14 @@ public final class CrowdPolicy implements SessionPolicy {
       advertiser.setIntervalLimits(AdvertInterval.OFF, fastestInterval);
     }
     discovery.getScanner().setMinimumScan(selectMinimumScan(crowded));
+  }
+
+  private void onAdvertHeard() {
+    advertHeard = true;
+    if (!unreservedSessions.isEmpty() && sessions.isCrowded()) {
+      unreservedSessions.forEach(Session::close);
+      unreservedSessions.clear();
+    }
   }
 
   private ScanMode selectMinimumScan(boolean crowded) {

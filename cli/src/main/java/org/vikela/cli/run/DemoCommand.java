@@ -72,8 +72,7 @@ public final class DemoCommand implements Callable<Integer> {
             topology,
             timing,
             1,
-            Fingerprint.compute(
-                ScenarioReader.open(scenarioDirectory), settings, topology, timing));
+            Fingerprint.compute(scenarioDirectory, settings, topology, timing));
     try (RunDirectory directory = new RunDirectory(layout);
         Cluster cluster = new Cluster(config, scenario)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteRun(cluster, layout)));

@@ -78,7 +78,7 @@ public final class ReplayCommand implements Callable<Integer> {
               topology,
               timing,
               devicesPerProcess,
-              Fingerprint.compute(source, settings, topology, timing));
+              Fingerprint.compute(options.getScenarioDirectory(), settings, topology, timing));
       if (resumedFileScale.isEmpty()) {
         RunOutput.Hosts hosts =
             new RunOutput.Hosts(

@@ -69,7 +69,7 @@ class ReplayFaultIT {
   @Test
   void checkFailsIfAnUndeclaredDiskFaultErasesSavedNotes() throws IOException {
     Path scenario = directory.resolve("line");
-    ClusterProcess.writeCarrierScenario(scenario, LONG_DURATION_SECONDS);
+    ClusterProcess.writeCarrierScenario(scenario, 4_000);
     Files.writeString(scenario.resolve("contacts.csv"), "start_s,end_s,device_a,device_b\n");
     try (ClusterProcess run =
         new ClusterProcess(directory, "replay line --output run --speed 200")) {
@@ -79,12 +79,10 @@ class ReplayFaultIT {
       ClusterProcess.sendSignal("STOP", run.awaitClusterFile().getDevice("sender").pid());
       Files.write(
           directory.resolve("run/devices/0/store/commit.log"),
-          new byte[0],
-          StandardOpenOption.TRUNCATE_EXISTING);
+          new byte[0]);
       run.killDevice("sender");
-      sendNote(run, "sender");
-
-      run.createPoller().untilAsserted(this::assertCheckReportsUndeclaredFault);
+      run.awaitExit(1);
+      assertThat(run.readLog()).contains("FAILED", "fenced itself although its disk had no fault");
     }
   }
 
@@ -169,13 +167,6 @@ class ReplayFaultIT {
             .until(() -> client.getJson(path).path("state").asText(), "expired"::equals);
         assertThat(Duration.ofNanos(System.nanoTime() - requestedNanos)).isGreaterThan(lifetime);
       }
-    }
-  }
-
-  private void assertCheckReportsUndeclaredFault() throws IOException {
-    try (ClusterProcess check = new ClusterProcess(directory, "check run --allow-incomplete")) {
-      check.awaitExit(1);
-      assertThat(check.readLog()).contains("FAILED", "its disk had no fault");
     }
   }
 

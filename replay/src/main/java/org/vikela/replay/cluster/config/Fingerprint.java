@@ -1,5 +1,10 @@
 package org.vikela.replay.cluster.config;
 
+import org.vikela.scenario.io.TextFiles;
+import org.vikela.scenario.io.ScenarioFiles;
+import java.util.stream.Stream;
+import java.util.Objects;
+import java.nio.file.Path;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.HexFormat;
@@ -15,22 +20,13 @@ import org.vikela.scenario.ScenarioSource;
 
 /** The digests of what must be equal on all machines of a run, and when a run resumes. */
 public record Fingerprint(Map<String, String> digestsByInput) {
-  private interface RowSource {
-    void forEachRow(Consumer<Object> consumer);
-  }
-
   public Fingerprint {
     digestsByInput = new TreeMap<>(digestsByInput);
   }
 
-  /** Digests the parsed rows of each table, so compression and line endings do not matter. */
+  /** Costs one pass over the text of the scenario's files. A recipe stands for its tables. */
   public static Fingerprint compute(
-      ScenarioSource source, RunSettings settings, Topology topology, Timing timing) {
-    ScenarioHeader header = source.getHeader();
-    List<?> version =
-        List.of(String.valueOf(Fingerprint.class.getPackage().getImplementationVersion()));
-    List<?> values =
-        List.of(header.durationMicros(), header.warmupMicros(), new TreeMap<>(settings.values()));
+      Path scenarioDirectory, RunSettings settings, Topology topology, Timing timing) {
     List<?> options =
         List.of(
             settings.seed(),
@@ -39,35 +35,24 @@ public record Fingerprint(Map<String, String> digestsByInput) {
             topology.replayersPerMachine(),
             timing);
 
-    Map<String, RowSource> inputs = new TreeMap<>();
-    inputs.put("the Vikela version", version::forEach);
-    inputs.put("scenario.toml or --set", values::forEach);
-    inputs.put("the options", options::forEach);
-    inputs.put("devices.csv", header.devices()::forEach);
-    inputs.put("contacts.csv", consumer -> source.forEachContact(consumer::accept));
-    inputs.put("gatherings.csv", consumer -> source.forEachAttendance(consumer::accept));
-    inputs.put("notes.csv", consumer -> source.forEachNote(consumer::accept));
-    inputs.put("files.csv", consumer -> source.forEachPublication(consumer::accept));
-    inputs.put("requests.csv", consumer -> source.forEachRequest(consumer::accept));
-    inputs.put("faults.csv", consumer -> source.forEachFault(consumer::accept));
-    inputs.put("trips.csv", consumer -> source.forEachTrip(consumer::accept));
-    return new Fingerprint(
-        inputs.entrySet().parallelStream()
-            .collect(Collectors.toMap(Map.Entry::getKey, input -> digestRows(input.getValue()))));
+    Map<String, String> digests = new TreeMap<>();
+    digests.put("the Vikela version", String.valueOf(Fingerprint.class.getPackage().getImplementationVersion()));
+    digests.put("the options", options.toString());
+    digests.put("the settings", new TreeMap<>(settings.values()).toString());
+    ScenarioFiles.findFiles(scenarioDirectory).forEach((name, file) -> digests.put(name, digestText(file)));
+    return new Fingerprint(digests);
   }
 
   /** Returns the names of the inputs that differ in {@code other}. */
   public List<String> listDifferences(Fingerprint other) {
-    return digestsByInput.entrySet().stream()
-        .filter(input -> !input.getValue().equals(other.digestsByInput.get(input.getKey())))
-        .map(Map.Entry::getKey)
-        .toList();
+    return Stream.concat(digestsByInput.keySet().stream(), other.digestsByInput.keySet().stream())
+ .distinct().filter(name -> !Objects.equals(digestsByInput.get(name), other.digestsByInput.get(name))).toList();
   }
 
-  /** A row is a record, whose string has every component, also one that is added later. */
-  private static String digestRows(RowSource rows) {
+  /** Compression, encoding and line endings do not change the result. */
+  private static String digestText(Path file) {
     MessageDigest digest = Hashes.createSha256();
-    rows.forEachRow(row -> digest.update((row + "\n").getBytes(StandardCharsets.UTF_8)));
+    TextFiles.readText(file, reader -> reader.lines().forEach(line -> digest.update((line + "\n").getBytes(StandardCharsets.UTF_8))));
     return HexFormat.of().formatHex(digest.digest());
   }
 }

@@ -37,7 +37,7 @@ public final class Replayer {
     Optional<Checkpoint> saved = Checkpoint.read(config.getLayout().getCheckpointFile(index));
     ScenarioSource source = ScenarioReader.open(Path.of(config.scenarioDirectory()));
     if (saved.isPresent()) {
-      requireUnchangedScenario(source, config);
+      requireUnchangedScenario(config);
     }
     int graceMillis =
         saved.isPresent() ? config.timing().failureTimeoutMillis() : FIRST_CONNECTION_MILLIS;
@@ -61,9 +61,9 @@ public final class Replayer {
   }
 
   /** A restarted replayer reads the scenario again, possibly long after the launcher did. */
-  private static void requireUnchangedScenario(ScenarioSource source, ClusterConfig config) {
+  private static void requireUnchangedScenario( ClusterConfig config) {
     List<String> inputs =
-        Fingerprint.compute(source, config.settings(), config.topology(), config.timing())
+        Fingerprint.compute(Path.of(config.scenarioDirectory()), config.settings(), config.topology(), config.timing())
             .listDifferences(config.fingerprint());
     if (!inputs.isEmpty()) {
       throw new ScenarioException(

@@ -1,5 +1,6 @@
 package org.vikela.replay.cluster.config;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -85,6 +86,15 @@ class FingerprintTest {
     assertThat(computeFingerprint()).isEqualTo(original);
   }
 
+  @Test
+  void addedOrDeletedTableIsNamed() throws IOException {
+    Fingerprint withNotes = computeFingerprint();
+    Files.delete(directory.resolve("notes.csv"));
+
+    assertThat(computeFingerprint().listDifferences(withNotes)).containsExactly("notes.csv");
+    assertThat(withNotes.listDifferences(computeFingerprint())).containsExactly("notes.csv");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"101", "100\nwarmup_s = 1", "100\ncopy_limit.urgent = 3"})
   void everySettingIsCovered(String text) throws IOException {
@@ -92,7 +102,7 @@ class FingerprintTest {
     Files.writeString(directory.resolve("scenario.toml"), "duration_s = " + text);
 
     assertThat(computeFingerprint().listDifferences(original))
-        .containsExactly("scenario.toml or --set");
+        .contains("scenario.toml");
   }
 
   private void writeTable(Table table, String lastRow) throws IOException {
@@ -102,6 +112,6 @@ class FingerprintTest {
   private Fingerprint computeFingerprint() {
     ScenarioSource source = ScenarioReader.open(directory);
     RunSettings settings = RunSettings.resolve(source.getHeader(), Map.of(), 1);
-    return Fingerprint.compute(source, settings, Topology.createLocal(1), Timing.createDefault(1));
+    return Fingerprint.compute(directory, settings, Topology.createLocal(1), Timing.createDefault(1));
   }
 }

@@ -1,5 +1,6 @@
 package org.vikela.replay.cluster.host;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -48,7 +49,7 @@ final class CallQueue {
     FutureTask<T> task = new FutureTask<>(action::get);
     long ticket = enqueueCall(task);
     for (int attempt = 0; attempt < 2 * attemptCount || !cancelCall(ticket); attempt++) {
-      replayer.accept(new Message.CallsQueued(device, ticket, expediteIfLate(ticket, attempt)));
+      createStepRequest(ticket, attempt).ifPresent(replayer);
       try {
         return task.get(RETRY_MILLIS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException e) {
@@ -92,11 +93,13 @@ final class CallQueue {
     return lastTicket;
   }
 
-  private synchronized boolean expediteIfLate(long ticket, int attempt) {
+  /** Only the oldest call repeats its request, for all, so a backlog adds no load to the replayer. */
+ private synchronized Optional<Message> createStepRequest(long ticket, int attempt) {
     boolean late = attempt >= (lagMicros > 0 ? 1 : attemptCount);
     callsByTicket.computeIfPresent(
         ticket, (key, call) -> new Call(call.task(), call.dueMicros(), late));
-    return late;
+    boolean oldest = callsByTicket.lowerKey(ticket) == null;
+    return attempt == 0 || oldest ? Optional.of(new Message.CallsQueued(device, lastTicket, late)) : Optional.empty();
   }
 
   private synchronized boolean cancelCall(long ticket) {

@@ -39,6 +39,7 @@ public final class Cluster implements AutoCloseable {
   private ClusterFile writtenFile = new ClusterFile(Map.of(), List.of());
   private final PacedTime time;
   private final ThreadPlan threads;
+ private final JvmCommand commands;
 
   public Cluster(ClusterConfig config, Scenario scenario) {
     this.config = config;
@@ -54,6 +55,7 @@ public final class Cluster implements AutoCloseable {
     List<List<Integer>> hosts = hostsByReplayer.values().stream().flatMap(List::stream).toList();
     int coreCount = Runtime.getRuntime().availableProcessors();
     threads = ThreadPlan.create(config, coreCount, hosts.size(), countDevices(hosts));
+ commands = new JvmCommand(config, coreCount, hosts.size());
     hostsByReplayer.forEach(
         (replayer, devicesByHost) -> addReplayer(replayer, devicesByHost, scenario));
     children.addAll(0, replayers);
@@ -118,7 +120,7 @@ public final class Cluster implements AutoCloseable {
     replayers.add(
         new ChildProcess(
             "replayer " + replayer,
-            JvmCommand.createReplayerCommand(config.getLayout(), countDevices(devicesByHost)),
+            commands.createReplayerCommand( countDevices(devicesByHost)),
             () ->
                 new Control.RunReplayer(
                     config, threads, replayer, getPresentMicros(), System.currentTimeMillis())));
@@ -130,7 +132,7 @@ public final class Cluster implements AutoCloseable {
       children.add(
           new ChildProcess(
               "the process of device " + roster.get(devices.get(0)).id(),
-              JvmCommand.createHostCommand(config.getLayout(), devices.size(), roster.size()),
+              commands.createHostCommand( devices.size(), roster.size()),
               () -> assignment));
     }
   }

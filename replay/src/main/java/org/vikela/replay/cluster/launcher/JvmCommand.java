@@ -1,5 +1,6 @@
 package org.vikela.replay.cluster.launcher;
 
+import org.vikela.replay.cluster.config.ClusterConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -33,18 +34,29 @@ final class JvmCommand {
   private static final Path HUGE_PAGE_SETTING =
       Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
 
-  private JvmCommand() {}
+  private final RunLayout layout;
 
-  static ProcessBuilder createReplayerCommand(RunLayout layout, int deviceCount) {
+  /**
+   * Whether children run without the optimizing compiler. Each would compile the same code, and in
+   * a paced run with more hosts than cores that takes more CPU time than it saves.
+   */
+  private final boolean quickCompilerOnly;
+
+  JvmCommand(ClusterConfig config, int coreCount, int hostCount) {
+    layout = config.getLayout();
+    quickCompilerOnly = config.timing().isPaced() && hostCount > coreCount;
+  }
+
+  ProcessBuilder createReplayerCommand( int deviceCount) {
     int youngMegabytes =
         Math.max(MIN_REPLAYER_YOUNG_MEGABYTES, deviceCount / DEVICES_PER_REPLAYER_YOUNG_MEGABYTE);
     List<String> options = listTuningOptions(deviceCount, youngMegabytes);
     options.add("-XX:MaxRAMPercentage=50");
     options.add("-XX:+UseCompressedOops");
-    return createCommand(Replayer.class, layout, options);
+    return createCommand(Replayer.class, options);
   }
 
-  static ProcessBuilder createHostCommand(RunLayout layout, int deviceCount, int rosterSize) {
+  ProcessBuilder createHostCommand( int deviceCount, int rosterSize) {
     int heapMegabytes =
         DEVICE_HEAP_MEGABYTES
             + (deviceCount - 1) * HEAP_MEGABYTES_PER_FURTHER_DEVICE
@@ -55,7 +67,7 @@ final class JvmCommand {
         listTuningOptions(
             deviceCount, MIN_YOUNG_MEGABYTES + deviceCount * YOUNG_MEGABYTES_PER_DEVICE);
     options.add("-Xmx" + Math.min(heapMegabytes, maxHeapMegabytes) + "m");
-    return createCommand(DeviceHost.class, layout, options);
+    return createCommand(DeviceHost.class, options);
   }
 
   /** A collection pauses every device of the process, and so every encounter that one is in. */
@@ -92,11 +104,11 @@ final class JvmCommand {
     return options;
   }
 
-  private static ProcessBuilder createCommand(
-      Class<?> mainClass, RunLayout layout, List<String> tuningOptions) {
+  private ProcessBuilder createCommand(Class<?> mainClass, List<String> tuningOptions) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(tuningOptions);
+ if (quickCompilerOnly) { command.add("-XX:TieredStopAtLevel=1"); }
     Collections.addAll(
         command,
         "-XX:+ExitOnOutOfMemoryError",

@@ -23,7 +23,6 @@ import org.vikela.replay.settings.RunSettings;
 import org.vikela.runtime.store.DurableFiles;
 import org.vikela.scenario.DeviceSpec;
 import org.vikela.scenario.Scenario;
-import org.vikela.scenario.io.ScenarioReader;
 import org.vikela.scenario.io.ScenarioWriter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;

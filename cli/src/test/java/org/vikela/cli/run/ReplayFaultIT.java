@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,9 +76,7 @@ class ReplayFaultIT {
         sendNote(run, "sender");
       }
       ClusterProcess.sendSignal("STOP", run.awaitClusterFile().getDevice("sender").pid());
-      Files.write(
-          directory.resolve("run/devices/0/store/commit.log"),
-          new byte[0]);
+      Files.write(directory.resolve("run/devices/0/store/commit.log"), new byte[0]);
       run.killDevice("sender");
       run.awaitExit(1);
       assertThat(run.readLog()).contains("FAILED", "fenced itself although its disk had no fault");

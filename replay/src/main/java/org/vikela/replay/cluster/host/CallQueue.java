@@ -1,10 +1,10 @@
 package org.vikela.replay.cluster.host;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -93,13 +93,17 @@ final class CallQueue {
     return lastTicket;
   }
 
-  /** Only the oldest call repeats its request, for all, so a backlog adds no load to the replayer. */
- private synchronized Optional<Message> createStepRequest(long ticket, int attempt) {
+  /**
+   * Only the oldest call repeats its request, for all, so a backlog adds no load to the replayer.
+   */
+  private synchronized Optional<Message> createStepRequest(long ticket, int attempt) {
     boolean late = attempt >= (lagMicros > 0 ? 1 : attemptCount);
     callsByTicket.computeIfPresent(
         ticket, (key, call) -> new Call(call.task(), call.dueMicros(), late));
     boolean oldest = callsByTicket.lowerKey(ticket) == null;
-    return attempt == 0 || oldest ? Optional.of(new Message.CallsQueued(device, lastTicket, late)) : Optional.empty();
+    return attempt == 0 || oldest
+        ? Optional.of(new Message.CallsQueued(device, lastTicket, late))
+        : Optional.empty();
   }
 
   private synchronized boolean cancelCall(long ticket) {

@@ -39,7 +39,7 @@ public final class Cluster implements AutoCloseable {
   private ClusterFile writtenFile = new ClusterFile(Map.of(), List.of());
   private final PacedTime time;
   private final ThreadPlan threads;
- private final JvmCommand commands;
+  private final JvmCommand commands;
 
   public Cluster(ClusterConfig config, Scenario scenario) {
     this.config = config;
@@ -55,7 +55,7 @@ public final class Cluster implements AutoCloseable {
     List<List<Integer>> hosts = hostsByReplayer.values().stream().flatMap(List::stream).toList();
     int coreCount = Runtime.getRuntime().availableProcessors();
     threads = ThreadPlan.create(config, coreCount, hosts.size(), countDevices(hosts));
- commands = new JvmCommand(config, coreCount, hosts.size());
+    commands = new JvmCommand(config, coreCount, hosts.size());
     hostsByReplayer.forEach(
         (replayer, devicesByHost) -> addReplayer(replayer, devicesByHost, scenario));
     children.addAll(0, replayers);
@@ -120,7 +120,7 @@ public final class Cluster implements AutoCloseable {
     replayers.add(
         new ChildProcess(
             "replayer " + replayer,
-            commands.createReplayerCommand( countDevices(devicesByHost)),
+            commands.createReplayerCommand(countDevices(devicesByHost)),
             () ->
                 new Control.RunReplayer(
                     config, threads, replayer, getPresentMicros(), System.currentTimeMillis())));
@@ -132,7 +132,7 @@ public final class Cluster implements AutoCloseable {
       children.add(
           new ChildProcess(
               "the process of device " + roster.get(devices.get(0)).id(),
-              commands.createHostCommand( devices.size(), roster.size()),
+              commands.createHostCommand(devices.size(), roster.size()),
               () -> assignment));
     }
   }

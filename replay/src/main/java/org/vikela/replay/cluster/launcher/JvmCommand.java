@@ -1,11 +1,11 @@
 package org.vikela.replay.cluster.launcher;
 
-import org.vikela.replay.cluster.config.ClusterConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.vikela.replay.cluster.config.ClusterConfig;
 import org.vikela.replay.cluster.config.RunLayout;
 import org.vikela.replay.cluster.host.DeviceHost;
 import org.vikela.replay.cluster.replayer.Replayer;
@@ -47,7 +47,7 @@ final class JvmCommand {
     quickCompilerOnly = config.timing().isPaced() && hostCount > coreCount;
   }
 
-  ProcessBuilder createReplayerCommand( int deviceCount) {
+  ProcessBuilder createReplayerCommand(int deviceCount) {
     int youngMegabytes =
         Math.max(MIN_REPLAYER_YOUNG_MEGABYTES, deviceCount / DEVICES_PER_REPLAYER_YOUNG_MEGABYTE);
     List<String> options = listTuningOptions(deviceCount, youngMegabytes);
@@ -56,7 +56,7 @@ final class JvmCommand {
     return createCommand(Replayer.class, options);
   }
 
-  ProcessBuilder createHostCommand( int deviceCount, int rosterSize) {
+  ProcessBuilder createHostCommand(int deviceCount, int rosterSize) {
     int heapMegabytes =
         DEVICE_HEAP_MEGABYTES
             + (deviceCount - 1) * HEAP_MEGABYTES_PER_FURTHER_DEVICE
@@ -108,7 +108,9 @@ final class JvmCommand {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(tuningOptions);
- if (quickCompilerOnly) { command.add("-XX:TieredStopAtLevel=1"); }
+    if (quickCompilerOnly) {
+      command.add("-XX:TieredStopAtLevel=1");
+    }
     Collections.addAll(
         command,
         "-XX:+ExitOnOutOfMemoryError",

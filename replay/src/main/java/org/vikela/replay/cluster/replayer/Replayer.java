@@ -61,9 +61,13 @@ public final class Replayer {
   }
 
   /** A restarted replayer reads the scenario again, possibly long after the launcher did. */
-  private static void requireUnchangedScenario( ClusterConfig config) {
+  private static void requireUnchangedScenario(ClusterConfig config) {
     List<String> inputs =
-        Fingerprint.compute(Path.of(config.scenarioDirectory()), config.settings(), config.topology(), config.timing())
+        Fingerprint.compute(
+                Path.of(config.scenarioDirectory()),
+                config.settings(),
+                config.topology(),
+                config.timing())
             .listDifferences(config.fingerprint());
     if (!inputs.isEmpty()) {
       throw new ScenarioException(

@@ -1,6 +1,5 @@
 package org.vikela.replay.cluster.config;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
@@ -101,8 +101,7 @@ class FingerprintTest {
     Fingerprint original = computeFingerprint();
     Files.writeString(directory.resolve("scenario.toml"), "duration_s = " + text);
 
-    assertThat(computeFingerprint().listDifferences(original))
-        .contains("scenario.toml");
+    assertThat(computeFingerprint().listDifferences(original)).contains("scenario.toml");
   }
 
   private void writeTable(Table table, String lastRow) throws IOException {
@@ -112,6 +111,7 @@ class FingerprintTest {
   private Fingerprint computeFingerprint() {
     ScenarioSource source = ScenarioReader.open(directory);
     RunSettings settings = RunSettings.resolve(source.getHeader(), Map.of(), 1);
-    return Fingerprint.compute(directory, settings, Topology.createLocal(1), Timing.createDefault(1));
+    return Fingerprint.compute(
+        directory, settings, Topology.createLocal(1), Timing.createDefault(1));
   }
 }

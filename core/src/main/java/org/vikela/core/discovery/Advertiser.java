@@ -16,6 +16,7 @@ public final class Advertiser {
   private AdvertInterval interval = AdvertInterval.OFF;
   private AdvertInterval slowestInterval = AdvertInterval.OFF;
   private AdvertInterval fastestInterval = AdvertInterval.MILLIS_100;
+  private boolean raisable;
   private AdvertHints hints = AdvertHints.EMPTY;
   private long resealMicros = Long.MIN_VALUE;
 
@@ -52,9 +53,11 @@ public final class Advertiser {
     return hints.invitationCount();
   }
 
-  void setInterval(AdvertInterval next) {
-    if (next != interval) {
+  /** Unless {@code nextRaisable}, no limit makes the advert faster than {@code next}. */
+  void setInterval(AdvertInterval next, boolean nextRaisable) {
+    if (next != interval || nextRaisable != raisable) {
       interval = next;
+      raisable = nextRaisable;
       requestReseal();
     }
   }
@@ -69,7 +72,7 @@ public final class Advertiser {
 
   private AdvertInterval limitInterval() {
     AdvertInterval capped = interval.compareTo(fastestInterval) < 0 ? interval : fastestInterval;
-    return capped.compareTo(slowestInterval) > 0 ? capped : slowestInterval;
+    return !raisable || capped.compareTo(slowestInterval) > 0 ? capped : slowestInterval;
   }
 
   private void requestReseal() {

@@ -161,8 +161,11 @@ public final class Discovery {
     if (kernel.getClock().getMonotonicMicros() >= replanMicros) {
       updatePlan();
     }
-    advertiser.setInterval(membership.isWithdrawn() ? AdvertInterval.OFF : mode.advert());
+    // Other features may raise the mode only with energy that the floor does not need.
+    boolean raisable = !membership.isWithdrawn() && getSpareJoules(EnergyUse.ROUTINE_NOTES) > 0;
+    advertiser.setInterval(membership.isWithdrawn() ? AdvertInterval.OFF : mode.advert(), raisable);
     advertiser.flush();
+    scanner.setMode(mode, raisable);
     if (membership.isWithdrawn()) {
       scanner.stopScan();
     } else {
@@ -176,8 +179,6 @@ public final class Discovery {
         governor.planListening(
             policy, predictConditions(0, MAX_PLAN_MICROS), MAX_PLAN_MICROS, predictHours());
     captureRatio = model.estimateCaptureRatio(mode, neighborhood.getPermanentCount() > 0);
-
-    scanner.setMode(mode);
 
     replanMicros = kernel.getClock().getMonotonicMicros() + MIN_PLAN_MICROS;
     planTimer.scheduleAfter(MAX_PLAN_MICROS);

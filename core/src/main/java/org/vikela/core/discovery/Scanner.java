@@ -24,6 +24,7 @@ public final class Scanner {
   private final Deque<Long> recentStartsMicros = new ArrayDeque<>();
   private ListeningMode mode = ListeningMode.MINIMUM;
   private ScanMode minimumScan = ScanMode.OFF;
+  private boolean raisable = true;
   private ScanMode activeScan = ScanMode.OFF;
   private long activeSinceMicros;
   private long earlierReceiveMicros;
@@ -45,9 +46,7 @@ public final class Scanner {
     startsKnownMicros = getNowMicros() + limits.startWindowMicros();
   }
 
-  /**
-   * Scans at least in {@code scan}, whatever the listening mode, until it is set to {@code OFF}.
-   */
+  /** Scans at least in {@code scan}, while energy is spare, until it is set to {@code OFF}. */
   public void setMinimumScan(ScanMode scan) {
     minimumScan = scan;
   }
@@ -62,8 +61,10 @@ public final class Scanner {
     return getSteadyScan() == ScanMode.OFF;
   }
 
-  void setMode(ListeningMode next) {
+  /** Unless {@code nextRaisable}, the minimum scan is ignored. */
+  void setMode(ListeningMode next, boolean nextRaisable) {
     mode = next;
+    raisable = nextRaisable;
   }
 
   /** Returns a clock that advances only while the receiver is on. */
@@ -137,7 +138,7 @@ public final class Scanner {
   }
 
   private ScanMode getSteadyScan() {
-    return minimumScan.compareTo(mode.scan()) > 0 ? minimumScan : mode.scan();
+    return raisable && minimumScan.compareTo(mode.scan()) > 0 ? minimumScan : mode.scan();
   }
 
   private long getNowMicros() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.platform.AdvertInterval;
 import org.vikela.core.platform.ScanMode;
 import org.vikela.core.testing.TestAdverts;
 import org.vikela.core.testing.TestApp;
@@ -45,6 +46,19 @@ class DiscoveryTest {
     network.getRadio().startContact(device, destination);
     network.runFor(20 * Micros.SECOND);
     assertThat(TestApp.readTexts(destination)).containsExactly("referral");
+  }
+
+  @Test
+  void crowdDoesNotRaiseTheModeOfADeviceWithNoSpareEnergy() {
+    TestNetwork crowd = new TestNetwork(20);
+    TestDevice drained = crowd.getDevice(0);
+    drained.setRemainingJoules(300);
+    crowd.runFor(Micros.HOUR);
+    crowd.getRadio().startGathering(Micros.HOUR);
+    crowd.runFor(3 * Micros.MINUTE);
+    assertThat(crowd.getRadio().getAdverts().getScan(drained)).isEqualTo(ScanMode.OFF);
+    assertThat(crowd.getRadio().getAdverts().getAdvert(drained).interval())
+        .isEqualTo(AdvertInterval.OFF);
   }
 
   @Test

@@ -25,7 +25,7 @@ class ScannerTest {
 
   @Test
   void frequentSearchesAllRunAndStayWithinTheStartLimit() {
-    scanner.setMode(ModeModel.LOWEST_SCAN);
+    scanner.setMode(ModeModel.LOWEST_SCAN, true);
     for (int count = 0; count < 100; count++) {
       scanner.searchUntil(kernel.getClock().getMonotonicMicros() + Micros.SECOND);
       runSeconds(1);
@@ -52,7 +52,7 @@ class ScannerTest {
 
   @Test
   void receiverOfAProbingDeviceIsOnForOneWakeInEachPeriod() {
-    scanner.setMode(ListeningMode.createProbing(AdvertInterval.MILLIS_1000, Micros.MINUTE));
+    scanner.setMode(ListeningMode.createProbing(AdvertInterval.MILLIS_1000, Micros.MINUTE), true);
     runSeconds(600);
     assertThat(startsMicros).hasSizeBetween(10, 11);
     assertThat(scanner.getReceiveMicros()).isEqualTo(startsMicros.size() * Micros.SECOND);

@@ -137,7 +137,11 @@ final class Database implements Closeable {
 
   /** Checks what only a write would use, such as the list of free pages. Reads the whole file. */
   void verifyStructure() throws IOException {
-    List<byte[][]> messages = connection.queryRows("PRAGMA quick_check(1)");
+    runCheck(connection, "quick_check");
+  }
+
+  static void runCheck(SqlConnection connection, String pragmaName) throws IOException {
+    List<byte[][]> messages = connection.queryRows("PRAGMA " + pragmaName + "(1)");
     requireIntact(!messages.isEmpty() && Arrays.equals(messages.get(0)[0], "ok".getBytes(UTF_8)));
   }
 

@@ -2,6 +2,7 @@ package org.vikela.runtime.store;
 
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -20,10 +21,22 @@ import org.slf4j.LoggerFactory;
 
 /** File operations that survive a power loss and give no access to other users. */
 public final class DurableFiles {
+  private interface ContentWriter {
+    void writeTo(OutputStream output) throws IOException;
+  }
+
   private DurableFiles() {}
 
   /** Replaces {@code file} atomically with an owner-only file that holds {@code content}. */
   public static void writeAtomically(Path file, byte[] content) throws IOException {
+    replaceFile(file, output -> output.write(content));
+  }
+
+  static void copyAtomically(Path source, Path target) throws IOException {
+    replaceFile(target, output -> Files.copy(source, output));
+  }
+
+  private static void replaceFile(Path file, ContentWriter content) throws IOException {
     Path directory = getParent(file);
     Path temporaryFile = Files.createTempFile(directory, ".vikela", ".tmp");
     try {
@@ -74,13 +87,17 @@ public final class DurableFiles {
     try {
       Files.createLink(target, source);
     } catch (FileSystemException noHardLinks) {
-      writeAtomically(target, Files.readAllBytes(source));
+      copyAtomically(source, target);
     }
   }
 
   /** Keeps a {@code file} that is about to be replaced, for recovery by hand. */
   static void keepDamagedFile(Path file) throws IOException {
-    Path kept = file.resolveSibling(file.getFileName() + ".damaged");
+    keepDamagedFile(file, getParent(file));
+  }
+
+  static void keepDamagedFile(Path file, Path targetDirectory) throws IOException {
+    Path kept = targetDirectory.resolve(file.getFileName() + ".damaged");
     Files.deleteIfExists(kept);
     try {
       linkOrCopy(file, kept);
@@ -99,9 +116,9 @@ public final class DurableFiles {
   }
 
   /** Uses a stream: a channel would leave each thread a native buffer of the content's size. */
-  private static void writeAndSync(Path file, byte[] content) throws IOException {
+  private static void writeAndSync(Path file, ContentWriter content) throws IOException {
     try (FileOutputStream output = new FileOutputStream(file.toFile())) {
-      output.write(content);
+      content.writeTo(output);
       output.getChannel().force(true);
     }
   }

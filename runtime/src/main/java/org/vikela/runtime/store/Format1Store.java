@@ -6,12 +6,14 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,8 @@ import org.vikela.core.platform.StoreReader;
 import org.vikela.core.platform.Table;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.MalformedDataException;
+import org.vikela.runtime.store.port.DamagedFileException;
 import org.vikela.runtime.store.port.FilePort;
 import org.vikela.runtime.store.port.SqlConnection;
 import org.vikela.runtime.store.port.StorePorts;
@@ -46,28 +50,45 @@ final class Format1Store implements StoreReader, Closeable {
   private final SqlConnection connection;
   private final ChunkFiles chunkFiles;
   private final NavigableMap<StoreKey, StoredValue> loggedRows = new TreeMap<>();
-  private boolean hasLostRecord;
+  private final boolean isSalvaged;
+  private boolean hasLostRows;
 
-  Format1Store(StorePorts ports, Path directory) throws IOException {
+  /** Opens the store in {@code directory}. A damaged database is copied to {@code salvageFile}. */
+  Format1Store(StorePorts ports, Path directory, Path salvageFile) throws IOException {
     chunkFiles = new ChunkFiles(ports.files(), directory);
-    connection = ports.sql().openConnection(directory.resolve(Database.FILE_NAME));
+    Path database = directory.resolve(Database.FILE_NAME);
+    OptionalLong salt = verifyDatabase(ports, database);
+    isSalvaged = !salt.isPresent();
+    connection = ports.sql().openConnection(isSalvaged ? salvageFile : database);
     try (FilePort.Handle log =
         ports.files().openFile(directory.resolve(CommitLog.FILE_NAME), true)) {
-      readLog(log, connection.queryLong("SELECT salt FROM commit_log"));
+      if (isSalvaged) {
+        try (FilePort.Handle damaged = ports.files().openFile(database, false)) {
+          Format1Salvage.copyRows(damaged, connection);
+        }
+      }
+      // If the log's records have been checkpointed, they only repeat the database's values.
+      readLog(
+          log,
+          salt.orElse(ByteBuffer.wrap(new SectorReader(log).readBytes(0, Long.BYTES)).getLong()));
     } catch (IOException e) {
       connection.close();
       throw e;
     }
   }
 
+  /** The schema and the version are in different sectors, so either identifies the format. */
   static boolean isFormat1(FilePort files, Path directory) throws IOException {
     Path database = directory.resolve(Database.FILE_NAME);
     if (!Files.exists(database)) {
       return false;
     }
     try (FilePort.Handle file = files.openFile(database, false)) {
-      byte[] userVersion = new SectorReader(file).readBytes(USER_VERSION_OFFSET, Integer.BYTES);
-      return ByteBuffer.wrap(userVersion).getInt() == 1;
+      byte[] page = new SectorReader(file).readBytes(0, Database.PAGE_BYTES);
+      String schema = new String(page, StandardCharsets.ISO_8859_1);
+      return schema.contains("entry_by_key")
+          || (ByteBuffer.wrap(page).getInt(USER_VERSION_OFFSET) == 1
+              && !schema.contains("entry_mirror"));
     }
   }
 
@@ -94,7 +115,7 @@ final class Format1Store implements StoreReader, Closeable {
           table.id() + 1,
           (key, fileId, value) ->
               Optional.ofNullable(readValue(fileId, value))
-                  .ifPresent(content -> visitor.accept(key.bytes(), content)));
+                  .ifPresent(content -> convertRow(key, content, visitor)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -128,14 +149,33 @@ final class Format1Store implements StoreReader, Closeable {
     return chunkFiles;
   }
 
-  /** Returns whether a record in the middle of the log is damaged, so that its rows are missing. */
-  boolean hasLostRecord() {
-    return hasLostRecord;
+  /** Returns whether damage may have cost any of the rows that have been read. */
+  boolean hasLostRows() {
+    return isSalvaged || hasLostRows;
   }
 
   @Override
   public void close() throws IOException {
     connection.close();
+  }
+
+  /** Returns the salt of the log's records, or nothing if the database is damaged. */
+  private static OptionalLong verifyDatabase(StorePorts ports, Path database) throws IOException {
+    try (SqlConnection connection = ports.sql().openConnection(database)) {
+      Database.runCheck(connection, "integrity_check");
+      return OptionalLong.of(connection.queryLong("SELECT salt FROM commit_log"));
+    } catch (DamagedFileException e) {
+      return OptionalLong.empty();
+    }
+  }
+
+  /** With no checksums, only its decoder can find that a value is damaged. */
+  private void convertRow(StoreKey key, byte[] value, BiConsumer<byte[], byte[]> converter) {
+    try {
+      converter.accept(key.bytes(), value);
+    } catch (MalformedDataException | IndexOutOfBoundsException e) {
+      hasLostRows = true;
+    }
   }
 
   private void visitLoggedRows(StoreKey startKey, StoreKey endKey, Visitor visitor)
@@ -160,18 +200,21 @@ final class Format1Store implements StoreReader, Closeable {
     SectorReader reader = new SectorReader(log);
     int previousChecksum = 0;
     boolean followsInvalidRecord = false;
-    for (long offset = 0; ; ) {
+    for (long offset = 0; offset < log.getLength(); ) {
       ByteBuffer header = ByteBuffer.wrap(reader.readBytes(offset, RECORD_HEADER_BYTES));
       int length = header.getInt(Long.BYTES);
       int checksum = header.getInt(Long.BYTES + Integer.BYTES);
       offset += RECORD_HEADER_BYTES;
       if (header.getLong() != salt || length < 0 || length > log.getLength() - offset) {
-        return;
+        followsInvalidRecord = true;
+        offset = findSalt(log, salt, offset - RECORD_HEADER_BYTES + 1);
+        previousChecksum = checksum;
+        continue;
       }
       byte[] payload = reader.readBytes(offset, length);
       ByteWriter covered = new ByteWriter().writeInt(previousChecksum).writeInt(length);
       if (computeCrc32c(covered.writeRaw(payload).toByteArray()) == checksum) {
-        hasLostRecord = followsInvalidRecord;
+        hasLostRows = followsInvalidRecord;
         indexRows(new ByteReader(payload));
       } else {
         followsInvalidRecord = true;
@@ -179,6 +222,25 @@ final class Format1Store implements StoreReader, Closeable {
       previousChecksum = checksum;
       offset += length;
     }
+  }
+
+  /** Returns the first offset of {@code salt} from {@code startOffset}, or the log's length. */
+  private static long findSalt(FilePort.Handle log, long salt, long startOffset)
+      throws IOException {
+    SectorReader reader = new SectorReader(log);
+    // A salt of 0 was read from a log with no records, and would match all unused space.
+    for (long offset = startOffset;
+        salt != 0 && offset < log.getLength();
+        offset += Database.PAGE_BYTES) {
+      ByteBuffer block =
+          ByteBuffer.wrap(reader.readBytes(offset, Database.PAGE_BYTES + Long.BYTES));
+      for (int index = 0; index < Database.PAGE_BYTES; index++) {
+        if (block.getLong(index) == salt) {
+          return offset + index;
+        }
+      }
+    }
+    return log.getLength();
   }
 
   private void indexRows(ByteReader payload) {

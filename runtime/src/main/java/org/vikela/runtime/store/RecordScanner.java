@@ -84,44 +84,64 @@ final class RecordScanner {
             valueLength,
             () ->
                 Arrays.copyOfRange(
-                    readRecord(page, recordOffset, recordBytes), valueOffset, recordBytes));
+                    Arrays.copyOf(readRecord(page, recordOffset, recordBytes), recordBytes),
+                    valueOffset,
+                    recordBytes));
       }
     }
   }
 
   /** Reads a column's serial type, and returns -1 unless it is that of a BLOB. */
   private static int readBlobLength(ByteReader header) {
-    int type = 0;
-    for (int index = 0; index < MAX_TYPE_BYTES; index++) {
-      int next = header.readByte();
-      type = (type << 7) | (next & 0x7f);
+    int type = readVarint(header, MAX_TYPE_BYTES);
+    return type >= EMPTY_BLOB_TYPE && type % 2 == 0 ? (type - EMPTY_BLOB_TYPE) / 2 : -1;
+  }
+
+  /** Reads one of SQLite's big-endian varints, and returns -1 if it exceeds {@code maxBytes}. */
+  static int readVarint(ByteReader reader, int maxBytes) {
+    int value = 0;
+    for (int index = 0; index < maxBytes; index++) {
+      int next = reader.readByte();
+      value = (value << 7) | (next & 0x7f);
       if (next < 0x80) {
-        return type >= EMPTY_BLOB_TYPE && type % 2 == 0 ? (type - EMPTY_BLOB_TYPE) / 2 : -1;
+        return value;
       }
     }
     return -1;
   }
 
-  /** Follows a long record's overflow pages. What cannot be reached is left as zeros. */
-  private byte[] readRecord(byte[] page, int offset, int recordBytes) throws IOException {
+  /** Returns the length of the part of a table's record that precedes its overflow pages. */
+  static int computeLocalBytes(int recordBytes) {
+    if (recordBytes <= MAX_LOCAL_BYTES) {
+      return recordBytes;
+    }
+    int localBytes = MIN_LOCAL_BYTES + (recordBytes - MIN_LOCAL_BYTES) % OVERFLOW_BYTES;
+    return localBytes <= MAX_LOCAL_BYTES ? localBytes : MIN_LOCAL_BYTES;
+  }
+
+  /** Follows a long record's overflow pages. The result is short if their chain is broken. */
+  byte[] readRecord(byte[] page, int offset, int recordBytes) throws IOException {
     byte[] record = Arrays.copyOfRange(page, offset, offset + recordBytes);
     if (recordBytes <= MAX_LOCAL_BYTES) {
       return record;
     }
-    int localBytes = MIN_LOCAL_BYTES + (recordBytes - MIN_LOCAL_BYTES) % OVERFLOW_BYTES;
-    int filledBytes = localBytes <= MAX_LOCAL_BYTES ? localBytes : MIN_LOCAL_BYTES;
+    int filledBytes = computeLocalBytes(recordBytes);
     int pageNumber = ByteBuffer.wrap(record).getInt(filledBytes);
-    while (filledBytes < recordBytes && pageNumber > 0) {
+    while (filledBytes < recordBytes && pageNumber > 0 && pageNumber <= pageCount) {
       byte[] overflow = readPage(pageNumber);
       int byteCount = Math.min(OVERFLOW_BYTES, recordBytes - filledBytes);
       System.arraycopy(overflow, Integer.BYTES, record, filledBytes, byteCount);
       filledBytes += byteCount;
       pageNumber = ByteBuffer.wrap(overflow).getInt();
     }
-    return record;
+    return Arrays.copyOf(record, filledBytes);
   }
 
-  private byte[] readPage(long pageNumber) throws IOException {
+  long getPageCount() {
+    return pageCount;
+  }
+
+  byte[] readPage(long pageNumber) throws IOException {
     return reader.readBytes((pageNumber - 1) * PAGE_BYTES, PAGE_BYTES);
   }
 }

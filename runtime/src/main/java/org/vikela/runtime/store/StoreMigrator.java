@@ -1,6 +1,7 @@
 package org.vikela.runtime.store;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,14 +49,22 @@ final class StoreMigrator {
       LOG.debug("Migrating the store in {} to format {}", directory, DatabaseHeader.FORMAT_VERSION);
       DurableFiles.deleteRecursively(oldDirectory);
       DurableFiles.deleteRecursively(newDirectory);
-      try (Format1Store source = new Format1Store(ports, directory);
-          SqliteStore target = SqliteStore.open(ports, newDirectory)) {
+      Path salvageFile = newDirectory.resolve("salvage.db");
+      try (SqliteStore target = SqliteStore.open(ports, newDirectory);
+          Format1Store source = new Format1Store(ports, directory, salvageFile)) {
         copyRows(source, migrations, target);
-      } catch (IOException | StoreFullException e) {
+        if (source.hasLostRows()) {
+          LOG.warn("The store in {} had damaged data; 'vikela status' lists any loss", directory);
+          for (String name : List.of(Database.FILE_NAME, CommitLog.FILE_NAME)) {
+            DurableFiles.keepDamagedFile(directory.resolve(name), newDirectory);
+          }
+        }
+      } catch (IOException | UncheckedIOException | StoreFullException e) {
         DurableFiles.deleteRecursively(newDirectory);
         throw new IOException(
             "the migration from format 1 failed and changed nothing: " + e.getMessage(), e);
       }
+      Files.deleteIfExists(salvageFile);
       moveDirectory(directory, oldDirectory);
     }
     if (isSwapPending()) {
@@ -95,12 +104,12 @@ final class StoreMigrator {
             importedRows.addAll(describeFile(key, fileId, source.getChunkFiles()));
           }
         });
-    if (source.hasLostRecord()) {
-      importedRows.addAll(Row.listDamageRows(StoreDamage.UNKNOWN_ROWS));
-    }
     target.importFiles(importedRows, source.getChunkFiles());
     migrations.forEach(migration -> migration.convertRows(source, writer));
     writer.commitBatch();
+    if (source.hasLostRows()) {
+      target.commit(new WriteBatch(List.of(StoreDamage.UNKNOWN_ROWS.toWrite(0)), List.of()));
+    }
   }
 
   /** Returns the row that names a chunk file, or those that record its loss. */

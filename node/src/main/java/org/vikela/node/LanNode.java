@@ -48,6 +48,8 @@ public final class LanNode implements AutoCloseable {
     resources.push(directory.acquireLock());
     directory.restrictPermissions();
     Platform platform = openPlatform(settings, identity, resources);
+    // The copies mark the directory as one that has run, so the counter must exist before them.
+    directory.repairIdentityFiles(identity);
     radio =
         bindSocket(
             "peer",
@@ -141,6 +143,7 @@ public final class LanNode implements AutoCloseable {
     resources.push(counter);
     SqliteStore store = settings.dataDirectory().openStore(JdbcConnection.PORTS);
     resources.push(store);
+    store.keepRepairReserve();
     return new Platform(store, counter, new SecureRandom()::nextBytes);
   }
 

@@ -10,6 +10,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.file.FileInspector;
 import org.vikela.node.store.JdbcConnection;
 import org.vikela.node.testing.TestFiles;
@@ -85,6 +87,44 @@ class DamagedNodeTest {
     JsonNode status = program.startNode("clinic").client().getJson("/v1/status");
     assertThat(status.path("incarnation").asLong()).isGreaterThan(1);
     assertThat(status.at("/damage/lost_item_count").asLong()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"device.id", "device.key", "roster.bin", "api.token", "api.url"})
+  void nodeKeepsItsIdentityAndNotesWhenASmallFileIsDamaged(String fileName) throws Exception {
+    TestNode amina = program.startNode("amina");
+    String notePath = "/v1/messages/" + amina.sendNote("clinic", NOTE);
+    amina.stopNode();
+    Path file = program.getDataDirectory("amina").path().resolve(fileName);
+    Path mirror = file.resolveSibling("mirror").resolve(fileName);
+    byte[] altered = Files.readAllBytes(file);
+    altered[altered.length / 2] ^= 1;
+
+    for (byte[] content :
+        List.of(altered, new byte[altered.length], TestNode.createRandomBytes(altered.length))) {
+      for (Path copy : Files.exists(mirror) ? List.of(file, mirror) : List.of(file)) {
+        // Devices of one programme directory share the roster's inode.
+        DurableFiles.writeAtomically(copy, content);
+        program.startNode("amina").stopNode();
+      }
+    }
+    Files.delete(file);
+    amina = program.startNode("amina", program.startNode("clinic"));
+
+    amina.waitForState(notePath, "delivered");
+    amina.waitForValue("/v1/status", "/incarnation", "1");
+  }
+
+  @Test
+  void directoryThatAlsoLostItsUrlAndTokenDoesNotStartAsANewOne() throws Exception {
+    program.startNode("clinic").stopNode();
+    for (String name : List.of("store", "api.url", "api.token", "../../counters")) {
+      DurableFiles.deleteRecursively(program.getDataDirectory("clinic").path().resolve(name));
+    }
+
+    JsonNode status = program.startNode("clinic").client().getJson("/v1/status");
+
+    assertThat(status.path("incarnation").asLong()).isGreaterThan(1);
   }
 
   private Path getStoreFile(String deviceId, String name) {

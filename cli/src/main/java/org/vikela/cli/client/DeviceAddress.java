@@ -90,7 +90,7 @@ final class DeviceAddress {
   private static DeviceClient fromCluster(Path file, String id) throws IOException {
     return new DeviceClient(
         () -> URI.create(readClusterDevice(file, id).path("url").asText()),
-        readClusterDevice(file, id).path("token").asText());
+        () -> readClusterDevice(file, id).path("token").asText());
   }
 
   private static JsonNode readClusterDevice(Path file, String id) throws IOException {

@@ -34,7 +34,7 @@ final class LocalDevice {
                         new IllegalArgumentException(
                             "no device has run in " + path + "; start one with 'vikela node'"));
     locator.findUrl();
-    return new DeviceClient(locator, directory.readToken());
+    return new DeviceClient(locator, directory::readToken);
   }
 
   private static void waitUntilListening(DataDirectory directory)

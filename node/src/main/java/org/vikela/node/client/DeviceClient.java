@@ -22,21 +22,26 @@ public final class DeviceClient {
     URI findUrl() throws IOException;
   }
 
+  /** Reads a device's present token, which may change when it restarts. */
+  public interface TokenSource {
+    String readToken() throws IOException;
+  }
+
   private final Locator locator;
-  private final String token;
+  private final TokenSource tokenSource;
 
   public DeviceClient(URI url, String token) {
-    this(() -> url, token);
+    this(() -> url, () -> token);
     if (url.getHost() == null || !String.valueOf(url.getScheme()).matches("https?")) {
       throw new IllegalArgumentException(
           "the device's URL must have the form http[s]://HOST[:PORT][/PATH], got '" + url + "'");
     }
   }
 
-  /** Creates a client that asks {@code locator} before each call. */
-  public DeviceClient(Locator locator, String token) {
+  /** Creates a client that asks {@code locator} and {@code tokenSource} before each call. */
+  public DeviceClient(Locator locator, TokenSource tokenSource) {
     this.locator = locator;
-    this.token = token;
+    this.tokenSource = tokenSource;
   }
 
   public String getBaseUrl() throws IOException {
@@ -99,7 +104,7 @@ public final class DeviceClient {
   private HttpCall createCall(String method, String path, Map<String, String> extraHeaders)
       throws IOException {
     Map<String, String> headers = new HashMap<>(extraHeaders);
-    headers.put("Authorization", "Bearer " + token);
+    headers.put("Authorization", "Bearer " + tokenSource.readToken());
     return new HttpCall(method, URI.create(getBaseUrl() + path), headers);
   }
 }

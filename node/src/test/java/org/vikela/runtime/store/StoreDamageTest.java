@@ -225,6 +225,35 @@ class StoreDamageTest {
     assertThat(outcomes).hasSize(1).doesNotContain(List.<Integer>of());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "store.db,16384,false",
+    "store.db,300000,false",
+    "store.db,300000,true",
+    "commit.log,50000,false",
+    "commit.log,50000,true"
+  })
+  void storeIsRepairedOnAFullDisk(String fileName, long offset, boolean whileOpen)
+      throws IOException {
+    FaultyDisk disk = new FaultyDisk(1);
+    MemoryStore model = MODEL.takeSnapshot();
+    try (SqliteStore store = disk.openStore(directory)) {
+      store.keepRepairReserve();
+      disk.setUsableBytes(0);
+      zeroSectors(fileName, offset, 1);
+      if (whileOpen) {
+        verifyRows(store, model);
+      }
+    }
+
+    try (SqliteStore store = disk.openStore(directory)) {
+      store.keepRepairReserve();
+      List.of(store, model).forEach(each -> StoreModel.putValue(each, -3, new byte[60_000]));
+      verifyRows(store, model);
+      assertThat(StoreModel.listDamage(store)).isNotEmpty();
+    }
+  }
+
   /** Damages an open or a closed store, goes on using it, and returns the number of rows lost. */
   private int runSingleFault(FlashFault fault, Random random) throws IOException {
     FaultyDisk disk = new FaultyDisk(1);

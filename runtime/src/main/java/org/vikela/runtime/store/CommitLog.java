@@ -128,6 +128,10 @@ final class CommitLog implements Closeable {
     return descriptor.matchesValue(value) ? value : null;
   }
 
+  long getAllocatedBytes() {
+    return allocatedBytes;
+  }
+
   int getUsedBytes() {
     return endOffset;
   }

@@ -8,23 +8,24 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.bouncycastle.util.encoders.Hex;
+import org.slf4j.LoggerFactory;
 import org.vikela.core.identity.Identity;
-import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Roster;
 import org.vikela.core.wire.MalformedDataException;
+import org.vikela.runtime.store.port.FilePort;
 import org.vikela.runtime.store.port.StorePorts;
 
 /** The layout of one device's directory; docs/storage.md describes each file. */
 public record DataDirectory(Path path) {
   public static final String ROSTER_FILE = "roster.bin";
 
-  private static final String DEVICE_ID_FILE = "device.id";
-  private static final String KEY_FILE = "device.key";
   private static final String TOKEN_FILE = "api.token";
   private static final String URL_FILE = "api.url";
   private static final int TOKEN_BYTES = 16;
+  private static final Pattern PRINTABLE_WORD = Pattern.compile("\\p{Graph}+");
 
   /** Creates the directory if it is missing, and excludes other processes from it. */
   public DirectoryLock acquireLock() throws IOException {
@@ -33,12 +34,13 @@ public record DataDirectory(Path path) {
   }
 
   public boolean isEnrolled() {
-    return Files.exists(path.resolve(DEVICE_ID_FILE));
+    return new IdentityFiles(path).isEnrolled();
   }
 
   /** Returns whether a device has ever started here, even if its store is gone. */
   public boolean hasRun() {
-    return Files.exists(path.resolve(URL_FILE));
+    return Files.exists(path.resolve(URL_FILE))
+        || Files.exists(new IdentityFiles(path).getMirrorDirectory());
   }
 
   public Path getStoreDirectory() {
@@ -46,7 +48,7 @@ public record DataDirectory(Path path) {
   }
 
   public Path getKeyFile() {
-    return path.resolve(KEY_FILE);
+    return path.resolve(IdentityFiles.KEY_FILE);
   }
 
   /** Opens or creates the store. The caller holds the lock. */
@@ -81,9 +83,9 @@ public record DataDirectory(Path path) {
     DurableFiles.syncDirectory(path);
   }
 
-  /** Returns the API's bearer token, after generating it on first use. */
+  /** Returns the API's bearer token, after generating it if it is missing or damaged. */
   public String getOrCreateToken() throws IOException {
-    if (!Files.exists(path.resolve(TOKEN_FILE))) {
+    if (!findLine(TOKEN_FILE).isPresent()) {
       writeLine(TOKEN_FILE, Hex.toHexString(KeyFile.generateSeed(), 0, TOKEN_BYTES));
     }
     return readToken();
@@ -91,24 +93,28 @@ public record DataDirectory(Path path) {
 
   public String readToken() throws IOException {
     String token = readLine(TOKEN_FILE);
-    if (token.isEmpty()) {
+    if (!PRINTABLE_WORD.matcher(token).matches()) {
       throw new IllegalArgumentException(
-          path.resolve(TOKEN_FILE) + " is empty; delete it to get a new token");
+          path.resolve(TOKEN_FILE) + " is empty or damaged; restart the node to get a new token");
     }
     return token;
   }
 
   /** Records the API's base URL, by which clients find the device from its directory. */
   public void writeUrl(URI url) throws IOException {
-    // A device must be able to restart on a full disk.
+
     if (!readUrl().equals(Optional.of(url))) {
       writeLine(URL_FILE, url.toString());
     }
   }
 
-  /** Returns the base URL of the device's last start, if it has been started. */
-  public Optional<URI> readUrl() throws IOException {
-    return hasRun() ? Optional.of(URI.create(readLine(URL_FILE))) : Optional.empty();
+  /** Returns the base URL of the device's last start, unless it is missing or damaged. */
+  public Optional<URI> readUrl() {
+    try {
+      return findLine(URL_FILE).map(URI::create).filter(url -> url.getPort() > 0);
+    } catch (IllegalArgumentException invalidUrl) {
+      return Optional.empty();
+    }
   }
 
   /** Completes the directory of a new handset, which holds its roster already. */
@@ -116,7 +122,7 @@ public record DataDirectory(Path path) {
     DurableFiles.restrictToOwner(path);
     KeyFile.writeSeed(getKeyFile(), keySeed);
 
-    writeLine(DEVICE_ID_FILE, deviceId);
+    writeLine(IdentityFiles.DEVICE_ID_FILE, deviceId);
   }
 
   /** Makes the secrets owner-only again, as after a copy through a USB stick. */
@@ -126,6 +132,7 @@ public record DataDirectory(Path path) {
             getKeyFile(),
             path.resolve(ROSTER_FILE),
             path.resolve(TOKEN_FILE),
+            new IdentityFiles(path).getMirrorDirectory(),
             getStoreDirectory())) {
       DurableFiles.restrictToOwner(secret);
     }
@@ -137,14 +144,20 @@ public record DataDirectory(Path path) {
       throw new IllegalArgumentException(
           path + " holds no enrolled device; create one with 'vikela program enroll'");
     }
-    String deviceId = readLine(DEVICE_ID_FILE);
-    Roster roster = readRoster(path.resolve(ROSTER_FILE));
-    Member member = roster.findMember(deviceId);
-    if (member == null) {
-      throw new IllegalArgumentException(
-          path.resolve(ROSTER_FILE) + " has no device_id '" + deviceId + "'");
+    return new IdentityFiles(path).readIdentity();
+  }
+
+  /**
+   * Gives each file of {@code identity} two intact copies, if the disk has space. The caller holds
+   * the lock.
+   */
+  public void repairIdentityFiles(Identity identity) {
+    try {
+      new IdentityFiles(path).repairCopies(identity);
+    } catch (IOException e) {
+      LoggerFactory.getLogger(DataDirectory.class)
+          .warn("Cannot keep a second copy of the key and roster in {}: {}", path, e.getMessage());
     }
-    return new Identity(roster, member.index(), KeyFile.readKeys(getKeyFile()));
   }
 
   /** Loads and verifies a roster; an error names {@code file}. */
@@ -160,7 +173,29 @@ public record DataDirectory(Path path) {
     return new String(Files.readAllBytes(path.resolve(fileName)), UTF_8).trim();
   }
 
+  private Optional<String> findLine(String fileName) {
+    try {
+      return Optional.of(readLine(fileName)).filter(line -> PRINTABLE_WORD.matcher(line).matches());
+    } catch (IOException missingOrUnreadable) {
+      return Optional.empty();
+    }
+  }
+
   private void writeLine(String fileName, String line) throws IOException {
-    DurableFiles.writeAtomically(path.resolve(fileName), (line + "\n").getBytes(UTF_8));
+    Path file = path.resolve(fileName);
+    byte[] content = (line + "\n").getBytes(UTF_8);
+    try {
+      DurableFiles.writeAtomically(file, content);
+    } catch (IOException e) {
+      if (Files.notExists(file)) {
+        throw e;
+      }
+      // A device must restart on a full disk, where only the file's own block can be written.
+      try (FilePort.Handle existing = new SystemFiles().openFile(file, true)) {
+        existing.writeBytes(0, content);
+        existing.truncate(content.length);
+        existing.syncContent();
+      }
+    }
   }
 }

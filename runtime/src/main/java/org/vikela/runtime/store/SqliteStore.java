@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import org.vikela.core.StoreMigrations;
 import org.vikela.core.platform.Store;
 import org.vikela.core.platform.StoreDamage;
@@ -53,6 +54,7 @@ public final class SqliteStore implements Store, AutoCloseable {
   private Entries entries;
   private boolean rebuildRequired;
   private boolean hasFoundDamagedFile;
+  private boolean keepsRepairReserve;
   private int logOverrunBytes;
   private long lastFileId;
   private long freeBytes;
@@ -170,6 +172,15 @@ public final class SqliteStore implements Store, AutoCloseable {
     } catch (IOException e) {
       throw wrapFailure(directory, e);
     }
+  }
+
+  /**
+   * From now on, holds the disk space that repairing this store would need. That about doubles the
+   * space of its rows, so a host whose disk is not shared with other apps does without.
+   */
+  public void keepRepairReserve() {
+    keepsRepairReserve = true;
+    extendRepairReserve();
   }
 
   /** Visits every key, in no order, with the length of its value; that of a chunk file is 0. */
@@ -335,13 +346,31 @@ public final class SqliteStore implements Store, AutoCloseable {
 
   /** Does a due checkpoint and extends the log, as far as the disk has space. */
   private void prepareLog(int byteCount, int overrunBytes) throws IOException {
+    boolean checkpointDue = entries.isCheckpointDue(byteCount, overrunBytes);
+    if (!checkpointDue && entries.getLog().hasAllocatedSpace(byteCount + CommitLog.RESERVE_BYTES)) {
+      return;
+    }
     try {
-      if (entries.isCheckpointDue(byteCount, overrunBytes)) {
+      if (checkpointDue) {
         claimSpace(() -> entries.checkpointLog(List.of()));
       }
       claimSpace(() -> entries.getLog().allocateSpace(byteCount + CommitLog.RESERVE_BYTES));
     } catch (DiskFullException e) {
       freeBytesExpiryNanos = System.nanoTime();
+    }
+    if (keepsRepairReserve) {
+      extendRepairReserve();
+    }
+  }
+
+  private void extendRepairReserve() {
+    try {
+      new RepairReserve(files, directory)
+          .extendFile(
+              entries.getDatabase().measureFileBytes(), entries.getLog().getAllocatedBytes());
+    } catch (IOException e) {
+      LoggerFactory.getLogger(SqliteStore.class)
+          .warn("Cannot reserve space for repairs in {}: {}", directory, e.getMessage());
     }
   }
 

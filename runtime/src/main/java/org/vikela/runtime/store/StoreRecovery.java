@@ -29,11 +29,13 @@ final class StoreRecovery {
   private final StorePorts ports;
   private final Path directory;
   private final DatabaseSalvage salvage;
+  private final RepairReserve reserve;
 
   StoreRecovery(StorePorts ports, Path directory) {
     this.ports = ports;
     this.directory = directory;
     salvage = new DatabaseSalvage(ports, directory);
+    reserve = new RepairReserve(ports.files(), directory);
   }
 
   Entries openEntries() throws IOException {
@@ -55,6 +57,7 @@ final class StoreRecovery {
    */
   Entries rebuildEntries(int usedLogBytes) throws IOException {
     LOG.warn("The store in {} is damaged, and is being rebuilt", directory);
+    reserve.releaseSpace();
     salvage.rebuildDatabase(findLogSalt().orElseGet(new SecureRandom()::nextLong));
     return loadEntries(true, usedLogBytes);
   }
@@ -72,6 +75,7 @@ final class StoreRecovery {
       }
       List<Row> rows = new ArrayList<>();
       damage.forEach(each -> rows.addAll(Row.listDamageRows(each)));
+      reserve.releaseSpace();
       entries.checkpointLog(rows);
     } catch (IOException | RuntimeException e) {
       entries.close();

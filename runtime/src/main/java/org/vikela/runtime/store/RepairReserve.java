@@ -1,0 +1,58 @@
+package org.vikela.runtime.store;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import org.vikela.runtime.store.port.FilePort;
+
+/**
+ * A file that only occupies space, so that a repair has room after another app has filled the disk.
+ * Its content is never read or synced.
+ */
+final class RepairReserve {
+  static final String FILE_NAME = "repair.reserve";
+
+  private static final int BLOCK_BYTES = 256 << 10;
+
+  /** Covers the schema, the journal and a new log. */
+  private static final long BASE_BYTES = 2 << 20;
+
+  /** The file never takes this last part of the disk, which commits need. */
+  private static final long MIN_USABLE_BYTES = 4 << 20;
+
+  private final FilePort files;
+  private final Path directory;
+
+  RepairReserve(FilePort files, Path directory) {
+    this.files = files;
+    this.directory = directory;
+  }
+
+  /** Extends the file, as far as there is space, to hold a new database and a checkpoint. */
+  void extendFile(long databaseBytes, long logBytes) throws IOException {
+    long spareBytes = files.getUsableBytes(directory) - MIN_USABLE_BYTES;
+    if (spareBytes <= 0) {
+      return;
+    }
+    try (FilePort.Handle file = files.openFile(directory.resolve(FILE_NAME), true)) {
+      long length = file.getLength();
+      long targetBytes = Math.min(length + spareBytes, BASE_BYTES + databaseBytes + 2 * logBytes);
+      // A file system that compresses would allocate nothing for zeros.
+      Random random = new Random(length);
+      for (; length < targetBytes; length += BLOCK_BYTES) {
+        byte[] block = new byte[BLOCK_BYTES];
+        random.nextBytes(block);
+        file.writeBytes(length, block);
+      }
+    }
+  }
+
+  void releaseSpace() throws IOException {
+    if (Files.exists(directory.resolve(FILE_NAME))) {
+      files.deleteFile(directory.resolve(FILE_NAME));
+      // A journaling file system reuses the blocks only after the deletion is durable.
+      files.syncDirectory(directory);
+    }
+  }
+}

@@ -63,10 +63,12 @@ function createMessage(entry) {
   const badges = [
     quarantined && createBadge('danger', 'Quarantined'),
     entry.late && createBadge('warning', 'Late'),
+    entry.repeat_of && createBadge('warning', 'Repeat'),
     entry.unread && entry.recovered && createBadge('warning', 'Recovered'),
   ].filter(Boolean);
   const warnings = [
     entry.late && 'It arrived after its time limit.',
+    entry.repeat_of && 'You have received this note before.',
     entry.age_uncertain && 'A phone was switched off on the way, so its age is uncertain.',
     SENDER_WARNINGS[entry.sender_status],
     entry.senderReset &&
@@ -90,7 +92,7 @@ export async function refreshInbox(status) {
   const lastIndex = status.queues.inbox_count;
   const unreadSpan = unreadIndexes.length === 0 ? 0 : lastIndex - unreadIndexes[0] + 1;
   const afterIndex = getAfterIndex(lastIndex, Math.min(MAX_SHOWN_UNREAD, unreadSpan));
-  const range = [status.epoch, afterIndex, lastIndex].join();
+  const range = [status.epoch, status.roster_version, status.roster_current, afterIndex, lastIndex].join();
   if (range === renderedRange) {
     return;
   }

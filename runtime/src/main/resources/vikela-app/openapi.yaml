@@ -349,6 +349,7 @@ components:
             required: [version]
             properties:
               version: {type: integer}
+              current: {type: boolean, description: False while a reset device may have forgotten a change}
               devices: {type: array, items: {$ref: "#/components/schemas/Member"}}
     Problem:
       description: RFC 9457 problem details
@@ -417,6 +418,7 @@ components:
         late: {type: boolean, description: delay_s exceeds its time to live}
         accepted_as: {type: integer, description: The entry that accepting this quarantined one appended}
         accepted_from: {type: integer, description: The quarantined entry that this one repeats}
+        repeat_of: {type: string, description: "The message_id of an earlier note with the same Idempotency-Key and content, which its sender forgot in a restore"}
         quarantined_body_base64: {type: string, description: "The body of a quarantined note, whose body_base64 is null"}
         content_type: {type: string}
         body_base64: {type: [string, "null"]}

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.node.client.InboxCursor;
@@ -155,6 +156,35 @@ class RestoreTest {
         .isBetween(2L, Duration.between(sentAt, Instant.now()).toSeconds());
     assertThat(Instant.parse(entry.path("sent_at").asText()))
         .isBetween(sentAt.minusSeconds(1), Instant.now().minusSeconds(3));
+  }
+
+  @Test
+  void requestThatIsRetriedAfterTheSenderForgotItsKeyIsMarkedAsARepeat() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    TestNode amina = program.startNode("amina", clinic);
+    String firstId = deliverWithKey(amina, "visit-17", "fever");
+    deliverWithKey(amina, "visit-18", "cough");
+    amina.stopNode();
+    program.getDataDirectory("amina").deleteStore();
+
+    amina = program.startNode("amina", clinic);
+    deliverWithKey(amina, "visit-17", "fever");
+    deliverWithKey(amina, "visit-18", "rash");
+    deliverWithKey(amina, "visit-19", "fever");
+    deliverWithKey(program.startNode("juma", clinic), "visit-17", "fever");
+
+    assertThat(clinic.client().getJson("/v1/inbox").path("entries"))
+        .extracting(entry -> entry.path("repeat_of").asText())
+        .containsExactly("", "", firstId, "", "", "");
+  }
+
+  private static String deliverWithKey(TestNode sender, String key, String text)
+      throws IOException {
+    String messageId =
+        sender.sendNote(
+            new NoteRequest("clinic", text.getBytes(UTF_8), Priority.URGENT, Micros.DAY, "", key));
+    sender.waitForState("/v1/messages/" + messageId, "delivered");
+    return messageId;
   }
 
   private void deliverNotes(String senderId, TestNode clinic, String... texts) throws IOException {

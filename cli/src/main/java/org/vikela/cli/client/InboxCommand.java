@@ -158,6 +158,9 @@ public final class InboxCommand extends ClientCommand {
     if (entry.path("late").asBoolean()) {
       labels.add("LATE: past its lifetime");
     }
+    if (entry.has("repeat_of")) {
+      labels.add("REPEAT of message " + entry.path("repeat_of").asText());
+    }
     if (entry.path("recovered").asBoolean()) {
       labels.add("recovered");
     }

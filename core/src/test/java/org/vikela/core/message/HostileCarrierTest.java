@@ -61,7 +61,7 @@ class HostileCarrierTest extends NoteFixture {
   void carrierCannotSealNoteInSendersName() {
     NoteHeader header =
         SealedNote.decode(ScriptedPeer.readSealedNote(sender, sendNote(TEXT))).header();
-    byte[] content = new NoteEnvelope(new NoteContent("", new byte[1]), 0, null).encode();
+    byte[] content = new NoteEnvelope(new NoteContent("", new byte[1]), 0, null, null).encode();
     SealedNote forged =
         createCipher(carrier).seal(header, destination.getIdentity().getMember(), content);
     new ScriptedPeer(network, carrier).addTransfer(forged.bytes(), 0).runSession(destination);

@@ -97,6 +97,10 @@ final class MessageJson {
         .put("age_uncertain", message.delay().isUncertain())
         .put("late", message.late());
     putContent(json, message.content());
+    Long repeatedId = message.repeatedMessageId();
+    if (repeatedId != null) {
+      json.put("repeat_of", MessageIds.format(repeatedId));
+    }
     boolean quarantined = entry.kind() == InboxEntry.Kind.QUARANTINED;
     if (quarantined) {
       // A program that forwards every body must not forward this one.

@@ -55,6 +55,8 @@ public record InboxEntry(
    * @param sentWallMillis the best estimate of when it was written
    * @param late whether its time to live had probably passed
    * @param linkedIndex the other entry of a quarantined note that was accepted, or 0
+   * @param repeatedMessageId an earlier note with the same idempotency key and content, which the
+   *     sender forgot in a restore
    */
   public record Message(
       long messageId,
@@ -63,5 +65,6 @@ public record InboxEntry(
       long sentWallMillis,
       boolean late,
       long linkedIndex,
+      @Nullable Long repeatedMessageId,
       NoteContent content) {}
 }

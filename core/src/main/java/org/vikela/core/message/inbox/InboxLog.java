@@ -158,6 +158,7 @@ public final class InboxLog {
                 delay,
                 quarantined,
                 0)));
+    recordRequest(note);
     transaction.audit(
         new NoteEvent.MessageAppended(
             entryCount,
@@ -178,6 +179,39 @@ public final class InboxLog {
             source.stream().senderIncarnation(),
             sequence,
             lastSequence));
+  }
+
+  private void recordRequest(ArrivedNote note) {
+    NoteHeader header = note.header();
+    NoteEnvelope envelope = findEnvelope(header.getSource().encodeNoteKey(header.sequence()));
+    byte[] key = envelope == null ? null : encodeRequestKey(header.stream(), envelope);
+    if (key != null && transaction.get(MessageTables.SHOWN_REQUEST, key) == null) {
+      transaction.put(MessageTables.SHOWN_REQUEST, key, MessageTables.encodeKey(note.messageId()));
+    }
+  }
+
+  private @Nullable Long findRepeatedId(StreamId stream, NoteEnvelope envelope, long messageId) {
+    byte[] key = encodeRequestKey(stream, envelope);
+    byte[] row = key == null ? null : transaction.get(MessageTables.SHOWN_REQUEST, key);
+    long firstId = row == null ? messageId : new ByteReader(row).readLong();
+    return firstId == messageId ? null : firstId;
+  }
+
+  private static byte @Nullable [] encodeRequestKey(StreamId stream, NoteEnvelope envelope) {
+    Long digest = envelope.requestDigest();
+    return digest == null
+        ? null
+        : new ByteWriter().writeVarint(stream.sender()).writeLong(digest).toByteArray();
+  }
+
+  private @Nullable NoteEnvelope findEnvelope(byte[] contentKey) {
+    byte[] stored = transaction.get(MessageTables.INBOX_CONTENT, contentKey);
+    if (stored == null || Arrays.equals(stored, LOST_CONTENT)) {
+      return null;
+    }
+    ByteReader reader = new ByteReader(stored);
+    reader.readSlice(ReceiptHash.RECEIPT_BYTES);
+    return NoteEnvelope.decode(reader);
   }
 
   private InboxRow.Stamp createStamp() {
@@ -227,15 +261,9 @@ public final class InboxLog {
   }
 
   private InboxEntry.@Nullable Message readMessage(InboxRow row, InboxRow.Note note) {
-    byte[] stored = transaction.get(MessageTables.INBOX_CONTENT, row.encodeContentKey());
-    if (stored == null || Arrays.equals(stored, LOST_CONTENT)) {
-      return null;
-    }
-    ByteReader reader = new ByteReader(stored);
-    reader.readSlice(ReceiptHash.RECEIPT_BYTES);
-    NoteEnvelope envelope = NoteEnvelope.decode(reader);
-    NoteContent content = envelope.content();
-    if (content == null) {
+    NoteEnvelope envelope = findEnvelope(row.encodeContentKey());
+    NoteContent content = envelope == null ? null : envelope.content();
+    if (envelope == null || content == null) {
       return null;
     }
     long receivedMillis = row.appended().wallMillis();
@@ -255,6 +283,7 @@ public final class InboxLog {
         clocksAgree ? statedMillis : impliedMillis,
         delay.estimateMicros() > note.ttlSeconds() * Micros.SECOND,
         note.linkedIndex(),
+        findRepeatedId(row.source().stream(), envelope, note.messageId()),
         content);
   }
 

@@ -27,6 +27,10 @@ public final class MessageTables {
   public static final Table RECEIPT = new Table(21, "receipt");
   public static final Table ANNOUNCEMENT = new Table(22, "announcement");
   public static final Table RESET_NOTICE = new Table(23, "reset_notice");
+
+  /** Sender and request digest: the id of the first note in the inbox that had them. */
+  public static final Table SHOWN_REQUEST = new Table(24, "shown_request");
+
   public static final Table REPAIR_REQUEST = new Table(29, "repair_request");
 
   /** The limit on the notes that one commit ends or seals again, which bounds its heap. */

@@ -16,9 +16,14 @@ import org.vikela.core.wire.MalformedDataException;
  * @param content null if damage at the sender destroyed it; the note then only fills its position
  * @param sentWallMillis the sender's wall clock, kept to the second, or {@link #UNKNOWN_TIME}
  * @param messageId the note's id in the API if it was sealed again, and otherwise null
+ * @param requestDigest identifies a request with an idempotency key, which a restored sender
+ *     forgets
  */
 public record NoteEnvelope(
-    @Nullable NoteContent content, long sentWallMillis, @Nullable Long messageId) {
+    @Nullable NoteContent content,
+    long sentWallMillis,
+    @Nullable Long messageId,
+    @Nullable Long requestDigest) {
   public static final long UNKNOWN_TIME = 0;
 
   /** The usual size of an envelope without its body and content type. */
@@ -34,6 +39,7 @@ public record NoteEnvelope(
   private static final int CONTENT_TYPE_TAG = 2;
   private static final int SENT_SECONDS_TAG = 3;
   private static final int MESSAGE_ID_TAG = 4;
+  private static final int REQUEST_DIGEST_TAG = 5;
 
   /** The end of the year 9999. */
   private static final long MAX_SENT_SECONDS = 253_402_300_799L;
@@ -42,7 +48,10 @@ public record NoteEnvelope(
     String prefix = reader.readString();
     if (!prefix.equals(VERSION_2_MARKER)) {
       return new NoteEnvelope(
-          createContent(prefix, reader.readRaw(reader.getRemainingBytes())), UNKNOWN_TIME, null);
+          createContent(prefix, reader.readRaw(reader.getRemainingBytes())),
+          UNKNOWN_TIME,
+          null,
+          null);
     }
     FieldReader fields = new FieldReader(reader);
     return new NoteEnvelope(
@@ -51,7 +60,8 @@ public record NoteEnvelope(
             : null,
         TimeUnit.SECONDS.toMillis(
             Math.min(MAX_SENT_SECONDS, fields.getVarint(SENT_SECONDS_TAG, UNKNOWN_TIME))),
-        fields.hasField(MESSAGE_ID_TAG) ? fields.getLong(MESSAGE_ID_TAG) : null);
+        fields.hasField(MESSAGE_ID_TAG) ? fields.getLong(MESSAGE_ID_TAG) : null,
+        fields.hasField(REQUEST_DIGEST_TAG) ? fields.getLong(REQUEST_DIGEST_TAG) : null);
   }
 
   public byte[] encode() {
@@ -61,6 +71,9 @@ public record NoteEnvelope(
     }
     if (messageId != null) {
       fields.writeLong(MESSAGE_ID_TAG, messageId);
+    }
+    if (requestDigest != null) {
+      fields.writeLong(REQUEST_DIGEST_TAG, requestDigest);
     }
     if (content != null) {
       if (!content.contentType().isEmpty()) {

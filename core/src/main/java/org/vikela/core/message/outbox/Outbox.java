@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.Hashes;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.DeviceClock;
@@ -30,6 +31,8 @@ import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.ReceiptHash;
 import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.message.note.StreamId;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
 
 /** Saves notes, seals them again where that is needed and safe, and reports their outcomes. */
 public final class Outbox {
@@ -94,7 +97,12 @@ public final class Outbox {
     stream.appendNote(header, nowMicros);
     stream.save(transaction::put);
     byte[] envelope =
-        new NoteEnvelope(request.getContent(), clock.getReading().wallMillis(), null).encode();
+        new NoteEnvelope(
+                request.getContent(),
+                clock.getReading().wallMillis(),
+                null,
+                computeRequestDigest(request))
+            .encode();
     SealedNote sealed =
         cipher.seal(
             stream.addEarlierEpochs(header, nowMicros, clock::getProvenOutageSeconds),
@@ -238,9 +246,27 @@ public final class Outbox {
     pending.addCopy(sealed, note.getSavedMicros(), tokenCount);
   }
 
-  private static byte[] createEnvelope(SentNote note, @Nullable NoteContent content) {
-    return new NoteEnvelope(content, note.submission().savedWallMillis(), note.getMessageId())
+  private byte[] createEnvelope(SentNote note, @Nullable NoteContent content) {
+    NoteEnvelope first = log.readEnvelope(note);
+    return new NoteEnvelope(
+            content,
+            note.submission().savedWallMillis(),
+            note.getMessageId(),
+            first == null ? null : first.requestDigest())
         .encode();
+  }
+
+  private static @Nullable Long computeRequestDigest(NoteRequest request) {
+    String key = request.idempotencyKey();
+    if (key == null) {
+      return null;
+    }
+    ByteWriter identity =
+        new ByteWriter()
+            .writeString(key)
+            .writeString(request.contentType())
+            .writeRaw(request.body());
+    return new ByteReader(Hashes.computeSha256(identity.toByteArray())).readLong();
   }
 
   private OutboxEntry repeatAnswer(NoteRequest request, SentNote earlier) {

@@ -116,8 +116,13 @@ public final class OutboxLog {
   }
 
   @Nullable NoteContent readContent(SentNote note) {
+    NoteEnvelope envelope = readEnvelope(note);
+    return envelope == null ? null : envelope.content();
+  }
+
+  @Nullable NoteEnvelope readEnvelope(SentNote note) {
     byte[] row = transaction.get(MessageTables.OUTBOX_CONTENT, note.encodeKey());
-    return row == null ? null : NoteEnvelope.decode(new ByteReader(row)).content();
+    return row == null ? null : NoteEnvelope.decode(new ByteReader(row));
   }
 
   /** Returns the time to live that the first request with this idempotency key stated. */

@@ -4,10 +4,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Enrolment;
+import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Names;
+import org.vikela.core.identity.Roster;
 import org.vikela.node.program.ProgramDirectory;
 import org.vikela.scenario.io.CsvRow;
 import org.vikela.scenario.io.CsvSchema;
@@ -17,6 +18,27 @@ import picocli.CommandLine.Parameters;
 /** The arguments that describe devices to enrol. */
 final class EnrolmentOptions {
   private static final String DEFAULT_VILLAGE = "default";
+
+  /** What the programme's roster, if it has one yet, implies for omitted values. */
+  private record Defaults(@Nullable Roster roster) {
+    Optional<Enrolment> findPrevious(String deviceId) {
+      return Optional.ofNullable(roster)
+          .map(known -> known.findMember(deviceId))
+          .map(Member::enrolment);
+    }
+
+    String getVillage(String deviceId) {
+      if (roster == null || roster.getMembers().isEmpty()) {
+        return DEFAULT_VILLAGE;
+      }
+      if (roster.getVillageCount() > 1) {
+        throw new IllegalArgumentException(
+            "'%s' has no village, and the programme has %d; give --village or a village column"
+                .formatted(deviceId, roster.getVillageCount()));
+      }
+      return roster.getMembers().get(0).enrolment().village();
+    }
+  }
 
   @Parameters(index = "0", paramLabel = "DIR", description = ProgramCommand.DIRECTORY_HELP)
   private Path directory;
@@ -36,7 +58,8 @@ final class EnrolmentOptions {
   @Option(
       names = "--village",
       paramLabel = "NAME",
-      description = "Where the devices usually are; routing uses it. Default: 'default'.")
+      description =
+          "Where the devices usually are; routing uses it. Required once the programme has several villages.")
   private @Nullable String village;
 
   @Option(
@@ -55,19 +78,18 @@ final class EnrolmentOptions {
     return directory;
   }
 
-  /**
-   * Returns the devices. One that {@code findPrevious} knows keeps the name and village not given.
-   */
-  List<Enrolment> listEnrolments(Function<String, Optional<Enrolment>> findPrevious) {
+  /** Returns the devices. One that is in {@code roster} keeps the name and village not given. */
+  List<Enrolment> listEnrolments(@Nullable Roster roster) {
+    Defaults defaults = new Defaults(roster);
     if (!name.isEmpty() && deviceIds.size() != 1) {
       throw new IllegalArgumentException("--name needs exactly one ID, got " + deviceIds.size());
     }
     List<Enrolment> enrolments = new ArrayList<>();
     deviceIds.forEach(
-        deviceId -> enrolments.add(createEnrolment(deviceId, name, village, findPrevious)));
+        deviceId -> enrolments.add(createEnrolment(deviceId, name, village, defaults)));
     if (csvFile != null) {
       new CsvSchema("device_id", "name,village")
-          .forEachRow(csvFile, row -> enrolments.add(parseRow(row, findPrevious)));
+          .forEachRow(csvFile, row -> enrolments.add(parseRow(row, defaults)));
     }
     for (String publisherId : publisherIds) {
       if (enrolments.stream().noneMatch(enrolment -> enrolment.deviceId().equals(publisherId))) {
@@ -78,33 +100,33 @@ final class EnrolmentOptions {
     return enrolments;
   }
 
-  private Enrolment parseRow(CsvRow row, Function<String, Optional<Enrolment>> findPrevious) {
+  private Enrolment parseRow(CsvRow row, Defaults defaults) {
     String deviceId = row.getText("device_id");
     String rowName = row.getOptionalText("name");
     String rowVillage = row.hasValue("village") ? row.getText("village") : village;
-    if (rowVillage == null && row.hasColumn("village") && findPrevious.apply(deviceId).isEmpty()) {
+    if (rowVillage == null
+        && row.hasColumn("village")
+        && defaults.findPrevious(deviceId).isEmpty()) {
       throw row.createFieldError(
           "village", "is blank; fill it in, or give --village for such rows");
     }
     try {
       ProgramDirectory.requireValidId(deviceId);
-      return createEnrolment(deviceId, rowName, rowVillage, findPrevious);
+      return createEnrolment(deviceId, rowName, rowVillage, defaults);
     } catch (IllegalArgumentException e) {
       throw row.createFieldError("device_id", "cannot be enrolled: " + e.getMessage());
     }
   }
 
   private Enrolment createEnrolment(
-      String deviceId,
-      String givenName,
-      @Nullable String givenVillage,
-      Function<String, Optional<Enrolment>> findPrevious) {
-    Enrolment defaults =
-        findPrevious
-            .apply(deviceId)
-            .orElse(new Enrolment(deviceId, deviceId, DEFAULT_VILLAGE, false));
-    String selectedName = givenName.isEmpty() ? defaults.name() : givenName;
-    String selectedVillage = givenVillage == null ? defaults.village() : givenVillage.strip();
+      String deviceId, String givenName, @Nullable String givenVillage, Defaults defaults) {
+    Optional<Enrolment> previous = defaults.findPrevious(deviceId);
+    String selectedName =
+        givenName.isEmpty() ? previous.map(Enrolment::name).orElse(deviceId) : givenName;
+    String selectedVillage =
+        givenVillage == null
+            ? previous.map(Enrolment::village).orElseGet(() -> defaults.getVillage(deviceId))
+            : givenVillage.strip();
     Names.requireLegible("name", selectedName);
     Names.requireLegible("village", selectedVillage);
     return new Enrolment(deviceId, selectedName, selectedVillage, publisherIds.contains(deviceId));

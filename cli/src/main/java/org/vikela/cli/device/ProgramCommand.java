@@ -3,10 +3,8 @@ package org.vikela.cli.device;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import org.vikela.cli.client.Terminal;
 import org.vikela.core.identity.Enrolment;
-import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Roster;
 import org.vikela.node.program.ProgramDirectory;
 import org.vikela.runtime.api.RosterJson;
@@ -54,8 +52,7 @@ public final class ProgramCommand {
       footer = INIT_EXAMPLE)
   void createProgram(@Mixin EnrolmentOptions options) throws IOException {
     List<ProgramDirectory.Handset> handsets =
-        ProgramDirectory.createProgram(
-            options.getDirectory(), options.listEnrolments(deviceId -> Optional.empty()));
+        ProgramDirectory.createProgram(options.getDirectory(), options.listEnrolments(null));
     printLine(
         "Created a programme in "
             + options.getDirectory()
@@ -82,10 +79,7 @@ public final class ProgramCommand {
           boolean replace)
       throws IOException {
     try (ProgramDirectory program = ProgramDirectory.open(options.getDirectory())) {
-      Roster roster = program.readRoster();
-      List<Enrolment> enrolments =
-          options.listEnrolments(
-              deviceId -> Optional.ofNullable(roster.findMember(deviceId)).map(Member::enrolment));
+      List<Enrolment> enrolments = options.listEnrolments(program.readRoster());
       if (enrolments.isEmpty()) {
         throw new IllegalArgumentException("give at least one device ID, or --csv");
       }
@@ -133,6 +127,9 @@ public final class ProgramCommand {
       printLine(
           "Enrolled "
               + enrolment.deviceId()
+              + " in village '"
+              + enrolment.village()
+              + "'"
               + (enrolment.publisher() ? " (publisher): " : ": ")
               + handset.dataDirectory().path());
     }

@@ -110,6 +110,24 @@ class ProgramCommandTest {
     assertThat(readIdentity("w2").getMember().enrolment().village()).isEqualTo("Maseno");
   }
 
+  @Test
+  void omittedVillageIsTheOnlyOneOrRefused(@TempDir Path otherDirectory) throws IOException {
+    directory = otherDirectory;
+    assertThat(runProgram("init", "clinic", "--village", "Kisian")).isZero();
+    assertThat(runProgram("enroll", "w1")).isZero();
+    assertThat(output.toString()).contains("Enrolled w1 in village 'Kisian'");
+    assertThat(runProgram("enroll", "w2", "--village", "Maseno")).isZero();
+    Path file =
+        Files.writeString(directory.resolve("workers.csv"), "device_id,commune\nw3,Maseno\n");
+
+    assertThat(runProgram("enroll", "w3")).isEqualTo(2);
+    assertThat(runProgram("enroll", "--csv", file.toString())).isEqualTo(2);
+
+    assertThat(output.toString()).contains("'w3' has no village, and the programme has 2");
+    assertThat(runProgram("enroll", "w2", "--replace")).isZero();
+    assertThat(readIdentity("w2@2").getMember().enrolment().village()).isEqualTo("Maseno");
+  }
+
   private Identity readIdentity(String name) throws IOException {
     return new DataDirectory(directory.resolve("devices").resolve(name)).readIdentity();
   }

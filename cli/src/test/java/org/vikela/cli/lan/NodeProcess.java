@@ -73,10 +73,14 @@ final class NodeProcess implements Closeable {
     await()
         .atMost(5, TimeUnit.MINUTES)
         .failFast(deviceId + " exited; see " + log, () -> !process.isAlive())
-        .until(() -> Files.readString(log).contains("App:"));
+        .until(() -> readLog().contains("App:"));
     DataDirectory data =
         new DataDirectory(fleet.getDirectory().resolve("program/devices/" + deviceId));
     client = new DeviceClient(data.readUrl().orElseThrow(), data.readToken());
+  }
+
+  String readLog() throws IOException {
+    return Files.readString(log);
   }
 
   DeviceClient getClient() {

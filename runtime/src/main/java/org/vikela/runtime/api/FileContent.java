@@ -59,7 +59,7 @@ public record FileContent(DeviceAccess device, FileId id, FileInfo.Listing listi
   }
 
   /** Returns the content, or the part that the request's Range header selects. */
-  public Response createResponse(Request request) {
+  public Response createResponse(Request request) throws IOException {
     long length = listing.contentBytes();
     String entityTag = "\"" + id + "\"";
     Optional<Response> conditionalAnswer = Preconditions.evaluateRequest(request, entityTag);
@@ -78,6 +78,7 @@ public record FileContent(DeviceAccess device, FileId id, FileInfo.Listing listi
           .toResponse()
           .setHeader("Content-Range", "bytes */" + length);
     }
+    request.exchange().heap().reserveBytes(READ_BYTES);
     // The first chunk is verified while the status can still report that it is corrupt.
     readBytes(range.start(), range.start() + 1);
     Response response =

@@ -25,8 +25,8 @@ import org.vikela.runtime.odk.FormValidator;
 
 /** Publishing, the catalog and requests. */
 final class FileHandlers {
-  /** The most heap that a silent client's upload holds here. */
-  private static final int UPLOAD_BUFFER_BYTES = 128 << 10;
+  /** With many uploads at once, the device reads and rewrites a chunk for each such part. */
+  private static final int UPLOAD_BUFFER_BYTES = 512 << 10;
 
   private FileHandlers() {}
 
@@ -35,9 +35,13 @@ final class FileHandlers {
     Fields query = request.parseQuery();
     FileId replaces =
         query.findText("replaces").map(text -> parseFileId("replaces", text)).orElse(null);
+    String name = query.getText("name");
+    long heapBytes =
+        request.estimateHeapBytes(
+            Math.max(UPLOAD_BUFFER_BYTES, FormValidator.getMaxBufferedBytes(name)));
     FormValidator.Result upload =
         FormValidator.validateUpload(
-            device, query.getText("name"), replaces, request.exchange().getRequestBody());
+            device, name, replaces, request.exchange().openBufferedBody(heapBytes));
     PublishOptions options = parseOptions(request, replaces, upload.requiredNames());
     long uploadId = device.call(services -> services.files().beginPublish(options));
     try {
@@ -76,7 +80,7 @@ final class FileHandlers {
     return Response.fromJson(Status.OK, encodeFile(request, waitForFile(request)));
   }
 
-  static Response getContent(Request request) {
+  static Response getContent(Request request) throws IOException {
     FileInfo file = waitForFile(request);
     return FileContent.fromFile(request.getDevice(), file)
         .createResponse(request)

@@ -30,6 +30,9 @@ record LogListing(
     ToLongFunction<QueueStatistics> lastIndex,
     PositionTest positionTest,
     BatchReader reader) {
+  /** The heap that a batch may take. */
+  static final int MAX_BATCH_BYTES = 512 << 10;
+
   /** Returns whether the log still has the entry after which the listing should start. */
   interface PositionTest {
     boolean hasPosition(Messages messages, long afterIndex);
@@ -43,7 +46,7 @@ record LogListing(
   private record Head(
       String programId, String deviceId, long incarnation, long afterIndex, long lastIndex) {}
 
-  Response createResponse(Request request) {
+  Response createResponse(Request request) throws IOException {
     Fields query = request.parseQuery();
     long after = query.findInteger("after", 0).orElse(0L);
     long limit = query.findInteger("limit", 1).orElse(Long.MAX_VALUE);
@@ -52,6 +55,9 @@ record LogListing(
             request,
             services -> getHead(services, after),
             current -> current.lastIndex() > current.afterIndex());
+    if (head.lastIndex() > head.afterIndex()) {
+      request.exchange().heap().reserveBytes(MAX_BATCH_BYTES);
+    }
     return new Response(
             Status.OK,
             Response.UNKNOWN_LENGTH,

@@ -23,8 +23,8 @@ import org.vikela.runtime.http.Status;
 final class MessageHandlers {
   private static final int OUTBOX_BATCH_SIZE = 256;
 
-  /** At most 1 MiB of bodies. */
-  private static final int INBOX_BATCH_SIZE = 16;
+  private static final int INBOX_BATCH_SIZE =
+      LogListing.MAX_BATCH_BYTES / NoteRequest.MAX_BODY_BYTES;
 
   private MessageHandlers() {}
 
@@ -87,7 +87,7 @@ final class MessageHandlers {
     return Response.fromJson(Status.OK, json);
   }
 
-  static Response listOutbox(Request request) {
+  static Response listOutbox(Request request) throws IOException {
     Fields query = request.parseQuery();
     Optional<OutboxState> state = query.findEnum("state", OutboxState.class);
     boolean onlyOverdue = query.getFlag("overdue");
@@ -113,7 +113,7 @@ final class MessageHandlers {
         .createResponse(request);
   }
 
-  static Response readInbox(Request request) {
+  static Response readInbox(Request request) throws IOException {
     Optional<Long> afterEpoch = request.parseQuery().findInteger("after_epoch", 0);
     LogListing.PositionTest positionTest =
         (messages, afterIndex) ->

@@ -24,10 +24,12 @@ final class RosterHandlers {
   private static final long MAX_ROSTER_BYTES = 32 << 20;
 
   private static final int PAGE_ENTRY_COUNT = 500;
+  private static final int PAGE_HEAP_BYTES = PAGE_ENTRY_COUNT << 10;
 
   private RosterHandlers() {}
 
-  static Response getRoster(Request request) {
+  static Response getRoster(Request request) throws IOException {
+    request.exchange().heap().reserveBytes(PAGE_HEAP_BYTES);
     DeviceAccess device = request.getDevice();
     int version = device.query(services -> services.membership().getVersion());
     return new Response(
@@ -69,6 +71,8 @@ final class RosterHandlers {
     JsonGenerator json = Json.MAPPER.createGenerator(output);
     json.writeStartObject();
     json.writeNumberField("version", version);
+    json.writeBooleanField(
+        "current", device.query(services -> !services.membership().isRecovering()));
     json.writeArrayFieldStart("devices");
     int writtenCount = 0;
     List<Member> page;

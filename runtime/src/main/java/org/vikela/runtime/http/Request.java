@@ -13,6 +13,9 @@ public record Request(Exchange exchange, Target target, Map<String, String> path
   /** Fits the largest note in base64, even if every character is escaped. */
   public static final int MAX_JSON_BYTES = 1 << 20;
 
+  /** A buffered body is on the heap as received, decoded and parsed. */
+  private static final int BODY_COPY_COUNT = 3;
+
   /** The device under {@code basePath}. */
   public record Target(
       String basePath, Credentials credentials, DeviceAccess device, ChangeSignal changes) {}
@@ -47,13 +50,18 @@ public record Request(Exchange exchange, Target target, Map<String, String> path
   /** Reads the whole body, or refuses it with 413. */
   public byte[] readBody(int maxBytes) throws IOException {
     if (findContentLength().orElse(0L) <= maxBytes) {
-      byte[] body = exchange.getRequestBody().readNBytes(maxBytes + 1);
+      byte[] body = exchange.openBufferedBody(estimateHeapBytes(maxBytes)).readNBytes(maxBytes + 1);
       if (body.length <= maxBytes) {
         return body;
       }
     }
     throw new HttpException(
         Status.CONTENT_TOO_LARGE, "the request body exceeds the limit of " + maxBytes + " bytes");
+  }
+
+  /** Returns the heap that handling up to {@code maxBytes} of the body at once takes. */
+  public long estimateHeapBytes(long maxBytes) {
+    return BODY_COPY_COUNT * Math.min(maxBytes, findContentLength().orElse(maxBytes));
   }
 
   /** Returns the body's length, unless it is chunked. */

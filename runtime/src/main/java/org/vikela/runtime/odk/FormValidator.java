@@ -35,6 +35,11 @@ public final class FormValidator {
 
   private FormValidator() {}
 
+  /** Returns how much of an upload named {@code name} its validation reads into the heap. */
+  public static int getMaxBufferedBytes(String name) {
+    return FormNames.isFormName(name) ? FormNames.MAX_FORM_BYTES : 0;
+  }
+
   /** Validates {@code body} if it is an XForm or would replace one, and refuses it with 400. */
   public static Result validateUpload(
       DeviceAccess device, String name, @Nullable FileId replaces, InputStream body)

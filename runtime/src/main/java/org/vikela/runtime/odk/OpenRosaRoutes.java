@@ -97,7 +97,7 @@ public final class OpenRosaRoutes {
     return Xml.createResponse(Status.OK, root);
   }
 
-  private Response getFile(Request request) {
+  private Response getFile(Request request) throws IOException {
     for (FormCatalog.Form form : catalog.listForms()) {
       if (isRequested(request, form.file())) {
         // An XForm is XHTML, so a browser that opens it must not run its scripts.

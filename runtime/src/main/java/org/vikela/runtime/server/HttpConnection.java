@@ -3,6 +3,7 @@ package org.vikela.runtime.server;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
+import java.util.Collection;
 import java.util.concurrent.TimeUnit;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
@@ -19,6 +20,7 @@ import org.apache.hc.core5.http.protocol.ResponseConnControl;
 import org.apache.hc.core5.http.protocol.ResponseContent;
 import org.apache.hc.core5.http.protocol.ResponseDate;
 import org.apache.hc.core5.io.Closer;
+import org.jspecify.annotations.Nullable;
 import org.vikela.runtime.http.Exchange;
 import org.vikela.runtime.http.HttpException;
 import org.vikela.runtime.http.Response;
@@ -39,14 +41,33 @@ final class HttpConnection extends DefaultBHttpServerConnection {
 
   private final TimedSocket socket;
   private final Dispatcher dispatcher;
+  private final HeapBudget heapBudget;
 
-  HttpConnection(Socket socket, Dispatcher dispatcher) {
+  HttpConnection(Socket socket, Dispatcher dispatcher, HeapBudget heapBudget) {
     super("http", LIMITS);
     this.socket = new TimedSocket(socket);
     this.dispatcher = dispatcher;
+    this.heapBudget = heapBudget;
   }
 
-  /** Returns how long the connection has been waiting for its client, or 0. Thread-safe. */
+  /** Returns null if none of {@code connections} has stalled for more than {@code minNanos}. */
+  static @Nullable HttpConnection findLongestStalled(
+      Collection<HttpConnection> connections, long minNanos) {
+    HttpConnection longest = null;
+    long longestNanos = minNanos;
+    for (HttpConnection connection : connections) {
+      long stalledNanos = connection.getStalledNanos();
+      if (stalledNanos > longestNanos) {
+        longest = connection;
+        longestNanos = stalledNanos;
+      }
+    }
+    return longest;
+  }
+
+  /**
+   * Returns how long the connection has been waiting for its client or for heap, or 0. Thread-safe.
+   */
   long getStalledNanos() {
     return socket.getBlockedNanos();
   }
@@ -54,6 +75,10 @@ final class HttpConnection extends DefaultBHttpServerConnection {
   /** Closes the socket without ending the response in progress. Thread-safe. */
   void abortConnection() {
     Closer.closeQuietly(socket.getSocket());
+  }
+
+  boolean isAborted() {
+    return socket.getSocket().isClosed();
   }
 
   /** Answers requests until the connection cannot be reused. */
@@ -67,6 +92,8 @@ final class HttpConnection extends DefaultBHttpServerConnection {
       }
     } catch (org.apache.hc.core5.http.HttpException e) {
       throw new IOException(e);
+    } finally {
+      heapBudget.releaseBytes(this);
     }
   }
 
@@ -90,11 +117,18 @@ final class HttpConnection extends DefaultBHttpServerConnection {
       sendResponseHeader(new BasicClassicHttpResponse(HttpStatus.SC_CONTINUE));
       flush();
     }
-    Exchange exchange = new Exchange(request);
+    Exchange exchange = new Exchange(request, this::reserveHeap);
     ClassicHttpResponse response =
         sendResponse(request.getMethod(), dispatcher.handleExchange(exchange), context);
+    heapBudget.releaseBytes(this);
     return drainBody(exchange.getRequestBody())
         && DefaultConnectionReuseStrategy.INSTANCE.keepAlive(request, response, context);
+  }
+
+  private void reserveHeap(long byteCount) throws IOException {
+    socket.startBlocking();
+    heapBudget.reserveBytes(this, byteCount);
+    socket.stopBlocking();
   }
 
   private ClassicHttpResponse sendResponse(String method, Response answer, HttpCoreContext context)

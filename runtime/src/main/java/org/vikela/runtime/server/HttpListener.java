@@ -7,6 +7,8 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.vikela.runtime.driver.DaemonThreads;
@@ -21,9 +23,13 @@ final class HttpListener implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 1024;
   private static final int TIMEOUT_CHECK_MILLIS = 1_000;
 
+  /** A new client has this long to send its request before it may be evicted. */
+  private static final long MIN_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private final ServerSocket serverSocket;
   private final Dispatcher dispatcher;
   private final long timeoutNanos;
+  private final HeapBudget heapBudget = new HeapBudget(Runtime.getRuntime().maxMemory() / 4);
   private final Set<HttpConnection> connections = ConcurrentHashMap.newKeySet();
   private final Thread acceptor = new DaemonThreads("api-acceptor").newThread(this::runAcceptor);
 
@@ -57,7 +63,7 @@ final class HttpListener implements AutoCloseable {
       try {
         // With no connection there is nothing to time out, and a handset's processor may sleep.
         serverSocket.setSoTimeout(connections.isEmpty() ? 0 : TIMEOUT_CHECK_MILLIS);
-        admitConnection(new HttpConnection(serverSocket.accept(), dispatcher));
+        admitConnection(new HttpConnection(serverSocket.accept(), dispatcher, heapBudget));
       } catch (SocketTimeoutException e) {
         LOG.trace("No client connected within {} ms", TIMEOUT_CHECK_MILLIS);
       } catch (IOException e) {
@@ -75,9 +81,11 @@ final class HttpListener implements AutoCloseable {
   }
 
   private void admitConnection(HttpConnection connection) {
-    if (connections.size() >= MAX_CONNECTIONS && !evictLongestStalled()) {
-      connection.abortConnection();
-      return;
+    // Long polls cannot take every slot, so some connection soon ends or waits for its client.
+    while (connections.size() >= MAX_CONNECTIONS
+        && !evictLongestStalled()
+        && !serverSocket.isClosed()) {
+      LockSupport.parkNanos(MIN_STALL_NANOS);
     }
     connections.add(connection);
     DaemonThreads.startThread(
@@ -97,15 +105,7 @@ final class HttpListener implements AutoCloseable {
 
   /** Returns false if no connection is waiting for its client. */
   private boolean evictLongestStalled() {
-    HttpConnection longest = null;
-    long longestNanos = 0;
-    for (HttpConnection connection : connections) {
-      long stalledNanos = connection.getStalledNanos();
-      if (stalledNanos > longestNanos) {
-        longest = connection;
-        longestNanos = stalledNanos;
-      }
-    }
+    HttpConnection longest = HttpConnection.findLongestStalled(connections, MIN_STALL_NANOS);
     if (longest != null) {
       removeConnection(longest);
     }

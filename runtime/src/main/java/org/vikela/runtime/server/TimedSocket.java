@@ -34,7 +34,7 @@ final class TimedSocket extends SocketHolder {
       public int read(byte[] bytes, int offset, int length) throws IOException {
         startBlocking();
         int byteCount = in.read(bytes, offset, Math.min(length, MAX_TRANSFER_BYTES));
-        blocked = false;
+        stopBlocking();
         return byteCount;
       }
     };
@@ -49,13 +49,17 @@ final class TimedSocket extends SocketHolder {
           startBlocking();
           out.write(bytes, offset + written, Math.min(length - written, MAX_TRANSFER_BYTES));
         }
-        blocked = false;
+        stopBlocking();
       }
     };
   }
 
-  private void startBlocking() {
+  void startBlocking() {
     startNanos = System.nanoTime();
     blocked = true;
+  }
+
+  void stopBlocking() {
+    blocked = false;
   }
 }

@@ -26,13 +26,23 @@ public final class StatusCommand extends ClientCommand {
   @Override
   protected int runCommand(DeviceClient client) throws IOException {
     if (roster) {
-      printResult(client.getJson("/v1/roster"), Terminal::formatRoster);
+      printResult(
+          client.getJson("/v1/roster"),
+          json -> Terminal.formatRoster(json) + describeRosterState(json.path("current")));
     } else {
       JsonNode status = client.getJson("/v1/status");
       String damage = describeDamage(client, status.path("damage"));
-      printResult(status, json -> formatStatus(json) + damage);
+      printResult(
+          status,
+          json -> formatStatus(json) + describeRosterState(json.path("roster_current")) + damage);
     }
     return 0;
+  }
+
+  private static String describeRosterState(JsonNode current) {
+    return current.asBoolean(true)
+        ? ""
+        : "\n\nThe roster is UNCONFIRMED: this device was reset, and may have forgotten a revocation. Contacts with two devices, or 'vikela program push', confirm it.";
   }
 
   /** Returns a table of the latest items that flash damage affected, if there are any. */
@@ -52,7 +62,7 @@ public final class StatusCommand extends ClientCommand {
               entry.path("id").asText(),
               entry.path("recoverable").asBoolean() ? "recoverable" : "LOST"));
     }
-    return "\n\nItems hit by flash damage: %d, of which %d lost. The latest:\n%s"
+    return "\n\nItems hit by flash damage or a reset: %d, of which %d lost. The latest:\n%s"
         .formatted(entryCount, totals.path("lost_item_count").asLong(), Terminal.formatTable(rows));
   }
 

@@ -30,6 +30,10 @@ public final class JavaRosaEngine implements FormEngine {
 
   @Override
   public Optional<String> findError(byte[] document) {
+    if (new String(document, 0, Math.min(document.length, 3), UTF_8).equals("\uFEFF")) {
+      return Optional.of(
+          "it starts with a byte order mark, which JavaRosa cannot parse; save it as UTF-8 without one");
+    }
     long heapBytes = Runtime.getRuntime().maxMemory();
     if (document.length * HEAP_BYTES_PER_FORM_BYTE > heapBytes / 2) {
       LoggerFactory.getLogger(JavaRosaEngine.class)

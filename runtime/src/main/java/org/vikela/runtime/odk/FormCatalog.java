@@ -36,15 +36,45 @@ final class FormCatalog {
   /** A form whose definition, and the media that it refers to, are whole on this device. */
   record Form(FormDefinition definition, NamedFile file, Map<String, NamedFile> mediaByName) {
     /** Returns the title, with what a person should know before using this version. */
-    String getDisplayName() {
-      List<NamedFile> files = new ArrayList<>(mediaByName.values());
-      files.add(file);
-      if (files.stream().anyMatch(NamedFile::isOutdated)) {
+    String getDisplayName(List<Form> allForms) {
+      if (listFiles().stream().anyMatch(NamedFile::isOutdated)) {
         return definition.title() + " (outdated)";
       }
       boolean concurrent =
-          files.stream().anyMatch(part -> !part.listing().concurrentIds().isEmpty());
+          listFiles().stream().anyMatch(part -> !part.listing().concurrentIds().isEmpty())
+              || allForms.stream().anyMatch(this::conflictsWith);
       return definition.title() + (concurrent ? " (conflicting versions)" : "");
+    }
+
+    /**
+     * Returns whether this is a new version whose new media have not replaced those of {@code old}.
+     */
+    boolean waitsBehind(Form old) {
+      return hasIdOf(old)
+          && old.file.isOutdated()
+          && !file.isOutdated()
+          && mediaByName.entrySet().stream()
+              .anyMatch(
+                  media ->
+                      media.getValue().isOutdated()
+                          && definition.mediaNames().contains(media.getKey()));
+    }
+
+    private boolean conflictsWith(Form other) {
+      return hasIdOf(other)
+          && definition.version().equals(other.definition.version())
+          && !other.file.isOutdated()
+          && !file.info().id().equals(other.file.info().id());
+    }
+
+    private boolean hasIdOf(Form other) {
+      return definition.formId().equals(other.definition.formId());
+    }
+
+    private List<NamedFile> listFiles() {
+      List<NamedFile> files = new ArrayList<>(mediaByName.values());
+      files.add(file);
+      return files;
     }
   }
 
@@ -82,6 +112,8 @@ final class FormCatalog {
       }
     }
     files.forEach(file -> updateRetention(file.info(), usedIds.contains(file.info().id())));
+    List<Form> assembled = new ArrayList<>(forms);
+    forms.removeIf(form -> assembled.stream().anyMatch(form::waitsBehind));
     forms.sort(
         Comparator.<Form, String>comparing(
                 form -> form.definition().version(), VERSION_ORDER.reversed())

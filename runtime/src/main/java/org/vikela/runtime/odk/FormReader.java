@@ -105,6 +105,10 @@ final class FormReader extends DefaultHandler2 {
     hasInstanceId |= path.equals(DATA_PATH + "/meta/instanceID");
     hasPriorityField |= path.startsWith(DATA_PATH) && localName.equals(Submission.PRIORITY_FIELD);
     addMediaName(getAttribute(attributes, "src"));
+    if (localName.equals("input") && attributes.getValue("query") != null) {
+      // The choices of XLSForm's select_one_external, whose file the form does not name.
+      mediaNames.add("itemsets.csv");
+    }
     for (int index = 0; index < attributes.getLength(); index++) {
       for (Matcher call = CSV_FUNCTION.matcher(attributes.getValue(index)); call.find(); ) {
         csvNames.add(call.group(1));

@@ -60,13 +60,14 @@ public final class OpenRosaRoutes {
     boolean allVersions = query.getFlag("listAllVersions");
     Element root = Xml.createRoot("http://openrosa.org/xforms/xformsList", "xforms");
     Set<String> listedIds = new HashSet<>();
-    for (FormCatalog.Form form : catalog.listForms()) {
+    List<FormCatalog.Form> forms = catalog.listForms();
+    for (FormCatalog.Form form : forms) {
       String formId = form.definition().formId();
       if (query.findText("formID").orElse(formId).equals(formId)
           && (listedIds.add(formId) || allVersions)) {
         Element element = Xml.appendElement(root, "xform");
         Xml.appendText(element, "formID", formId);
-        Xml.appendText(element, "name", form.getDisplayName());
+        Xml.appendText(element, "name", form.getDisplayName(forms));
         Xml.appendText(element, "version", form.definition().version());
         appendDownload(element, request, form.file());
         if (!form.mediaByName().isEmpty()) {

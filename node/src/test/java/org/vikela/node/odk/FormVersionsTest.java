@@ -1,0 +1,71 @@
+package org.vikela.node.odk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.vikela.node.testing.Reply;
+import org.vikela.node.testing.TestNode;
+import org.vikela.node.testing.TestProgram;
+
+/** Which version of a form is listed while several exist. */
+class FormVersionsTest {
+  private static final String FORM =
+      """
+      <h:html xmlns="http://www.w3.org/2002/xforms" xmlns:h="http://www.w3.org/1999/xhtml">
+        <h:head><h:title>%s</h:title><model>
+          <instance><data id="referral" version="%d"><village/><meta><instanceID/></meta></data></instance>
+        </model></h:head>
+        <h:body>%s</h:body>
+      </h:html>""";
+  private static final String EXTERNAL_SELECT =
+      "<input ref='/data/village' query=\"instance('villages')/root/item[name != '']\"><label>Village</label></input>";
+
+  @RegisterExtension final TestProgram program = new TestProgram();
+
+  @Test
+  void oldVersionIsListedUntilTheMediaOfTheNewOneArrive() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    TestNode amina = program.startNode("amina", 1_000_000, clinic);
+    clinic.publishFile("referral-media/itemsets.csv", new byte[10]);
+    clinic.publishFile("referral.xml", createForm("Old", 1, EXTERNAL_SELECT));
+    await().until(() -> listForms(amina).contains("<name>Old</name>"));
+
+    clinic.publishFile("referral-media/itemsets.csv", new byte[2_000_000]);
+    String newPath = clinic.publishFile("referral.xml", createForm("New", 2, EXTERNAL_SELECT));
+    amina.waitForState(newPath, "complete");
+
+    assertThat(listForms(amina)).contains("<name>Old (outdated)</name>").doesNotContain("New");
+  }
+
+  @Test
+  void externalSelectNeedsItsChoices() throws Exception {
+    Reply reply =
+        program
+            .startNode("clinic")
+            .callApi(
+                "POST", "/v1/files?name=referral.xml", createForm("Referral", 1, EXTERNAL_SELECT));
+
+    assertThat(reply.getField("detail")).contains("referral-media/itemsets.csv");
+  }
+
+  @Test
+  void twoFilesWithOneIdAndVersionAreFlagged() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+
+    clinic.publishFile("referral.xml", createForm("First", 1, ""));
+    clinic.publishFile("referral (1).xml", createForm("Second", 1, ""));
+
+    assertThat(listForms(clinic)).contains("(conflicting versions)");
+  }
+
+  private static byte[] createForm(String title, int version, String body) {
+    return FORM.formatted(title, version, body).getBytes(UTF_8);
+  }
+
+  private static String listForms(TestNode node) throws Exception {
+    return Reply.sendGet(node.node().getOdkUrl() + "/formList").getText();
+  }
+}

@@ -29,10 +29,13 @@ import org.vikela.training.rollout.StreamSample;
  * examples of the forecast network.
  */
 final class RouterTrainer {
-  private static final int STEPS_PER_ROUND = 1_000;
-  private static final int FINAL_STEP_COUNT = 4_000;
+  private static final int STEPS_PER_ROUND = 1_200;
+  private static final int FINAL_STEP_COUNT = 8_000;
+  private static final int FORECAST_STEP_COUNT = 16_000;
+  private static final float SCORE_WEIGHT_DECAY = 0.3f;
+  private static final float FORECAST_WEIGHT_DECAY = 0.05f;
   private static final float LEARNING_RATE = 0.005f;
-  private static final int MAX_EXAMPLES_PER_SCENARIO = 100_000;
+  private static final int MAX_EXAMPLES_PER_SCENARIO = 60_000;
 
   /** A first token starts this far above a spare one, which gives the splits of Spray and Wait. */
   private static final float INITIAL_FIRST_SCORE = 2;
@@ -40,9 +43,9 @@ final class RouterTrainer {
   private record Examples(List<Example> moves, List<Example> forecasts) {}
 
   private final Network scores =
-      Network.createEmpty(CarrierInputs.MEETING_COUNT, 32, 16, TokenScores.OUTPUT_COUNT);
+      Network.createEmpty(CarrierInputs.MEETING_COUNT, 48, 24, TokenScores.OUTPUT_COUNT);
   private final Network forecasts =
-      Network.createEmpty(ForecastInputs.COUNT, 32, 16, Forecast.INTERVAL_COUNT);
+      Network.createEmpty(ForecastInputs.COUNT, 48, 24, Forecast.INTERVAL_COUNT);
   private final SplittableRandom random = new SplittableRandom(1);
 
   Network getScoreNetwork() {
@@ -58,13 +61,13 @@ final class RouterTrainer {
    */
   void trainNetworks(
       int roundCount, IntFunction<List<Supplier<Scenario>>> sources, Consumer<String> progress) {
-    NetworkFitter fitter = new NetworkFitter(scores, random.split());
+    NetworkFitter fitter = new NetworkFitter(scores, SCORE_WEIGHT_DECAY, random.split());
     float[] biases = scores.matrices()[Network.LINEAR][scores.getInputCount()];
     Network.addScaled(biases, new float[] {INITIAL_FIRST_SCORE, 0, 1}, 1);
     Deque<List<Example>> recentMoves = new ArrayDeque<>();
     List<Example> forecastExamples = new ArrayList<>();
     for (int round = 0; round < roundCount; round++) {
-      List<Examples> results = collectExamples(sources.apply(round), round >= roundCount / 2);
+      List<Examples> results = collectExamples(sources.apply(round), round >= roundCount / 3);
       results.forEach(result -> forecastExamples.addAll(result.forecasts));
       recentMoves.add(results.stream().flatMap(result -> result.moves.stream()).toList());
       // The first third of the examples came from weights that routed differently.
@@ -76,8 +79,8 @@ final class RouterTrainer {
           moves, round == roundCount - 1 ? FINAL_STEP_COUNT : STEPS_PER_ROUND, LEARNING_RATE);
       progress.accept("Round %d of %d: %d examples".formatted(round + 1, roundCount, moves.size()));
     }
-    new NetworkFitter(forecasts, random.split())
-        .fitExamples(forecastExamples, FINAL_STEP_COUNT, LEARNING_RATE);
+    new NetworkFitter(forecasts, FORECAST_WEIGHT_DECAY, new SplittableRandom(2))
+        .fitExamples(forecastExamples, FORECAST_STEP_COUNT, LEARNING_RATE);
   }
 
   private List<Examples> collectExamples(List<Supplier<Scenario>> sources, boolean withForecasts) {

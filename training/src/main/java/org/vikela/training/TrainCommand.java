@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -35,17 +36,16 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     description = "Fit the default router's two networks, and test them on unseen scenarios.")
 public final class TrainCommand implements Callable<Integer> {
-  /** The scenarios of one round. */
+  /** The scenarios of one round. A venue has far fewer meetings than the others. */
   private static final List<Family> MIX =
-      List.of(
-          Family.IRREGULAR,
-          Family.IRREGULAR,
-          Family.IRREGULAR,
-          Family.WEEKLY,
-          Family.WEEKLY,
-          Family.DAILY,
-          Family.WAYPOINT,
-          Family.VENUE);
+      Stream.of(
+              Collections.nCopies(2, Family.DAILY),
+              Collections.nCopies(2, Family.IRREGULAR),
+              Collections.nCopies(2, Family.WEEKLY),
+              Collections.nCopies(1, Family.WAYPOINT),
+              Collections.nCopies(8, Family.VENUE))
+          .flatMap(List::stream)
+          .toList();
 
   /** No benchmark uses these seeds. */
   private static final int FIRST_TEST_SEED = 500;

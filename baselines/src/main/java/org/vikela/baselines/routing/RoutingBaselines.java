@@ -13,7 +13,7 @@ import org.vikela.core.routing.Routing;
 
 /** The routers by name, and their settings. */
 public final class RoutingBaselines {
-  static final Parameter PROPHET_ENCOUNTER = new Parameter("prophet.encounter", 0.1, 0, 1);
+  static final Parameter PROPHET_ENCOUNTER = new Parameter("prophet.encounter", 0.03, 0, 1);
   static final Parameter PROPHET_BETA = new Parameter("prophet.beta", 0.9, 0, 1);
   static final Parameter PROPHET_GAMMA = new Parameter("prophet.hourly_gamma", 0.999, 0, 1);
 

@@ -70,7 +70,7 @@ public final class NodeCommand implements Callable<Integer> {
       names = "--routine-spend",
       paramLabel = "N",
       description =
-          "The copies that a routine note uses until an urgent note follows it, or two thirds of its lifetime pass. Default: ${DEFAULT-VALUE}.")
+          "The copies that a routine note uses until an urgent note follows it, or it nears expiry. Default: ${DEFAULT-VALUE}.")
   private int routineSpend = (int) Routing.ROUTINE_SPEND.defaultValue();
 
   @Option(

@@ -31,8 +31,6 @@ final class ScoredRouter implements Router {
   static final Table SENDERS = new Table(56, "foreign_senders");
 
   private static final byte[] SENDERS_KEY = {0};
-  private static final Network NETWORK =
-      Network.loadResource("score-network.txt", CarrierInputs.MEETING_COUNT);
 
   private final DeviceClock clock;
   private final Transaction transaction;
@@ -63,7 +61,7 @@ final class ScoredRouter implements Router {
 
   @Override
   public String getAdvertName() {
-    return "scored-1";
+    return "scored-2";
   }
 
   @Override
@@ -109,6 +107,10 @@ final class ScoredRouter implements Router {
   }
 
   private final class Route implements PeerRoute {
+    /** Loaded at the first session, so that training can run while the weights are out of date. */
+    private static final Network NETWORK =
+        Network.loadResource("score-network.txt", CarrierInputs.MEETING_COUNT);
+
     private final Advert own;
     private final Advert peer;
     private final Map<Integer, TokenSplit> splits = new HashMap<>();
@@ -138,11 +140,14 @@ final class ScoredRouter implements Router {
     }
 
     private int countTokensToGive(RoutedNote note, int peerTokenCount) {
+      // After a day most urgent notes have arrived, and their carriers do not know it yet.
+      boolean timeCritical =
+          note.isUrgent() && clock.getAgeMicros() - note.getPriorityStartMicros() < Micros.DAY;
       return splits
           .computeIfAbsent(
               note.getDestination(),
               index -> TokenSplit.scoreMeeting(NETWORK, own, peer, findAddress(index)))
-          .countTokensToGive(note.getTokenCount(), peerTokenCount, note.isUrgent());
+          .countTokensToGive(note.getTokenCount(), peerTokenCount, timeCritical);
     }
 
     @Override

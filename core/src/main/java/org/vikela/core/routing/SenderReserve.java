@@ -6,9 +6,12 @@ import org.vikela.core.kernel.Kernel;
 /**
  * Hides some tokens of a routine note from every router while they are at the note's sender. They
  * are released when the note becomes urgent, so that they leave together with the urgent successor
- * that waits for it, or when two thirds of its lifetime have passed without a receipt.
+ * that waits for it, or gradually at the end of its lifetime.
  */
 final class SenderReserve {
+  /** Releasing earlier or all at once mostly spreads notes that have arrived already. */
+  private static final double RELEASE_LIFETIME_SHARE = 0.3;
+
   private final DeviceClock clock;
   private final int selfIndex;
   private final int reservedCount;
@@ -47,13 +50,14 @@ final class SenderReserve {
   }
 
   private int countSpendable(RoutedNote note, int holderIndex, int tokenCount) {
-    boolean reserving =
-        holderIndex == note.getSender()
-            && tokenCount > 0
-            && !note.isUrgent()
-            && 3 * (note.getExpiryMicros() - clock.getAgeMicros())
-                > note.getExpiryMicros() - note.getPriorityStartMicros();
-    return reserving ? Math.max(1, tokenCount - reservedCount) : tokenCount;
+    if (holderIndex != note.getSender() || tokenCount == 0 || note.isUrgent()) {
+      return tokenCount;
+    }
+    double remainingShare =
+        (double) (note.getExpiryMicros() - clock.getAgeMicros())
+            / (double) Math.max(1, note.getExpiryMicros() - note.getPriorityStartMicros());
+    double heldShare = Math.max(0, Math.min(1, remainingShare / RELEASE_LIFETIME_SHARE));
+    return Math.max(1, tokenCount - (int) Math.round(reservedCount * heldShare));
   }
 
   private record SpendableNote(RoutedNote note, int spendableCount) implements RoutedNote {

@@ -42,12 +42,12 @@ class SenderReserveTest {
   }
 
   @Test
-  void reserveEndsAfterTwoThirdsOfTheLifetime() {
+  void reserveIsReleasedGraduallyInOldAge() {
     network.runSessions(sender, firstCarrier);
-    network.runFor(170 * Micros.MINUTE);
+    network.runFor(204 * Micros.MINUTE);
 
     network.runSessions(sender, secondCarrier);
 
-    assertThat(TestApp.getTokenCount(secondCarrier, reportId)).isEqualTo(20);
+    assertThat(TestApp.getTokenCount(secondCarrier, reportId)).isEqualTo((8 + 16) / 2);
   }
 }

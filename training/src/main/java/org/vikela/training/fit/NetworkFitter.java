@@ -12,17 +12,18 @@ public final class NetworkFitter {
   private static final int MAX_EPOCH_COUNT = 30;
   private static final float FIRST_MOMENT_DECAY = 0.9f;
   private static final float SECOND_MOMENT_DECAY = 0.99f;
-  private static final float WEIGHT_DECAY = 0.1f;
   private static final float EPSILON = 1e-6f;
 
   private final Network network;
+  private final float weightDecay;
   private final SplittableRandom random;
   private final List<float[]> weights;
   private final List<float[]> firstMoments;
   private final List<float[]> secondMoments;
 
   /** Gives the hidden layers of the empty {@code network} random weights. Its outputs stay 0. */
-  public NetworkFitter(Network network, SplittableRandom random) {
+  public NetworkFitter(Network network, float weightDecay, SplittableRandom random) {
+    this.weightDecay = weightDecay;
     this.network = network;
     this.random = random;
     weights = network.listRows();
@@ -76,7 +77,7 @@ public final class NetworkFitter {
     float[] first = firstMoments.get(row);
     float[] second = secondMoments.get(row);
     // The last row holds the biases of the outputs.
-    float decay = row == weights.size() - 1 ? 0 : WEIGHT_DECAY;
+    float decay = row == weights.size() - 1 ? 0 : weightDecay;
     for (int column = 0; column < values.length; column++) {
       float derivative = derivatives[column];
       first[column] += (1 - FIRST_MOMENT_DECAY) * (derivative - first[column]);

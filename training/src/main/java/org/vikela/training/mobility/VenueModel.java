@@ -36,9 +36,9 @@ final class VenueModel {
 
   private VenueModel(Sampler random) {
     this.random = random;
-    lastPartners = new int[(int) random.nextLogUniform(40, 250)];
+    lastPartners = new int[(int) random.nextLogUniform(50, 400)];
     Arrays.setAll(lastPartners, index -> index);
-    contactsPerHour = random.nextLogUniform(0.3, 6);
+    contactsPerHour = random.nextLogUniform(0.15, 4);
     repeatProbability = random.nextUniform(0.1, 0.6);
     outsiderAcceptance = random.nextLogUniform(0.02, 1);
     int groupSize = random.nextInt(4, 25);
@@ -51,7 +51,7 @@ final class VenueModel {
 
   static Scenario generateScenario(Sampler random) {
     VenueModel venue = new VenueModel(random);
-    int dayCount = random.nextInt(2, 2 + (int) (6 / venue.contactsPerHour));
+    int dayCount = random.nextInt(2, 2 + (int) (3 / venue.contactsPerHour));
     IntStream.range(0, dayCount).forEach(venue::addDay);
     Contact.sortAndMerge(venue.contacts);
     double notesPerDeviceDay = (double) NOTE_COUNT / dayCount / venue.people.size();

@@ -24,7 +24,7 @@ public record DeliveryCounts(
       DestinationWindow window = new DestinationWindow(log, network, notes);
       Rollout rollout = new Rollout(window);
       for (Note note : notes) {
-        int flood = rollout.startNote(note, Rollout.TOKEN_COUNT, true);
+        int flood = rollout.startNote(note, Rollout.TOKEN_COUNT);
         if (flood != DestinationWindow.NEVER) {
           int arrival = rollout.runUntilDelivery();
           total =

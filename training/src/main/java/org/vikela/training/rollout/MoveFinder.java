@@ -80,7 +80,7 @@ public final class MoveFinder {
   /** The objective: mainly arrival within a day, then an early one, then one within three days. */
   static double computeReward(double delayHours) {
     return computeRamp(delayHours, 21, 27)
-        + 0.4 * computeRamp(delayHours, 0, 72)
+        + 0.25 * computeRamp(delayHours, 0, 72)
         + 0.2 * computeRamp(delayHours, 64, 72);
   }
 
@@ -93,7 +93,7 @@ public final class MoveFinder {
         random.nextDouble() < SCARCE_SHARE
             ? random.nextInt(8, Rollout.TOKEN_COUNT)
             : Rollout.TOKEN_COUNT;
-    if (rollout.startNote(note, tokenCount, true) == NEVER) {
+    if (rollout.startNote(note, tokenCount) == NEVER) {
       return;
     }
     firstArrival = rollout.runUntilDelivery();

@@ -9,7 +9,10 @@ import java.util.List;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.scenario.Note;
 
-/** Routes one note at a time through a window, and records where its tokens were. */
+/**
+ * Routes one note at a time through a window, and records where its tokens were. Every note counts
+ * as time-critical.
+ */
 final class Rollout {
   static final int TOKEN_COUNT = DeviceSettings.DEFAULT.urgentCopyLimit();
 
@@ -25,7 +28,6 @@ final class Rollout {
   private final List<Integer> senderTakers = new ArrayList<>();
   private int sender;
 
-  private boolean urgent;
   private int nextMeeting;
   private int endMeeting;
 
@@ -37,14 +39,14 @@ final class Rollout {
   }
 
   /** Forgets the previous note, and returns the meeting in which flooding delivers this one. */
-  int startNote(Note note, int tokenCount, boolean asUrgent) {
+  int startNote(Note note, int tokenCount) {
     reachedMeetings.stream()
         .forEach(index -> Arrays.fill(tokenCounts, 2 * index, 2 * index + 2, 0));
     reachedMeetings.clear();
     splitMeetings.clear();
     sender = note.sender();
     senderTakers.clear();
-    urgent = asUrgent;
+
     nextMeeting = window.getFirstMeeting();
     endMeeting = log.findMeeting(note.timeMicros() + DestinationWindow.HORIZON_MICROS);
     int slot = log.findSlot(sender, note.timeMicros());
@@ -114,7 +116,7 @@ final class Rollout {
               count,
               window
                   .getSplit(slot)
-                  .countTokensToGive(getTokenCount(slot), getTokenCount(slot ^ 1), urgent));
+                  .countTokensToGive(getTokenCount(slot), getTokenCount(slot ^ 1), true));
       tokenCounts[slot - firstSlot] -= count;
       tokenCounts[(slot ^ 1) - firstSlot] += count;
     }

@@ -16,8 +16,11 @@ import org.vikela.scenario.Scenario;
 
 /** The sessions that a scenario's contacts and gatherings give on a radio that misses nothing. */
 final class SessionSchedule {
-  /** Each attendee dials a random other one this often. Devices dial faster, at little gain. */
-  private static final long DIAL_INTERVAL_MICROS = 300 * Micros.PER_SECOND;
+  /**
+   * Each attendee dials a random other one this often. Devices dial several times faster, but then
+   * the next session would undo most moves, and their examples would teach flat scores.
+   */
+  private static final long DIAL_INTERVAL_MICROS = 900 * Micros.PER_SECOND;
 
   /** A device passes what it got in a new contact on to this many of its ongoing ones. */
   private static final int MAX_REOPENED_COUNT = 2;

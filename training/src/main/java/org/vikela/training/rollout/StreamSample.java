@@ -31,6 +31,8 @@ public final class StreamSample {
   /** A note that misses the horizon blocks its successors for this long in all. */
   private static final long MISSED_DELAY_MICROS = 4 * Micros.PER_DAY;
 
+  private static final double URGENT_RECEIPT_LAG_HOURS = 1;
+  private static final double ROUTINE_RECEIPT_LAG_HOURS = 12;
   private static final int SPEND_COUNT = (int) Routing.ROUTINE_SPEND.defaultValue();
 
   private final Scenario scenario;
@@ -73,8 +75,7 @@ public final class StreamSample {
     routeStreams(log, network);
     long[] receipts =
         Oracle.of(scenario)
-            .computeReceipts(
-                notes, notes.stream().mapToLong(note -> shownMicros[note.rowIndex()]).toArray());
+            .computeReceipts(notes, notes.stream().mapToLong(this::drawReceiptStart).toArray());
     for (int index = 0; index < receipts.length; index++) {
       receiptMicros[notes.get(index).rowIndex()] = receipts[index];
     }
@@ -82,6 +83,13 @@ public final class StreamSample {
         .filter(query -> query.timeMicros() < receiptMicros[query.note().rowIndex()])
         .map(query -> createExample(log, query))
         .toList();
+  }
+
+  /** Returns when a flood would have to start to match the note's real, slower receipt. */
+  private long drawReceiptStart(Note note) {
+    double meanHours = note.urgent() ? URGENT_RECEIPT_LAG_HOURS : ROUTINE_RECEIPT_LAG_HOURS;
+    double hours = meanHours * new SplittableRandom(note.rowIndex()).nextExponential();
+    return shownMicros[note.rowIndex()] + Math.round(hours * Micros.PER_HOUR);
   }
 
   private void addStream(List<Note> stream, SplittableRandom random) {
@@ -140,7 +148,7 @@ public final class StreamSample {
   }
 
   private static long routeNote(MeetingLog log, Rollout rollout, Note note, int tokenCount) {
-    rollout.startNote(note, tokenCount, note.urgent());
+    rollout.startNote(note, tokenCount);
     int arrival = rollout.runUntilDelivery();
     return arrival == DestinationWindow.NEVER
         ? note.timeMicros() + MISSED_DELAY_MICROS

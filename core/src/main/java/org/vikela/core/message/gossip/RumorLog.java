@@ -203,6 +203,11 @@ public final class RumorLog {
     return getNowMinutes() - rumor.learnedMinutes > minutes;
   }
 
+  /** Returns the time since this device learned {@code rumor}. */
+  public long getAgeMicros(Rumor rumor) {
+    return (getNowMinutes() - rumor.learnedMinutes) * Micros.MINUTE;
+  }
+
   private int getNowMinutes() {
     return (int) (kernel.getClock().getAgeMicros() / Micros.MINUTE);
   }

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Parameter;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.buffer.ChangeQueue;
@@ -21,13 +22,18 @@ import org.vikela.core.routing.PeerRoute;
 
 /**
  * Receipts purge copies and tell senders. They reach a carrier as the answer to its offer, and are
- * pushed only toward the sender: a routine one with a few tokens, and an urgent one to every peer
- * that is closer or lives in the sender's village (journal/receipts.md).
+ * pushed only toward the sender, with a few tokens. An urgent one also floods the sender's village
+ * (journal/receipts.md).
  */
 public final class Receipts implements Topic {
   /** The tokens of a routine receipt at the destination, and at each carrier that got it there. */
   public static final Parameter ROUTINE_TOKENS =
       new Parameter("message.routine_receipt_tokens", 2, 0, 100);
+
+  private static final int URGENT_TOKEN_COUNT = 32;
+
+  /** A fellow villager of the sender passes an urgent receipt on for this long. */
+  private static final long FLOOD_MICROS = 18 * Micros.HOUR;
 
   private static final int MAX_RECEIPTS = 65_536;
 
@@ -64,14 +70,23 @@ public final class Receipts implements Topic {
 
   @Override
   public boolean isSpreading(Rumor receipt) {
-    return receipt.isUrgent() ? !receipt.hasArrived() : receipt.getPeerTokenCount() > 0;
+    return receipt.getPeerTokenCount() > 0
+        || (floodsVillage(receipt, membership.getSelf())
+            && log.getAgeMicros(receipt) < FLOOD_MICROS);
   }
 
   @Override
   public boolean shouldForward(Rumor receipt, Member peer, PeerRoute route) {
-    Member sender = receipt.isUrgent() ? membership.findMember(receipt.getTarget()) : null;
-    return (sender != null && sender.villageIndex() == peer.villageIndex())
-        || route.isCloserTo(receipt.getTarget());
+    return floodsVillage(receipt, peer)
+        || (receipt.getPeerTokenCount() > 0 && route.isCloserTo(receipt.getTarget()));
+  }
+
+  private boolean floodsVillage(Rumor receipt, Member resident) {
+    Member sender =
+        receipt.isUrgent() && !receipt.hasArrived()
+            ? membership.findMember(receipt.getTarget())
+            : null;
+    return sender != null && sender.villageIndex() == resident.villageIndex();
   }
 
   @Override
@@ -117,7 +132,7 @@ public final class Receipts implements Topic {
 
   /** Accepts a receipt at its origin, where it gets the tokens that take it to the sender. */
   private void acceptFromDestination(Rumor receipt) {
-    receipt.addTokens(receipt.isUrgent() ? 0 : routineTokenCount);
+    receipt.addTokens(receipt.isUrgent() ? URGENT_TOKEN_COUNT : routineTokenCount);
     accept(receipt);
   }
 

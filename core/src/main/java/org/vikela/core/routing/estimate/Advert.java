@@ -16,7 +16,7 @@ import org.vikela.core.wire.FieldWriter;
  *
  * @param routeAgeMinutes the time since the start of the timetable in {@code routes}
  * @param currentCosts the landmarks' costs at this hour
- * @param nearbyCosts for each landmark, the proximity of the villages of recently met peers
+ * @param laterCosts for each landmark, its reach after each of {@link #LATER_HOURS}
  * @param tripCosts for each landmark, the proximity of the village of {@code trip}; otherwise empty
  */
 public record Advert(
@@ -24,11 +24,13 @@ public record Advert(
     Routes routes,
     int routeAgeMinutes,
     RouteTable currentCosts,
-    byte[] nearbyCosts,
+    byte[] laterCosts,
     byte[] signals,
     List<Sighting> sightings,
     @Nullable Trip trip,
     byte[] tripCosts) {
+  public static final List<Integer> LATER_HOURS = List.of(3, 10);
+
   static final int MAX_SIGHTING_COUNT = 12;
   static final byte[] NO_COSTS = {};
 
@@ -36,7 +38,7 @@ public record Advert(
   private static final int ROUTES = 1;
   private static final int ROUTE_AGE = 2;
   private static final int CURRENT_COSTS = 3;
-  private static final int NEARBY_COSTS = 4;
+  private static final int LATER_COSTS = 4;
   private static final int SIGNALS = 5;
   private static final int SIGHTINGS = 6;
   private static final int TRIP = 7;
@@ -78,7 +80,7 @@ public record Advert(
         fields.getBounded(ROUTE_AGE, MAX_AGE_MINUTES),
         new RouteTable(
             landmarks.keys(), fields.getSection(CURRENT_COSTS).readRaw(landmarks.costs().length)),
-        fields.getSection(NEARBY_COSTS).readRaw(landmarks.keys().length),
+        fields.getSection(LATER_COSTS).readRaw(landmarks.keys().length * LATER_HOURS.size()),
         fields.getSection(SIGNALS).readRaw(Signal.COUNT),
         sightings,
         trip,
@@ -93,7 +95,7 @@ public record Advert(
             .writeFields(ROUTES, routes.toFields())
             .writeVarint(ROUTE_AGE, routeAgeMinutes)
             .writeBytes(CURRENT_COSTS, currentCosts.costs())
-            .writeBytes(NEARBY_COSTS, nearbyCosts)
+            .writeBytes(LATER_COSTS, laterCosts)
             .writeBytes(SIGNALS, signals)
             .writeBytes(SIGHTINGS, section.toByteArray());
     if (trip != null) {
@@ -102,6 +104,11 @@ public record Advert(
       fields.writeBytes(TRIP, writer.toByteArray());
     }
     return fields;
+  }
+
+  /** Returns whether the device hears so many neighbors that it left out its timetable. */
+  public boolean isInGathering() {
+    return routes.timetable() == null;
   }
 
   public float getSignal(Signal signal) {

@@ -63,28 +63,29 @@ public final class CarrierEstimator {
   /** Returns the advert for a session with {@code peerIndex}. */
   public Advert createAdvert(int nowMinutes, int peerIndex, Situation situation) {
     int neighborCount = situation.neighborCount();
+    boolean inGathering = neighborCount >= GATHERING_NEIGHBOR_COUNT;
     Trip trip = situation.trip();
     DailyEstimate daily = getEstimate(nowMinutes);
     Routes routes = daily.getRoutes();
     List<RecentMeetings.Meeting> earlier = recent.listBefore(peerIndex, nowMinutes);
     byte[] signals = daily.interpolateSignals(nowMinutes);
     recent.writeSignals(earlier, nowMinutes, signals);
-    Signal.PEER_FAMILIARITY.writeValue(signals, computeFamiliarity(peerIndex, nowMinutes));
+    Signal.PEER_FAMILIARITY.writeValue(
+        signals, inGathering ? 0 : computeFamiliarity(peerIndex, nowMinutes));
     Signal.NEIGHBOR_COUNT.writeValue(signals, StrictMath.log(Math.max(1, neighborCount)) / 3);
-    CostAverage nearby = new CostAverage(routes, RecentMeetings.PRIOR_WEIGHT);
+
     List<Advert.Sighting> sightings = new ArrayList<>(earlier.size());
     for (RecentMeetings.Meeting meeting : earlier) {
       int ageMinutes = nowMinutes - meeting.timeMinutes();
       sightings.add(new Advert.Sighting(meeting.peer(), ageMinutes));
-      nearby.addVillage(meeting.routes(), Advert.Sighting.computeWeight(ageMinutes));
     }
     return new Advert(
         self,
         // The timetable is half of an advert, and only a peer that learns from the meeting uses it.
-        neighborCount < GATHERING_NEIGHBOR_COUNT ? routes : routes.removeTimetable(),
+        inGathering ? routes.removeTimetable() : routes,
         daily.getAgeMinutes(nowMinutes),
         daily.interpolateCosts(nowMinutes),
-        nearby.computeCosts(),
+        daily.interpolateLaterCosts(nowMinutes),
         signals,
         sightings,
         trip,
@@ -94,11 +95,10 @@ public final class CarrierEstimator {
   /** Learns from a session in which this device sent {@code own} and received {@code peer}. */
   public void recordMeeting(int nowMinutes, Advert own, Advert peer) {
     int peerIndex = peer.address().device();
-    boolean inGathering = own.routes().timetable() == null || peer.routes().timetable() == null;
+    boolean inGathering = own.isInGathering() || peer.isInGathering();
     float familiarity = own.getSignal(Signal.PEER_FAMILIARITY);
     recent.addMeeting(
-        new RecentMeetings.Meeting(
-            peer.address(), peer.routes(), nowMinutes, familiarity, inGathering));
+        new RecentMeetings.Meeting(peer.address(), nowMinutes, familiarity, inGathering));
     if (inGathering) {
       return;
     }
@@ -139,8 +139,9 @@ public final class CarrierEstimator {
     return (float) (1 - StrictMath.exp(-FAMILIAR_INTERVAL_DAYS * earlierCount / dayCount));
   }
 
+  /** Returns the mean of the village costs that {@code village}'s residents advertised. */
   private byte[] averageVillageCosts(Routes own, int village) {
-    CostAverage average = new CostAverage(own, RecentMeetings.PRIOR_WEIGHT);
+    CostAverage average = new CostAverage(own);
     for (PeerHistory peer : peers.values()) {
       if (peer.address().village() == village) {
         average.addVillage(peer.routes(), 1);

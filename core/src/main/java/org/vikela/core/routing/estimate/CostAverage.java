@@ -2,15 +2,17 @@ package org.vikela.core.routing.estimate;
 
 /** A weighted mean, for each of a device's landmarks, of the village costs in others' routes. */
 final class CostAverage {
+  private static final float PRIOR_WEIGHT = 0.3f;
+
   private final int[] keys;
   private final float[] sums;
   private float totalWeight;
 
-  /** Starts from the device's {@code own} village, with {@code priorWeight}. */
-  CostAverage(Routes own, float priorWeight) {
+  /** Starts from the device's {@code own} village, which counts for little. */
+  CostAverage(Routes own) {
     keys = own.landmarks().keys();
     sums = new float[keys.length];
-    addVillage(own, priorWeight);
+    addVillage(own, PRIOR_WEIGHT);
   }
 
   void addVillage(Routes routes, float weight) {

@@ -19,15 +19,17 @@ final class DailyEstimate {
   private static final float MIN_DEVICE_PROXIMITY = 0.004f;
 
   /** A short history changes quickly: an estimate lasts for this share of it, and a day at most. */
-  private static final int HISTORY_PER_LIFETIME = 6;
+  private static final int HISTORY_PER_LIFETIME = 12;
 
   private static final float SOON_DISCOUNT = 0.75f;
+  private static final float ONWARD_DISCOUNT = 0.85f;
   private static final float LATER_DISCOUNT = 0.93f;
 
   private final int startMinutes;
   private final int endMinutes;
   private final Routes routes;
   private final byte[][] costsByHour = new byte[DAY_HOURS + 1][];
+  private final byte[][] laterCostsByHour = new byte[DAY_HOURS + 1][];
   private final byte[][] signalsByHour = new byte[DAY_HOURS + 1][];
 
   DailyEstimate(Address self, boolean busy, Collection<PeerHistory> peers, int nowMinutes) {
@@ -51,6 +53,7 @@ final class DailyEstimate {
     float[][] week = WeeklyRouteSolver.solveWeek(rates, nearest, nowHour);
     RouteTable landmarks = new RouteTable(nearest.keys(), encodeCosts(averageHours(week)));
     Arrays.setAll(costsByHour, hour -> encodeCosts(week[hour]));
+    Arrays.setAll(laterCostsByHour, hour -> encodeLaterReach(week, hour));
     routes =
         new Routes(
             new MeanRouteSolver(rates, Routes::devices, new int[] {self.device()})
@@ -78,6 +81,10 @@ final class DailyEstimate {
         routes.landmarks().keys(), interpolateRows(costsByHour, nowMinutes, 0xff));
   }
 
+  byte[] interpolateLaterCosts(int nowMinutes) {
+    return interpolateRows(laterCostsByHour, nowMinutes, 0xff);
+  }
+
   /** Returns a new array of signals, in which those that follow from habits are set. */
   byte[] interpolateSignals(int nowMinutes) {
     return interpolateRows(signalsByHour, nowMinutes, -1);
@@ -100,14 +107,18 @@ final class DailyEstimate {
       Address self, List<MeetingRate> rates, WeeklyActivity activity, int observedHours) {
     float[] all = new float[3 * DAY_HOURS];
     float[] foreign = new float[all.length];
+    float[] relayed = new float[all.length];
     float dailyCount = 0;
     float dailyForeignCount = 0;
     for (MeetingRate rate : rates) {
       float foreignWeight = rate.peer().address().village() == self.village() ? 0 : 1;
+      Timetable timetable = rate.peer().routes().timetable();
+      float peerDailyCount = timetable == null ? 0 : timetable.computeDailyCount();
       dailyCount += DAY_HOURS * rate.perHour();
       dailyForeignCount += DAY_HOURS * rate.perHour() * foreignWeight;
       for (int hour = 0; hour < all.length; hour++) {
         all[hour] += rate.byHour()[hour];
+        relayed[hour] += rate.byHour()[hour] * peerDailyCount;
         foreign[hour] += rate.byHour()[hour] * foreignWeight;
       }
     }
@@ -119,9 +130,11 @@ final class DailyEstimate {
     Signal.SHORT_HISTORY.writeValue(signals, StrictMath.exp(-observedHours / (4.0 * DAY_HOURS)));
     float soon = 0;
     float later = 0;
+    float onward = 0;
     float foreignLater = 0;
     float ambient = 0;
     for (int hour = all.length - 1; hour >= 0; hour--) {
+      onward = relayed[hour] + ONWARD_DISCOUNT * onward;
       soon = all[hour] + SOON_DISCOUNT * soon;
       later = all[hour] + LATER_DISCOUNT * later;
       foreignLater = foreign[hour] + LATER_DISCOUNT * foreignLater;
@@ -135,6 +148,7 @@ final class DailyEstimate {
         Signal.MEETINGS_LATER.writeValue(signals, StrictMath.log(0.1 + later / 2));
         Signal.FOREIGN_MEETINGS_LATER.writeValue(
             signals, 0.7 * StrictMath.log(0.1 + 4 * foreignLater));
+        Signal.ONWARD_MEETINGS.writeValue(signals, 0.7 * StrictMath.log((1 + onward) / 5));
         Signal.AMBIENT_ACTIVITY.writeValue(signals, ambient - 1);
         signalsByHour[hour] = signals.clone();
       }
@@ -196,6 +210,17 @@ final class DailyEstimate {
       }
     }
     return means;
+  }
+
+  private static byte[] encodeLaterReach(float[][] week, int hour) {
+    int timeCount = Advert.LATER_HOURS.size();
+    byte[] costs = new byte[week[hour].length / Costs.MEASURE_COUNT * timeCount];
+    for (int index = 0; index < costs.length; index++) {
+      float[] values = week[hour + Advert.LATER_HOURS.get(index % timeCount)];
+      costs[index] =
+          Costs.encodeCost(values[index / timeCount * Costs.MEASURE_COUNT + Costs.REACH]);
+    }
+    return costs;
   }
 
   private static byte[] encodeCosts(float[] values) {

@@ -23,8 +23,7 @@ final class RecentMeetings {
    *
    * @param familiarity from 0 for a stranger to 1 for a peer that is met daily
    */
-  record Meeting(
-      Address peer, Routes routes, int timeMinutes, float familiarity, boolean inGathering) {}
+  record Meeting(Address peer, int timeMinutes, float familiarity, boolean inGathering) {}
 
   private final Address self;
   private final List<Meeting> meetings = new ArrayList<>();

@@ -34,7 +34,9 @@ public enum Signal {
   /** How active the device's peers are in the next hours, over their mean. */
   AMBIENT_ACTIVITY(16),
   /** Decays from 1 during the device's first days. */
-  SHORT_HISTORY(17);
+  SHORT_HISTORY(17),
+  /** Expected meetings in the next hours, each weighted by the peer's meetings a day. */
+  ONWARD_MEETINGS(18);
 
   static final int COUNT = values().length;
 

@@ -48,4 +48,12 @@ record Timetable(int observedHours, byte[] meetingCounts, byte[] rows, byte[] co
         Costs.decodeRelayedCost(costs[column * STEP_COUNT + (step + 1) % STEP_COUNT], column);
     return before + (after - before) * (hour % STEP_HOURS) / STEP_HOURS;
   }
+
+  float computeDailyCount() {
+    int total = 0;
+    for (byte count : meetingCounts) {
+      total += count & 0xff;
+    }
+    return (float) total * DAY_HOURS / (observedHours + DAY_HOURS);
+  }
 }

@@ -11,8 +11,8 @@ import org.vikela.core.routing.estimate.Trip;
 /** Turns an advert into a network's inputs for one destination. A change needs new weights. */
 public final class CarrierInputs {
   private static final Signal[] SIGNALS = Signal.values();
-  private static final int LOCATION_COUNT = 5;
-  private static final int ROUTE_COUNT = 7;
+  private static final int LOCATION_COUNT = 4;
+  private static final int ROUTE_COUNT = 7 + Advert.LATER_HOURS.size();
   private static final int TRIP_COUNT = 6;
 
   /** The inputs that describe one carrier. */
@@ -61,6 +61,10 @@ public final class CarrierInputs {
       describeCarrier(first, destination, MEETING_COUNT),
       describeCarrier(second, destination, MEETING_COUNT)
     };
+    // A random partner says nothing, and scores that depended on it would pass tokens in circles.
+    if (first.isInGathering() || second.isInGathering()) {
+      return inputs;
+    }
     for (int side = 0; side < inputs.length; side++) {
       System.arraycopy(inputs[1 - side], 0, inputs[side], CARRIER_COUNT, SHARED_COUNT);
       inputs[side][MEETING_COUNT - 1] =
@@ -83,7 +87,6 @@ public final class CarrierInputs {
     addValue(resident ? 0 : 2 * advert.computeVillageShare(destination.village()));
     addValue(2 * destinationRecency);
     addValue(homeProximity);
-    addValue(2 * (scaleLandmarkCost(advert.nearbyCosts()) - homeProximity));
   }
 
   /** Adds the routes to the destination's landmark, now and on average, and to the device. */
@@ -98,6 +101,14 @@ public final class CarrierInputs {
       addValue(current);
       addValue(2 * (current - scaleCost(landmarks.getCost(landmarkRow, measure))));
       addValue(busy ? current : scaleCost(devices.getCost(deviceRow, measure)));
+    }
+    int timeCount = Advert.LATER_HOURS.size();
+    for (int time = 0; time < timeCount; time++) {
+      addValue(
+          scaleCost(
+              landmarkRow < 0
+                  ? Costs.MAX_COST
+                  : advert.laterCosts()[landmarkRow * timeCount + time] & 0xff));
     }
   }
 

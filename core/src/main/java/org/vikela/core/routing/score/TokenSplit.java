@@ -2,32 +2,43 @@ package org.vikela.core.routing.score;
 
 import org.vikela.core.routing.estimate.Address;
 import org.vikela.core.routing.estimate.Advert;
+import org.vikela.core.routing.estimate.Signal;
 
 /**
  * Divides the tokens of two carriers so that each goes where it scores highest. Scores depend on
  * the destination and never on the note, so the notes of one stream take the same carriers.
+ *
+ * @param airtimeCost what a new copy must gain because neighbors share the channel
  */
-public record TokenSplit(TokenScores giver, TokenScores taker) {
-  /** What a new copy must gain to be worth its airtime and energy. */
-  private static final float URGENT_COPY_COST = 0.05f;
+public record TokenSplit(TokenScores giver, TokenScores taker, float airtimeCost) {
+  /** What a new copy must gain to be worth its energy. */
+  private static final float COPY_COST = 0.05f;
 
-  private static final float ROUTINE_COPY_COST = 0.5f;
+  /** What it must gain besides for each unit of {@link Signal#NEIGHBOR_COUNT}. */
+  private static final float AIRTIME_COST = 0.4f;
 
   public static TokenSplit scoreMeeting(
       Network network, Advert giver, Advert taker, Address destination) {
     float[][] inputs = CarrierInputs.describeMeeting(giver, taker, destination);
     return new TokenSplit(
         TokenScores.fromOutputs(network.computeActivations(inputs[0]).outputs()),
-        TokenScores.fromOutputs(network.computeActivations(inputs[1]).outputs()));
+        TokenScores.fromOutputs(network.computeActivations(inputs[1]).outputs()),
+        AIRTIME_COST
+            * Math.max(
+                giver.getSignal(Signal.NEIGHBOR_COUNT), taker.getSignal(Signal.NEIGHBOR_COUNT)));
   }
 
   public TokenSplit swapSides() {
-    return new TokenSplit(taker, giver);
+    return new TokenSplit(taker, giver, airtimeCost);
   }
 
-  /** Returns how many of the giver's tokens should move, from 0 to all, in logarithmic time. */
-  public int countTokensToGive(int giverCount, int takerCount, boolean urgent) {
-    float copyCost = urgent ? URGENT_COPY_COST : ROUTINE_COPY_COST;
+  /**
+   * Returns how many of the giver's tokens should move, from 0 to all, in logarithmic time.
+   *
+   * @param timeCritical whether the note is worth any airtime
+   */
+  public int countTokensToGive(int giverCount, int takerCount, boolean timeCritical) {
+    float copyCost = COPY_COST + (timeCritical ? 0 : airtimeCost);
     float maxScore = taker.first() - (takerCount == 0 ? copyCost : 0);
     int low = 0;
     int high = Math.min(giverCount, Integer.MAX_VALUE - takerCount);

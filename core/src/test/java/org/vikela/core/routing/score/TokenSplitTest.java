@@ -11,18 +11,21 @@ class TokenSplitTest {
   @Test
   void atMostOneEndGivesAndNothingMovesAfterwards() {
     for (int trial = 0; trial < 10_000; trial++) {
-      TokenSplit split = new TokenSplit(drawScores(), drawScores());
+      TokenSplit split = new TokenSplit(drawScores(), drawScores(), 0.4f);
       int giverCount = random.nextInt(1, 49);
       int takerCount = random.nextBoolean() ? 0 : random.nextInt(20);
-      boolean urgent = random.nextBoolean();
+      boolean timeCritical = random.nextBoolean();
 
-      int count = split.countTokensToGive(giverCount, takerCount, urgent);
+      int count = split.countTokensToGive(giverCount, takerCount, timeCritical);
 
       assertThat(count).isBetween(0, giverCount);
       if (count > 0) {
-        assertThat(split.swapSides().countTokensToGive(takerCount, giverCount, urgent)).isZero();
+        assertThat(split.swapSides().countTokensToGive(takerCount, giverCount, timeCritical))
+            .isZero();
         assertThat(
-                split.swapSides().countTokensToGive(takerCount + count, giverCount - count, urgent))
+                split
+                    .swapSides()
+                    .countTokensToGive(takerCount + count, giverCount - count, timeCritical))
             .isZero();
       }
     }
@@ -31,7 +34,7 @@ class TokenSplitTest {
   @Test
   void spareTokensFollowTheRatioOfTheirWorth() {
     TokenSplit split =
-        new TokenSplit(new TokenScores(5, 0, 1), new TokenScores(5, (float) Math.log(3), 1));
+        new TokenSplit(new TokenScores(5, 0, 1), new TokenScores(5, (float) Math.log(3), 1), 0);
 
     assertThat(split.countTokensToGive(42, 0, true)).isEqualTo(31);
     assertThat(split.countTokensToGive(30, 12, true)).isEqualTo(19);
@@ -39,8 +42,8 @@ class TokenSplitTest {
   }
 
   @Test
-  void lastTokenOfRoutineNoteNeedsLargerGain() {
-    TokenSplit split = new TokenSplit(new TokenScores(1, 0, 1), new TokenScores(1.2f, 0, 1));
+  void onlyTimeCriticalNoteIgnoresAirtimeCost() {
+    TokenSplit split = new TokenSplit(new TokenScores(1, 0, 1), new TokenScores(1.2f, 0, 1), 0.4f);
 
     assertThat(split.countTokensToGive(1, 0, true)).isOne();
     assertThat(split.countTokensToGive(1, 0, false)).isZero();

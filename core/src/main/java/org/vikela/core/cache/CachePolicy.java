@@ -19,6 +19,16 @@ public interface CachePolicy {
    */
   @Nullable Valuation evaluateDownload(CacheItem item, boolean confinedAtPeer);
 
+  /**
+   * Like {@link #evaluateDownload}, in a crowd, where all downloads share the airtime.
+   *
+   * @param attendeeCount how many members of this device's village are present, itself included
+   */
+  default @Nullable Valuation evaluateImport(
+      CacheItem item, boolean confinedAtPeer, int attendeeCount) {
+    return evaluateDownload(item, confinedAtPeer);
+  }
+
   /** Returns a non-negative value of keeping {@code item}; the lowest is evicted first. */
   double getRetentionValue(CacheItem item);
 

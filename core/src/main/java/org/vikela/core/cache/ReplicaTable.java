@@ -5,7 +5,7 @@ import java.util.BitSet;
 
 /**
  * Where a device has seen each title, as moving averages over its last twenty or so sessions.
- * Sessions in a crowd do not count, as they say little about whom it will meet next.
+ * Sessions in a crowd count apart, as they say little about whom it will meet next.
  */
 public final class ReplicaTable {
   private static final float SESSION_WEIGHT = 0.05f;
@@ -15,6 +15,7 @@ public final class ReplicaTable {
   private final BitSet foreignConfinedSlots = new BitSet();
   private float[] holderShares = new float[0];
   private float[] foreignSupplyShares = new float[0];
+  private float[] crowdSupplyShares = new float[0];
   private float foreignShare;
 
   ReplicaTable() {}
@@ -36,6 +37,12 @@ public final class ReplicaTable {
       BitSet suppliedSlots = (BitSet) villageSlots.clone();
       suppliedSlots.or(heldSlots);
       suppliedSlots.stream().forEach(slot -> foreignSupplyShares[slot] += SESSION_WEIGHT);
+    } else {
+
+      for (int slot = 0; slot < crowdSupplyShares.length; slot++) {
+        int supply = villageSlots.get(slot) || heldSlots.get(slot) ? 1 : 0;
+        crowdSupplyShares[slot] += SESSION_WEIGHT * (supply - crowdSupplyShares[slot]);
+      }
     }
     confinedSlots.andNot(villageSlots);
     foreignConfinedSlots.andNot(villageSlots);
@@ -82,7 +89,13 @@ public final class ReplicaTable {
     return Math.max(0, foreignShare - foreignSupplyShares[slot]);
   }
 
+  /** Returns the share of recent peers in crowds that had the title, or whose villages did. */
+  double getCrowdSupplyShare(int slot) {
+    return crowdSupplyShares[slot];
+  }
+
   void growTo(int capacity) {
+    crowdSupplyShares = Arrays.copyOf(crowdSupplyShares, capacity);
     holderShares = Arrays.copyOf(holderShares, capacity);
     foreignSupplyShares = Arrays.copyOf(foreignSupplyShares, capacity);
   }

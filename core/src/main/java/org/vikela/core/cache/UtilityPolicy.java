@@ -79,6 +79,21 @@ final class UtilityPolicy implements CachePolicy {
   /** The gain of taking a title out of the only village that has it. */
   private static final double SPREAD_GAIN = 50;
 
+  /** How many attendees from a village may import a title that a device is waiting for. */
+  private static final double AWAITED_IMPORTERS = 4;
+
+  /** The same for a title that nobody is known to wait for. */
+  private static final double FORECAST_IMPORTERS = 0.1;
+
+  /** Added to both for a title that no other village in the crowd has. */
+  private static final double SCARCE_IMPORTERS = 30;
+
+  /** How fast scarcity falls with the share of the crowd whose villages have the title. */
+  private static final double CROWD_SUPPLY_DECAY = 20;
+
+  /** The priority of a title that a later crowd will offer again, relative to a scarce one. */
+  private static final double COMMON_TITLE_WEIGHT = 0.1;
+
   private final CacheKnowledge knowledge;
   private final DemandTable demand;
   private final ReplicaTable replicas;
@@ -111,6 +126,32 @@ final class UtilityPolicy implements CachePolicy {
         needed || replicas.isConfined(slot) ? EnergyUse.CUSTODY : EnergyUse.PREFETCH,
         priority,
         divideBySize(gain, item.sizeBytes()) / EVICTION_MARGIN);
+  }
+
+  /**
+   * The attendees from a village divide the common titles by the placement order. That leaves the
+   * airtime to scarce ones, whose holders are visitors and may not return.
+   */
+  @Override
+  public @Nullable Valuation evaluateImport(
+      CacheItem item, boolean confinedAtPeer, int attendeeCount) {
+    double scarcity =
+        StrictMath.exp(-CROWD_SUPPLY_DECAY * replicas.getCrowdSupplyShare(item.slot()));
+    double importerCount =
+        (demand.hasOpenDemand(item.slot()) ? AWAITED_IMPORTERS : FORECAST_IMPORTERS)
+            + SCARCE_IMPORTERS * scarcity;
+    // A village of which few members attend seldom has another chance, so they divide less.
+    double attendance = Math.min(1, 2.0 * attendeeCount / knowledge.getVillageSize());
+    Valuation valuation =
+        knowledge.getOwnRank(item.key()) * attendeeCount * attendance < importerCount
+            ? evaluateDownload(item, confinedAtPeer)
+            : null;
+    return valuation == null
+        ? null
+        : new Valuation(
+            valuation.use(),
+            valuation.priority() * (COMMON_TITLE_WEIGHT + scarcity),
+            valuation.evictionLimit());
   }
 
   @Override

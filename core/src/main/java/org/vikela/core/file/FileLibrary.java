@@ -44,7 +44,13 @@ public final class FileLibrary {
     // A device must load on a full disk. The next load repeats whatever was not committed.
     files = kernel.getTransaction().callDeferred(() -> new LocalFiles(kernel, membership, caching));
     view = files.getView();
-    protocol = new FileProtocol(files, sessions, membership.getSelf(), discovery::getSpareJoules);
+    protocol =
+        new FileProtocol(
+            files,
+            sessions,
+            membership.getSelf(),
+            kernel.getSettings().fileScale(),
+            discovery::getSpareJoules);
     sessions.register(Channel.FILE, protocol);
   }
 

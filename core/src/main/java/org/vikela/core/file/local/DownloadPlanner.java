@@ -45,19 +45,26 @@ public final class DownloadPlanner {
    * Returns the titles of {@code offeredSlots} that are worth downloading, the best first.
    *
    * @param confinedSlots the titles that the offering peer's village alone is known to have
+   * @param attendeeCount in a crowd, how many members of this device's village are present, itself
+   *     included; 0 elsewhere
    */
-  public List<Download> planDownloads(BitSet offeredSlots, BitSet confinedSlots) {
+  public List<Download> planDownloads(
+      BitSet offeredSlots, BitSet confinedSlots, int attendeeCount) {
     List<Download> downloads = new ArrayList<>();
     for (int slot = offeredSlots.nextSetBit(0);
         slot >= 0;
         slot = offeredSlots.nextSetBit(slot + 1)) {
       Title title = catalog.getTitle(slot);
-      Valuation valuation = evaluateDownload(title, confinedSlots.get(slot));
+      Valuation valuation = evaluateDownload(title, confinedSlots.get(slot), attendeeCount);
       if (valuation != null) {
         downloads.add(new Download(title, valuation));
       }
     }
     downloads.sort(Comparator.comparingDouble(download -> -download.valuation().priority()));
+    if (attendeeCount > 0) {
+      // A crowd admits transfers by class, and a refusal ends all lower ones.
+      downloads.sort(Comparator.comparing(download -> download.valuation().use()));
+    }
     return downloads;
   }
 
@@ -69,7 +76,7 @@ public final class DownloadPlanner {
         && (download.valuation().use() != EnergyUse.REQUESTED_FILES || isAwaitedByApp(title));
   }
 
-  boolean isAwaitedByApp(Title title) {
+  private boolean isAwaitedByApp(Title title) {
     Copy copy = copies.findCopy(title);
     return requests.isOpen(title.getId())
         || (copy != null && !copy.isWhole() && copy.hasFlag(Copy.Flag.KEPT));
@@ -90,7 +97,8 @@ public final class DownloadPlanner {
     return policy.getRetentionValue(createCacheItem(title));
   }
 
-  private @Nullable Valuation evaluateDownload(Title title, boolean confinedAtPeer) {
+  private @Nullable Valuation evaluateDownload(
+      Title title, boolean confinedAtPeer, int attendeeCount) {
     Copy copy = copies.findCopy(title);
     if ((copy != null && copy.isWhole()) || !isObtainable(title)) {
       return null;
@@ -103,7 +111,9 @@ public final class DownloadPlanner {
     if (copy != null && copy.isPinned()) {
       return new Valuation(EnergyUse.CUSTODY, REPAIR_PRIORITY - item.missingBytes(), EVICT_ANY);
     }
-    return policy.evaluateDownload(item, confinedAtPeer);
+    return attendeeCount > 0
+        ? policy.evaluateImport(item, confinedAtPeer, attendeeCount)
+        : policy.evaluateDownload(item, confinedAtPeer);
   }
 
   private CacheItem createCacheItem(Title title) {

@@ -51,7 +51,7 @@ final class FileConversation implements Conversation {
   FileConversation(
       LocalFiles files,
       FileChannel channel,
-      boolean sameVillage,
+      SummaryExchange summaries,
       BitSet claimedSlots,
       CloseListener closeListener) {
     this.files = files;
@@ -59,7 +59,7 @@ final class FileConversation implements Conversation {
     this.closeListener = closeListener;
     catalog = files.getCatalog();
     catalogSync = new CatalogSync(catalog.getLogs(), channel);
-    summaries = new SummaryExchange(channel, files, sameVillage);
+    this.summaries = summaries;
     sender = new ChunkSender(channel, files.getReader(), files.getCustody());
     receiver = new ChunkReceiver(channel, files, claimedSlots);
     index = catalog.getIndex();

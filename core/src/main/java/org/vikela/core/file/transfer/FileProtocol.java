@@ -3,8 +3,10 @@ package org.vikela.core.file.transfer;
 import java.util.BitSet;
 import java.util.function.ToDoubleFunction;
 import org.vikela.core.discovery.EnergyUse;
+import org.vikela.core.discovery.Neighbor;
 import org.vikela.core.file.local.LocalFiles;
 import org.vikela.core.identity.Member;
+import org.vikela.core.platform.FileScale;
 import org.vikela.core.session.Conversation;
 import org.vikela.core.session.Protocol;
 import org.vikela.core.session.Reopening;
@@ -13,14 +15,23 @@ import org.vikela.core.session.Sessions;
 
 /** Opens the file conversation of each session, and asks for new sessions when there is news. */
 public final class FileProtocol implements Protocol {
+  /** The heap for the batches of all sessions together. */
+  private static final long BATCH_HEAP_BYTES = 16 << 20;
+
   private final LocalFiles files;
+  private final long sharedBatchBytes;
   private final Sessions sessions;
   private final int villageIndex;
   private final ToDoubleFunction<EnergyUse> spareJoules;
   private final BitSet claimedSlots = new BitSet();
 
   public FileProtocol(
-      LocalFiles files, Sessions sessions, Member self, ToDoubleFunction<EnergyUse> spareJoules) {
+      LocalFiles files,
+      Sessions sessions,
+      Member self,
+      FileScale scale,
+      ToDoubleFunction<EnergyUse> spareJoules) {
+    sharedBatchBytes = scale.toNominalBytes(BATCH_HEAP_BYTES);
     this.files = files;
     this.sessions = sessions;
     this.spareJoules = spareJoules;
@@ -33,13 +44,27 @@ public final class FileProtocol implements Protocol {
     sessions.reopen(index -> true, Reopening.PREFERRED);
   }
 
+  private int countAttendees() {
+    int count = 1;
+    for (Neighbor neighbor : sessions.getNeighborhood().getNeighbors()) {
+      count += neighbor.getMember().villageIndex() == villageIndex ? 1 : 0;
+    }
+    return count;
+  }
+
   @Override
   public Conversation open(Session session) {
     Member peer = session.getPeer();
+    FileChannel channel =
+        new FileChannel(
+            session,
+            spareJoules,
+            () -> sharedBatchBytes / Math.max(1, sessions.getOpenSessions().size()));
+    int attendeeCount = session.getPlan().crowded() ? countAttendees() : 0;
     return new FileConversation(
         files,
-        new FileChannel(session, spareJoules),
-        peer.villageIndex() == villageIndex,
+        channel,
+        new SummaryExchange(channel, files, peer.villageIndex() == villageIndex, attendeeCount),
         claimedSlots,
         (peerMissedChange, gainedNews) -> {
           files.onSessionClosed();

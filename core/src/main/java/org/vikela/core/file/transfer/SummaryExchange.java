@@ -49,11 +49,13 @@ final class SummaryExchange {
   private final int peerIndex;
   private final boolean sameVillage;
   private final boolean crowded;
+  private final int attendeeCount;
   private TitleIndex index;
   private @Nullable BitSet openingInVillage;
   private boolean peerCounted;
 
-  SummaryExchange(FileChannel channel, LocalFiles files, boolean sameVillage) {
+  SummaryExchange(FileChannel channel, LocalFiles files, boolean sameVillage, int attendeeCount) {
+    this.attendeeCount = attendeeCount;
     this.channel = channel;
     this.sameVillage = sameVillage;
     catalog = files.getCatalog();
@@ -95,7 +97,7 @@ final class SummaryExchange {
     if (evidence.size() > 0) {
       channel.sendControl(RecordType.EVIDENCE.createRecord().writeRaw(evidence.toByteArray()));
     }
-    return planner.planDownloads(summary.held(), recordReplicas(summary));
+    return planner.planDownloads(summary.held(), recordReplicas(summary), attendeeCount);
   }
 
   void onEvidence(ByteReader record) {

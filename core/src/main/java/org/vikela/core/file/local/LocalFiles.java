@@ -179,8 +179,10 @@ public final class LocalFiles implements ContentWriter.Listener {
     }
     knowledge.getDemand().recordAppUse(title.getSlot());
     int chunkIndex = layout.findChunkAt(offset);
-    byte[] chunk = reader.readChunk(title, chunkIndex);
     int start = (int) (offset - layout.getStoredOffset(chunkIndex));
+    byte[] chunk =
+        reader.readChunk(
+            title, chunkIndex, maxLength < layout.getStoredChunkBytes(chunkIndex) - start);
     return chunk == null
         ? null
         : Arrays.copyOfRange(chunk, start, start + Math.min(maxLength, chunk.length - start));

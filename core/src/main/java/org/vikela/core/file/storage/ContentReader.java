@@ -30,20 +30,27 @@ public final class ContentReader {
     rows = copies.getRows();
   }
 
-  /** Returns the verified chunk, which the caller must not modify, or null if it is unavailable. */
-  public byte @Nullable [] readChunk(Title title, int chunkIndex) {
+  /**
+   * Returns the verified chunk, which the caller must not modify, or null if it is unavailable.
+   *
+   * @param readAgain whether the caller will come back for the rest of the chunk
+   */
+  public byte @Nullable [] readChunk(Title title, int chunkIndex, boolean readAgain) {
     Copy copy = copies.findCopy(title);
     if (copy == null || !copy.hasChunk(chunkIndex)) {
       return null;
     }
     for (int index = 0; index < cache.size(); index++) {
       if (cache.get(index).copy().equals(copy) && cache.get(index).chunkIndex() == chunkIndex) {
-        cache.add(0, cache.remove(index));
-        return cache.get(0).bytes();
+        CachedChunk cached = cache.remove(index);
+        if (readAgain) {
+          cache.add(0, cached);
+        }
+        return cached.bytes();
       }
     }
     byte[] chunk = loadChunk(copy, chunkIndex);
-    if (chunk != null) {
+    if (chunk != null && readAgain) {
       cache.add(0, new CachedChunk(copy, chunkIndex, chunk));
       cache.subList(Math.min(MAX_CACHED_CHUNKS, cache.size()), cache.size()).clear();
     }

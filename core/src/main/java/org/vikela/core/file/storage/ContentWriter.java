@@ -22,6 +22,9 @@ public final class ContentWriter {
   /** Bounds the transfer time that a crash loses. A cut loses only the piece in flight. */
   private static final long COMMIT_INTERVAL_MICROS = 10 * Micros.SECOND;
 
+  /** Each download with uncommitted pieces keeps a chunk on the heap. */
+  private static final int MAX_UNCOMMITTED_COPIES = 4;
+
   /** What became of received content. */
   public enum Result {
     STORED,
@@ -91,7 +94,8 @@ public final class ContentWriter {
     ChunkPrefix prefix = copies.appendPiece(copy, piece);
     boolean intact =
         piece.end() < title.getLayout().getChunkBytes(chunkIndex) || storeChunk(copy, prefix);
-    if (clock.getMonotonicMicros() >= commitDueMicros) {
+    if (clock.getMonotonicMicros() >= commitDueMicros
+        || uncommittedCopies.size() > MAX_UNCOMMITTED_COPIES) {
       commitProgress();
     }
     return intact ? Result.STORED : Result.CORRUPT;

@@ -86,13 +86,19 @@ final class ChunkSender {
    * @param preempted whether a class must leave the shared channel to the opposite direction
    */
   boolean sendBatch(Predicate<EnergyUse> preempted) {
-    int batchBytes = channel.getSession().getBatchBytes();
+    int batchBytes = transfers.isEmpty() ? 0 : channel.getBatchBytes();
     int sentBytes = 0;
     endFinishedTransfers();
     while (!transfers.isEmpty()
         && sentBytes < batchBytes
         && !preempted.test(transfers.element().fetch.use())) {
       Transfer transfer = transfers.element();
+      if (sentBytes >= FileLayout.CHUNK_BYTES / 2
+          && transfer.offset == 0
+          && batchBytes >= FileLayout.CHUNK_BYTES) {
+        // Batches that end with a chunk keep it on neither heap until the next one.
+        break;
+      }
       sentBytes +=
           transfer.manifestDue
               ? sendManifest(transfer)
@@ -145,7 +151,9 @@ final class ChunkSender {
     int chunkIndex = transfer.fetch.chunks().nextSetBit(0);
     int start = transfer.offset;
     int end = start + Math.min(layout.getChunkBytes(chunkIndex) - start, maxBytes);
-    byte[] chunk = reader.readChunk(transfer.fetch.title(), chunkIndex);
+    byte[] chunk =
+        reader.readChunk(
+            transfer.fetch.title(), chunkIndex, end < layout.getChunkBytes(chunkIndex));
     transfer.offset = end;
     if (chunk == null || end == layout.getChunkBytes(chunkIndex)) {
       transfer.fetch.chunks().clear(chunkIndex);

@@ -70,10 +70,10 @@ function describeState(file) {
 
 function createWarnings(file) {
   return [
-    file.outdated && 'Outdated: a newer version has not arrived yet',
-    file.unconfirmed && 'May be outdated: not checked since this phone was restored',
-    file.conflicts_with && `Several versions have this name; this one is from ${file.publisher}`,
-  ].filter(Boolean).map((text) => createElement('p', createElement('span.badge.warning', text)));
+    file.outdated && ['Outdated', 'A newer version has not arrived yet.'],
+    file.unconfirmed && ['May be outdated', 'Not checked since this phone was restored.'],
+    file.conflicts_with && ['Several versions', `This one is from ${file.publisher}.`],
+  ].filter(Boolean).map(([label, text]) => createElement('p', createElement('span.badge.warning', label), ` ${text}`));
 }
 
 function createFile(file) {

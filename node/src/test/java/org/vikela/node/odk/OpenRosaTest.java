@@ -24,6 +24,7 @@ import org.vikela.core.wire.ByteWriter;
 import org.vikela.node.testing.Reply;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
+import org.vikela.runtime.store.DurableFiles;
 import org.w3c.dom.NodeList;
 
 /** Follows OpenRosa's HTTP, Form List, Form Submission and Metadata specifications. */
@@ -214,6 +215,37 @@ class OpenRosaTest {
     assertThat(saved.getStatus()).as(saved.getText()).isEqualTo(201);
     assertDownload(listForms(clinic, "listAllVersions=true"), LIST, revised);
     assertThat(clinic.callApi("GET", mediaPath).getField("kept")).isEqualTo("true");
+  }
+
+  @Test
+  void oldFormIsListedAsOutdatedWhileTheNewOnesMediaAreMissing() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    TestNode juma = program.startNode("juma", 10_000, clinic);
+    String form = FORM.formatted("id='referral'");
+    clinic.publishFile("referral.xml", form.getBytes(UTF_8));
+    await().until(() -> listForms(juma, "").getText().contains("downloadUrl"));
+
+    clinic.publishFile("referral-media/v.csv", new byte[20_000]);
+    String revised =
+        form.replace("</model>", "<instance id='v' src='jr://file-csv/v.csv'/></model>");
+    juma.waitForState(clinic.publishFile("referral.xml", revised.getBytes(UTF_8)), "complete");
+
+    Reply list = listForms(juma, "");
+    assertDownload(list, LIST, form.getBytes(UTF_8));
+    assertThat(readTexts(list, LIST, "name").get(0)).endsWith("(outdated)");
+  }
+
+  @Test
+  void wipedDeviceListsNoFormsUntilItHasMetAPeer() throws Exception {
+    amina.sendNote("clinic", "before the wipe");
+    amina.stopNode();
+    DurableFiles.deleteRecursively(program.getDataDirectory("amina").getStoreDirectory());
+    startNode();
+    assertHeaders(listForms(amina, ""), 503);
+
+    program.startNode("clinic", amina);
+
+    await().untilAsserted(() -> assertHeaders(listForms(amina, ""), 200));
   }
 
   @Test

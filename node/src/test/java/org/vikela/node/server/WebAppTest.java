@@ -181,6 +181,21 @@ class WebAppTest {
   }
 
   @Test
+  void replacedFileIsMarkedUntilItsSuccessorArrives() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    TestNode amina = program.startNode("amina", 10_000, clinic);
+    String path = clinic.publishFile("Dosing chart.pdf", new byte[1]);
+    amina.waitForState(path, "complete");
+
+    clinic.publishFile("Dosing chart.pdf", new byte[20_000]);
+    amina.waitForState(path, "outdated");
+
+    browser.openApp(amina, "library");
+    browser.waitForText("#library-list", "Outdated", "Save", "Get");
+    browser.saveScreenshot("library-outdated");
+  }
+
+  @Test
   void videoIsFoundFetchedAndPlayed() throws Exception {
 
     browser.driver().get("about:blank");

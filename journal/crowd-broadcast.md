@@ -1,5 +1,8 @@
 # Broadcasting files in a crowd
 
+This design was removed in 0.4.0, because no stock handset can run it. Commit `aed708b` has the code;
+see [its successor](crowd-admission.md).
+
 ## Roofline
 
 Broadcast runs at 500 kB/s and loses 10% of frames at each receiver, so 200 MB need at least 444 s.

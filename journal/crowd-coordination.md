@@ -1,5 +1,8 @@
 # Coordinating a crowd
 
+This design was removed in 0.4.0, because no stock handset can run it. Commit `aed708b` has the code;
+see [its successor](crowd-admission.md).
+
 Figures are from `./vikela simulate SCENARIO --file-scale 1024`. Unless a line says otherwise, ours
 are at 48abb7e and the baselines at b393f57. Tuning used seed 1.
 [crowd-partners.md](crowd-partners.md) covers notes and [crowd-broadcast.md](crowd-broadcast.md) files.

@@ -1,5 +1,8 @@
 # What a market should send
 
+This design was removed in 0.4.0, because no stock handset can run it. Commit `aed708b` has the code;
+see [its successor](crowd-admission.md).
+
 [file-cache.md](file-cache.md) ended with market airtime as the limit, and with weights that changed
 nothing. Figures here are requests unmet after 7 days on `district` seed 1 without notes, of 4,201; "tail"
 is the less popular half of titles. Most runs used file scale 8192. Runs that differ only in `--seed`

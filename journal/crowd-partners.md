@@ -1,5 +1,8 @@
 # Whom to meet in a crowd
 
+This design was removed in 0.4.0, because no stock handset can run it. Commit `aed708b` has the code;
+see [its successor](crowd-admission.md).
+
 A market is the one time that most of a clinic's catchment is in range, but a device can afford only a
 few dozen sessions there. With random partners (`crowd=capped`), 40% of the urgent notes whose
 destination was present reached it within 120 s.

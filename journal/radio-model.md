@@ -1,5 +1,8 @@
 # Radio model: closed forms and shared airtime
 
+This design was removed in 0.4.0, because no stock handset can run it. Commit `aed708b` has the code;
+see [its successor](handset-radio.md).
+
 ## Problem
 
 With one window in 17 s, 3,000 devices open 320 million windows in 21 days, each with several

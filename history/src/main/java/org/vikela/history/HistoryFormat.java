@@ -10,7 +10,7 @@ import org.vikela.history.codec.RecordCodec;
  */
 public final class HistoryFormat {
   /** Increment when a record's components, an enum's constants or a type's list index change. */
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
   static final int MAGIC = 0x564b4c48;
   static final String PART_SUFFIX = ".part";

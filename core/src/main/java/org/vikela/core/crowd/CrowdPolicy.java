@@ -60,6 +60,7 @@ public final class CrowdPolicy implements SessionPolicy {
   private final Discovery discovery;
   private final RadioProfile radio;
   private final TransferAdmission transfers;
+  private final DialGate dialGate;
   private final Timers.Timer scanTimer;
 
   /** Sessions that began a large file outside a crowd, or before the device had heard the crowd. */
@@ -69,7 +70,7 @@ public final class CrowdPolicy implements SessionPolicy {
   private long scanEndMicros = Long.MIN_VALUE;
   private long arrivalMicros;
   private AdvertInterval fastestInterval = AdvertInterval.MILLIS_100;
-  private double dialCredit;
+
   private boolean advertHeard;
 
   /** Requires a radio with Wi-Fi groups. */
@@ -79,7 +80,7 @@ public final class CrowdPolicy implements SessionPolicy {
     this.discovery = discovery;
     radio = kernel.getSettings().radio();
     transfers = new TransferAdmission(kernel, sessions, files, discovery::getSpareJoules);
-    dialCredit = kernel.getRandom().nextDouble();
+    dialGate = new DialGate(kernel.getRandom().nextDouble());
     scanTimer = kernel.getTimers().createTimer(() -> {});
     discovery.getNeighborhood().addAdvertListener(neighbor -> onAdvertHeard());
   }
@@ -131,7 +132,8 @@ public final class CrowdPolicy implements SessionPolicy {
             discovery.getNeighborhood().getCount() + 1,
             SESSIONS_PER_FLOW * radio.link().sharedRateFactor());
 
-    return !sessions.isUsingBaseBearer() && accumulateDial(DIAL_GAIN * probability);
+    return !sessions.isUsingBaseBearer()
+        && dialGate.admitDial(DIAL_GAIN * probability, getNowMicros());
   }
 
   @Override
@@ -189,14 +191,6 @@ public final class CrowdPolicy implements SessionPolicy {
       nextDecisionMicros = arrivalMicros + DECISION_MICROS;
     }
     fastestInterval = next;
-  }
-
-  /** Returns true as often as a draw with {@code probability} would, but at even intervals. */
-  private boolean accumulateDial(double probability) {
-    dialCredit += Math.max(0, Math.min(1, probability));
-    boolean due = dialCredit >= 1;
-    dialCredit %= 1;
-    return due;
   }
 
   private AdvertInterval selectFastestInterval() {

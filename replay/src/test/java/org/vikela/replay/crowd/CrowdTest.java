@@ -69,6 +69,14 @@ class CrowdTest {
   }
 
   @Test
+  void deviceDialsOnceAMinuteAfterItsFirstDozen() {
+    long sessionCount =
+        runScenario(Map.of()).streamRecords(HistoryRecord.SessionEnded.class).count();
+
+    assertThat(sessionCount / DEVICE_COUNT).isBetween(25L, 12L + 30);
+  }
+
+  @Test
   void routineNotesReachAttendees() {
     IntStream.range(0, 30).forEach(sender -> scenario.addNote(50, sender, sender + 30, false));
 

@@ -23,6 +23,7 @@
     <module>replay</module>
     <module>analysis</module>
     <module>training</module>
+    <module>benchmarks</module>
     <module>cli</module>
   </modules>
   <properties>
@@ -261,6 +262,11 @@
           <groupId>org.apache.maven.plugins</groupId>
           <artifactId>maven-compiler-plugin</artifactId>
           <version>3.14.1</version>
+        </plugin>
+        <plugin>
+          <groupId>org.apache.maven.plugins</groupId>
+          <artifactId>maven-dependency-plugin</artifactId>
+          <version>3.9.0</version>
         </plugin>
         <plugin>
           <groupId>org.apache.maven.plugins</groupId>

@@ -1,7 +1,6 @@
 package org.vikela.analysis;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,17 +15,22 @@ public final class ComparisonTable {
 
   private ComparisonTable() {}
 
-  /** Reads only each run's {@code summary.json}. Nested keys are joined with dots. */
+  /** Reads only each run's {@code summary.json}. */
   public static Path write(List<Path> runDirectories, Path outputDirectory) {
     List<ObjectNode> rows = new ArrayList<>();
     for (Path directory : runDirectories) {
-      ObjectNode row =
-          JsonNodeFactory.instance.objectNode().put("run", RunOutput.formatLabel(directory));
-      putScalars(row, "", Json.readFile(directory.resolve(Summary.FILE_NAME)));
-      rows.add(row);
+      ObjectNode row = Json.createObject().put("run", RunOutput.formatLabel(directory));
+      rows.add(row.setAll(readScalars(directory)));
     }
     new CsvFiles(outputDirectory).writeObjects(FILE_NAME, rows);
     return outputDirectory.resolve(FILE_NAME);
+  }
+
+  /** Returns the scalars of a run's summary. Nested keys are joined with dots. */
+  public static ObjectNode readScalars(Path runDirectory) {
+    ObjectNode scalars = Json.createObject();
+    putScalars(scalars, "", Json.readFile(runDirectory.resolve(Summary.FILE_NAME)));
+    return scalars;
   }
 
   private static void putScalars(ObjectNode row, String prefix, JsonNode object) {

@@ -21,12 +21,12 @@ public final class Json {
 
   private Json() {}
 
-  static ObjectNode createObject() {
+  public static ObjectNode createObject() {
     return MAPPER.createObjectNode();
   }
 
   /** Puts a rounded {@code value}, or null if it is undefined or infinite. */
-  static void putNumber(ObjectNode object, String key, double value) {
+  public static void putNumber(ObjectNode object, String key, double value) {
     if (Double.isFinite(value)) {
       object.put(
           key,

@@ -6,6 +6,7 @@ import static j2html.TagCreator.figcaption;
 import static j2html.TagCreator.figure;
 import static j2html.TagCreator.p;
 import static j2html.TagCreator.span;
+import static j2html.TagCreator.styleWithInlineFile;
 import static j2html.TagCreator.tag;
 import static j2html.TagCreator.text;
 
@@ -13,21 +14,24 @@ import com.fasterxml.jackson.databind.JsonNode;
 import j2html.tags.ContainerTag;
 import j2html.tags.DomContent;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.DoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** An inline SVG chart of lines or points. */
-final class Chart {
+/** An SVG chart of lines or points. */
+public final class Chart {
   /** Distinguishable with the common kinds of colour blindness. */
   private static final List<String> COLORS =
       List.of("#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9", "#333333");
 
-  private static final int WIDTH = 520;
-  private static final int HEIGHT = 290;
-  private static final int LEFT = 52;
+  static final int WIDTH = 520;
+  static final int HEIGHT = 290;
+  private static final int MIN_LEFT = 52;
+  private static final int CHARACTER_WIDTH = 7;
   private static final int RIGHT = 500;
   private static final int TOP = 26;
   private static final int BOTTOM = 250;
@@ -41,10 +45,10 @@ final class Chart {
   private final List<Series> series = new ArrayList<>();
 
   /** An axis label, and the axis for a given largest value. */
-  record AxisSpec(String label, DoubleFunction<Axis> factory) {}
+  public record AxisSpec(String label, DoubleFunction<Axis> factory) {}
 
   /** How a series is drawn; the lower-case name is its CSS class. */
-  enum Mark {
+  public enum Mark {
     SOLID,
     DASHED,
     POINTS
@@ -56,14 +60,14 @@ final class Chart {
     }
   }
 
-  Chart(String caption, AxisSpec horizontal, AxisSpec vertical) {
+  public Chart(String caption, AxisSpec horizontal, AxisSpec vertical) {
     this.caption = caption;
     this.horizontal = horizontal;
     this.vertical = vertical;
   }
 
   /** Adds {@code points}, an array of [x, y] pairs, unless it is empty. */
-  void addSeries(String label, int colorIndex, Mark mark, JsonNode points) {
+  public void addSeries(String label, int colorIndex, Mark mark, JsonNode points) {
     if (!points.isEmpty()) {
       series.add(new Series(label, COLORS.get(colorIndex % COLORS.size()), mark, points));
     }
@@ -73,28 +77,13 @@ final class Chart {
     if (series.isEmpty()) {
       return figure(figcaption(caption), p("No data in this run.").withClass("note"));
     }
-    Plot plot =
-        new Plot(horizontal.factory().apply(findMax(0)), vertical.factory().apply(findMax(1)));
     ContainerTag<?> svg = tag("svg");
     svg.attr("viewBox", "0 0 " + WIDTH + " " + HEIGHT)
         .attr("role", "img")
         .attr("aria-label", caption);
-    for (double tick : plot.yAxis().ticks()) {
-      svg.with(
-          tag("path").withClass("grid").attr("d", "M" + LEFT + " " + plot.toY(tick) + "H" + RIGHT));
-      svg.with(renderLabel(formatTick(tick), LEFT - LABEL_GAP, plot.toY(tick) + LABEL_GAP, "end"));
-    }
-    for (double tick : plot.xAxis().ticks()) {
-      svg.with(
-          tag("path").withClass("grid").attr("d", "M" + plot.toX(tick) + " " + TOP + "V" + BOTTOM));
-      svg.with(renderLabel(formatTick(tick), plot.toX(tick), BOTTOM + LINE_HEIGHT, "middle"));
-    }
-    svg.with(renderLabel(horizontal.label(), (LEFT + RIGHT) / 2f, HEIGHT - LABEL_GAP, "middle"));
-    svg.with(renderLabel(vertical.label(), LEFT, LINE_HEIGHT, "start"));
-    series.forEach(item -> svg.with(plot.renderSeries(item)));
     return figure(
         figcaption(caption),
-        svg,
+        drawPlot(svg),
         div(each(
                 series,
                 item ->
@@ -104,6 +93,51 @@ final class Chart {
                             .withStyle("color:" + item.color()),
                         text(item.label()))))
             .withClass("legend"));
+  }
+
+  static DomContent renderStyle() {
+    return styleWithInlineFile("/org/vikela/analysis/report/chart.css");
+  }
+
+  String getCaption() {
+    return caption;
+  }
+
+  Map<String, String> getColorsByLabel() {
+    Map<String, String> colors = new LinkedHashMap<>();
+    series.forEach(item -> colors.put(item.label(), item.color()));
+    return colors;
+  }
+
+  /** Adds the axes and series to {@code svg}, and returns it. */
+  DomContent drawPlot(ContainerTag<?> svg) {
+    Plot plot =
+        new Plot(horizontal.factory().apply(findMax(0)), vertical.factory().apply(findMax(1)));
+    for (double tick : plot.yAxis().ticks()) {
+      svg.with(
+          tag("path")
+              .withClass("grid")
+              .attr("d", "M" + plot.getLeft() + " " + plot.toY(tick) + "H" + RIGHT));
+      svg.with(
+          renderLabel(
+              plot.yAxis().formatTick(tick),
+              plot.getLeft() - LABEL_GAP,
+              plot.toY(tick) + LABEL_GAP,
+              "end"));
+    }
+    for (double tick : plot.xAxis().ticks()) {
+      svg.with(
+          tag("path").withClass("grid").attr("d", "M" + plot.toX(tick) + " " + TOP + "V" + BOTTOM));
+      svg.with(
+          renderLabel(
+              plot.xAxis().formatTick(tick), plot.toX(tick), BOTTOM + LINE_HEIGHT, "middle"));
+    }
+    svg.with(
+        renderLabel(
+            horizontal.label(), (plot.getLeft() + RIGHT) / 2f, HEIGHT - LABEL_GAP, "middle"));
+    svg.with(renderLabel(vertical.label(), plot.getLeft(), LINE_HEIGHT, "start"));
+    series.forEach(item -> svg.with(plot.renderSeries(item)));
+    return svg;
   }
 
   private double findMax(int coordinateIndex) {
@@ -118,13 +152,16 @@ final class Chart {
     return tag("text").attr("x", x).attr("y", y).attr("text-anchor", anchor).withText(label);
   }
 
-  private static String formatTick(double value) {
-    return String.format(Locale.ROOT, "%,.0f", value);
-  }
-
   private record Plot(Axis xAxis, Axis yAxis) {
+    /** Leaves room for the longest label of the vertical axis. */
+    int getLeft() {
+      return yAxis.ticks().stream()
+          .mapToInt(tick -> LABEL_GAP + CHARACTER_WIDTH * yAxis.formatTick(tick).length())
+          .reduce(MIN_LEFT, Math::max);
+    }
+
     float toX(double value) {
-      return (float) (LEFT + (RIGHT - LEFT) * xAxis.toFraction(value));
+      return (float) (getLeft() + (RIGHT - getLeft()) * xAxis.toFraction(value));
     }
 
     float toY(double value) {

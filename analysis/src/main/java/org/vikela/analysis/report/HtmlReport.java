@@ -49,6 +49,7 @@ public final class HtmlReport {
                               .withName("viewport")
                               .withContent("width=device-width, initial-scale=1"),
                           title(TITLE),
+                          Chart.renderStyle(),
                           style(
                               rawHtml(
                                   new String(styleSheet.readAllBytes(), StandardCharsets.UTF_8)))),

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -27,7 +28,10 @@ import org.vikela.runtime.store.DurableFiles;
 import org.vikela.runtime.store.FileCommitCounter;
 import org.vikela.runtime.store.SqliteStore;
 
-/** Measures a device that holds many notes. Arguments: a directory on the disk, and note counts. */
+/**
+ * Measures a device that holds many notes, and prints CSV rows of note count, figure and value.
+ * Arguments: a directory on the disk, and note counts.
+ */
 public final class DeviceBenchmark {
   private static final int DEVICE_COUNT = 3_000;
   private static final int VILLAGE_COUNT = 40;
@@ -39,17 +43,19 @@ public final class DeviceBenchmark {
 
   private final Roster roster = createRoster();
   private final Random random = new Random(1);
+  private final int noteCount;
 
-  private DeviceBenchmark() {}
+  private DeviceBenchmark(int noteCount) {
+    this.noteCount = noteCount;
+  }
 
   public static void main(String[] arguments) throws IOException {
     for (String noteCount : List.of(arguments).subList(1, arguments.length)) {
       Path directory = Files.createTempDirectory(Path.of(arguments[0]), "benchmark");
       try (FileCommitCounter counter =
           FileCommitCounter.open(directory.resolve("counter"), false)) {
-        System.out.printf("%s stored notes of %d bytes%n", noteCount, NOTE_BYTES);
-        DeviceBenchmark benchmark = new DeviceBenchmark();
-        benchmark.fillStore(directory, counter, Integer.parseInt(noteCount));
+        DeviceBenchmark benchmark = new DeviceBenchmark(Integer.parseInt(noteCount));
+        benchmark.fillStore(directory, counter);
         benchmark.measureDevice(directory, counter);
       } finally {
         DurableFiles.deleteRecursively(directory);
@@ -57,7 +63,7 @@ public final class DeviceBenchmark {
     }
   }
 
-  private void fillStore(Path directory, CommitCounter counter, int noteCount) {
+  private void fillStore(Path directory, CommitCounter counter) {
     try (SqliteStore store = SqliteStore.open(JdbcConnection.PORTS, directory)) {
       EmbeddedHandset handset = new EmbeddedHandset(createIdentity(0), store, counter);
       for (int sentCount = 0; sentCount < noteCount; sentCount += FILL_BATCH_SIZE) {
@@ -76,12 +82,10 @@ public final class DeviceBenchmark {
     try (SqliteStore store = SqliteStore.open(JdbcConnection.PORTS, directory)) {
       EmbeddedHandset handset = new EmbeddedHandset(createIdentity(0), store, counter);
       handset.callDevice(services -> services.messages().getStatistics());
-      System.out.printf(
-          "  load in a warm JVM     %.0f ms%n", (System.nanoTime() - startNanos) / 1e6);
+      printFigure("load_ms", (System.nanoTime() - startNanos) / 1e6);
       System.gc();
-      System.out.printf(
-          "  live heap              %.1f MB%n",
-          ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() / 1e6);
+      printFigure(
+          "heap_mb", ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() / 1e6);
       measureSends(handset, directory.resolve("probe"));
       measureSessions(handset, directory);
     }
@@ -101,7 +105,7 @@ public final class DeviceBenchmark {
       }
     }
     printPercentiles("send", sendNanos);
-    printPercentiles("bare write and fsync", syncNanos);
+    printPercentiles("fsync", syncNanos);
   }
 
   /** Meets each of some empty peers several times. The CPU time is that of both ends. */
@@ -123,11 +127,10 @@ public final class DeviceBenchmark {
       }
     }
     for (int meeting = 0; meeting < MEETING_COUNT; meeting++) {
-      System.out.printf(
-          "  session %d, mean        %.1f ms of CPU, %d notes moved%n",
-          meeting + 1,
-          Arrays.stream(cpuNanos[meeting]).sum() / 1e6 / PEER_COUNT,
-          Arrays.stream(movedCounts[meeting]).sum() / PEER_COUNT);
+      String prefix = "session_" + (meeting + 1);
+      printFigure(prefix + "_cpu_ms", Arrays.stream(cpuNanos[meeting]).sum() / 1e6 / PEER_COUNT);
+      printFigure(
+          prefix + "_moved_notes", Arrays.stream(movedCounts[meeting]).average().orElseThrow());
     }
   }
 
@@ -149,11 +152,14 @@ public final class DeviceBenchmark {
     return clock.getAsLong() - startNanos;
   }
 
-  private static void printPercentiles(String name, long[] nanos) {
+  private void printPercentiles(String name, long[] nanos) {
     Arrays.sort(nanos);
-    System.out.printf(
-        "  %-22s p50 %.2f ms, p99 %.2f ms%n",
-        name, nanos[nanos.length / 2] / 1e6, nanos[nanos.length * 99 / 100] / 1e6);
+    printFigure(name + "_ms_p50", nanos[nanos.length / 2] / 1e6);
+    printFigure(name + "_ms_p99", nanos[nanos.length * 99 / 100] / 1e6);
+  }
+
+  private void printFigure(String figure, double value) {
+    System.out.printf(Locale.ROOT, "%d,%s,%.3f%n", noteCount, figure, value);
   }
 
   private Identity createIdentity(int index) {

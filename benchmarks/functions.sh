@@ -1,0 +1,62 @@
+# shellcheck shell=bash
+# The functions that plan.toml calls. A job has WORKLOADS and TRACES, the input directories, and an empty
+# JOB_DIRECTORY. A scenario's command also has SEED, and writes the directory SCENARIO.
+
+vikela=cli/target/vikela/bin/vikela
+
+# Usage: run_workload GENERATOR PRESET
+run_workload() { python3 "$WORKLOADS/$1.py" "$2" "$SCENARIO" --seed "$SEED"; }
+
+# Usage: edit_scenario SCRIPT OPTION...
+edit_scenario() { python3 "$WORKLOADS/$1.py" "$SCENARIO" --seed "$SEED" "${@:2}"; }
+
+generate_scenario() { $vikela scenario generate "$@" --seed "$SEED" --output "$SCENARIO"; }
+
+import_trace() {
+  $vikela scenario import "$TRACES/$1" --notes-per-device-day 40 --titles 0 --seed "$SEED" --output "$SCENARIO"
+}
+
+remove_files() { rm "$SCENARIO"/{files,requests}.csv; }
+
+read_setting() { sed -n "s/^$1 = //p" "$SCENARIO/scenario.toml"; }
+
+# Adds nine copies of each note, each two days and a minute after the last, wrapping at the end of the run.
+multiply_notes() {
+  awk -F, -v OFS=, -v duration_s="$(read_setting duration_s)" '
+    { print }
+    NR > 1 { for (copy = 1; copy < 10; copy++) { $1 = sprintf("%.1f", ($1 + 172860) % duration_s); print } }
+  ' "$SCENARIO/notes.csv" >"$JOB_DIRECTORY/notes.csv"
+  mv "$JOB_DIRECTORY/notes.csv" "$SCENARIO"
+}
+
+# Usage: add_flood COUNT PRIORITY DESTINATION
+# The first note's sender queues notes of 64 KiB for 14 days, at the end of the warm-up so that none is scored.
+# The added device "dead" has no contacts.
+add_flood() {
+  local sender
+  sender=$(sed -n 2p "$SCENARIO/notes.csv" | cut -d, -f2)
+  sed -i '2{p;s/^[^,]*/dead/}' "$SCENARIO/devices.csv"
+  seq -f "$(($(read_setting warmup_s) - 1000)).%04g,$sender,$3,65536,$2,1209600" "$1" >>"$SCENARIO/notes.csv"
+}
+
+# Two workers share one courier, who has a minute a day at the clinic. One sends an urgent note each day.
+write_sole_courier() (
+  mkdir "$SCENARIO"
+  cd "$SCENARIO" || exit
+  printf 'duration_s = 1468800\nwarmup_s = 345600\n' >scenario.toml
+  printf '%s\n' device_id,village,role clinic-1,town,clinic {flooder,neighbor,courier},village,worker >devices.csv
+  printf '%s\n' time_s,sender,destination,size_bytes,priority,ttl_s 0,flooder,clinic-1,1500,urgent,259200 >notes.csv
+  echo start_s,end_s,device_a,device_b >contacts.csv
+  for ((morning_s = 28800; morning_s < 1468800; morning_s += 86400)); do
+    echo "$morning_s,neighbor,clinic-1,1500,urgent,259200" >>notes.csv
+    printf '%d,%d,courier,%s\n' $morning_s $((morning_s + 600)) flooder \
+      $((morning_s + 3600)) $((morning_s + 3660)) neighbor \
+      $((morning_s + 10800)) $((morning_s + 10860)) clinic-1 >>contacts.csv
+  done
+)
+
+# Usage: run_test_class JVM_OPTION... CLASS ARGUMENT...
+run_test_class() {
+  java -XX:+UseSerialGC -Dvikela.executable=$vikela \
+    -cp 'cli/target/vikela/lib/*:cli/target/dependency/*:cli/target/test-classes:node/target/test-classes' "$@"
+}

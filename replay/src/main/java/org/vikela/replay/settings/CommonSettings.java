@@ -2,6 +2,7 @@ package org.vikela.replay.settings;
 
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Policies;
+import org.vikela.core.platform.FileScale;
 import org.vikela.core.platform.RadioProfile;
 
 /** The values of {@link DeviceSettings}, in a form that a run can send to its processes. */
@@ -23,7 +24,7 @@ public record CommonSettings(
         urgentCopyLimit,
         routineCopyLimit,
         deviceCacheBytes,
-        new DivisorScale(fileScale),
+        fileScale == 1 ? FileScale.NONE : new DivisorScale(fileScale),
         policies);
   }
 }

@@ -102,6 +102,11 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
     blockingExecutor.execute(() -> store.reserveLogSpace(RESERVED_LOG_BYTES));
   }
 
+  /** Makes the records of the synced commits durable outside the store. Any thread may call it. */
+  void syncHistory() {
+    history.syncRecords();
+  }
+
   void syncCommits() {
     if (hasUnsyncedCommits) {
       blockingExecutor.execute(store::syncBatches);

@@ -68,7 +68,10 @@ final class HostedDevice implements DeviceAccess {
 
   @Override
   public <T> T call(Function<Services, T> action) {
-    return calls.awaitCall(() -> callDevice(action));
+    T result = calls.awaitCall(() -> callDevice(action));
+    // The checker must know what a client was told, even if the store is damaged next.
+    storage.syncHistory();
+    return result;
   }
 
   @Override

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Fenced;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.note.HeaderExtension;
 import org.vikela.core.message.note.SealedNote;
@@ -75,6 +76,28 @@ class ForkTest extends NoteFixture {
                 .header()
                 .extension())
         .isEqualTo(HeaderExtension.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void expiredNotesOfEpochsThatAFullHeaderOmitsGetAGap(int deliveredCount) {
+    sendNotes(sender, "delivered", deliveredCount);
+    network.runSessions(sender, destination);
+    for (int index = 0; index < HeaderExtension.MAX_EARLIER_EPOCHS + 10; index++) {
+      sendNote("expired", Micros.HOUR);
+      sender.boot();
+    }
+    network.runFor(Micros.DAY);
+    sendNote("last");
+
+    network.runSessions(sender, destination);
+
+    long nextSequence = 1;
+    for (InboxEntry entry : destination.call(services -> services.messages().readInbox(0, 1_000))) {
+      assertThat(entry.sequence()).isEqualTo(nextSequence);
+      nextSequence = entry.lastSequence() + 1;
+    }
+    assertThat(readTexts(destination)).endsWith(TestApp.GAP, "last");
   }
 
   @Test

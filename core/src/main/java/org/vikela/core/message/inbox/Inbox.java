@@ -27,12 +27,14 @@ import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.cursor.CursorPublisher;
 import org.vikela.core.message.cursor.RecencyMaps;
 import org.vikela.core.message.note.EpochStream;
+import org.vikela.core.message.note.HeaderExtension;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.NoteCipher;
 import org.vikela.core.message.note.NoteEnvelope;
 import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.Predecessors;
 import org.vikela.core.message.note.SealedNote;
+import org.vikela.core.message.note.StreamId;
 import org.vikela.core.platform.StoreReader;
 import org.vikela.core.wire.ByteReader;
 
@@ -279,7 +281,11 @@ public final class Inbox {
    */
   private void appendAfterPredecessors(ArrivedNote note) {
     long lastSeparateIndex = log.getEntryCount() + InboxEntry.MAX_SEPARATE_GAPS;
-    for (Predecessors range : note.header().listPredecessors()) {
+    List<Predecessors> ranges = note.header().listPredecessors();
+    if (ranges.size() >= HeaderExtension.MAX_EARLIER_EPOCHS) {
+      appendUnlistedGap(ranges.get(0));
+    }
+    for (Predecessors range : ranges) {
       for (ArrivedNote held :
           new ArrayList<>(
               heldBack.getNotes(range.source()).headMap(range.lastSequence(), true).values())) {
@@ -290,6 +296,25 @@ public final class Inbox {
       appendGaps(range, range.lastSequence(), lastSeparateIndex);
     }
     appendNote(note);
+  }
+
+  /**
+   * Appends one gap for the epochs before {@code oldest} that a full header omits. Sequences
+   * continue across epochs, so the log shows where they begin, unless an earlier incarnation had
+   * the stream.
+   */
+  private void appendUnlistedGap(Predecessors oldest) {
+    StreamId stream = oldest.source().stream();
+    if (readCursor(oldest.source(), 0) > 0
+        || heldBack.listFirstNotes(stream).stream()
+            .anyMatch(held -> held.header().sequence() < oldest.firstSequence())) {
+      return;
+    }
+    long firstMissing = log.findLastSequence(stream) + 1;
+    if (firstMissing < oldest.firstSequence()
+        && (firstMissing > 1 || kernel.getIncarnation() == 1)) {
+      log.appendGap(oldest.source(), firstMissing, oldest.firstSequence() - 1);
+    }
   }
 
   /** Appends a gap for each note, or one for all if they would pass {@code lastSeparateIndex}. */

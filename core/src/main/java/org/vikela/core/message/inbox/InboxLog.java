@@ -3,6 +3,7 @@ package org.vikela.core.message.inbox;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -298,6 +299,20 @@ public final class InboxLog {
     return handset.generation() < latest.generation()
         ? SenderStatus.REPLACED
         : SenderStatus.ENROLLED;
+  }
+
+  /**
+   * Returns the highest sequence of {@code stream} that has an entry, or 0. Reads the whole log.
+   */
+  long findLastSequence(StreamId stream) {
+    AtomicLong lastSequence = new AtomicLong();
+    scanRows(
+        row -> {
+          if (row.source().stream().equals(stream)) {
+            lastSequence.accumulateAndGet(row.lastSequence(), Math::max);
+          }
+        });
+    return lastSequence.get();
   }
 
   /** Visits every entry that damage has left. */

@@ -2,6 +2,7 @@ package org.vikela.core.routing;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -9,6 +10,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.Names;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
@@ -55,8 +57,10 @@ public final class Trips {
     transaction.getCommitted().scan(TABLE, (key, row) -> loadEntry(new FieldReader(row)));
   }
 
-  /** Declares a departure for {@code village} in {@code leadMicros}, replacing an earlier one. */
-  public void declareTrip(String village, long leadMicros) {
+  /**
+   * Declares a departure for {@code villageName} in {@code leadMicros}, replacing an earlier one.
+   */
+  public void declareTrip(String villageName, long leadMicros) {
     if (leadMicros < 0 || leadMicros > MAX_LEAD_MICROS) {
       throw new RequestRejectedException(
           RequestRejectedException.Reason.INVALID,
@@ -65,7 +69,14 @@ public final class Trips {
               + " s from now, got "
               + leadMicros / Micros.SECOND);
     }
-    int villageIndex = findVillageIndex(village);
+    Member resident = findResident(villageName);
+    if (resident == null) {
+      throw new RequestRejectedException(
+          RequestRejectedException.Reason.INVALID,
+          "village '" + villageName + "' is not in the roster");
+    }
+    String village = resident.enrolment().village();
+    int villageIndex = resident.villageIndex();
     if (!entries.containsKey(village) && listTrips().size() >= MAX_TRIP_COUNT) {
       throw new RequestRejectedException(
           RequestRejectedException.Reason.CONFLICT,
@@ -87,7 +98,8 @@ public final class Trips {
   }
 
   public void cancelTrip(String village) {
-    Entry entry = entries.get(village);
+    Member resident = findResident(village);
+    Entry entry = entries.get(resident == null ? village : resident.enrolment().village());
     if (entry == null || hasEnded(entry)) {
       throw new RequestRejectedException(
           RequestRejectedException.Reason.NOT_FOUND, "no trip to '" + village + "' is declared");
@@ -113,14 +125,18 @@ public final class Trips {
     return Trip.selectCurrent(trips);
   }
 
-  private int findVillageIndex(String village) {
+  /** An exact match wins, since an earlier release may have enrolled several spellings. */
+  private @Nullable Member findResident(String village) {
+    Map<String, Member> residentsByVillage = new LinkedHashMap<>();
     for (Member member : membership.getRoster().getMembers()) {
       if (member.enrolment().village().equals(village)) {
-        return member.villageIndex();
+        return member;
       }
+      residentsByVillage.put(member.enrolment().village(), member);
     }
-    throw new RequestRejectedException(
-        RequestRejectedException.Reason.INVALID, "village '" + village + "' is not in the roster");
+    String key = Names.getComparisonKey(village);
+    residentsByVillage.keySet().removeIf(name -> !Names.getComparisonKey(name).equals(key));
+    return residentsByVillage.values().stream().findFirst().orElse(null);
   }
 
   private void deleteEntry(Entry entry) {

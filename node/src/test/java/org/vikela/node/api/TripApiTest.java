@@ -3,6 +3,7 @@ package org.vikela.node.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,17 @@ class TripApiTest {
         .satisfies(trip -> assertThat(trip.path("departure_in_s").asInt()).isBetween(6_600, 7_200));
     assertThat(amina.client().deleteResource("/v1/trips?village=Maseno").path("trips")).isEmpty();
     assertProblem(amina.callApi("DELETE", "/v1/trips?village=Maseno"), 404, "Maseno");
+  }
+
+  @Test
+  void villageIsFoundInAnotherCaseOrSpacing() throws Exception {
+    JsonNode answer =
+        program
+            .startNode("amina")
+            .client()
+            .putJson("/v1/trips", Json.createObject().put("village", "MASENO\u00a0"));
+
+    assertThat(answer.findValuesAsText("village")).containsExactly("Maseno");
   }
 
   @Test

@@ -103,3 +103,26 @@ page cache, and turning off `cell_size_check` or `secure_delete`, did not speed 
 One migrator copies format 1 into a new directory and renames twice. Each feature converts its own tables, and
 chunk files are hard-linked. `Release030Test` runs nodes on directories that 0.3.0 wrote, and
 `StorePowerLossTest` cuts the power at each file operation of a migration.
+
+## Damage with a second fault
+
+Real nodes on a 300 MB tmpfs, and on directories written by 0.3.0, showed three gaps.
+
+| case | before | after |
+| --- | --- | --- |
+| A bad bit or sector while another app has filled the disk, 5 trials | 3 starting nodes exited; 2 running ones refused reads and urgent notes | All repair, save and deliver |
+| A flipped bit, zeros or deletion in each of 5 small files | 10 of 15 never started again | 15 start with their inbox |
+| A zeroed sector in a format 1 database with 301 inbox notes, 8 trials | 7 never started; 1 started empty | 4 lose no note, 3 lose 10, 1 loses 36; all fence |
+
+**Full disk.** Deleting chunk files for room was rejected: the store cannot tell a cached video from a
+publisher's only copy, and may have none. A node holds a file of the size that a repair needs, and deletes it
+first. That about doubles the space of its rows, so replays do without.
+
+**Small files.** No peer can supply a private key, so it needs a second copy. The copies need no checksum: the
+roster is signed, and names the key. An unreadable token is replaced.
+
+**Format 1.** SQLite's scan stops at the first bad page, so the salvage reads leaf pages itself. Of 160 further
+seeded trials, all 80 with a bad sector loaded. So did 77 of 80 with ten flipped bits; the other 3 had a receipt
+row that no longer decodes, which nothing detects before the load.
+
+An upgrade on a full disk still exits, and changes nothing.

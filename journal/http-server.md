@@ -31,3 +31,18 @@ chunk and makes a truncated listing look whole. The response cuts the socket fir
 `java.net.URI` has no host for `emr_api`, and both JDK clients ignore `user:password@` and
 `https_proxy`. The webhook now uses Apache HttpClient, which shares HttpCore. Calls to the device stay
 on `HttpURLConnection`, for the start-up time of short commands (`command-timing.md`).
+
+## The heap of stalled clients
+
+Timeouts and eviction bound connections, but not what each holds. On a 64 MB node, each of these exhausted the
+heap: 12 paused uploads of a 4 MB form, 20 paused submissions, 100 paused JSON bodies of 1 MB, 1,000 paused notes
+of 85 kB, and 100 paused readers of an inbox of large notes. After 1,100 abandoned long polls, new calls were refused.
+
+Every buffered body now reserves its heap from a quarter of the maximum. A call that does not fit closes the
+holder whose client has stalled longest. In the same trials an urgent note and a publish then took at most 1.6 s.
+Behind 40 concurrent uploads they took over 6 s, since the device rewrote a chunk for each part of 128 KiB; with
+parts of 512 KiB they take 0.9 s.
+
+Two designs were rejected without a trial. Reserving by `Content-Length` at once lets silent clients queue for
+heap that they never use, so a reservation waits for the first 4 KiB. Spooling to temporary files puts patient
+data outside the store, and fails on a full disk.

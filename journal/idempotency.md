@@ -16,3 +16,10 @@ The last was chosen (0036552). The status and body equal the first answer's, and
 note that is saved. Every client of ours still fails loudly: `vikela send` on the header, and OpenRosa and
 `Messages.send` on the conflict itself. The web app takes a new key when the draft changes. The remaining
 risk is a third party's client that both reuses keys and ignores the header.
+
+## A restored sender
+
+A restore erases recent keys, so an app's retry was shown as a second referral. A note with a key now carries
+8 bytes of a hash of key and content, and the destination marks a later note with the same hash as `repeat_of`.
+It is still shown and forwarded. Hiding it would leave a sequence with no entry, and would orphan ODK attachments
+that name the repeat's id. Notes without a key cost nothing.

@@ -91,3 +91,28 @@ wipe, against 12% before and 17% with the chosen rule. With 6 titles from the wi
 
 The third rule kept relays from replacing a common title with one that had not left the publisher. Retuned
 weights had the same effect, until the import term was made to fall with the copies seen on peers.
+
+## Two named custodians
+
+The chosen rule above still lost titles: a courier held the only other copy, the publisher was wiped, and the
+courier evicted within its 18 hours of trust. It is replaced by the fourth rule's idea with evidence that
+names its custodian, and can therefore be relayed and counted.
+
+| rule, in an exhaustive model of six holders and one lost disk | result |
+| --- | --- |
+| Evict on two custodians, with the old take and release rules | Deadlock: custody merges into one device, and without a publisher nobody can evict |
+| Take custody below two known; release for two earlier ones, publisher first (chosen) | No loss and no deadlock |
+
+That deleted the 18 hours, the 10% holder share, the 90% quota for scarce titles and its village size limit.
+A village's copy remains as a cache policy, and its holder is a custodian because that costs nothing more.
+
+Relaying two names for each of 600 titles would add about 3.6 kB to a session. Instead a summary lists its
+sender's custody, every peer remembers three custodians a title, and names are sent only for copies whose
+holder says that it lacks evidence. A test showed a gap: a publisher never learned that its receiver had taken
+custody, so it could not tell later receivers. The receiver now says so at once.
+
+On `district` seed 1, custody and village copies together take 188 MB at the median and 1,016 MB at p99,
+among devices that ever held any.
+
+A full disk is the exception: a custodian gives up its largest copy if an urgent or incoming note does not fit.
+That counts as one lost disk, which the other custodian covers.

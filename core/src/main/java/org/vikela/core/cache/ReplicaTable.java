@@ -12,7 +12,6 @@ public final class ReplicaTable {
 
   private final BitSet localSlots = new BitSet();
   private final BitSet confinedSlots = new BitSet();
-  private final BitSet foreignConfinedSlots = new BitSet();
   private float[] holderShares = new float[0];
   private float[] foreignSupplyShares = new float[0];
   private float[] crowdSupplyShares = new float[0];
@@ -29,8 +28,7 @@ public final class ReplicaTable {
   }
 
   /** Records a session with a peer whose village has custodians of {@code villageSlots}. */
-  public void recordForeignPeer(
-      BitSet heldSlots, BitSet villageSlots, BitSet peerConfinedSlots, boolean habitual) {
+  public void recordForeignPeer(BitSet heldSlots, BitSet villageSlots, boolean habitual) {
     if (habitual) {
       recordPeer(heldSlots);
       foreignShare += SESSION_WEIGHT;
@@ -45,8 +43,6 @@ public final class ReplicaTable {
       }
     }
     confinedSlots.andNot(villageSlots);
-    foreignConfinedSlots.andNot(villageSlots);
-    foreignConfinedSlots.or(peerConfinedSlots);
   }
 
   /** Marks a title whose publisher is of this village. It starts out confined to the village. */
@@ -66,11 +62,6 @@ public final class ReplicaTable {
 
   public boolean isConfined(int slot) {
     return confinedSlots.get(slot);
-  }
-
-  /** Returns whether the title is believed to be confined to another village. */
-  public boolean isConfinedElsewhere(int slot) {
-    return foreignConfinedSlots.get(slot);
   }
 
   public BitSet listConfined() {

@@ -27,7 +27,7 @@ class UtilityPolicyTest {
 
     BitSet title = BitSet.valueOf(new long[] {1});
     for (int peerCount = 0; peerCount < 20; peerCount++) {
-      knowledge.getReplicas().recordForeignPeer(new BitSet(), title, new BitSet(), false);
+      knowledge.getReplicas().recordForeignPeer(new BitSet(), title, false);
     }
     assertThat(estimateImporterCount()).isLessThan(1);
 

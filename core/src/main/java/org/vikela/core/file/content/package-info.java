@@ -1,4 +1,4 @@
-/** How a file is divided into chunks and blocks, and the hashes that verify each of them. */
+/** How a file is divided into chunks and pieces, and the hashes that verify it. */
 @NullMarked
 package org.vikela.core.file.content;
 

@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.vikela.core.cache.Demand;
 import org.vikela.core.file.catalog.Catalog;
@@ -124,13 +123,6 @@ public final class Requests {
         ? isOpen(id)
         : ended.state() == RequestState.COMPLETE
             && clock.getAgeMicros() < ended.expiryMicros() + DELIVERY_HOLD_MICROS;
-  }
-
-  /** Returns the share of its lifetime that the open request for {@code id} has used. */
-  double getElapsedShare(FileId id) {
-    Request request = Objects.requireNonNull(openRequests.get(id));
-    return (clock.getAgeMicros() - request.openedMicros())
-        / (double) (request.expiryMicros() - request.openedMicros());
   }
 
   Set<FileId> getEndedIds() {

@@ -181,7 +181,7 @@ final class SummaryExchange {
       replicas.recordLocalPeer(summary.held(), summary.confined(), habitual);
       return new BitSet();
     }
-    replicas.recordForeignPeer(summary.held(), summary.inVillage(), summary.confined(), habitual);
+    replicas.recordForeignPeer(summary.held(), summary.inVillage(), habitual);
     summary.confined().andNot(knowledge.getVillageCopies().listKnown());
     return summary.confined();
   }

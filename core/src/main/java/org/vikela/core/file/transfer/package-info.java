@@ -1,4 +1,4 @@
-/** The file protocol of a session, and the exchange of single blocks for broadcast. */
+/** The file protocol of a session. */
 @NullMarked
 package org.vikela.core.file.transfer;
 

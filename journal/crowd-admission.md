@@ -35,7 +35,7 @@ devices can afford a transfer.
 
 **Killing an owner** halfway through a video, an hour into the market: its receiver resumed from another
 holder after 34 / 64 / 164 s, and finished 88 / 174 / 166 s late. The market completed 40.1 / 40.4 / 39.8 GB.
-The receiver waits for its title's next turn, not for the failure to be detected. In 12 kills among 60
+Detection takes 5 s; most of the rest is the wait for another holder's turn. In 12 kills among 60
 devices, the channel itself had no batch queued for 1 to 29 s. There, nine receivers resumed within 41 s,
 one after 538 s, and two not before the end.
 
@@ -60,7 +60,7 @@ a count of groups: a 5 MB form occupies a group mostly with its join.
 | **By requesters per waiting holder, at least 1** | 40.7 | 42.3 |
 
 I expected the hard part to be keeping the channels full. They were full from the second row on, with the
-wrong files. The video's only holder was one of some 200 contenders, so its second copy took 22 minutes;
+wrong files. The video's only holder competed with every other holder, so its second copy took 22 minutes;
 when the small requests ran out it had too few holders, and custody copies filled the gap.
 
 Fast adverts from senders gain nothing measurable in bytes. They stayed because they let a dead sender's

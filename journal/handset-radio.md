@@ -57,8 +57,8 @@ the promises must hold with an empty battery too, and runs that test this need t
 The aim was `district` in 90 s on 32 cores. Seed 31 took 458 s on 8 cores at `30b09c8`, file scale 4096; I
 had no idle 32-core machine, and more cores will help little. Its twelve markets depend on each other, and
 each has about 11,000 sessions. The old protocol held them in rounds, so hundreds ran in one parallel
-batch. Now they start at independent times and a few overlap. In a profile of `ward`, no function other
-than recording adverts has more than 7% of the working threads' samples.
+batch. Now they start at independent times and a few overlap. In a profile of `ward`, recording adverts
+is 11% of the samples, session frames 14%, and workers that spin with nothing to do 32%.
 
 | Change | Effect |
 | --- | --- |

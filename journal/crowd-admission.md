@@ -12,7 +12,8 @@ exchange changed between tables, so compare within one.
 
 ## Result
 
-`28cd7a0`, seeds 31 / 32 / 33. The left column is `scenario generate market --market-notes 500`, with
+The policy of `28cd7a0`, with the router from before its fix for tokens that cycle in gatherings;
+seeds 31 / 32 / 33. The left column is `scenario generate market --market-notes 500`, with
 `--market-side-m 100` for partial range. The right is the reference generator, where a note may also precede
 an arrival; its wait counts from when both are present.
 

@@ -354,6 +354,68 @@ full disk. The replayers of machines 0 and 3 were also killed, at 103 and 135 s,
   observed in this run.
 - The urgent wait was 326 / 786 / 1,100 virtual seconds (p50 / p90 / p99).
 
+## The earlier size again, and stricter rules
+
+`707c1f2` lightened the test after failures, which was wrong. It is reverted, backoff included.
+
+### What the test could not see
+
+- Its rule for a replaced disk passed unless a poll contradicted it, and `BlackBoxIT` replaced no disk. A
+  skipped note now needs an outcome that could be true at the time of the skip. Only a note whose sender's
+  disk was lost too is excused.
+- Almost no gap came from a timer: 1 of 273 in four runs was within 10 s of its expiry.
+
+A second run therefore strands about half of a sender's notes on a dead end, and replaces the destination's
+machine. It fails unless it saw gaps at their expiry, resumed streams and undeliverable notes: 16, 3 and 17
+in the first run, which also had 10 readdressed notes with new sequences.
+
+| Mutation of `core` | Result |
+| --- | --- |
+| Gaps released after half the wait | 10 `EARLY_GAP` in the new run; still none in the old one |
+| `undeliverable` in place of expiry | `check` on `tiny`: 47 violations |
+| Carriers never delete bodies | `check` on `tiny`: 24 violations |
+
+The judge also checks epochs and ages. Its first age rule assumed that `sent_at` has milliseconds and that
+`delay_s` is right to 2 s. The former has whole seconds, and the latter was up to 9 s low, so it may be 60 s low.
+
+### Defects found
+
+| Symptom | Cause and fix |
+| --- | --- |
+| A device stopped scanning with most of its energy left, and four requests stayed open. | Its reserves were shares of a full budget, which exceeded its short first period. They are now capped by what can be spent before the charge. |
+| A truncated `commit.log` gave `INCOMPLETE`, not `FAILED`, in `ReplayFaultIT`. | The last 250 ms of history were only in that file. An API write now syncs the history. |
+| On two cores, saves took over 100 s, and the last ones outlived the scenario. | Hosts spent 49-60 CPU seconds compiling and 34-38 stepping. See below. |
+
+| Two cores, seed 1 | CPU seconds | Slowest save, s | Runs passed |
+| --- | --- | --- | --- |
+| Default compilers | 279-422 | 118-167 | 0 of 3 |
+| No optimizing compiler, in the client too | 164-172 | 40-56 | 2 of 2 |
+| **None in the cluster, and one repeated step request for all of a device's waiting calls** | 157-268 | 28-75 | 15 of 16; see below |
+| The same, but cryptography is optimized | 170-367 | 57-182 | 1 of 3 |
+| The chosen one, but restarted devices catch up instead of skipping to the present | 167 | 40 | One run timed; no gain, so dropped |
+
+Cryptography is 85% of stepping without the optimizing compiler, but optimizing only that leaves all other
+code profiling itself. The shared step request was not measured alone.
+
+**The margin is thin.** The sixteenth run, on the slowest of eight machines, was half done after 150 s and
+was not judged; runs with that profile had failed. The probable cause is that a device ahead of a lagging
+encounter runs no call until that arrives, while the clients' retries take more of the CPU.
+
+### Review of the fault tests changed since 0.3.0
+
+| Change | Verdict |
+| --- | --- |
+| The burn test's inbox checker forgot a log at each disk fault. | Weaker: no order across resets, and a gap could stand for a shown note. Both restored; seeds 1-400 pass. |
+| The crowd fuzzers went with the broadcast protocol. | Weaker: altered adverts fail their MAC, so nothing fuzzed the hints. A new target seals them. |
+| The reflected frame became a frame under another key. | Weaker; restored on real session keys. |
+| The full-disk test moved to a simulated disk. | SQLite's own error was untested; restored. |
+| A crash may stall a crowd's channel for 60 s. | Weaker; it is 30 s again, for owner and client. |
+| The burn test runs two test routers for `prophet` and `spray-and-focus`. | Those baselines left `core`, and are no longer burned. |
+| The new damage test excuses a last record that is lost with its end marker. | The store cannot tell that from a torn write. |
+| Custody, revocation, corruption, store crashes, replay faults, the checker | As strict or stricter, or they follow a changed requirement. |
+
+The four fuzz targets ran 11,443 guided inputs, and three of them 8,232 random ones, with no failure.
+
 ## Not covered
 
 No outside check covers revocation, corrupt chunks or the energy budget. Eviction, rollbacks, clock
@@ -375,9 +437,8 @@ run_black_box() {
     org.vikela.cli.blackbox.BlackBoxMain "$@"
 }
 
-# The larger size. Use a new directory for each run: an existing record is resumed.
-run_black_box record runs/long runs/long/record.jsonl --seed 3 --load-s 360 --speed 60 \
-  --village-size 5 --notes-per-s 15 --titles 12 --fault-interval-ms 2500
+# A longer run. Use a new directory for each run: an existing record is resumed.
+run_black_box record runs/long runs/long/record.jsonl --seed 3 --load-s 360
 run_black_box judge runs/long/record.jsonl
 ```
 

@@ -392,7 +392,7 @@ The judge also checks epochs and ages. Its first age rule assumed that `sent_at`
 | No optimizing compiler, in the client too | 164-172 | 40-56 | 2 of 2 |
 | **None in the cluster, and one repeated step request for all of a device's waiting calls** | 157-268 | 28-75 | 15 of 16; see below |
 | The same, but cryptography is optimized | 170-367 | 57-182 | 1 of 3 |
-| The chosen one, but restarted devices catch up instead of skipping to the present | 167 | 40 | One run timed; no gain, so dropped |
+| The chosen one, but restarted devices catch up instead of skipping to the present | 167-172 | 40 | 2 of 2, but no faster, so dropped |
 
 Cryptography is 85% of stepping without the optimizing compiler, but optimizing only that leaves all other
 code profiling itself. The shared step request was not measured alone.

@@ -46,7 +46,7 @@ public final class PredictivePolicy implements ListeningPolicy {
       ListeningMode mode, double aloneRatio, double accompaniedRatio, double visitorRatio) {}
 
   private final ModeModel model;
-  private final double effort;
+  private final double effort; private final double sustainableWatts;
   private final List<Option> options = new ArrayList<>();
 
   /** The power that is worth spending to capture one contact an hour. */
@@ -61,7 +61,7 @@ public final class PredictivePolicy implements ListeningPolicy {
     RadioProfile radio = settings.radio();
     model = new ModeModel(radio);
     List<ListeningMode> modes = listModes();
-    ListeningMode floor = findFloor(modes, EnergyGovernor.getSustainableWatts(radio));
+    sustainableWatts = EnergyGovernor.getSustainableWatts(radio); ListeningMode floor = findFloor(modes);
     for (ListeningMode mode : modes) {
       if (!mode.isProbing() || mode.advert().compareTo(floor.advert()) >= 0) {
         options.add(
@@ -79,7 +79,7 @@ public final class PredictivePolicy implements ListeningPolicy {
     contactWatts =
         CONTACT_VALUE_HOURS
             * model.computeWatts(ModeModel.LOWEST_SCAN, 0)
-            * EnergyGovernor.getSustainableWatts(radio)
+            * sustainableWatts
             / EnergyGovernor.getSustainableWatts(DeviceSettings.DEFAULT.radio());
   }
 
@@ -102,7 +102,8 @@ public final class PredictivePolicy implements ListeningPolicy {
                   * (costedNeighborCount == 0 ? option.aloneRatio() : option.accompaniedRatio())
               + visitorsPerHour * option.visitorRatio();
       double utility = contactWatts * capturedPerHour - energyPrice * optionWatts[index];
-      if (utility > bestUtility) {
+      // A busy device that ran above its mean budget would lack the energy for its sessions later.
+if (utility > bestUtility && optionWatts[index] <= sustainableWatts) {
         bestIndex = index;
         bestUtility = utility;
       }
@@ -119,10 +120,10 @@ public final class PredictivePolicy implements ListeningPolicy {
   }
 
   /** Returns the cheapest of {@code modes} that some affordable mode finds in a short visit. */
-  private ListeningMode findFloor(List<ListeningMode> modes, double affordableWatts) {
+  private ListeningMode findFloor(List<ListeningMode> modes) {
     for (ListeningMode visitor : modes) {
       for (ListeningMode host : modes) {
-        if (model.computeWatts(host, 0) <= affordableWatts
+        if (model.computeWatts(host, 0) <= sustainableWatts
             && model.computeMissRatio(host, visitor, SHORTEST_VISIT_SECONDS)
                 <= MAX_VISIT_MISS_RATIO) {
           return visitor;

@@ -1,5 +1,7 @@
 package org.vikela.core.discovery;
 
+import org.vikela.core.platform.AdvertInterval;
+import org.vikela.core.platform.ScanMode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -64,7 +66,10 @@ class PredictivePolicyTest {
   }
 
   @Test
-  void mainsPoweredNodeAlwaysScans() {
+  void busiestDeviceStaysWithinItsMeanBudget() { RadioProfile radio = RadioProfile.ANDROID_SLOW; assertThat(selectMode(radio, 1_000, CONNECTED_PER_DAY, 0)).isEqualTo(ListeningMode.createScanning(AdvertInterval.MILLIS_250, ScanMode.LOW_POWER)); }
+
+@Test
+void mainsPoweredNodeAlwaysScans() {
     assertThat(selectMode(RadioProfile.LAN, 1e-5, CONNECTED_PER_DAY, 29).isProbing()).isFalse();
   }
 

@@ -34,6 +34,9 @@ public final class Discovery {
   /** How long a new urgent note counts as stranded, unless a contact starts. */
   private static final long STRANDED_MICROS = 3 * Micros.HOUR;
 
+  /** With no spare energy, expiries wait up to this long. A hub has several a minute. */
+  private static final long LOW_ENERGY_TIMER_MICROS = 5 * Micros.MINUTE;
+
   private final Kernel kernel;
   private final Membership membership;
   private final ListeningPolicy policy;
@@ -165,6 +168,7 @@ public final class Discovery {
     boolean raisable = !membership.isWithdrawn() && getSpareJoules(EnergyUse.ROUTINE_NOTES) > 0;
     advertiser.setInterval(membership.isWithdrawn() ? AdvertInterval.OFF : mode.advert(), raisable);
     advertiser.flush();
+    kernel.getTimers().setAgeGranularity(raisable ? 1 : LOW_ENERGY_TIMER_MICROS);
     scanner.setMode(mode, raisable);
     if (membership.isWithdrawn()) {
       scanner.stopScan();

@@ -46,7 +46,8 @@ public final class PredictivePolicy implements ListeningPolicy {
       ListeningMode mode, double aloneRatio, double accompaniedRatio, double visitorRatio) {}
 
   private final ModeModel model;
-  private final double effort; private final double sustainableWatts;
+  private final double effort;
+  private final double sustainableWatts;
   private final List<Option> options = new ArrayList<>();
 
   /** The power that is worth spending to capture one contact an hour. */
@@ -61,7 +62,8 @@ public final class PredictivePolicy implements ListeningPolicy {
     RadioProfile radio = settings.radio();
     model = new ModeModel(radio);
     List<ListeningMode> modes = listModes();
-    sustainableWatts = EnergyGovernor.getSustainableWatts(radio); ListeningMode floor = findFloor(modes);
+    sustainableWatts = EnergyGovernor.getSustainableWatts(radio);
+    ListeningMode floor = findFloor(modes);
     for (ListeningMode mode : modes) {
       if (!mode.isProbing() || mode.advert().compareTo(floor.advert()) >= 0) {
         options.add(
@@ -103,7 +105,7 @@ public final class PredictivePolicy implements ListeningPolicy {
               + visitorsPerHour * option.visitorRatio();
       double utility = contactWatts * capturedPerHour - energyPrice * optionWatts[index];
       // A busy device that ran above its mean budget would lack the energy for its sessions later.
-if (utility > bestUtility && optionWatts[index] <= sustainableWatts) {
+      if (utility > bestUtility && optionWatts[index] <= sustainableWatts) {
         bestIndex = index;
         bestUtility = utility;
       }

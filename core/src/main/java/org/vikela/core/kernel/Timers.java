@@ -20,6 +20,7 @@ public final class Timers {
 
   private long nextDueMicros = Long.MAX_VALUE;
   private long nextId;
+  private long ageGranularityMicros = 1;
 
   Timers(DeviceClock clock) {
     this.clock = clock;
@@ -28,6 +29,11 @@ public final class Timers {
   /** Returns a timer that is not yet scheduled. */
   public Timer createTimer(Runnable action) {
     return new Timer(nextId++, action);
+  }
+
+  /** Rounds later calls of {@link Timer#scheduleAtAge} up, so that many expiries share one wake. */
+  public void setAgeGranularity(long granularityMicros) {
+    ageGranularityMicros = granularityMicros;
   }
 
   /** Runs the timers that are due, including those that they schedule for now. */
@@ -107,7 +113,11 @@ public final class Timers {
 
     /** Runs the action once {@link DeviceClock#getAgeMicros} has reached {@code ageMicros}. */
     public void scheduleAtAge(long ageMicros) {
-      scheduleAt(ageMicros == Long.MAX_VALUE ? ageMicros : clock.toMonotonicMicros(ageMicros));
+      scheduleAt(
+          ageMicros == Long.MAX_VALUE
+              ? ageMicros
+              : clock.toMonotonicMicros(
+                  ageMicros + Math.floorMod(-ageMicros, ageGranularityMicros)));
     }
 
     public boolean isScheduled() {

@@ -2,7 +2,12 @@ package org.vikela.core.discovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.vikela.core.Internals;
+import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.platform.AdvertInterval;
@@ -59,6 +64,27 @@ class DiscoveryTest {
     assertThat(crowd.getRadio().getAdverts().getScan(drained)).isEqualTo(ScanMode.OFF);
     assertThat(crowd.getRadio().getAdverts().getAdvert(drained).interval())
         .isEqualTo(AdvertInterval.OFF);
+  }
+
+  @Test
+  void expiriesShareWakesOnADeviceWithNoSpareEnergy() {
+    device.setRemainingJoules(300);
+    network.runFor(Micros.HOUR);
+    List<Long> expiriesMicros = new ArrayList<>();
+    device.call(
+        services -> {
+          Kernel kernel = Internals.getKernel(services);
+          for (int minute = 1; minute <= 20; minute++) {
+            kernel
+                .getTimers()
+                .createTimer(() -> expiriesMicros.add(network.getNowMicros()))
+                .scheduleAtAge(kernel.getClock().getAgeMicros() + minute * Micros.MINUTE);
+          }
+          return services;
+        });
+    network.runFor(26 * Micros.MINUTE);
+    assertThat(expiriesMicros).hasSize(20);
+    assertThat(new HashSet<>(expiriesMicros)).hasSizeLessThanOrEqualTo(5);
   }
 
   @Test

@@ -1,7 +1,5 @@
 package org.vikela.core.discovery;
 
-import org.vikela.core.platform.AdvertInterval;
-import org.vikela.core.platform.ScanMode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -12,9 +10,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.platform.AdvertInterval;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.platform.RadioProfile;
 import org.vikela.core.platform.Reading;
+import org.vikela.core.platform.ScanMode;
 import org.vikela.core.testing.TestSettings;
 
 class PredictivePolicyTest {
@@ -66,10 +66,14 @@ class PredictivePolicyTest {
   }
 
   @Test
-  void busiestDeviceStaysWithinItsMeanBudget() { RadioProfile radio = RadioProfile.ANDROID_SLOW; assertThat(selectMode(radio, 1_000, CONNECTED_PER_DAY, 0)).isEqualTo(ListeningMode.createScanning(AdvertInterval.MILLIS_250, ScanMode.LOW_POWER)); }
+  void busiestDeviceStaysWithinItsMeanBudget() {
+    RadioProfile radio = RadioProfile.ANDROID_SLOW;
+    assertThat(selectMode(radio, 1_000, CONNECTED_PER_DAY, 0))
+        .isEqualTo(ListeningMode.createScanning(AdvertInterval.MILLIS_250, ScanMode.LOW_POWER));
+  }
 
-@Test
-void mainsPoweredNodeAlwaysScans() {
+  @Test
+  void mainsPoweredNodeAlwaysScans() {
     assertThat(selectMode(RadioProfile.LAN, 1e-5, CONNECTED_PER_DAY, 29).isProbing()).isFalse();
   }
 

@@ -1,5 +1,7 @@
 # Clock filter: narrower windows from a Kalman filter and slow steering
 
+This design is deleted; commit `aed708b` has it. [handset-listening](handset-listening.md) replaces it.
+
 Discovery used 0.37 of the energy of `periodic` at equal capture, against a goal of 0.25 (5.75 mW).
 This entry replaces the merging rules of [slot-clock](slot-clock.md). It reached 0.31.
 

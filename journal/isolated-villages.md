@@ -1,5 +1,7 @@
 # Isolated villages: first follow the outside clock, then let the visitor beacon
 
+This design is deleted; commit `aed708b` has it. [handset-listening](handset-listening.md) replaces it.
+
 A hamlet of 12 gets one 30 s visit on six nights in ten. On `clinic --hamlet-size 12 --titles 0`,
 seeds 1 to 14, it caught 58 of 105 visits after warm-up. All runs here use the simulator with
 `listening.contact_value_j=2100`, no files and, unless stated, no notes.

@@ -1,5 +1,7 @@
 # Listening schedule: one objective instead of modes
 
+This design is deleted; commit `aed708b` has it. [handset-listening](handset-listening.md) replaces it.
+
 The budget leaves 19.6 mW for listening, and a 20 s contact must be found within 17 s.
 
 ## Roofline

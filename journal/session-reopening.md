@@ -1,5 +1,7 @@
 # When a pair gets another session
 
+[dial-pacing](dial-pacing.md) replaces these rules; commit `aed708b` has them.
+
 A device did not connect to a peer for ten minutes after a complete session. Generated scenarios hid
 the cost, since a pair seldom meets twice in that time. Small scenarios showed two faults:
 

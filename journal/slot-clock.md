@@ -1,5 +1,7 @@
 # Slot clock: agreeing on 17-second boundaries through five meetings a day
 
+This design is deleted; commit `aed708b` has it. [handset-listening](handset-listening.md) replaces it.
+
 A shared window costs 1.9 mW for the wake and 8.8 mW for each second of width, so the clock error at
 a meeting sets the energy. Drift (15 ppm, 1.3 s a day) can be learned. Wander (a daily and a slow
 sinusoid of 2 ppm each) has to be tracked. A correction needs two to four days to cross a district.

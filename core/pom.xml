@@ -88,26 +88,6 @@
           <plugin>
             <groupId>org.codehaus.mojo</groupId>
             <artifactId>animal-sniffer-maven-plugin</artifactId>
-            <configuration>
-              <signature>
-                <groupId>com.toasttab.android</groupId>
-                <artifactId>gummy-bears-api-26</artifactId>
-                <version>0.15.0</version>
-              </signature>
-              <ignores>
-                <!-- The Android build tools desugar records. -->
-                <ignore>java.lang.Record</ignore>
-              </ignores>
-            </configuration>
-            <executions>
-              <execution>
-                <id>check-android-api</id>
-                <phase>process-classes</phase>
-                <goals>
-                  <goal>check</goal>
-                </goals>
-              </execution>
-            </executions>
           </plugin>
         </plugins>
       </build>

@@ -1,5 +1,6 @@
 package org.vikela.runtime.api;
 
+import org.apache.hc.core5.net.PercentCodec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -103,7 +104,7 @@ public record FileContent(DeviceAccess device, FileId id, FileInfo.Listing listi
     String name = listing.name();
     String type =
         INLINE_TYPES.get(name.substring(name.lastIndexOf('.') + 1).toLowerCase(Locale.ROOT));
-    String encodedName = URLEncoder.encode(name, UTF_8).replace("+", "%20").replace("*", "%2A");
+    String encodedName = PercentCodec.encode(name, UTF_8);
     return response
         .setHeader("Content-Type", type == null ? "application/octet-stream" : type)
         .setHeader(

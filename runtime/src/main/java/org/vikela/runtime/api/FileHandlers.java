@@ -1,5 +1,6 @@
 package org.vikela.runtime.api;
 
+import org.vikela.runtime.http.Streams;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -46,7 +47,7 @@ final class FileHandlers {
     long uploadId = device.call(services -> services.files().beginPublish(options));
     try {
       while (true) {
-        byte[] bytes = upload.content().readNBytes(UPLOAD_BUFFER_BYTES);
+        byte[] bytes = Streams.readBytes(upload.content(), UPLOAD_BUFFER_BYTES);
         if (bytes.length == 0) {
           break;
         }
@@ -142,7 +143,7 @@ final class FileHandlers {
     return LongPoll.waitUntil(
             request,
             services -> Optional.ofNullable(services.files().findFile(id)),
-            file -> file.isEmpty() || file.get().requestState() != RequestState.OPEN)
+            file -> !file.isPresent() || file.get().requestState() != RequestState.OPEN)
         .orElseThrow(
             () ->
                 new HttpException(

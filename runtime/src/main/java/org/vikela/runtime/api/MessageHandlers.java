@@ -1,5 +1,6 @@
 package org.vikela.runtime.api;
 
+import java.util.stream.Collectors;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -74,7 +75,7 @@ final class MessageHandlers {
         LongPoll.waitUntil(
                 request,
                 services -> Optional.ofNullable(services.messages().findOutboxEntry(messageId)),
-                found -> found.isEmpty() || found.get().state() != OutboxState.SAVED)
+                found -> !found.isPresent() || found.get().state() != OutboxState.SAVED)
             .orElseThrow(() -> notFound);
     ObjectNode json =
         request
@@ -103,7 +104,7 @@ final class MessageHandlers {
                             entry.priority() == Priority.URGENT
                                 ? MessageJson.encodeWithForecast(entry, messages)
                                 : MessageJson.encodeOutboxEntry(entry))
-                    .toList();
+                    .collect(Collectors.toList());
     return new LogListing(
             "messages",
             OUTBOX_BATCH_SIZE,
@@ -127,7 +128,7 @@ final class MessageHandlers {
         (messages, afterIndex, count) ->
             messages.readInbox(afterIndex, count).stream()
                 .map(MessageJson::encodeInboxEntry)
-                .toList();
+                .collect(Collectors.toList());
     return new LogListing(
             "entries", INBOX_BATCH_SIZE, QueueStatistics::inboxCount, positionTest, reader)
         .createResponse(request);

@@ -1,5 +1,6 @@
 package org.vikela.runtime.http;
 
+import org.bouncycastle.util.encoders.Hex;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
@@ -19,7 +20,7 @@ public final class Credentials {
 
   /** Returns a key that grants access to {@code scope} only, and does not reveal the token. */
   public String deriveKey(String scope) {
-    return HexFormat.of().formatHex(Hashes.computeHmac(token, scope.getBytes(UTF_8)), 0, KEY_BYTES);
+    return Hex.toHexString(Hashes.computeHmac(token, scope.getBytes(UTF_8)), 0, KEY_BYTES);
   }
 
   public boolean matchesKey(String scope, String key) {
@@ -28,6 +29,6 @@ public final class Credentials {
 
   boolean matchesAuthorization(String header) {
     return header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
-        && MessageDigest.isEqual(token, header.substring(SCHEME.length()).strip().getBytes(UTF_8));
+        && MessageDigest.isEqual(token, header.substring(SCHEME.length()).trim().getBytes(UTF_8));
   }
 }

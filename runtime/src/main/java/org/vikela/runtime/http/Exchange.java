@@ -53,7 +53,7 @@ public record Exchange(ClassicHttpRequest message, HeapAccount heap) {
    */
   public InputStream openBufferedBody(long heapBytes) throws IOException {
     InputStream body = getRequestBody();
-    byte[] start = body.readNBytes(UNRESERVED_BODY_BYTES + 1);
+    byte[] start = Streams.readBytes(body, UNRESERVED_BODY_BYTES + 1);
     if (start.length > UNRESERVED_BODY_BYTES) {
       heap.reserveBytes(heapBytes);
     }

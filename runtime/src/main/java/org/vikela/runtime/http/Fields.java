@@ -1,5 +1,7 @@
 package org.vikela.runtime.http;
 
+import java.io.UnsupportedEncodingException;
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonLocation;
@@ -34,10 +36,18 @@ public final class Fields {
     for (String pair : Objects.requireNonNullElse(rawQuery, "").split("&", -1)) {
       String[] parts = pair.split("=", 2);
       if (parts.length == 2 && !parts[1].isEmpty()) {
-        values.put(URLDecoder.decode(parts[0], UTF_8), URLDecoder.decode(parts[1], UTF_8));
+        values.put(decodeComponent(parts[0]), decodeComponent(parts[1]));
       }
     }
     return new Fields(values, true);
+  }
+
+  private static String decodeComponent(String encoded) {
+    try {
+      return URLDecoder.decode(encoded, UTF_8.name());
+    } catch (UnsupportedEncodingException e) {
+      throw new IllegalStateException("the platform has no UTF-8", e);
+    }
   }
 
   /** Parses an object that has only {@code knownNames}; an empty body is an empty object. */
@@ -80,7 +90,7 @@ public final class Fields {
 
   public <E extends Enum<E>> Optional<E> findEnum(String name, Class<E> type) {
     List<E> constants = List.of(type.getEnumConstants());
-    List<String> choices = constants.stream().map(Json::formatEnum).toList();
+    List<String> choices = constants.stream().map(Json::formatEnum).collect(Collectors.toList());
     Optional<Integer> index = findText(name).map(choices::indexOf);
     if (index.orElse(0) < 0) {
       throw HttpException.createBadRequest(name + " must be one of " + choices);

@@ -1,5 +1,7 @@
 package org.vikela.runtime.odk;
 
+import org.apache.commons.io.output.NullOutputStream;
+import org.bouncycastle.util.encoders.Hex;
 import java.io.OutputStream;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
@@ -140,8 +142,8 @@ final class FormCatalog {
         id -> {
           try {
             MessageDigest md5 = MessageDigest.getInstance("MD5");
-            file.copyContent(device, new DigestOutputStream(OutputStream.nullOutputStream(), md5));
-            return "md5:" + HexFormat.of().formatHex(md5.digest());
+            file.copyContent(device, new DigestOutputStream(NullOutputStream.INSTANCE, md5));
+            return "md5:" + Hex.toHexString(md5.digest());
           } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("the platform has no MD5", e);
           }

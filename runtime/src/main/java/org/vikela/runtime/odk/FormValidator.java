@@ -1,5 +1,6 @@
 package org.vikela.runtime.odk;
 
+import org.vikela.runtime.http.Streams;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -50,7 +51,7 @@ public final class FormValidator {
       }
       return new Result(body, List.of());
     }
-    byte[] document = body.readNBytes(FormNames.MAX_FORM_BYTES + 1);
+    byte[] document = Streams.readBytes(body, FormNames.MAX_FORM_BYTES + 1);
     return new Result(
         new SequenceInputStream(new ByteArrayInputStream(document), body),
         validateDocument(device, name, replaces, document));

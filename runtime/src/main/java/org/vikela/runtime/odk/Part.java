@@ -1,5 +1,6 @@
 package org.vikela.runtime.odk;
 
+import org.apache.commons.io.IOUtils;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -35,7 +36,7 @@ record Part(String name, String mediaType, byte[] content) {
               new Part(
                   name,
                   stream.getBodyDescriptor().getMimeType(),
-                  stream.getDecodedInputStream().readAllBytes()));
+                  IOUtils.toByteArray(stream.getDecodedInputStream())));
           name = "";
         }
       }

@@ -1,5 +1,10 @@
 package org.vikela.runtime.odk;
 
+import org.apache.hc.core5.http.message.BasicNameValuePair;
+import org.apache.hc.core5.net.WWWFormCodec;
+import java.util.Locale;
+import org.bouncycastle.util.encoders.Hex;
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
@@ -40,7 +45,7 @@ record Submission(String instanceId, Priority priority, byte[] document, List<Pa
    * @param mayBeUrgent whether an encrypted submission of a form id and version could be urgent
    */
   static Submission parseParts(List<Part> parts, BiPredicate<String, String> mayBeUrgent) {
-    List<Part> forms = parts.stream().filter(part -> part.name().equals(FORM_PART_NAME)).toList();
+    List<Part> forms = parts.stream().filter(part -> part.name().equals(FORM_PART_NAME)).collect(Collectors.toList());
     if (forms.size() != 1) {
       throw HttpException.createBadRequest(
           "expected one multipart/form-data part named "
@@ -58,7 +63,7 @@ record Submission(String instanceId, Priority priority, byte[] document, List<Pa
     List<Part> attachments =
         parts.stream()
             .filter(part -> !Set.of(FORM_PART_NAME, INCOMPLETE_PART_NAME).contains(part.name()))
-            .toList();
+            .collect(Collectors.toList());
     requireValidAttachments(attachments);
     Priority priority = isUrgent(root, mayBeUrgent) ? Priority.URGENT : Priority.ROUTINE;
     return new Submission(instanceId, priority, document, attachments);
@@ -77,10 +82,10 @@ record Submission(String instanceId, Priority priority, byte[] document, List<Pa
           PartNote.findAttempt(messages, createKey(attachment.name(), formNote.attemptIndex()));
       String contentType =
           String.format(
-              "%s; submission=%s; name=%s",
+              "%s; submission=%s; %s",
               attachment.mediaType(),
               MessageIds.format(form.messageId()),
-              URLEncoder.encode(attachment.name(), UTF_8));
+              WWWFormCodec.format(List.of(new BasicNameValuePair("name", attachment.name())), UTF_8));
       Runnable send =
           () -> note.sendNote(messages, destination, priority, contentType, attachment.content());
       if (note.earlier() == null) {
@@ -100,7 +105,7 @@ record Submission(String instanceId, Priority priority, byte[] document, List<Pa
     if (formAttemptIndex > 0) {
       identity.writeVarint(formAttemptIndex);
     }
-    return "odk:" + HexFormat.of().formatHex(Hashes.computeSha256(identity.toByteArray()));
+    return "odk:" + Hex.toHexString(Hashes.computeSha256(identity.toByteArray()));
   }
 
   private static void requireValidAttachments(List<Part> attachments) {
@@ -126,8 +131,7 @@ record Submission(String instanceId, Priority priority, byte[] document, List<Pa
     if (part.content().length > NoteRequest.MAX_BODY_BYTES) {
       throw new HttpException(
           Status.CONTENT_TOO_LARGE,
-          "'%s' has %d bytes, and the limit for a form or attachment is %d"
-              .formatted(part.name(), part.content().length, NoteRequest.MAX_BODY_BYTES));
+          String.format(Locale.ROOT, "'%s' has %d bytes, and the limit for a form or attachment is %d", part.name(), part.content().length, NoteRequest.MAX_BODY_BYTES));
     }
   }
 

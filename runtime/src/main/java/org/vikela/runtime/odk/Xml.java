@@ -43,16 +43,18 @@ final class Xml {
   }
 
   static Stream<Element> listChildren(Element parent) {
-    return Stream.iterate(parent.getFirstChild(), Objects::nonNull, Node::getNextSibling)
+    return selectElements(parent.getChildNodes());
+  }
+
+  private static Stream<Element> selectElements(NodeList nodes) {
+    return IntStream.range(0, nodes.getLength()).mapToObj(nodes::item)
         .filter(Element.class::isInstance)
         .map(Element.class::cast);
   }
 
   /** Returns the elements below {@code root} with {@code localName}, in any namespace. */
   static List<Element> listDescendants(Element root, String localName) {
-    NodeList nodes = root.getElementsByTagNameNS("*", localName);
-    return IntStream.range(0, nodes.getLength())
-        .mapToObj(index -> (Element) nodes.item(index))
+    return selectElements(root.getElementsByTagNameNS("*", localName))
         .collect(Collectors.toList());
   }
 
@@ -70,10 +72,10 @@ final class Xml {
     return current;
   }
 
-  /** Returns the stripped text of {@link #findElement}, unless it is empty. */
+  /** Returns the trimmed text of {@link #findElement}, unless it is empty. */
   static Optional<String> findText(Element root, String... localNames) {
     return findElement(root, localNames)
-        .map(element -> element.getTextContent().strip())
+        .map(element -> element.getTextContent().trim())
         .filter(text -> !text.isEmpty());
   }
 
@@ -96,7 +98,7 @@ final class Xml {
   static Response createResponse(Status status, Element root) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try {
-      TransformerFactory.newDefaultInstance()
+      TransformerFactory.newInstance()
           .newTransformer()
           .transform(new DOMSource(root.getOwnerDocument()), new StreamResult(bytes));
     } catch (TransformerException e) {
@@ -107,7 +109,8 @@ final class Xml {
 
   private static DocumentBuilder createBuilder() {
     try {
-      DocumentBuilderFactory factory = DocumentBuilderFactory.newDefaultNSInstance();
+      DocumentBuilderFactory factory = DocumentBuilderFactory.newInstance();
+      factory.setNamespaceAware(true);
       factory.setFeature(XMLConstants.FEATURE_SECURE_PROCESSING, true);
       factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
       factory.setAttribute("jdk.xml.maxElementDepth", MAX_ELEMENT_DEPTH);
@@ -116,7 +119,7 @@ final class Xml {
       builder.setErrorHandler(new DefaultHandler());
       return builder;
     } catch (ParserConfigurationException e) {
-      throw new IllegalStateException("the JDK's XML parser lacks a required feature", e);
+      throw new IllegalStateException("the platform's XML parser lacks a required feature", e);
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.vikela.runtime.server;
 
+import org.apache.commons.io.IOUtils;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -52,7 +53,7 @@ final class AssetRoutes {
       if (asset == null) {
         throw new HttpException(Status.NOT_FOUND, "the web app has no such file");
       }
-      return Response.fromBytes(Status.OK, mediaType + "; charset=utf-8", asset.readAllBytes());
+      return Response.fromBytes(Status.OK, mediaType + "; charset=utf-8", IOUtils.toByteArray(asset));
     }
   }
 }

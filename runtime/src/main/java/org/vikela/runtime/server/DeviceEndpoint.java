@@ -1,5 +1,6 @@
 package org.vikela.runtime.server;
 
+import org.apache.hc.core5.net.PercentCodec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URI;
@@ -20,6 +21,6 @@ public record DeviceEndpoint(URI url, String token, DeviceAccess device, ChangeS
 
   /** Returns the link that opens the web app and signs in. Browsers never send the fragment. */
   public String getAppUrl() {
-    return url + "/#token=" + URLEncoder.encode(token, UTF_8);
+    return url + "/#token=" + PercentCodec.encode(token, UTF_8);
   }
 }

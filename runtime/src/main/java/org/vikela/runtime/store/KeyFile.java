@@ -24,7 +24,7 @@ public final class KeyFile {
   }
 
   public static PrivateKeys readKeys(Path file) throws IOException {
-    String text = new String(Files.readAllBytes(file), UTF_8).strip();
+    String text = new String(Files.readAllBytes(file), UTF_8).trim();
     if (!text.matches("\\p{XDigit}{64}")) {
       throw new IllegalArgumentException(
           file + " is not a key file: expected 64 hexadecimal digits");

@@ -31,7 +31,7 @@ public final class PolicyCatalog {
   }
 
   /** Throws an {@link IllegalArgumentException} that names the first unknown or invalid setting. */
-  public static void validate(Policies policies, List<Parameter> extra) {
+  static void validate(Policies policies, List<Parameter> extra) {
 
     Map<String, Parameter> parameters = getParameters(extra);
     policies.overrides().forEach((key, value) -> requireInRange(key, value, parameters.get(key)));

@@ -12,7 +12,7 @@ import java.util.function.IntToDoubleFunction;
  */
 public final class CustodyEvidence {
   /** One more than an eviction needs, so that the expiry of one entry blocks nothing. */
-  public static final int MAX_CUSTODIANS = 3;
+  private static final int MAX_CUSTODIANS = 3;
 
   /** A device that was a custodian at most {@code ageHours} ago. */
   public record Custodian(int memberIndex, int ageHours) {

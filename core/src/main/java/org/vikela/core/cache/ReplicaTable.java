@@ -60,7 +60,7 @@ public final class ReplicaTable {
     confinedSlots.set(slot, confined);
   }
 
-  public boolean isConfined(int slot) {
+  boolean isConfined(int slot) {
     return confinedSlots.get(slot);
   }
 

@@ -14,11 +14,11 @@ import org.vikela.core.wire.ByteWriter;
  * bytes, sealed under the group key. Without the key, two adverts of a device cannot be linked.
  */
 public final class AdvertCodec {
-  public static final int ADVERT_BYTES = 24;
-  public static final int HINT_BYTES = 7;
+  static final int ADVERT_BYTES = 24;
+  private static final int HINT_BYTES = 7;
 
   /** The index in an advert that is sealed under a newer group key than the listener has. */
-  public static final int UNKNOWN_INDEX = -1;
+  static final int UNKNOWN_INDEX = -1;
 
   private static final byte[] FORMAT = {1};
   private static final int INDEX_BYTES = 3;
@@ -34,7 +34,7 @@ public final class AdvertCodec {
    * @param rosterDiffers whether the two devices disagree on an enrolment or a withdrawal, which a
    *     link settles whatever the hints say; always true if {@code member} is null
    */
-  public record Content(
+  record Content(
       int memberIndex, long hints, @Nullable Member member, boolean rosterDiffers) {}
 
   private final Membership membership;
@@ -61,7 +61,7 @@ public final class AdvertCodec {
   }
 
   /** Returns the content of {@code payload}, or null unless it is an advert of this programme. */
-  public @Nullable Content openAdvert(byte[] payload) {
+  @Nullable Content openAdvert(byte[] payload) {
     if (payload.length != ADVERT_BYTES || payload[0] != FORMAT[0]) {
       return null;
     }

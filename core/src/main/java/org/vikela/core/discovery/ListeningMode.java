@@ -15,7 +15,7 @@ public record ListeningMode(AdvertInterval advert, ScanMode scan, long probePeri
   static final long MAX_PROBE_PERIOD_MICROS = 30 * Micros.MINUTE;
 
   /** The cheapest mode in which a device can be found and dialed. */
-  public static final ListeningMode MINIMUM =
+  static final ListeningMode MINIMUM =
       createProbing(AdvertInterval.MILLIS_1000, MAX_PROBE_PERIOD_MICROS);
 
   /**

@@ -10,7 +10,7 @@ import org.vikela.core.wire.MalformedDataException;
  * @param publisher whether the device may publish files
  */
 public record Enrolment(String deviceId, String name, String village, boolean publisher) {
-  public static final int MAX_TEXT_LENGTH = 128;
+  private static final int MAX_TEXT_LENGTH = 128;
 
   public Enrolment {
     requireText("device_id", deviceId);

@@ -53,7 +53,7 @@ public final class Roster {
     return log;
   }
 
-  public PublicKeys getProgramKeys() {
+  PublicKeys getProgramKeys() {
     return log.getProgramKeys();
   }
 
@@ -68,7 +68,7 @@ public final class Roster {
   }
 
   /** Returns the latest entry of a device, which may be a revocation. */
-  public @Nullable Member findMember(int index) {
+  @Nullable Member findMember(int index) {
     int version = findValue(roster -> roster.latestVersions, index);
     return version == LongIntMap.ABSENT ? null : log.getMember(version);
   }
@@ -91,7 +91,7 @@ public final class Roster {
    * Returns how many devices joined the village of {@code member} before it did. That never
    * changes, and is equal on all devices; it is -1 while earlier entries are missing.
    */
-  public int getVillagePosition(Member member) {
+  int getVillagePosition(Member member) {
     return findValue(roster -> roster.villagePositions, getPositionKey(member));
   }
 

@@ -43,7 +43,7 @@ public final class RosterEntry {
     return member;
   }
 
-  public PublicKeys getKeys() {
+  PublicKeys getKeys() {
     return keys;
   }
 

@@ -60,7 +60,7 @@ public final class DeviceClock {
   }
 
   /** Returns the time since the device started. Reloading its state does not restart it. */
-  public long getUptimeMicros() {
+  private long getUptimeMicros() {
     return reading.monotonicMicros() - startMonotonicMicros;
   }
 

@@ -18,7 +18,7 @@ import org.vikela.core.wire.MalformedDataException;
  */
 public final class Session {
   /** The limit on one message, padding included. */
-  public static final int MAX_MESSAGE_BYTES = Frame.MAX_UNICAST_BYTES - 64;
+  private static final int MAX_MESSAGE_BYTES = Frame.MAX_UNICAST_BYTES - 64;
 
   private final Handshake.Result handshake;
   private final long linkId;
@@ -77,7 +77,7 @@ public final class Session {
   }
 
   /** Returns the version of {@code channel} that both ends speak, or 0 if it stays closed. */
-  public int getVersion(Channel channel) {
+  private int getVersion(Channel channel) {
     return handshake.hello().selectVersion(channel);
   }
 

@@ -73,7 +73,7 @@ public final class Requests {
     scheduleExpiry();
   }
 
-  public boolean isOpen(FileId id) {
+  boolean isOpen(FileId id) {
     return !openRequests.isEmpty() && openRequests.containsKey(id);
   }
 

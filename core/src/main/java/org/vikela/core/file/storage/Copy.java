@@ -90,7 +90,7 @@ public final class Copy {
     return chunkBytes + (prefix == null ? 0 : prefix.getEnd());
   }
 
-  public boolean hasChunk(int chunkIndex) {
+  boolean hasChunk(int chunkIndex) {
     return chunks.get(chunkIndex);
   }
 

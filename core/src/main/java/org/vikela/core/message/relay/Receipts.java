@@ -94,7 +94,7 @@ public final class Receipts implements Topic {
     accept(receipt);
   }
 
-  public void accept(Rumor receipt) {
+  private void accept(Rumor receipt) {
     if (receipt.getContent().length != ReceiptHash.RECEIPT_BYTES) {
       return;
     }
@@ -111,7 +111,7 @@ public final class Receipts implements Topic {
   }
 
   /** Accepts the receipt in a peer's {@code reply}. Returns false if it is not for {@code copy}. */
-  public boolean acceptReply(Copy copy, Reply reply, int peerIndex) {
+  boolean acceptReply(Copy copy, Reply reply, int peerIndex) {
     byte[] content =
         ReceiptHash.createReceipt(IdIndex.getPrefix(copy.getMessageId()), reply.secret());
     Rumor receipt = new Rumor(content, copy.getSender(), copy.wasSentUrgent());
@@ -137,7 +137,7 @@ public final class Receipts implements Topic {
   }
 
   /** Returns the known receipt of the note with {@code hash}. */
-  public @Nullable Rumor findReceipt(ReceiptHash hash) {
+  @Nullable Rumor findReceipt(ReceiptHash hash) {
     Rumor receipt = log.find(hash.messageId());
     return receipt != null && receipt.getHash().equals(hash) ? receipt : null;
   }

@@ -25,7 +25,7 @@ import org.vikela.core.wire.ByteWriter;
  * request treats its copies of them as urgent, which also releases the sender's reserve. A request
  * travels toward the sender and floods its village. It is unsigned, as it changes priorities only.
  */
-public final class RepairRequests implements Topic {
+final class RepairRequests implements Topic {
   private static final int MAX_REQUESTS = 1_024;
 
   /** Lets predecessors that are on the same link arrive first. */

@@ -18,12 +18,12 @@ public record Reply(Kind kind, int tokenCount, boolean urgent, byte[] secret) {
   private static final Kind[] KINDS = Kind.values();
 
   public static final Reply REFUSED = of(Kind.REFUSED);
-  public static final Reply NOT_NEEDED = of(Kind.NOT_NEEDED);
-  public static final Reply TOKEN_NEEDED = of(Kind.TOKEN_NEEDED);
+  static final Reply NOT_NEEDED = of(Kind.NOT_NEEDED);
+  static final Reply TOKEN_NEEDED = of(Kind.TOKEN_NEEDED);
   public static final Reply COVERED = of(Kind.COVERED);
   public static final Reply KEY_KNOWN = of(Kind.KEY_KNOWN);
   public static final Reply INCOMPLETE = of(Kind.INCOMPLETE);
-  public static final Reply OVER_QUOTA = of(Kind.OVER_QUOTA);
+  static final Reply OVER_QUOTA = of(Kind.OVER_QUOTA);
   public static final Reply ACCEPTED = of(Kind.ACCEPTED);
 
   /** The unassigned codes below that of {@code ACCEPTED} are read as {@code REFUSED}. */

@@ -29,7 +29,7 @@ public final class Forecast {
     this.lifetimeMicros = lifetimeMicros;
   }
 
-  public static Forecast fromOutputs(float[] logOdds, long lifetimeMicros) {
+  static Forecast fromOutputs(float[] logOdds, long lifetimeMicros) {
     double[] cumulative = new double[INTERVAL_COUNT + 1];
     for (int index = 0; index < INTERVAL_COUNT; index++) {
       cumulative[index + 1] =

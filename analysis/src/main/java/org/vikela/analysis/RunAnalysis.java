@@ -32,15 +32,8 @@ public final class RunAnalysis {
    * several writes its reduction and the results of its own devices.
    *
    * @param scenario the whole scenario, or this machine's slice
-   * @param oracle the oracle of the whole scenario
+   * @param times the whole scenario's oracle times for the notes of {@code scenario}
    */
-  public static RunVerdict analyzeRun(
-      Path outputDirectory, Scenario scenario, Oracle oracle, double wallSeconds) {
-    return analyzeRun(
-        outputDirectory, scenario, OracleTimes.computeTimes(oracle, scenario.notes()), wallSeconds);
-  }
-
-  /** As above, with {@code times} already computed for the notes of {@code scenario}. */
   public static RunVerdict analyzeRun(
       Path outputDirectory, Scenario scenario, OracleTimes times, double wallSeconds) {
     CheckedHistory checked =

@@ -1,5 +1,6 @@
 package org.vikela.analysis;
 
+import org.vikela.scenario.oracle.OracleTimes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.vikela.analysis.HistoryBuilder.CARRIER;
 import static org.vikela.analysis.HistoryBuilder.DESTINATION;
@@ -101,7 +102,7 @@ class DiagnosisTest {
   private void assertCause(String expectedCause) {
     Scenario scenario = history.createScenario(PATH, List.of(), List.of(note), List.of());
     Path output = history.writeOutputs(directory, 1).get(0);
-    RunVerdict verdict = RunAnalysis.analyzeRun(output, scenario, Oracle.of(scenario), 1);
+    RunVerdict verdict = RunAnalysis.analyzeRun(output, scenario, OracleTimes.computeTimes(Oracle.of(scenario), scenario.notes()), 1);
     assertThat(verdict.digest()).contains("Late causes    " + expectedCause + " 1\n");
     assertThat(output.resolve("late_urgent_notes.csv"))
         .content()

@@ -1,5 +1,6 @@
 package org.vikela.analysis;
 
+import org.vikela.scenario.oracle.OracleTimes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -225,7 +226,7 @@ final class HistoryBuilder {
                           .filter(row -> row.device() % hostCount == host)
                           .toList(),
                       List.of());
-              RunAnalysis.analyzeRun(outputs.get(host), slice, Oracle.of(scenario), 1);
+              RunAnalysis.analyzeRun(outputs.get(host), slice, OracleTimes.computeTimes(Oracle.of(scenario), slice.notes()), 1);
               return outputs.get(host).resolve("reduced");
             })
         .toList();

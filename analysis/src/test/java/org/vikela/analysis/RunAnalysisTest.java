@@ -1,5 +1,6 @@
 package org.vikela.analysis;
 
+import org.vikela.scenario.oracle.OracleTimes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.vikela.analysis.HistoryBuilder.BODY_DIGEST;
@@ -119,7 +120,7 @@ class RunAnalysisTest {
   void mergesMachinesIntoTheResultsOfOneMachine() throws IOException {
     Scenario scenario = buildRun();
     Path whole = history.writeOutputs(directory.resolve("whole"), 1).get(0);
-    RunAnalysis.analyzeRun(whole, scenario, Oracle.of(scenario), 1);
+    RunAnalysis.analyzeRun(whole, scenario, OracleTimes.computeTimes(Oracle.of(scenario), scenario.notes()), 1);
     Path split = directory.resolve("split");
     history.reduceOutputs(split, 3, scenario);
 
@@ -154,7 +155,7 @@ class RunAnalysisTest {
       RunAnalysis.analyzeRun(
           history.writeOutputs(directory.resolve(routing), 1).get(0),
           scenario,
-          Oracle.of(scenario),
+OracleTimes.computeTimes(Oracle.of(scenario), scenario.notes()),
           1);
     }
 
@@ -200,7 +201,7 @@ class RunAnalysisTest {
   private Path analyzeRun(String name) {
     Scenario scenario = buildRun();
     Path output = history.writeOutputs(directory.resolve(name), 1).get(0);
-    RunVerdict verdict = RunAnalysis.analyzeRun(output, scenario, Oracle.of(scenario), 1);
+    RunVerdict verdict = RunAnalysis.analyzeRun(output, scenario, OracleTimes.computeTimes(Oracle.of(scenario), scenario.notes()), 1);
     assertThat(verdict.digest())
         .contains("Urgent 24 h    50.00% (oracle 75.00%, ratio 0.667)", "PASSED")
         .doesNotContain("{");

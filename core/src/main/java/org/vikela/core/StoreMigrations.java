@@ -16,25 +16,6 @@ public final class StoreMigrations {
 
   /** Returns each feature's conversion. They are independent of each other. */
   public static List<TableMigration> listMigrations() {
-    List<TableMigration> migrations = new ArrayList<>();
-    // Kernel, inbox and outbox.
-    migrations.add(new InboxMigration());
-    migrations.add(new OutboxMigration());
-
-    // Roster and sessions.
-    migrations.add(TableMigration.dropTables(new Table(3, "peer")));
-
-    // Copies and receipts.
-
-    // Files.
-    migrations.add(new CopyMigration());
-
-    // Listening.
-    migrations.add(Discovery.createMigration());
-
-    // Routing.
-    migrations.add(Routing.MIGRATION);
-
-    return migrations;
+    return List.of(new InboxMigration(), new OutboxMigration(), TableMigration.dropTables(new Table(3, "peer")), new CopyMigration(), Discovery.createMigration(), Routing.MIGRATION);
   }
 }

@@ -20,8 +20,4 @@ public final class Internals {
   public static Discovery getDiscovery(Services services) {
     return services.status().getFeatures().discovery();
   }
-
-  public static Routing getRouting(Services services) {
-    return services.status().getFeatures().routing();
-  }
 }

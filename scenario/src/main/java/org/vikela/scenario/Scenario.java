@@ -55,12 +55,4 @@ public record Scenario(
   public long durationMicros() {
     return header.durationMicros();
   }
-
-  public long warmupMicros() {
-    return header.warmupMicros();
-  }
-
-  public Map<String, String> settings() {
-    return header.settings();
-  }
 }

@@ -114,10 +114,6 @@ public final class OutboxNote {
     return receiptMicros == NEVER ? state : OutboxState.DELIVERED;
   }
 
-  public StreamKey getStreamKey() {
-    return getStreamKey(saved);
-  }
-
   public StreamKey getStreamKey(NoteSaved address) {
     return new StreamKey(
         sender, address.incarnation(), address.destination(), address.destinationIncarnation());

@@ -138,11 +138,6 @@ public final class Membership {
     }
   }
 
-  /** Stores what this device lacks of {@code newer}, which then spreads at its contacts. */
-  public void importRoster(Roster newer) {
-    importEntries(newer.getLog(), Member.MAX_VERSION);
-  }
-
   /**
    * Imports the next {@code maxEntryCount} entries of {@code newer}, so that a large roster can
    * take several transactions, and returns whether the import is complete.

@@ -87,11 +87,6 @@ public record RadioProfile(
         / TimeUnit.SECONDS.toMicros(1);
   }
 
-  /** Returns this profile with {@code budget} in place of its own. */
-  public RadioProfile withBudget(Budget budget) {
-    return new RadioProfile(advert, scan, cpu, link, wifi, budget);
-  }
-
   /**
    * One transmission of an advert.
    *

@@ -20,10 +20,6 @@ final class Link {
     return opened.linkId();
   }
 
-  int getAddress() {
-    return opened.address();
-  }
-
   boolean isInitiator() {
     return opened.initiator();
   }

@@ -94,10 +94,6 @@ public final class FieldReader {
     return new FieldReader(getSection(tag));
   }
 
-  public List<Long> listVarints(int tag) {
-    return listValues(tag, VARINT, ByteReader::readVarint);
-  }
-
   public List<Long> listLongs(int tag) {
     return listValues(tag, FIXED_64, ByteReader::readLong);
   }

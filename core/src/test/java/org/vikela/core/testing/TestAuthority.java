@@ -1,5 +1,6 @@
 package org.vikela.core.testing;
 
+import org.vikela.core.identity.Member;
 import org.vikela.core.Services;
 import org.vikela.core.identity.Hashes;
 import org.vikela.core.identity.Identity;
@@ -32,7 +33,7 @@ public final class TestAuthority {
 
   /** Returns the device's roster version after the import. */
   public static int importRoster(Services services, Roster roster) {
-    services.membership().importRoster(roster);
+    services.membership().importEntries(roster.getLog(), Member.MAX_VERSION);
     return services.membership().getVersion();
   }
 

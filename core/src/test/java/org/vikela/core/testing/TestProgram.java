@@ -33,10 +33,6 @@ public final class TestProgram {
     return programKeys;
   }
 
-  public Roster getRoster() {
-    return roster;
-  }
-
   public Identity getIdentity(int index) {
     return new Identity(roster, index, deviceKeys.get(index));
   }

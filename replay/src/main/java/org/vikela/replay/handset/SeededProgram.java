@@ -52,11 +52,6 @@ public final class SeededProgram {
     return rostersByVersion.computeIfAbsent(version, key -> new Roster(new DerivedLog(key)));
   }
 
-  /** Returns the identity of a device that has the whole roster. */
-  public Identity getIdentity(int index) {
-    return getIdentity(index, members.size());
-  }
-
   /** Returns the identity of a device that has the first {@code rosterVersion} entries. */
   public Identity getIdentity(int index, int rosterVersion) {
     return new Identity(getRoster(rosterVersion), index, deriveKeys(index));

@@ -64,7 +64,6 @@ public final class ScriptedRun {
   private final List<Fault> faults = new ArrayList<>();
   private final List<Action> actions = new ArrayList<>();
   private final List<HandsetRequest> requests = new ArrayList<>();
-  private final List<Integer> batchSizes = new ArrayList<>();
   private final List<HistoryRecord> history = new ArrayList<>();
   private Function<HandsetRequest, Optional<HandsetReply>> interceptor =
       request -> Optional.empty();
@@ -204,10 +203,6 @@ public final class ScriptedRun {
     return requests.stream().filter(request -> request.device() == device).toList();
   }
 
-  public List<Integer> listBatchSizes() {
-    return batchSizes;
-  }
-
   public <T extends RadioEvent> List<Received<T>> listEvents(int device, Class<T> type) {
     List<Received<T>> received = new ArrayList<>();
     for (HandsetRequest request : listRequests(device)) {
@@ -244,7 +239,6 @@ public final class ScriptedRun {
 
   private CompletableFuture<List<HandsetReply>> stepHandsets(List<HandsetRequest> batch) {
     requests.addAll(batch);
-    batchSizes.add(batch.size());
     return CompletableFuture.completedFuture(
         batch.stream()
             .map(request -> interceptor.apply(request).orElseGet(() -> runActions(request)))

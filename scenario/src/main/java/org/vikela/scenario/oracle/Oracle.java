@@ -65,12 +65,7 @@ public final class Oracle {
         });
   }
 
-  /** Returns an earliest path of {@code note}, or an empty list if it never arrives. */
-  public List<Hop> findPath(Note note) {
-    return findPath(note, Query.fromNote(note).deadlineMicros());
-  }
-
-  /** As above, but ignores contacts after {@code deadlineMicros}, which is faster. */
+  /** Returns an earliest path of {@code note}; empty if none ends by {@code deadlineMicros}. */
   public List<Hop> findPath(Note note, long deadlineMicros) {
     if (note.timeMicros() > durationMicros) {
       return List.of();

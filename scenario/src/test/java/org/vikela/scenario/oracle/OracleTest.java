@@ -36,7 +36,7 @@ class OracleTest {
             new Note(1, 20, 0, 2, 1, true, 100),
             new Note(2, 5, 0, 2, 1, true, 4));
     assertThat(oracle.computeArrivals(notes)).containsExactly(10, Oracle.NEVER, Oracle.NEVER);
-    assertThat(oracle.findPath(notes.get(0)))
+    assertThat(oracle.findPath(notes.get(0), Query.fromNote(notes.get(0)).deadlineMicros()))
         .containsExactly(new Hop(0, 1, 10, 10, 20, false), new Hop(1, 2, 10, 0, 50, false));
   }
 
@@ -73,7 +73,7 @@ class OracleTest {
       assertThat(receipts[index])
           .isEqualTo(
               floodStepwise(neighbors, note.destination(), note.sender(), expected, DURATION));
-      assertThat(followPath(neighbors, note, oracle.findPath(note))).isEqualTo(expected);
+      assertThat(followPath(neighbors, note, oracle.findPath(note, Query.fromNote(note).deadlineMicros()))).isEqualTo(expected);
       if (expected != Oracle.NEVER) {
         assertThat(followPath(neighbors, note, oracle.findPath(note, expected)))
             .isEqualTo(expected);

@@ -166,11 +166,6 @@ public final class Copy implements RoutedNote {
     return sequence;
   }
 
-  /** Returns the latest time at which the note can have been created. */
-  public long getCreatedMicros() {
-    return createdMicros;
-  }
-
   @Override
   public long getExpiryMicros() {
     return createdMicros + lifetimeSeconds * Micros.SECOND;

@@ -355,7 +355,6 @@ public final class Inbox {
     }
     Map<EpochStream, MissingNotes> missing = new TreeMap<>();
     for (ArrivedNote note : lastNotes.values()) {
-      long createdMicros = clock.getAgeMicros() - note.getAge(clock).minimumMicros();
       for (Predecessors range : note.header().listPredecessors()) {
         long cursor = readCursor(range.source(), range.firstSequence());
         long lastSequence = range.lastSequence();
@@ -367,10 +366,7 @@ public final class Inbox {
               range.source(),
               new MissingNotes(
                   range.source().stream(),
-                  cursor,
-                  lastSequence,
-                  priority == Priority.URGENT,
-                  createdMicros),
+                  lastSequence, priority == Priority.URGENT),
               (first, second) -> first.lastSequence() >= second.lastSequence() ? first : second);
         }
       }

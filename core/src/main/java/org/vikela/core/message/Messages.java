@@ -34,7 +34,7 @@ import org.vikela.core.session.Sessions;
 /** The app's interface to notes. */
 public final class Messages {
   public static final List<Parameter> PARAMETERS =
-      List.of(OutboxLog.OVERDUE_SECONDS, Receipts.ROUTINE_TOKENS, CursorPublisher.MIN_SENDERS);
+      List.of(OutboxLog.OVERDUE_SECONDS);
 
   private final MessageProtocol protocol;
   private final Membership membership;

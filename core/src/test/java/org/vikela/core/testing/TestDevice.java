@@ -1,5 +1,6 @@
 package org.vikela.core.testing;
 
+import org.vikela.core.message.cursor.CursorPublisher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -145,7 +146,7 @@ public final class TestDevice {
             PolicySet.DEFAULT.listening(),
             PolicySet.DEFAULT.caching(),
             PolicySet.DEFAULT.crowd(),
-            List.of());
+            List.of(CursorPublisher.MIN_SENDERS));
     device = new Device(identity, settings, policies, platform, takeReading());
     step();
   }

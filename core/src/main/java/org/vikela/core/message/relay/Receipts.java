@@ -27,8 +27,7 @@ import org.vikela.core.routing.PeerRoute;
  */
 public final class Receipts implements Topic {
   /** The tokens of a routine receipt at the destination, and at each carrier that got it there. */
-  public static final Parameter ROUTINE_TOKENS =
-      new Parameter("message.routine_receipt_tokens", 2, 0, 100);
+  private static final int ROUTINE_TOKEN_COUNT = 2;
 
   private static final int URGENT_TOKEN_COUNT = 32;
 
@@ -44,8 +43,6 @@ public final class Receipts implements Topic {
   private final Outbox outbox;
   private final ChangeQueue changes;
 
-  private final int routineTokenCount;
-
   Receipts(
       Kernel kernel, Membership membership, CopyBuffer buffer, Outbox outbox, ChangeQueue changes) {
     log = new RumorLog(kernel, MessageTables.RECEIPT, MAX_RECEIPTS);
@@ -54,8 +51,6 @@ public final class Receipts implements Topic {
     this.buffer = buffer;
     this.outbox = outbox;
     this.changes = changes;
-
-    routineTokenCount = (int) kernel.getPolicies().getValue(ROUTINE_TOKENS);
   }
 
   @Override
@@ -132,7 +127,7 @@ public final class Receipts implements Topic {
 
   /** Accepts a receipt at its origin, where it gets the tokens that take it to the sender. */
   private void acceptFromDestination(Rumor receipt) {
-    receipt.addTokens(receipt.isUrgent() ? URGENT_TOKEN_COUNT : routineTokenCount);
+    receipt.addTokens(receipt.isUrgent() ? URGENT_TOKEN_COUNT : ROUTINE_TOKEN_COUNT);
     accept(receipt);
   }
 

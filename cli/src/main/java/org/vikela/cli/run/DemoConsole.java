@@ -17,7 +17,7 @@ import org.vikela.replay.cluster.demo.NoteTracker;
 import org.vikela.replay.cluster.launcher.ClusterFile;
 import org.vikela.scenario.Micros;
 
-/** What the demo prints: links, commands to try, and the journey of one referral. */
+/** What the demo prints: links, commands to try, and the progress of one referral. */
 final class DemoConsole {
   private static final String REFERRAL =
       "Child, 3 years, fever for 2 days, not drinking. Referring to you.";
@@ -97,15 +97,15 @@ final class DemoConsole {
   /** Returns whether the sender has seen the note's outcome. */
   boolean printNewSteps(long messageId) {
     if (!reported) {
-      tracker.listJourneys().stream()
-          .filter(journey -> journey.messageId() == messageId)
-          .forEach(this::printJourney);
+      tracker.listProgress().stream()
+          .filter(progress -> progress.messageId() == messageId)
+          .forEach(this::printProgress);
     }
     return reported;
   }
 
-  private void printJourney(NoteTracker.Journey journey) {
-    for (NoteTracker.Step step : journey.steps()) {
+  private void printProgress(NoteTracker.NoteProgress progress) {
+    for (NoteTracker.Step step : progress.steps()) {
       if (printedSteps.add(step)) {
         Duration time = Duration.ofSeconds(step.timeMicros() / Micros.PER_SECOND);
         output.printf(
@@ -113,7 +113,7 @@ final class DemoConsole {
             time.toHours(), time.toMinutesPart(), time.toSecondsPart(), step.text());
       }
     }
-    reported = !journey.outcomes().isEmpty();
+    reported = !progress.outcomes().isEmpty();
     if (reported) {
       output.printf("%nThe receipt is back. Ctrl-C stops the village.%n");
     }

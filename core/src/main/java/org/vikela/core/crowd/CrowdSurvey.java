@@ -95,15 +95,15 @@ final class CrowdSurvey {
   }
 
   /** Returns the eligible offer with the greatest share of airtime for its size, or null. */
-  @Nullable Offer selectOffer(Map<Long, Long> heldBytesByKey, Predicate<Offer> eligible) {
-    Offer best = null;
+  @Nullable TransferOffer selectOffer(Map<Long, Long> heldBytesByKey, Predicate<TransferOffer> eligible) {
+    TransferOffer best = null;
     double bestScore = 0;
     for (Map.Entry<Long, Long> held : heldBytesByKey.entrySet()) {
       int tag = CrowdHints.computeTag(held.getKey());
       Demand demand = demandsByTag.get(tag);
       if (demand != null && demand.requesterCount > 0) {
-        Offer offer =
-            new Offer(demand.peerIndex, tag, Math.min(held.getValue(), demand.missingBytes));
+        TransferOffer offer =
+            new TransferOffer(demand.peerIndex, tag, Math.min(held.getValue(), demand.missingBytes));
         double score = demand.computeOwnWeight() / (double) offer.byteCount();
         if (score > bestScore && eligible.test(offer)) {
           best = offer;
@@ -118,7 +118,7 @@ final class CrowdSurvey {
    * Returns the share of new airtime that is due to an offer from {@link #selectOffer}. The titles
    * on offer divide the airtime by weight, and each title's contenders divide its share equally.
    */
-  double computeRequestedShare(Offer offer) {
+  double computeRequestedShare(TransferOffer offer) {
     Demand own = getDemand(offer.tag());
     double totalWeight = 0;
     for (Demand demand : demandsByTag.values()) {

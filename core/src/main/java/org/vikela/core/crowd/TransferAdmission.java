@@ -42,7 +42,7 @@ final class TransferAdmission {
 
   /** The right to send files to one peer. {@code session} is null until the dial succeeds. */
   private record Reservation(
-      Offer offer, int channel, long timeoutMicros, @Nullable Session session) {}
+      TransferOffer offer, int channel, long timeoutMicros, @Nullable Session session) {}
 
   private final Kernel kernel;
   private final Sessions sessions;
@@ -50,9 +50,9 @@ final class TransferAdmission {
   private final ToDoubleFunction<EnergyUse> spareJoules;
   private final RadioProfile.Wifi wifi;
   private final SlowdownMeter meter;
-  private final Map<Offer, Long> retryMicrosByOffer = new HashMap<>();
+  private final Map<TransferOffer, Long> retryMicrosByOffer = new HashMap<>();
   private @Nullable Reservation reservation;
-  private @Nullable Offer deferredOffer;
+  private @Nullable TransferOffer deferredOffer;
   private int groupChannel = SessionPolicy.NO_CHANNEL;
   private long idleHints;
 
@@ -115,7 +115,7 @@ final class TransferAdmission {
         && (requested || !survey.get().hasServableRequest())) {
       return true;
     }
-    deferredOffer = new Offer(session.getPeer().index(), 0, byteCount);
+    deferredOffer = new TransferOffer(session.getPeer().index(), 0, byteCount);
     return false;
   }
 
@@ -125,7 +125,7 @@ final class TransferAdmission {
       return;
     }
     retryMicrosByOffer.values().removeIf(retryMicros -> retryMicros <= getNowMicros());
-    Offer offer =
+    TransferOffer offer =
         survey.selectOffer(
             files.getHeldBytesByKey(), candidate -> canSend(candidate, EnergyUse.REQUESTED_FILES));
     if (offer != null) {
@@ -164,7 +164,7 @@ final class TransferAdmission {
             reservation.channel(), reservation.offer().byteCount(), 0, reservation.offer().tag());
   }
 
-  private void drawReservation(CrowdSurvey survey, Offer offer, double share, long targetSeconds) {
+  private void drawReservation(CrowdSurvey survey, TransferOffer offer, double share, long targetSeconds) {
     if (kernel.getRandom().nextDouble()
         < survey.computeStartProbability(
             share, offer.byteCount(), targetSeconds * wifi.bytesPerSecond())) {
@@ -193,7 +193,7 @@ final class TransferAdmission {
     return result;
   }
 
-  private boolean canSend(Offer offer, EnergyUse use) {
+  private boolean canSend(TransferOffer offer, EnergyUse use) {
     Neighbor peer = sessions.getNeighborhood().findNeighbor(offer.peerIndex());
     return peer != null
         && !peer.isInSession()

@@ -45,11 +45,11 @@ class CrowdSurveyTest {
     addRequest(9, FORM_KEY, 8 * MEBIBYTE);
     survey.addHints(10, CrowdHints.encodeOffer(CrowdHints.computeTag(FORM_KEY)), true);
 
-    Offer offer =
+    TransferOffer offer =
         survey.selectOffer(
             Map.of(VIDEO_KEY, 64 * MEBIBYTE, FORM_KEY, 8 * MEBIBYTE), candidate -> true);
 
-    assertThat(offer).isEqualTo(new Offer(8, 0x12345, 32 * MEBIBYTE));
+    assertThat(offer).isEqualTo(new TransferOffer(8, 0x12345, 32 * MEBIBYTE));
     assertThat(survey.computeRequestedShare(Objects.requireNonNull(offer))).isEqualTo(0.9);
     assertThat(survey.computeDeferredShare()).isZero();
   }

@@ -200,17 +200,17 @@ class CustodyTest {
 
   @Test
   void custodyBeyondTheQuotaEndsOnlyForAnEarlierCustodianInAnyVillage() {
-    TestDevice keeper = otherVillage.get(0);
-    keeper.setSettings(createSettings(10 * CACHE_BYTES));
-    keeper.boot();
+    TestDevice holder = otherVillage.get(0);
+    holder.setSettings(createSettings(10 * CACHE_BYTES));
+    holder.boot();
     Set<Boolean> outcomes = new HashSet<>();
     while (outcomes.size() < 2) {
       TestFile large = fixture.publishFile(publisher, 8 * CHUNK_BYTES);
-      network.runSessions(publisher, neighbor, keeper, neighbor);
+      network.runSessions(publisher, neighbor, holder, neighbor);
 
       long key = large.id().word0();
       boolean expectedCustody =
-          Placement.getRank(key, neighbor.getIndex()) < Placement.getRank(key, keeper.getIndex());
+          Placement.getRank(key, neighbor.getIndex()) < Placement.getRank(key, holder.getIndex());
       assertThat(getInfo(neighbor, large).custody()).isEqualTo(expectedCustody);
       outcomes.add(expectedCustody);
       callFiles(publisher, files -> files.withdrawFile(large.id()));

@@ -62,7 +62,7 @@ final class FuzzFixture {
   }
 
   /** The victim must run on, restart from its store, and have shown or confirmed nothing false. */
-  void assertVictimUnharmed() {
+  void assertVictimIntact() {
     network.runFor(2 * Micros.MINUTE);
     network.getRadio().endContact(hostile, victim);
     network.getRadio().setFrameFilter((sender, frame) -> frame);

@@ -34,7 +34,7 @@ class RadioInputFuzzTest {
         .getRadio()
         .setFrameFilter(
             new PlaintextFilter(fixture.hostile, fixture.victim, edits::editSessionPlaintext));
-    fixture.assertVictimUnharmed();
+    fixture.assertVictimIntact();
   }
 
   @FuzzTest
@@ -49,7 +49,7 @@ class RadioInputFuzzTest {
             withKeys
                 ? new PlaintextFilter(fixture.hostile, fixture.victim, edits::editFrame)
                 : (sender, frame) -> edits.editFrame(frame));
-    fixture.assertVictimUnharmed();
+    fixture.assertVictimIntact();
   }
 
   @FuzzTest
@@ -63,7 +63,7 @@ class RadioInputFuzzTest {
       fixture.victim.deliverEvent(new RadioEvent.AdvertHeard(address, edits.editFrame(advert)));
       fixture.network.runFor(index * Micros.HOUR);
     }
-    fixture.assertVictimUnharmed();
+    fixture.assertVictimIntact();
   }
 
   /** An altered advert fails its MAC, so only sealed ones reach the policies that read hints. */
@@ -87,7 +87,7 @@ class RadioInputFuzzTest {
       }
       fixture.network.runFor(10 * Micros.SECOND);
     }
-    fixture.assertVictimUnharmed();
+    fixture.assertVictimIntact();
   }
 
   @Test

@@ -151,12 +151,12 @@ class DialingTest {
     network.runFor(150 * Micros.SECOND);
     assertThat(TestApp.readTexts(network.getDevice(78))).containsExactly("routine");
 
-    TestDevice latecomer = network.getDevice(400);
-    TestApp.sendNote(device, latecomer, "waiting", Priority.URGENT);
+    TestDevice latePeer = network.getDevice(400);
+    TestApp.sendNote(device, latePeer, "waiting", Priority.URGENT);
     network.runFor(5 * Micros.MINUTE);
-    network.getRadio().startContact(latecomer, device);
+    network.getRadio().startContact(latePeer, device);
     network.runFor(10 * Micros.SECOND);
-    assertThat(TestApp.readTexts(latecomer)).containsExactly("waiting");
+    assertThat(TestApp.readTexts(latePeer)).containsExactly("waiting");
   }
 
   private TestNetwork createPermanentPair() {

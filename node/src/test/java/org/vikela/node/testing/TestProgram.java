@@ -77,7 +77,7 @@ public final class TestProgram implements BeforeEachCallback, AfterEachCallback 
   }
 
   /**
-   * Starts a node that always listens, beacons to {@code peers} and submits ODK forms to clinic.
+   * Starts a node that always listens, advertises to {@code peers} and submits ODK forms to clinic.
    */
   public TestNode startNode(String deviceId, TestNode... peers) throws IOException {
     return startNode(deviceId, 50_000_000, peers);

@@ -15,7 +15,7 @@ import org.vikela.scenario.Gathering;
  */
 public record Encounter(List<Stay> stays, List<Contact> contacts, List<Gathering> gatherings) {
   /** Returns an interval in which a device meets nobody. */
-  public static Encounter createSolitary(Stay stay) {
+  public static Encounter createSingleDevice(Stay stay) {
     return new Encounter(List.of(stay), List.of(), List.of());
   }
 

@@ -140,24 +140,24 @@ final class DeviceSchedule {
     if (latest != null
         && state.getResumeMicros() < latest.stay().endMicros() - REJOIN_INTERVAL_MICROS) {
       rejoinDue = true;
-      return createSolitaryAssignment(
+      return createSingleDeviceAssignment(
           state, state.getResumeMicros() + REJOIN_INTERVAL_MICROS, latest.rank());
     }
     Assignment next = assignments.peek();
     if (next == null) {
-      return createSolitaryAssignment(state, durationMicros, 0);
+      return createSingleDeviceAssignment(state, durationMicros, 0);
     }
     if (next.stay().startMicros() > state.timeMicros()) {
-      return createSolitaryAssignment(state, next.stay().startMicros(), next.rank());
+      return createSingleDeviceAssignment(state, next.stay().startMicros(), next.rank());
     }
     latestEncounter = assignments.remove();
     return next;
   }
 
-  private Assignment createSolitaryAssignment(DeviceState state, long endMicros, long rank) {
+  private Assignment createSingleDeviceAssignment(DeviceState state, long endMicros, long rank) {
     Stay stay = new Stay(state.device(), state.timeMicros(), endMicros);
     return new Assignment(
-        stay, stay.device(), new EncounterTask(host, Encounter.createSolitary(stay), rank), rank);
+        stay, stay.device(), new EncounterTask(host, Encounter.createSingleDevice(stay), rank), rank);
   }
 
   private boolean isCurrent(Stay stay) {

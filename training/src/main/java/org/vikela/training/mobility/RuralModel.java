@@ -18,8 +18,8 @@ import org.vikela.scenario.ScenarioHeader;
 import org.vikela.scenario.ScenarioSource;
 import org.vikela.scenario.generate.Sampler;
 import org.vikela.training.mobility.RuralMap.Village;
-import org.vikela.training.mobility.Whereabouts.Place;
-import org.vikela.training.mobility.Whereabouts.Stop;
+import org.vikela.training.mobility.LocationSchedule.Place;
+import org.vikela.training.mobility.LocationSchedule.Stop;
 
 /**
  * A rural programme whose structure and rates are all drawn. Workers visit neighbors, markets and
@@ -34,7 +34,7 @@ final class RuralModel implements ScenarioSource {
 
   private final Sampler sampler;
   private final RuralMap map;
-  private final Whereabouts whereabouts;
+  private final LocationSchedule locations;
   private final Travel travel;
   private final double[] weekdayActivity = {1, 1, 1, 1, 1, 1, 1};
   private final List<Integer> workdays;
@@ -44,12 +44,12 @@ final class RuralModel implements ScenarioSource {
   RuralModel(Sampler sampler, boolean scheduled) {
     this.sampler = sampler;
     map = new RuralMap(sampler, scheduled);
-    whereabouts = new Whereabouts(sampler, DAY_COUNT);
+    locations = new LocationSchedule(sampler, DAY_COUNT);
     travel =
         new Travel(
             sampler,
             map,
-            whereabouts,
+            locations,
             scheduled ? sampler.nextLogUniform(0.01, 0.4) : sampler.nextUniform(0.5, 1));
     List<Integer> weekdays = sampler.nextSubset(List.of(0, 1, 2, 3, 4, 5, 6), 7);
     workdays = weekdays.subList(2, 7);
@@ -64,7 +64,7 @@ final class RuralModel implements ScenarioSource {
     if (scheduled) {
       map.listInhabited().forEach(this::addNeighborHabits);
     }
-    contacts = whereabouts.drawContacts();
+    contacts = locations.drawContacts();
     notes = RuralTraffic.generateNotes(sampler, map, DAY_COUNT);
   }
 
@@ -81,7 +81,7 @@ final class RuralModel implements ScenarioSource {
 
   @Override
   public void forEachAttendance(Consumer<Attendance> consumer) {
-    whereabouts.emitAttendances(consumer);
+    locations.emitAttendances(consumer);
   }
 
   @Override
@@ -153,7 +153,7 @@ final class RuralModel implements ScenarioSource {
           stops.add(new Stop(travel.getCentre(village), 0.15));
           previous = village;
         }
-        whereabouts.addOuting(rider, hour, stops);
+        locations.addRoundTrip(rider, hour, stops);
       }
     }
   }
@@ -271,11 +271,11 @@ final class RuralModel implements ScenarioSource {
       }
       for (int worker : village.workers) {
         for (double hour : sampleChanceHours(neighborRate)) {
-          whereabouts.addHomeContact(hour, worker, sampleNeighbor(village, worker));
+          locations.addHomeContact(hour, worker, sampleNeighbor(village, worker));
         }
         for (double hour : sampleChanceHours(villagerRate)) {
           int staff = sampler.nextBoolean(0.5) ? village.post : village.supervisor;
-          whereabouts.addHomeContact(
+          locations.addHomeContact(
               hour,
               worker,
               staff != NONE && sampler.nextBoolean(0.4)
@@ -294,7 +294,7 @@ final class RuralModel implements ScenarioSource {
         for (double hour :
             sampleCycleHours(0, 1, sampler.nextUniform(6, 20), sampler.nextUniform(0.3, 2.5))) {
           if (sampler.nextBoolean(probability)) {
-            whereabouts.addHomeContact(hour, worker, neighbor);
+            locations.addHomeContact(hour, worker, neighbor);
           }
         }
       }

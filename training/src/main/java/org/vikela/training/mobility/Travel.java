@@ -5,10 +5,10 @@ import java.util.List;
 import org.vikela.scenario.PlannedTrip;
 import org.vikela.scenario.generate.Sampler;
 import org.vikela.training.mobility.RuralMap.Village;
-import org.vikela.training.mobility.Whereabouts.Place;
-import org.vikela.training.mobility.Whereabouts.Stop;
+import org.vikela.training.mobility.LocationSchedule.Place;
+import org.vikela.training.mobility.LocationSchedule.Stop;
 
-/** Turns a visit into an outing along the roads, and records the trip that could be declared. */
+/** Turns a visit into a round trip along the roads, and records the trip that could be declared. */
 final class Travel {
   private static final double WALKING_KM_PER_HOUR = 5;
   private static final double VEHICLE_KM_PER_HOUR = 20;
@@ -17,7 +17,7 @@ final class Travel {
 
   private final Sampler sampler;
   private final RuralMap map;
-  private final Whereabouts whereabouts;
+  private final LocationSchedule locations;
   private final double centreRate;
   private final double wayRate;
   private final double maxWalkingKm;
@@ -27,10 +27,10 @@ final class Travel {
    *
    * @param sociability from 0 to 1, how much travellers meet others on their way
    */
-  Travel(Sampler sampler, RuralMap map, Whereabouts whereabouts, double sociability) {
+  Travel(Sampler sampler, RuralMap map, LocationSchedule locations, double sociability) {
     this.sampler = sampler;
     this.map = map;
-    this.whereabouts = whereabouts;
+    this.locations = locations;
     centreRate = sampler.nextUniform(0.25, 0.6);
     wayRate = sociability;
     maxWalkingKm = sampler.nextUniform(5, 10);
@@ -43,20 +43,20 @@ final class Travel {
   /** Sends {@code device} to {@code target} for {@code stops}, arriving at about {@code hour}. */
   void addVisit(int device, Village target, double hour, Stop... stops) {
     Village home = map.getHome(device);
-    List<Stop> outing = listWayStops(home, target);
-    double wayHours = outing.stream().mapToDouble(Stop::hours).sum();
-    outing.addAll(List.of(stops));
-    outing.addAll(listWayStops(target, home));
+    List<Stop> roundTrip = listWayStops(home, target);
+    double wayHours = round trip.stream().mapToDouble(Stop::hours).sum();
+    roundTrip.addAll(List.of(stops));
+    roundTrip.addAll(listWayStops(target, home));
     double departureHour = hour - wayHours;
-    if (whereabouts.addOuting(device, departureHour, outing) && !home.equals(target)) {
+    if (locations.addRoundTrip(device, departureHour, roundTrip) && !home.equals(target)) {
       double decisionHour = Math.max(0, departureHour - sampler.nextLogUniform(0.1, 12));
       trips.add(
           new PlannedTrip(
               trips.size(),
-              Whereabouts.toMicros(decisionHour),
+              LocationSchedule.toMicros(decisionHour),
               device,
               target.name,
-              Whereabouts.toMicros(departureHour)));
+              LocationSchedule.toMicros(departureHour)));
     }
   }
 

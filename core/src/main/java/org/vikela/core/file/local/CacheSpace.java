@@ -116,7 +116,7 @@ public final class CacheSpace {
   }
 
   /** Evicts if notes have used half of their reserve, or the cache is over its size. */
-  void relievePressure() {
+  void evictExcess() {
     if (!releaseFlash(false) && copies.getUsedBytes() > settings.cacheBytes()) {
       for (Copy copy : listNecessary(toCopies(rankVictims()), -getFreeBytes())) {
         evictCopy(copy, FileEvent.LossReason.EVICTED, -getFreeBytes());

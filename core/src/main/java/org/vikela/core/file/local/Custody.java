@@ -68,7 +68,7 @@ public final class Custody {
    * Returns the custodians that help a peer to release {@code title}. This device becomes one, in
    * this step's commit, if it is earlier than the peer and its quota has room.
    */
-  public List<Custodian> relieveCustodian(Title title, int peerIndex) {
+  public List<Custodian> takeOverCustody(Title title, int peerIndex) {
     Copy copy = copies.findCopy(title);
     if (enabled
         && copy != null

@@ -193,7 +193,7 @@ public final class LocalFiles implements ContentWriter.Listener {
     writer.commitProgress();
     reader.clearCache();
     copies.getAll().forEach(custody::reviewCopy);
-    space.relievePressure();
+    space.evictExcess();
     maintenance.runDueTasks();
   }
 

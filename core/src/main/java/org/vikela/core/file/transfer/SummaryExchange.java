@@ -222,7 +222,7 @@ final class SummaryExchange {
       Title title = catalog.getTitle(slot);
       List<Custodian> custodians =
           summary.custody().get(slot)
-              ? custody.relieveCustodian(title, peerIndex)
+              ? custody.takeOverCustody(title, peerIndex)
               : custody.listCustodians(title);
       if (!custodians.isEmpty()) {
         answeredSlots.set(slot);

@@ -107,7 +107,7 @@ public record Advert(
   }
 
   /** Returns whether the device hears so many neighbors that it left out its timetable. */
-  public boolean isInGathering() {
+  public boolean isInCrowd() {
     return routes.timetable() == null;
   }
 

@@ -21,7 +21,7 @@ public final class CarrierEstimator {
   static final int MAX_PEER_COUNT = 256;
 
   /** Among this many neighbors, whom a device dials is chance and says nothing about habits. */
-  private static final int GATHERING_NEIGHBOR_COUNT = 6;
+  private static final int CROWD_NEIGHBOR_COUNT = 6;
 
   /** A peer that is met once in this many days has a familiarity of 0.63. */
   private static final double FAMILIAR_INTERVAL_DAYS = 5;
@@ -63,7 +63,7 @@ public final class CarrierEstimator {
   /** Returns the advert for a session with {@code peerIndex}. */
   public Advert createAdvert(int nowMinutes, int peerIndex, Situation situation) {
     int neighborCount = situation.neighborCount();
-    boolean inGathering = neighborCount >= GATHERING_NEIGHBOR_COUNT;
+    boolean inCrowd = neighborCount >= CROWD_NEIGHBOR_COUNT;
     Trip trip = situation.trip();
     DailyEstimate daily = getEstimate(nowMinutes);
     Routes routes = daily.getRoutes();
@@ -71,7 +71,7 @@ public final class CarrierEstimator {
     byte[] signals = daily.interpolateSignals(nowMinutes);
     recent.writeSignals(earlier, nowMinutes, signals);
     Signal.PEER_FAMILIARITY.writeValue(
-        signals, inGathering ? 0 : computeFamiliarity(peerIndex, nowMinutes));
+        signals, inCrowd ? 0 : computeFamiliarity(peerIndex, nowMinutes));
     Signal.NEIGHBOR_COUNT.writeValue(signals, StrictMath.log(Math.max(1, neighborCount)) / 3);
 
     List<Advert.Sighting> sightings = new ArrayList<>(earlier.size());
@@ -82,7 +82,7 @@ public final class CarrierEstimator {
     return new Advert(
         self,
         // The timetable is half of an advert, and only a peer that learns from the meeting uses it.
-        inGathering ? routes.removeTimetable() : routes,
+        inCrowd ? routes.removeTimetable() : routes,
         daily.getAgeMinutes(nowMinutes),
         daily.interpolateCosts(nowMinutes),
         daily.interpolateLaterCosts(nowMinutes),
@@ -95,11 +95,11 @@ public final class CarrierEstimator {
   /** Learns from a session in which this device sent {@code own} and received {@code peer}. */
   public void recordMeeting(int nowMinutes, Advert own, Advert peer) {
     int peerIndex = peer.address().device();
-    boolean inGathering = own.isInGathering() || peer.isInGathering();
+    boolean inCrowd = own.isInCrowd() || peer.isInCrowd();
     float familiarity = own.getSignal(Signal.PEER_FAMILIARITY);
     recent.addMeeting(
-        new RecentMeetings.Meeting(peer.address(), nowMinutes, familiarity, inGathering));
-    if (inGathering) {
+        new RecentMeetings.Meeting(peer.address(), nowMinutes, familiarity, inCrowd));
+    if (inCrowd) {
       return;
     }
     if (peers.size() >= MAX_PEER_COUNT && !peers.containsKey(peerIndex)) {

@@ -15,15 +15,15 @@ final class RecentMeetings {
   /** Shares tend to 0 as the meetings behind them age, as if this weight had no village. */
   static final float PRIOR_WEIGHT = 0.3f;
 
-  /** A gathering's many sessions count once in this time, so that they displace nothing else. */
-  private static final int GATHERING_SAMPLE_MINUTES = 15;
+  /** A crowd's many sessions count once in this time, so that they displace nothing else. */
+  private static final int CROWD_SAMPLE_MINUTES = 15;
 
   /**
    * One meeting.
    *
    * @param familiarity from 0 for a stranger to 1 for a peer that is met daily
    */
-  record Meeting(Address peer, int timeMinutes, float familiarity, boolean inGathering) {}
+  record Meeting(Address peer, int timeMinutes, float familiarity, boolean inCrowd) {}
 
   private final Address self;
   private final List<Meeting> meetings = new ArrayList<>();
@@ -35,9 +35,9 @@ final class RecentMeetings {
   void addMeeting(Meeting meeting) {
     for (Meeting earlier : meetings) {
       boolean sampled =
-          meeting.inGathering
-              && earlier.inGathering
-              && meeting.timeMinutes - earlier.timeMinutes < GATHERING_SAMPLE_MINUTES;
+          meeting.inCrowd
+              && earlier.inCrowd
+              && meeting.timeMinutes - earlier.timeMinutes < CROWD_SAMPLE_MINUTES;
       if (sampled || isSameMeeting(earlier, meeting.peer.device(), meeting.timeMinutes)) {
         return;
       }
@@ -64,7 +64,7 @@ final class RecentMeetings {
     double awayTodayWeight = 0;
     double strangersNow = 0;
     double strangersLately = 0;
-    double gatheringWeight = 0;
+    double crowdWeight = 0;
     int idleMinutes = RETENTION_MINUTES;
     int unfamiliarMinutes = RETENTION_MINUTES;
     for (Meeting meeting : earlier) {
@@ -78,8 +78,8 @@ final class RecentMeetings {
         awayWeight += weight;
         awayTodayWeight += slowWeight;
       }
-      if (meeting.inGathering) {
-        gatheringWeight = weight;
+      if (meeting.inCrowd) {
+        crowdWeight = weight;
       } else {
         strangersNow += (1 - meeting.familiarity) * StrictMath.exp(-idleMinutes / NOW_MINUTES);
         strangersLately += (1 - meeting.familiarity) * weight;
@@ -92,7 +92,7 @@ final class RecentMeetings {
     Signal.AWAY_TODAY.writeValue(signals, 2 * awayTodayWeight / todayWeight);
     Signal.STRANGERS_NOW.writeValue(signals, StrictMath.log(1 + 2 * strangersNow));
     Signal.STRANGERS_LATELY.writeValue(signals, StrictMath.log(1 + 2 * strangersLately));
-    Signal.RECENT_GATHERING.writeValue(signals, gatheringWeight);
+    Signal.RECENT_CROWD.writeValue(signals, crowdWeight);
     Signal.TIME_SINCE_MEETING.writeValue(signals, scaleDuration(idleMinutes));
     Signal.TIME_SINCE_FAMILIAR_PEER.writeValue(signals, scaleDuration(unfamiliarMinutes));
   }

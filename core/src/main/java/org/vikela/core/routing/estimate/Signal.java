@@ -25,7 +25,7 @@ public enum Signal {
   PEER_FAMILIARITY(10),
   NEIGHBOR_COUNT(11),
   /** Decays from 1 after many neighbors were heard at once. */
-  RECENT_GATHERING(12),
+  RECENT_CROWD(12),
   /** Expected meetings in the next three hours or so. */
   MEETINGS_SOON(13),
   /** Expected meetings in the next half day or so. */

@@ -62,7 +62,7 @@ public final class CarrierInputs {
       describeCarrier(second, destination, MEETING_COUNT)
     };
     // A random partner says nothing, and scores that depended on it would pass tokens in circles.
-    if (first.isInGathering() || second.isInGathering()) {
+    if (first.isInCrowd() || second.isInCrowd()) {
       return inputs;
     }
     for (int side = 0; side < inputs.length; side++) {

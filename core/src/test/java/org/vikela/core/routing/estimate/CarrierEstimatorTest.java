@@ -59,11 +59,11 @@ class CarrierEstimatorTest {
   }
 
   @Test
-  void gatheringTeachesNoHabit() {
+  void crowdMeetingsAddNoHabit() {
     runMeeting(WORKER, CLINIC, 10 * HOUR, 30);
 
     assertThat(workerRows).isEmpty();
-    assertThat(createAdvert(WORKER, 11 * HOUR).getSignal(Signal.RECENT_GATHERING)).isPositive();
+    assertThat(createAdvert(WORKER, 11 * HOUR).getSignal(Signal.RECENT_CROWD)).isPositive();
   }
 
   @Test

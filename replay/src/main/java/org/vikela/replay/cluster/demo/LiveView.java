@@ -76,7 +76,7 @@ public final class LiveView implements AutoCloseable {
 
   private State readState() {
     long timeMicros = presentMicros.getAsLong();
-    List<NoteTracker.Journey> journeys = tracker.listJourneys();
+    List<NoteTracker.NoteProgress> trackedNotes = tracker.listProgress();
     return new State(
         timeMicros,
         devices,
@@ -85,8 +85,8 @@ public final class LiveView implements AutoCloseable {
                 contact -> contact.startMicros() <= timeMicros && timeMicros < contact.endMicros())
             .map(contact -> List.of(contact.deviceA(), contact.deviceB()))
             .toList(),
-        journeys.stream()
-            .skip(Math.max(0, journeys.size() - NOTE_COUNT))
+        trackedNotes.stream()
+            .skip(Math.max(0, trackedNotes.size() - NOTE_COUNT))
             .map(
                 note ->
                     new NoteView(Long.toHexString(note.messageId()), note.steps(), note.tokens()))

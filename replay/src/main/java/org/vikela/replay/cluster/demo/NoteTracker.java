@@ -23,7 +23,7 @@ public final class NoteTracker {
   public record Step(long timeMicros, String text) {}
 
   /** A note's steps in order, its tokens by device index, and what its sender reported. */
-  public record Journey(
+  public record NoteProgress(
       long messageId,
       List<Step> steps,
       Map<Integer, Integer> tokens,
@@ -38,7 +38,7 @@ public final class NoteTracker {
   }
 
   /** Returns every note, oldest first. Reads the whole history. */
-  public List<Journey> listJourneys() {
+  public List<NoteProgress> listProgress() {
     List<HistoryRecord.Commit> commits = new ArrayList<>();
     for (Path part : HistoryReader.listParts(historyDirectory)) {
       HistoryReader.readPart(
@@ -55,22 +55,22 @@ public final class NoteTracker {
                 .thenComparingInt(HistoryRecord.Commit::device)
                 .thenComparingLong(HistoryRecord.Commit::ordinal));
     distinct.addAll(commits);
-    Map<Long, Journey> journeys = new LinkedHashMap<>();
+    Map<Long, NoteProgress> trackedNotes = new LinkedHashMap<>();
     distinct.forEach(
-        commit -> commit.decodeEvents().forEach(event -> applyEvent(journeys, commit, event)));
-    return List.copyOf(journeys.values());
+        commit -> commit.decodeEvents().forEach(event -> applyEvent(trackedNotes, commit, event)));
+    return List.copyOf(trackedNotes.values());
   }
 
   private void applyEvent(
-      Map<Long, Journey> journeys, HistoryRecord.Commit commit, CommitEvent event) {
-    Function<Long, Journey> findJourney =
+      Map<Long, NoteProgress> trackedNotes, HistoryRecord.Commit commit, CommitEvent event) {
+    Function<Long, NoteProgress> findProgress =
         messageId ->
-            journeys.computeIfAbsent(
+            trackedNotes.computeIfAbsent(
                 messageId,
-                id -> new Journey(id, new ArrayList<>(), new TreeMap<>(), new ArrayList<>()));
+                id -> new NoteProgress(id, new ArrayList<>(), new TreeMap<>(), new ArrayList<>()));
     BiConsumer<Long, String> addStep =
         (messageId, text) ->
-            findJourney
+            findProgress
                 .apply(messageId)
                 .steps()
                 .add(new Step(commit.timeMicros(), getId(commit.device()) + " " + text));
@@ -79,14 +79,14 @@ public final class NoteTracker {
       addStep.accept(
           saved.messageId(), "saved " + kind + " note for " + getId(saved.destination()));
     } else if (event instanceof CommitEvent.TokensChanged changed) {
-      findJourney.apply(changed.messageId()).tokens().put(commit.device(), changed.tokens());
+      findProgress.apply(changed.messageId()).tokens().put(commit.device(), changed.tokens());
       if (changed.cause() == CommitEvent.TokenCause.RECEIVED) {
         addStep.accept(changed.messageId(), "took a copy from " + getId(changed.peer()));
       }
     } else if (event instanceof CommitEvent.NoteShown shown) {
       addStep.accept(shown.messageId(), "shows it in the inbox");
     } else if (event instanceof CommitEvent.OutboxChanged changed) {
-      findJourney.apply(changed.messageId()).outcomes().add(changed.state());
+      findProgress.apply(changed.messageId()).outcomes().add(changed.state());
       addStep.accept(
           changed.messageId(),
           "sees the state: " + changed.state().name().toLowerCase(Locale.ROOT));

@@ -15,7 +15,7 @@ import org.vikela.scenario.Micros;
 import org.vikela.scenario.generate.Sampler;
 
 /** Where each device is, and the encounters that follow from that. Times are in hours. */
-final class Whereabouts {
+final class LocationSchedule {
   /** However full a place is, a device has about this many contacts an hour there. */
   private static final double MAX_CONTACTS_PER_HOUR = 3;
 
@@ -27,7 +27,7 @@ final class Whereabouts {
    */
   record Place(String name, double pairRate, int host) {}
 
-  /** One part of an outing. */
+  /** One part of a round trip. */
   record Stop(Place place, double hours) {}
 
   private record Stay(int device, double startHour, double endHour) {}
@@ -38,13 +38,13 @@ final class Whereabouts {
   private final Map<Integer, NavigableMap<Double, Double>> absences = new HashMap<>();
   private final List<Contact> contacts = new ArrayList<>();
 
-  Whereabouts(Sampler sampler, int dayCount) {
+  LocationSchedule(Sampler sampler, int dayCount) {
     this.sampler = sampler;
     this.dayCount = dayCount;
   }
 
   /** Sends {@code device} through {@code stops}, unless it is out already; returns if it went. */
-  boolean addOuting(int device, double startHour, List<Stop> stops) {
+  boolean addRoundTrip(int device, double startHour, List<Stop> stops) {
     double endHour = startHour + stops.stream().mapToDouble(Stop::hours).sum();
     if (startHour < 0 || endHour > 24 * dayCount || !isAtHome(device, startHour, endHour)) {
       return false;
@@ -60,14 +60,14 @@ final class Whereabouts {
     return true;
   }
 
-  /** Adds a contact between two devices if neither is on an outing. */
+  /** Adds a contact between two devices if neither is on a round trip. */
   void addHomeContact(double hour, int first, int second) {
     if (isAtHome(first, hour, hour) && isAtHome(second, hour, hour)) {
       addContact(hour, first, second);
     }
   }
 
-  /** Draws the contacts of all stays. Call it once, after the last outing. */
+  /** Draws the contacts of all stays. Call it once, after the last round trip. */
   List<Contact> drawContacts() {
     stays.forEach(
         (place, visits) -> {

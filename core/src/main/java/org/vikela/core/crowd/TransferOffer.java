@@ -1,4 +1,4 @@
 package org.vikela.core.crowd;
 
 /** A transfer of at most {@code byteCount} of the title with {@code tag} that a neighbor needs. */
-record Offer(int peerIndex, int tag, long byteCount) {}
+record TransferOffer(int peerIndex, int tag, long byteCount) {}

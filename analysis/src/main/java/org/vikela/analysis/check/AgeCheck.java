@@ -171,13 +171,10 @@ final class AgeCheck {
 
   private void report(int device, long timeMicros, OutboxNote note, String problem) {
     checked
-        .getFindings()
-        .addInferredViolation(
-            checked.getDevice(device).result().complete(),
-            new Violation(
+        .reportInferredViolation(
                 Rule.REPORTING,
                 device,
                 timeMicros,
-                Labels.formatNote(note.getSaved().messageId()) + " " + problem));
+                Labels.formatNote(note.getSaved().messageId()) + " " + problem);
   }
 }

@@ -1,5 +1,7 @@
 package org.vikela.analysis.check;
 
+import org.vikela.analysis.finding.Violation;
+import org.vikela.analysis.finding.Rule;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -70,6 +72,11 @@ public final class CheckedHistory {
 
   public ScannedDevice getDevice(int device) {
     return Objects.requireNonNull(devices.get(device));
+  }
+
+  /** Reports a violation that a missing commit of {@code device} could explain. */
+  void reportInferredViolation(Rule rule, int device, long timeMicros, String message) {
+    findings.addInferredViolation(getDevice(device).result().complete(), new Violation(rule, device, timeMicros, message));
   }
 
   public NoteTrace getTrace(long messageId) {

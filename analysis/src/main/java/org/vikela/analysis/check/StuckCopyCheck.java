@@ -97,16 +97,13 @@ final class StuckCopyCheck {
 
   private void report(int device, long timeMicros, String action, OutboxNote note) {
     checked
-        .getFindings()
-        .addInferredViolation(
-            checked.getDevice(device).result().complete(),
-            new Violation(
+        .reportInferredViolation(
                 Rule.REPORTING,
                 device,
                 timeMicros,
                 action
                     + Labels.formatNote(note.getSaved().messageId())
                     + ", which expired at "
-                    + Labels.formatTime(note.getExpiryMicros())));
+                    + Labels.formatTime(note.getExpiryMicros()));
   }
 }

@@ -20,7 +20,6 @@ import org.vikela.analysis.report.HtmlReport;
 import org.vikela.analysis.report.ReportedRun;
 import org.vikela.history.HistoryFormat;
 import org.vikela.scenario.Scenario;
-import org.vikela.scenario.oracle.Oracle;
 import org.vikela.scenario.oracle.OracleTimes;
 
 /** What {@code simulate} and {@code replay} call when a run has ended. */

@@ -1,6 +1,5 @@
 package org.vikela.analysis;
 
-import org.vikela.scenario.oracle.OracleTimes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.vikela.analysis.HistoryBuilder.CARRIER;
 import static org.vikela.analysis.HistoryBuilder.DESTINATION;
@@ -20,6 +19,7 @@ import org.vikela.scenario.FaultKind;
 import org.vikela.scenario.Note;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.oracle.Oracle;
+import org.vikela.scenario.oracle.OracleTimes;
 
 /** The oracle's path is sender, carrier, second carrier, destination, at hours 2, 3 and 4. */
 class DiagnosisTest {
@@ -102,7 +102,9 @@ class DiagnosisTest {
   private void assertCause(String expectedCause) {
     Scenario scenario = history.createScenario(PATH, List.of(), List.of(note), List.of());
     Path output = history.writeOutputs(directory, 1).get(0);
-    RunVerdict verdict = RunAnalysis.analyzeRun(output, scenario, OracleTimes.computeTimes(Oracle.of(scenario), scenario.notes()), 1);
+    RunVerdict verdict =
+        RunAnalysis.analyzeRun(
+            output, scenario, OracleTimes.computeTimes(Oracle.of(scenario), scenario.notes()), 1);
     assertThat(verdict.digest()).contains("Late causes    " + expectedCause + " 1\n");
     assertThat(output.resolve("late_urgent_notes.csv"))
         .content()

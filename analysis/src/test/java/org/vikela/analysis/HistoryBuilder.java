@@ -1,6 +1,5 @@
 package org.vikela.analysis;
 
-import org.vikela.scenario.oracle.OracleTimes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -40,6 +39,7 @@ import org.vikela.scenario.Note;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.ScenarioHeader;
 import org.vikela.scenario.oracle.Oracle;
+import org.vikela.scenario.oracle.OracleTimes;
 
 /**
  * Builds the history of a 10-day run of five devices with a copy limit of 4. Times are hours. A
@@ -226,7 +226,11 @@ final class HistoryBuilder {
                           .filter(row -> row.device() % hostCount == host)
                           .toList(),
                       List.of());
-              RunAnalysis.analyzeRun(outputs.get(host), slice, OracleTimes.computeTimes(Oracle.of(scenario), slice.notes()), 1);
+              RunAnalysis.analyzeRun(
+                  outputs.get(host),
+                  slice,
+                  OracleTimes.computeTimes(Oracle.of(scenario), slice.notes()),
+                  1);
               return outputs.get(host).resolve("reduced");
             })
         .toList();

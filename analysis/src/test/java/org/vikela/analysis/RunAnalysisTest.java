@@ -1,6 +1,5 @@
 package org.vikela.analysis;
 
-import org.vikela.scenario.oracle.OracleTimes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.vikela.analysis.HistoryBuilder.BODY_DIGEST;
@@ -44,6 +43,7 @@ import org.vikela.scenario.Micros;
 import org.vikela.scenario.Note;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.oracle.Oracle;
+import org.vikela.scenario.oracle.OracleTimes;
 
 /**
  * Four urgent notes: one on time, one missed in a contact, one refused, one handed over at a
@@ -120,7 +120,8 @@ class RunAnalysisTest {
   void mergesMachinesIntoTheResultsOfOneMachine() throws IOException {
     Scenario scenario = buildRun();
     Path whole = history.writeOutputs(directory.resolve("whole"), 1).get(0);
-    RunAnalysis.analyzeRun(whole, scenario, OracleTimes.computeTimes(Oracle.of(scenario), scenario.notes()), 1);
+    RunAnalysis.analyzeRun(
+        whole, scenario, OracleTimes.computeTimes(Oracle.of(scenario), scenario.notes()), 1);
     Path split = directory.resolve("split");
     history.reduceOutputs(split, 3, scenario);
 
@@ -155,7 +156,7 @@ class RunAnalysisTest {
       RunAnalysis.analyzeRun(
           history.writeOutputs(directory.resolve(routing), 1).get(0),
           scenario,
-OracleTimes.computeTimes(Oracle.of(scenario), scenario.notes()),
+          OracleTimes.computeTimes(Oracle.of(scenario), scenario.notes()),
           1);
     }
 
@@ -201,7 +202,9 @@ OracleTimes.computeTimes(Oracle.of(scenario), scenario.notes()),
   private Path analyzeRun(String name) {
     Scenario scenario = buildRun();
     Path output = history.writeOutputs(directory.resolve(name), 1).get(0);
-    RunVerdict verdict = RunAnalysis.analyzeRun(output, scenario, OracleTimes.computeTimes(Oracle.of(scenario), scenario.notes()), 1);
+    RunVerdict verdict =
+        RunAnalysis.analyzeRun(
+            output, scenario, OracleTimes.computeTimes(Oracle.of(scenario), scenario.notes()), 1);
     assertThat(verdict.digest())
         .contains("Urgent 24 h    50.00% (oracle 75.00%, ratio 0.667)", "PASSED")
         .doesNotContain("{");

@@ -1,6 +1,5 @@
 package org.vikela.core;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.file.storage.CopyMigration;
@@ -16,6 +15,12 @@ public final class StoreMigrations {
 
   /** Returns each feature's conversion. They are independent of each other. */
   public static List<TableMigration> listMigrations() {
-    return List.of(new InboxMigration(), new OutboxMigration(), TableMigration.dropTables(new Table(3, "peer")), new CopyMigration(), Discovery.createMigration(), Routing.MIGRATION);
+    return List.of(
+        new InboxMigration(),
+        new OutboxMigration(),
+        TableMigration.dropTables(new Table(3, "peer")),
+        new CopyMigration(),
+        Discovery.createMigration(),
+        Routing.MIGRATION);
   }
 }

@@ -2,7 +2,6 @@ package org.vikela.core;
 
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.kernel.Kernel;
-import org.vikela.core.routing.Routing;
 import org.vikela.core.session.Sessions;
 
 /** Gives tests the parts of a device that an app cannot reach. */

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.vikela.analysis.finding.Rule;
-import org.vikela.analysis.finding.Violation;
 import org.vikela.analysis.load.RunHistory;
 import org.vikela.analysis.scan.Downtime;
 import org.vikela.analysis.scan.Labels;
@@ -170,11 +169,10 @@ final class AgeCheck {
   }
 
   private void report(int device, long timeMicros, OutboxNote note, String problem) {
-    checked
-        .reportInferredViolation(
-                Rule.REPORTING,
-                device,
-                timeMicros,
-                Labels.formatNote(note.getSaved().messageId()) + " " + problem);
+    checked.reportInferredViolation(
+        Rule.REPORTING,
+        device,
+        timeMicros,
+        Labels.formatNote(note.getSaved().messageId()) + " " + problem);
   }
 }

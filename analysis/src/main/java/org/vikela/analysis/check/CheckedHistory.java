@@ -1,7 +1,5 @@
 package org.vikela.analysis.check;
 
-import org.vikela.analysis.finding.Violation;
-import org.vikela.analysis.finding.Rule;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,6 +15,8 @@ import java.util.concurrent.ForkJoinTask;
 import java.util.function.Consumer;
 import org.vikela.analysis.check.CopyCheck.CopyCounts;
 import org.vikela.analysis.finding.Findings;
+import org.vikela.analysis.finding.Rule;
+import org.vikela.analysis.finding.Violation;
 import org.vikela.analysis.load.DeviceRecords;
 import org.vikela.analysis.load.RunHistory;
 import org.vikela.analysis.scan.DeviceScanner;
@@ -76,7 +76,8 @@ public final class CheckedHistory {
 
   /** Reports a violation that a missing commit of {@code device} could explain. */
   void reportInferredViolation(Rule rule, int device, long timeMicros, String message) {
-    findings.addInferredViolation(getDevice(device).result().complete(), new Violation(rule, device, timeMicros, message));
+    findings.addInferredViolation(
+        getDevice(device).result().complete(), new Violation(rule, device, timeMicros, message));
   }
 
   public NoteTrace getTrace(long messageId) {

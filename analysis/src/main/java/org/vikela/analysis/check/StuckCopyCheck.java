@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import org.vikela.analysis.finding.Rule;
-import org.vikela.analysis.finding.Violation;
 import org.vikela.analysis.scan.Downtime;
 import org.vikela.analysis.scan.Labels;
 import org.vikela.analysis.scan.NoteTrace;
@@ -96,14 +95,13 @@ final class StuckCopyCheck {
   }
 
   private void report(int device, long timeMicros, String action, OutboxNote note) {
-    checked
-        .reportInferredViolation(
-                Rule.REPORTING,
-                device,
-                timeMicros,
-                action
-                    + Labels.formatNote(note.getSaved().messageId())
-                    + ", which expired at "
-                    + Labels.formatTime(note.getExpiryMicros()));
+    checked.reportInferredViolation(
+        Rule.REPORTING,
+        device,
+        timeMicros,
+        action
+            + Labels.formatNote(note.getSaved().messageId())
+            + ", which expired at "
+            + Labels.formatTime(note.getExpiryMicros()));
   }
 }

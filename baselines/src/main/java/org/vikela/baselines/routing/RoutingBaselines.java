@@ -21,7 +21,12 @@ public final class RoutingBaselines {
   static final Parameter PROPHET_MARGIN = new Parameter("prophet.margin", 1, 0, 100);
 
   public static final List<Parameter> PARAMETERS =
-      List.of(PROPHET_ENCOUNTER, PROPHET_BETA, PROPHET_GAMMA, PROPHET_MARGIN, Routing.PRIORITY_INHERITANCE);
+      List.of(
+          PROPHET_ENCOUNTER,
+          PROPHET_BETA,
+          PROPHET_GAMMA,
+          PROPHET_MARGIN,
+          Routing.PRIORITY_INHERITANCE);
 
   private static final String EPIDEMIC = "epidemic";
   private static final Map<String, Router.Factory> FACTORIES =

@@ -95,7 +95,8 @@ final class CrowdSurvey {
   }
 
   /** Returns the eligible offer with the greatest share of airtime for its size, or null. */
-  @Nullable TransferOffer selectOffer(Map<Long, Long> heldBytesByKey, Predicate<TransferOffer> eligible) {
+  @Nullable TransferOffer selectOffer(
+      Map<Long, Long> heldBytesByKey, Predicate<TransferOffer> eligible) {
     TransferOffer best = null;
     double bestScore = 0;
     for (Map.Entry<Long, Long> held : heldBytesByKey.entrySet()) {
@@ -103,7 +104,8 @@ final class CrowdSurvey {
       Demand demand = demandsByTag.get(tag);
       if (demand != null && demand.requesterCount > 0) {
         TransferOffer offer =
-            new TransferOffer(demand.peerIndex, tag, Math.min(held.getValue(), demand.missingBytes));
+            new TransferOffer(
+                demand.peerIndex, tag, Math.min(held.getValue(), demand.missingBytes));
         double score = demand.computeOwnWeight() / (double) offer.byteCount();
         if (score > bestScore && eligible.test(offer)) {
           best = offer;

@@ -164,7 +164,8 @@ final class TransferAdmission {
             reservation.channel(), reservation.offer().byteCount(), 0, reservation.offer().tag());
   }
 
-  private void drawReservation(CrowdSurvey survey, TransferOffer offer, double share, long targetSeconds) {
+  private void drawReservation(
+      CrowdSurvey survey, TransferOffer offer, double share, long targetSeconds) {
     if (kernel.getRandom().nextDouble()
         < survey.computeStartProbability(
             share, offer.byteCount(), targetSeconds * wifi.bytesPerSecond())) {

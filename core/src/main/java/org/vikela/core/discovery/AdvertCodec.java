@@ -34,8 +34,7 @@ public final class AdvertCodec {
    * @param rosterDiffers whether the two devices disagree on an enrolment or a withdrawal, which a
    *     link settles whatever the hints say; always true if {@code member} is null
    */
-  record Content(
-      int memberIndex, long hints, @Nullable Member member, boolean rosterDiffers) {}
+  record Content(int memberIndex, long hints, @Nullable Member member, boolean rosterDiffers) {}
 
   private final Membership membership;
   private final Entropy entropy;

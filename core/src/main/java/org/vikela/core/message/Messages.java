@@ -20,11 +20,9 @@ import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.api.QueueStatistics;
 import org.vikela.core.message.api.WaitingNotes;
 import org.vikela.core.message.buffer.CopyBuffer;
-import org.vikela.core.message.cursor.CursorPublisher;
 import org.vikela.core.message.exchange.MessageProtocol;
 import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.outbox.OutboxLog;
-import org.vikela.core.message.relay.Receipts;
 import org.vikela.core.message.relay.Relay;
 import org.vikela.core.routing.Routing;
 import org.vikela.core.routing.forecast.Forecast;
@@ -33,8 +31,7 @@ import org.vikela.core.session.Sessions;
 
 /** The app's interface to notes. */
 public final class Messages {
-  public static final List<Parameter> PARAMETERS =
-      List.of(OutboxLog.OVERDUE_SECONDS);
+  public static final List<Parameter> PARAMETERS = List.of(OutboxLog.OVERDUE_SECONDS);
 
   private final MessageProtocol protocol;
   private final Membership membership;

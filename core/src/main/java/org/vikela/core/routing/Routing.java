@@ -27,7 +27,10 @@ public final class Routing {
   public static final Parameter ROUTINE_SPEND =
       new Parameter("copy_limit.routine_spend", 16, 2, 1 << 30);
 
-  /** Off only to compare with routers as they were published. The baselines list it, so a real device refuses it. */
+  /**
+   * Off only to compare with routers as they were published. The baselines list it, so a real
+   * device refuses it.
+   */
   public static final Parameter PRIORITY_INHERITANCE =
       Parameter.createSwitch("router.priority_inheritance", true);
 

@@ -1,9 +1,9 @@
 package org.vikela.core.testing;
 
-import org.vikela.core.identity.Member;
 import org.vikela.core.Services;
 import org.vikela.core.identity.Hashes;
 import org.vikela.core.identity.Identity;
+import org.vikela.core.identity.Member;
 import org.vikela.core.identity.PrivateKeys;
 import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.core.identity.Roster;

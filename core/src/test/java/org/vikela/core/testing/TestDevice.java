@@ -1,6 +1,5 @@
 package org.vikela.core.testing;
 
-import org.vikela.core.message.cursor.CursorPublisher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +12,7 @@ import org.vikela.core.Services;
 import org.vikela.core.identity.Identity;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.cursor.CursorPublisher;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.DeviceOutput;
 import org.vikela.core.platform.MemoryCounter;

@@ -157,7 +157,10 @@ final class DeviceSchedule {
   private Assignment createSingleDeviceAssignment(DeviceState state, long endMicros, long rank) {
     Stay stay = new Stay(state.device(), state.timeMicros(), endMicros);
     return new Assignment(
-        stay, stay.device(), new EncounterTask(host, Encounter.createSingleDevice(stay), rank), rank);
+        stay,
+        stay.device(),
+        new EncounterTask(host, Encounter.createSingleDevice(stay), rank),
+        rank);
   }
 
   private boolean isCurrent(Stay stay) {

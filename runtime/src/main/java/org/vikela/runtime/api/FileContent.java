@@ -1,14 +1,13 @@
 package org.vikela.runtime.api;
 
-import org.apache.hc.core5.net.PercentCodec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.net.URLEncoder;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.hc.core5.net.PercentCodec;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileInfo;
 import org.vikela.runtime.driver.DeviceAccess;

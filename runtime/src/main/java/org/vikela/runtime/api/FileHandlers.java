@@ -1,6 +1,5 @@
 package org.vikela.runtime.api;
 
-import org.vikela.runtime.http.Streams;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -22,6 +21,7 @@ import org.vikela.runtime.http.Json;
 import org.vikela.runtime.http.Request;
 import org.vikela.runtime.http.Response;
 import org.vikela.runtime.http.Status;
+import org.vikela.runtime.http.Streams;
 import org.vikela.runtime.odk.FormValidator;
 
 /** Publishing, the catalog and requests. */

@@ -1,10 +1,10 @@
 package org.vikela.runtime.api;
 
-import java.util.stream.Collectors;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.NoteRequest;

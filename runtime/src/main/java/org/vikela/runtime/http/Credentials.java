@@ -1,10 +1,9 @@
 package org.vikela.runtime.http;
 
-import org.bouncycastle.util.encoders.Hex;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
-import java.util.HexFormat;
+import org.bouncycastle.util.encoders.Hex;
 import org.vikela.core.identity.Hashes;
 
 /** A device's bearer token, and the keys derived from it for clients that cannot send a header. */

@@ -50,7 +50,8 @@ public record Request(Exchange exchange, Target target, Map<String, String> path
   /** Reads the whole body, or refuses it with 413. */
   public byte[] readBody(int maxBytes) throws IOException {
     if (findContentLength().orElse(0L) <= maxBytes) {
-      byte[] body = Streams.readBytes(exchange.openBufferedBody(estimateHeapBytes(maxBytes)), maxBytes + 1);
+      byte[] body =
+          Streams.readBytes(exchange.openBufferedBody(estimateHeapBytes(maxBytes)), maxBytes + 1);
       if (body.length <= maxBytes) {
         return body;
       }

@@ -1,8 +1,5 @@
 package org.vikela.runtime.odk;
 
-import org.apache.commons.io.output.NullOutputStream;
-import org.bouncycastle.util.encoders.Hex;
-import java.io.OutputStream;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -10,13 +7,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.commons.io.output.NullOutputStream;
+import org.bouncycastle.util.encoders.Hex;
 import org.slf4j.LoggerFactory;
 import org.vikela.core.file.FileLibrary;
 import org.vikela.core.file.model.FileId;

@@ -1,6 +1,5 @@
 package org.vikela.runtime.odk;
 
-import org.vikela.runtime.http.Streams;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +17,7 @@ import org.vikela.core.file.model.FileNames;
 import org.vikela.runtime.driver.DeviceAccess;
 import org.vikela.runtime.http.HttpException;
 import org.vikela.runtime.http.Status;
+import org.vikela.runtime.http.Streams;
 import org.xml.sax.SAXException;
 
 /** Refuses to publish an XForm that ODK Collect could not open, or could not submit as a note. */

@@ -1,20 +1,18 @@
 package org.vikela.runtime.odk;
 
-import org.apache.hc.core5.http.message.BasicNameValuePair;
-import org.apache.hc.core5.net.WWWFormCodec;
-import java.util.Locale;
-import org.bouncycastle.util.encoders.Hex;
-import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.hc.core5.http.message.BasicNameValuePair;
+import org.apache.hc.core5.net.WWWFormCodec;
+import org.bouncycastle.util.encoders.Hex;
 import org.vikela.core.identity.Hashes;
 import org.vikela.core.message.Messages;
 import org.vikela.core.message.api.MessageIds;
@@ -45,7 +43,10 @@ record Submission(String instanceId, Priority priority, byte[] document, List<Pa
    * @param mayBeUrgent whether an encrypted submission of a form id and version could be urgent
    */
   static Submission parseParts(List<Part> parts, BiPredicate<String, String> mayBeUrgent) {
-    List<Part> forms = parts.stream().filter(part -> part.name().equals(FORM_PART_NAME)).collect(Collectors.toList());
+    List<Part> forms =
+        parts.stream()
+            .filter(part -> part.name().equals(FORM_PART_NAME))
+            .collect(Collectors.toList());
     if (forms.size() != 1) {
       throw HttpException.createBadRequest(
           "expected one multipart/form-data part named "
@@ -85,7 +86,8 @@ record Submission(String instanceId, Priority priority, byte[] document, List<Pa
               "%s; submission=%s; %s",
               attachment.mediaType(),
               MessageIds.format(form.messageId()),
-              WWWFormCodec.format(List.of(new BasicNameValuePair("name", attachment.name())), UTF_8));
+              WWWFormCodec.format(
+                  List.of(new BasicNameValuePair("name", attachment.name())), UTF_8));
       Runnable send =
           () -> note.sendNote(messages, destination, priority, contentType, attachment.content());
       if (note.earlier() == null) {
@@ -131,7 +133,12 @@ record Submission(String instanceId, Priority priority, byte[] document, List<Pa
     if (part.content().length > NoteRequest.MAX_BODY_BYTES) {
       throw new HttpException(
           Status.CONTENT_TOO_LARGE,
-          String.format(Locale.ROOT, "'%s' has %d bytes, and the limit for a form or attachment is %d", part.name(), part.content().length, NoteRequest.MAX_BODY_BYTES));
+          String.format(
+              Locale.ROOT,
+              "'%s' has %d bytes, and the limit for a form or attachment is %d",
+              part.name(),
+              part.content().length,
+              NoteRequest.MAX_BODY_BYTES));
     }
   }
 

@@ -4,7 +4,6 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -21,7 +20,6 @@ import org.vikela.runtime.http.Response;
 import org.vikela.runtime.http.Status;
 import org.w3c.dom.Document;
 import org.w3c.dom.Element;
-import org.w3c.dom.Node;
 import org.w3c.dom.NodeList;
 import org.xml.sax.SAXException;
 import org.xml.sax.helpers.DefaultHandler;
@@ -47,15 +45,15 @@ final class Xml {
   }
 
   private static Stream<Element> selectElements(NodeList nodes) {
-    return IntStream.range(0, nodes.getLength()).mapToObj(nodes::item)
+    return IntStream.range(0, nodes.getLength())
+        .mapToObj(nodes::item)
         .filter(Element.class::isInstance)
         .map(Element.class::cast);
   }
 
   /** Returns the elements below {@code root} with {@code localName}, in any namespace. */
   static List<Element> listDescendants(Element root, String localName) {
-    return selectElements(root.getElementsByTagNameNS("*", localName))
-        .collect(Collectors.toList());
+    return selectElements(root.getElementsByTagNameNS("*", localName)).collect(Collectors.toList());
   }
 
   /** Follows the first child with each of {@code localNames}, in any namespace. */

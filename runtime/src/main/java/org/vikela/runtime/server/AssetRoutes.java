@@ -1,12 +1,12 @@
 package org.vikela.runtime.server;
 
-import org.apache.commons.io.IOUtils;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.commons.io.IOUtils;
 import org.vikela.runtime.http.HttpException;
 import org.vikela.runtime.http.Response;
 import org.vikela.runtime.http.Route;
@@ -53,7 +53,8 @@ final class AssetRoutes {
       if (asset == null) {
         throw new HttpException(Status.NOT_FOUND, "the web app has no such file");
       }
-      return Response.fromBytes(Status.OK, mediaType + "; charset=utf-8", IOUtils.toByteArray(asset));
+      return Response.fromBytes(
+          Status.OK, mediaType + "; charset=utf-8", IOUtils.toByteArray(asset));
     }
   }
 }

@@ -1,10 +1,9 @@
 package org.vikela.runtime.server;
 
-import org.apache.hc.core5.net.PercentCodec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URI;
-import java.net.URLEncoder;
+import org.apache.hc.core5.net.PercentCodec;
 import org.vikela.runtime.driver.ChangeSignal;
 import org.vikela.runtime.driver.DeviceAccess;
 

@@ -73,7 +73,10 @@ class OracleTest {
       assertThat(receipts[index])
           .isEqualTo(
               floodStepwise(neighbors, note.destination(), note.sender(), expected, DURATION));
-      assertThat(followPath(neighbors, note, oracle.findPath(note, Query.fromNote(note).deadlineMicros()))).isEqualTo(expected);
+      assertThat(
+              followPath(
+                  neighbors, note, oracle.findPath(note, Query.fromNote(note).deadlineMicros())))
+          .isEqualTo(expected);
       if (expected != Oracle.NEVER) {
         assertThat(followPath(neighbors, note, oracle.findPath(note, expected)))
             .isEqualTo(expected);

@@ -17,9 +17,9 @@ import org.vikela.scenario.Publication;
 import org.vikela.scenario.ScenarioHeader;
 import org.vikela.scenario.ScenarioSource;
 import org.vikela.scenario.generate.Sampler;
-import org.vikela.training.mobility.RuralMap.Village;
 import org.vikela.training.mobility.LocationSchedule.Place;
 import org.vikela.training.mobility.LocationSchedule.Stop;
+import org.vikela.training.mobility.RuralMap.Village;
 
 /**
  * A rural programme whose structure and rates are all drawn. Workers visit neighbors, markets and

@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.vikela.scenario.PlannedTrip;
 import org.vikela.scenario.generate.Sampler;
-import org.vikela.training.mobility.RuralMap.Village;
 import org.vikela.training.mobility.LocationSchedule.Place;
 import org.vikela.training.mobility.LocationSchedule.Stop;
+import org.vikela.training.mobility.RuralMap.Village;
 
 /** Turns a visit into a round trip along the roads, and records the trip that could be declared. */
 final class Travel {
@@ -44,7 +44,7 @@ final class Travel {
   void addVisit(int device, Village target, double hour, Stop... stops) {
     Village home = map.getHome(device);
     List<Stop> roundTrip = listWayStops(home, target);
-    double wayHours = round trip.stream().mapToDouble(Stop::hours).sum();
+    double wayHours = roundTrip.stream().mapToDouble(Stop::hours).sum();
     roundTrip.addAll(List.of(stops));
     roundTrip.addAll(listWayStops(target, home));
     double departureHour = hour - wayHours;

@@ -88,7 +88,8 @@ final class VenueModel {
   }
 
   private void addTick(long startMicros, List<Person> present) {
-    double[] cumulativeWeights = Sampler.accumulateWeights(present.size(), index -> present.get(index).sociability());
+    double[] cumulativeWeights =
+        Sampler.accumulateWeights(present.size(), index -> present.get(index).sociability());
     double totalWeight = present.isEmpty() ? 0 : cumulativeWeights[present.size() - 1];
     double contactCount = totalWeight * contactsPerHour * TICK_HOURS * sampleLogNormal(0.7);
     for (int count = (int) (contactCount + random.nextUniform(0, 1)); count > 0; count--) {

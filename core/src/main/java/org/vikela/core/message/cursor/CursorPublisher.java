@@ -13,7 +13,10 @@ import org.vikela.core.message.note.IdIndex;
 
 /** Makes this device's {@link CursorReport}s from its recent deliveries. Soft state. */
 public final class CursorPublisher {
-  /** With fewer senders, receipts are smaller than a signed report. This is no setting: a device accepts it only if its {@code PolicySet} lists it, as those of small test networks do. */
+  /**
+   * With fewer senders, receipts are smaller than a signed report. This is no setting: a device
+   * accepts it only if its {@code PolicySet} lists it, as those of small test networks do.
+   */
   public static final Parameter MIN_SENDERS =
       new Parameter("message.min_report_senders", 8, 1, CursorReport.MAX_SENDERS);
 

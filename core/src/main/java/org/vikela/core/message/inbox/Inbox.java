@@ -364,9 +364,7 @@ public final class Inbox {
         if (cursor <= lastSequence) {
           missing.merge(
               range.source(),
-              new MissingNotes(
-                  range.source().stream(),
-                  lastSequence, priority == Priority.URGENT),
+              new MissingNotes(range.source().stream(), lastSequence, priority == Priority.URGENT),
               (first, second) -> first.lastSequence() >= second.lastSequence() ? first : second);
         }
       }

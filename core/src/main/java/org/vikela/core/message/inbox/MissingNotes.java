@@ -7,7 +7,4 @@ import org.vikela.core.message.note.StreamId;
  *
  * @param urgent whether an urgent note waits for them
  */
-public record MissingNotes(
-    StreamId stream,
-    long lastSequence,
-    boolean urgent) {}
+public record MissingNotes(StreamId stream, long lastSequence, boolean urgent) {}

@@ -5,7 +5,6 @@ import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
-import org.vikela.core.kernel.Parameter;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.buffer.ChangeQueue;
 import org.vikela.core.message.buffer.Copy;

@@ -97,8 +97,7 @@ public final class CarrierEstimator {
     int peerIndex = peer.address().device();
     boolean inCrowd = own.isInCrowd() || peer.isInCrowd();
     float familiarity = own.getSignal(Signal.PEER_FAMILIARITY);
-    recent.addMeeting(
-        new RecentMeetings.Meeting(peer.address(), nowMinutes, familiarity, inCrowd));
+    recent.addMeeting(new RecentMeetings.Meeting(peer.address(), nowMinutes, familiarity, inCrowd));
     if (inCrowd) {
       return;
     }

@@ -28,6 +28,14 @@ final class ListeningTargets extends TargetSection {
         0.995);
     add("The same, `android-slow`", compareWithIdeal(Profile.SLOW), EACH_AT_LEAST, 0.92, 0.97);
     add(
+        "The same, a fresh `district` seed",
+        Profile.SLOW
+            .selectRuns(results, "district-fresh", DEFAULT_VARIANT)
+            .computeRatio(SHARE_24H, results.selectRuns("district-fresh", "ideal+vikela")),
+        MEAN_AT_LEAST,
+        0.92,
+        0.97);
+    add(
         "Radios out of energy, all scenarios, both profiles",
         results
             .selectRuns(".*", "(slow+)?vikela|trips")
@@ -45,8 +53,8 @@ final class ListeningTargets extends TargetSection {
         0.9,
         NONE);
     add(
-        "The same, seeds that prompted changes",
-        compareWithPeriodic(Profile.ANDROID, "remote-spent"),
+        "The same, 12 more seeds",
+        compareWithPeriodic(Profile.ANDROID, "remote-more"),
         EACH_AT_LEAST,
         0.9,
         NONE);

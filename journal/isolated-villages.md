@@ -90,7 +90,7 @@ A hamlet cannot repair that alone. Its whole budget listens for 13% of the time,
 visitor's single window in one 30 s visit of five. If the visitor beacons every 3 s, listening for 3 s
 in each slot finds every visit at any phase, for 10 and 29 mW. Both can afford that for half of the day,
 and the roster tells everybody when it is needed: a village is listed, and no link to it is known.
-[Listening](../docs/listening.md#hamlets) has the rules.
+`docs/listening.md` at `aed708b` has the rules.
 
 | Change, cumulative, with [the new clock](clock-filter.md) | Night visits caught, of 437 | The same visits at midday, of 224 | mW |
 | --- | --- | --- | --- |

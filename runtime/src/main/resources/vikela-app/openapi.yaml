@@ -144,6 +144,10 @@ paths:
     post:
       operationId: publishFile
       summary: Publish the streamed body. The answer follows the fsync.
+      description: >-
+        An interrupted upload leaves nothing. The status is 409 for content that another handset ended, and
+        400 for an unusable ODK form. A run with a file scale of N returns an upload unchanged, and accounts
+        it as N times its size.
       parameters:
         - {name: name, in: query, required: true, schema: {type: string, maxLength: 255}}
         - {name: ttl_s, in: query, description: "Default: no expiry", schema: {type: number}}
@@ -215,6 +219,7 @@ paths:
     get:
       operationId: getContent
       summary: Read verified content. The status is 409 until the file is whole.
+      description: The Vikela-File-State header has the title's state.
       security:
         - token: []
         - contentKey: []
@@ -365,6 +370,7 @@ components:
               detail: {type: string, description: Names the field at fault}
   schemas:
     MessageState:
+      description: A late receipt turns any state into delivered.
       enum: [saved, delivered, expired_unconfirmed, undeliverable]
     Message:
       type: object
@@ -376,7 +382,7 @@ components:
         state: {$ref: "#/components/schemas/MessageState"}
         reason: {enum: [destination_reset, destination_replaced, destination_revoked, sender_revoked, damaged]}
         overdue: {type: boolean, description: Urgent and in need of escalation by other means}
-        arrival_probability_24h: {type: number, description: "That it is shown within 24 h of sending. Forecasts are given until the outcome is known; in lists, for urgent notes only"}
+        arrival_probability_24h: {type: number, description: "That it is shown within 24 h of sending. Forecasts are given until the outcome is known; in lists, for urgent notes only; never in the answer to a POST, which a repeat must match"}
         arrived_probability: {type: number, description: That it has been shown already}
         likely_arrival_in_s: {type: [integer, "null"], description: "The median; negative if past, null if beyond 3 days of age or the lifetime"}
         index: {type: integer}
@@ -479,8 +485,15 @@ components:
         clone_detected: {type: boolean, description: Another copy of this data directory ran in the last week}
         roster_version: {type: integer}
         roster_current: {type: boolean, description: False after a wipe or restore until a push or two peers have supplied the roster}
-        protocol_errors: {type: object, additionalProperties: {type: integer}, description: "Links closed for an error since the start, by cause"}
-        last_protocol_error: {type: string}
+        protocol_errors:
+          type: object
+          additionalProperties: {type: integer}
+          description: >-
+            Links closed for an error since the start, by cause: no_group_key (a caller of another programme),
+            unsupported_version, authentication_failed (an altered or replayed frame), unknown_peer,
+            withdrawn_handset, duplicate_identity (a copy of this data directory), malformed_data and
+            inactivity_timeout
+        last_protocol_error: {type: string, description: "For malformed data, names the peer and the channel"}
         battery:
           type: object
           properties:

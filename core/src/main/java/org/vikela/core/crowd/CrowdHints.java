@@ -5,8 +5,26 @@ import java.util.stream.IntStream;
 import org.vikela.core.session.SessionPolicy;
 
 /**
- * The 48 bits of an advert that belong to the crowd policy; docs/protocol/crowds.md has the layout.
- * They stay packed in a {@code long}, because a device reads hundreds of them in each scan period.
+ * The 48 bits of an advert that belong to the crowd policy. They stay packed in a {@code long},
+ * because a device reads hundreds of them in each scan period.
+ *
+ * <p>Hints affect only when and on which channel a device dials, never a promise. Bits 0-2, the
+ * least significant, are the state. Bit 3 is set if the device is in a crowd and is dialing or has
+ * a BLE link. Two slots follow, at bits 4 and 26, each a 5-bit size class and a 17-bit tag.
+ *
+ * <pre>
+ * state  the device                       slot 0            slot 1
+ * 0      is idle                          a request         a request
+ * 1      waits to send a requested title  a request         that title's tag, size class 0
+ * 2      waits to send a deferred fetch   a request         a request
+ * 3 + c  has reserved Wi-Fi channel c,    unsent bytes,     those bytes times its slowdown
+ *        or is in a group on it           title's tag or 0  against an idle channel; tag 0
+ * </pre>
+ *
+ * <p>A tag is the low bits of the first 8 bytes of a title's SHA-256, read big-endian; one that
+ * matches the wrong title costs one session. A size class k from 1 to 30 means at most 2^((k - 1) /
+ * 3) MiB, and 31 a larger or unknown size. In a request it is what the device lacks, and 0 means no
+ * request. So {@code 0x4d} is a device with a BLE link and at most 2 MiB left to send on channel 2.
  */
 final class CrowdHints {
   /** The requests that one advert lists. */

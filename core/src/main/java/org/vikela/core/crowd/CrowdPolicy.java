@@ -25,6 +25,14 @@ import org.vikela.core.session.Sessions;
  * Shares a crowd's radio channels, with no leader and no assumption that all hear each other.
  * Adverts carry the load. After each scan window a device starts a session, or a file transfer,
  * with the probability that brings the load around it to a target.
+ *
+ * <p>The target is about twice as many open sessions as BLE carries at full rate. Among 400, a
+ * device then dials about every two minutes; in a smaller crowd, once a minute after its first
+ * dozen. An urgent note's session hands no notes to carriers, so it is short, and a device with no
+ * free link closes its oldest session for it.
+ *
+ * <p>A newcomer scans continuously and advertises fast for a few seconds. After that, adverts slow
+ * down as the crowd grows, because faster ones would only collide.
  */
 public final class CrowdPolicy implements SessionPolicy {
   /** A device decides once for each low-power scan window, however fast it scans. */

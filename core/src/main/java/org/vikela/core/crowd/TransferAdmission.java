@@ -24,6 +24,13 @@ import org.vikela.core.session.Sessions;
 /**
  * Decides when this device sends a file in a crowd. It reserves the least loaded Wi-Fi channel with
  * the probability that keeps every channel's backlog at a target, and then dials the receiver.
+ *
+ * <p>It serves the requester that lacks least, so a cut transfer resumes first. A title with more
+ * requesters than waiting holders gets more airtime until its copies have multiplied.
+ *
+ * <p>In a session with no reservation, a request that is faster on BLE than a Wi-Fi join is sent at
+ * once, and a prefetch is refused. Any other fetch is deferred: the holder dials again when a
+ * channel is nearly idle and no request waits.
  */
 final class TransferAdmission {
   /** The airtime to keep queued on a channel: several times the delay from an advert to a join. */

@@ -12,6 +12,10 @@ import org.vikela.core.wire.ByteWriter;
 /**
  * The 24 bytes that a device advertises: a format byte, then its roster index, hints and random
  * bytes, sealed under the group key. Without the key, two adverts of a device cannot be linked.
+ *
+ * <pre>
+ * format (1) | AES block: index (3), hints (7), random (6) | programme tag (2) | generation tag (5)
+ * </pre>
  */
 public final class AdvertCodec {
   static final int ADVERT_BYTES = 24;

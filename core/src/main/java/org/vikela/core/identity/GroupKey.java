@@ -10,6 +10,10 @@ import org.vikela.core.wire.FieldWriter;
 /**
  * A secret that the programme signs for the devices that remain after a withdrawal. The secrets
  * form a reverse hash chain: one generation yields all earlier ones, and no later one.
+ *
+ * <p>The first generation derives from the roster file, and later ones travel in that file and in
+ * sessions. A device gets a key only after the withdrawals that it excludes, so it never passes it
+ * to those handsets. They get no session even after the chain is exhausted.
  */
 public final class GroupKey {
   /** The length of the chain. The last key stays in use when it is exhausted. */

@@ -18,6 +18,10 @@ import org.vikela.core.wire.MalformedDataException;
 /**
  * The roster as a file. One signature covers it all, so opening costs one verification. Entries are
  * decoded on demand from the buffer, which a host may map instead of reading. Thread-safe.
+ *
+ * <p>The file is {@code VKRS}, the format byte, the programme's two public keys, then the content
+ * and a signature of its SHA-256, both length-prefixed. The content is a header of tagged fields
+ * and the entries, each length-prefixed.
  */
 public final class RosterFile implements RosterLog {
   private static final int MAGIC = 0x564b5253;

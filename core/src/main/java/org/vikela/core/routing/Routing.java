@@ -21,7 +21,12 @@ import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.FieldWriter;
 
-/** Exchanges the routers' adverts at the start of each session, and keeps the resulting routes. */
+/**
+ * Exchanges the routers' adverts at the start of each session, and keeps the resulting routes.
+ *
+ * <p>A record is the code 1, then tagged fields: the router's advert name and its content. Devices
+ * with different names ignore each other's content, and use a {@link PlainSplit}.
+ */
 public final class Routing {
   /** The tokens of a routine note that are in use before its sender releases the others. */
   public static final Parameter ROUTINE_SPEND =

@@ -25,6 +25,13 @@ import org.vikela.core.platform.RadioProfile;
 /**
  * Decides which neighbor to dial, one at a time. An urgent request, and the first session of a
  * contact outside a crowd, are dialed at once. All other sessions wait for the {@link DialPacer}.
+ *
+ * <p>Among paced dials, those with data for the neighbor or a waiting app go first. Other news, a
+ * new contact in a crowd and up to an hour without a session follow. A failed dial is repeated at
+ * once a few times before it backs off.
+ *
+ * <p>A neighbor that has data waiting and was not heard lately starts a search: a few seconds of
+ * continuous scanning. In a crowd only an urgent note does.
  */
 final class Dialer {
   /** With more neighbors than this, a device no longer meets each of them. */

@@ -7,7 +7,16 @@ import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.MalformedDataException;
 
-/** The discovery channel: a report of contacts, and the invitations that this session serves. */
+/**
+ * The discovery channel: a report of contacts, and the invitations that this session serves.
+ *
+ * <p>A report has tagged fields: the village's count of outside contacts (1) and the shared daily
+ * profile (4).
+ *
+ * <p>Sometimes only one end hears the other, as when workers reach a clinic by its address. When
+ * the clinic has news it increments the first hint byte of its advert, the invitation count, and
+ * the workers dial it.
+ */
 final class DiscoveryExchange implements Conversation {
   private static final int REPORT_CODE = 1;
 

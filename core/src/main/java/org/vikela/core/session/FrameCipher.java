@@ -14,6 +14,8 @@ import org.vikela.core.wire.MalformedDataException;
 /**
  * AES-GCM for one direction of a session. The nonce is the frame's position, so a repeated,
  * dropped, reordered or altered frame fails authentication.
+ *
+ * <p>Each direction's key is the encryption of 16 zeros by its Noise transport cipher.
  */
 final class FrameCipher {
   static final int TAG_BYTES = 12;

@@ -6,7 +6,13 @@ import java.util.List;
 import org.vikela.core.platform.Frame;
 import org.vikela.core.wire.ByteWriter;
 
-/** Packs one step's messages into encrypted frames, small enough that a cut loses little. */
+/**
+ * Packs one step's messages into encrypted frames, small enough that a cut loses little.
+ *
+ * <p>A frame starts with a varint: twice the number of records received, plus 1 if the sender is
+ * idle. Each record is a channel code and length-prefixed content. The link closes when both ends
+ * are idle.
+ */
 final class FramePacker {
   private static final int FRAMES_PER_BATCH = 2;
   private static final int MAX_SHARED_FRAME_BYTES = 64 << 10;

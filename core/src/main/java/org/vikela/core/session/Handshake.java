@@ -21,6 +21,12 @@ import org.vikela.core.wire.MalformedDataException;
  * <p>The responder names itself first, so it answers only an offer under its own newest group key.
  * To any other it replies with its own offer, under the older of the two keys. The device with the
  * newer key thus becomes the initiator, and can tell a withdrawn handset without naming itself.
+ *
+ * <p>Each frame starts with its code. The offer (67 bytes) has Noise message 1 with a version
+ * range, the response (about 130) has message 2 with a version range and a hello, and the
+ * confirmation (about 100) has message 3 with a hello. A withdrawn responder gets only its roster
+ * entry, under a throwaway key. A replayed offer gets a response that only its original sender
+ * could read.
  */
 final class Handshake {
   static final int OFFER = 1;

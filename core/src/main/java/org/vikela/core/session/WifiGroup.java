@@ -17,6 +17,9 @@ import org.vikela.core.wire.ByteWriter;
  * Moves a session to Wi-Fi when its backlog exceeds what the base bearer carries during the join.
  * The end that has the backlog creates a group and offers it; the session keeps sending meanwhile.
  * A device is in one group at a time, and leaves it when no session uses it.
+ *
+ * <p>An offer has the group's channel in one byte. The peer declines, with no content, if it is in
+ * another group, lacks the energy or has failed to join.
  */
 final class WifiGroup implements Protocol {
   private static final int OFFER_CODE = 1;

@@ -15,6 +15,13 @@ import org.vikela.core.wire.MalformedDataException;
 /**
  * The witness channel of one session. It opens first, so a stale store is found before any other
  * message of the peer is handled.
+ *
+ * <p>A record is a code byte and tagged fields. A proof or reading is opaque to the peer that keeps
+ * it, and has at most {@link CommitProof#MAX_BYTES}.
+ *
+ * <p>A device fences itself if its store lacks the commit of a returned proof, unless its
+ * incarnation is already higher than the proof's. It has then been fenced since the fork, so one
+ * restore causes one fence.
  */
 final class WitnessConversation implements Conversation {
   /** Returns the receiver's last proof and, after an outage, its last clock reading. */

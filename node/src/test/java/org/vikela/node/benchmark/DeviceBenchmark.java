@@ -31,6 +31,10 @@ import org.vikela.runtime.store.SqliteStore;
 /**
  * Measures a device that holds many notes, and prints CSV rows of note count, figure and value.
  * Arguments: a directory on the disk, and note counts.
+ *
+ * <p>The figures are send latency beside a bare fsync, load time, heap and session CPU. Run it with
+ * {@code -Xmx64m -XX:+UseSerialGC}, and the distribution's jars and this module's test classes on
+ * the class path.
  */
 public final class DeviceBenchmark {
   private static final int DEVICE_COUNT = 3_000;

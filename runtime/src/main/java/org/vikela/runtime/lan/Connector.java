@@ -20,6 +20,9 @@ import org.vikela.runtime.driver.DaemonThreads;
  * Turns TCP connections into links. The caller sends a preamble with both radio addresses, and the
  * callee answers with one byte or closes. A radio that cannot connect, as to a peer behind a
  * firewall, asks that peer to call back, so a device can dial whatever it hears.
+ *
+ * <p>The preamble is {@code VKL2}, the callee's address, the caller's, and a byte that is 1 for a
+ * callback and otherwise 0. Of two crossing dials, the lower address wins.
  */
 final class Connector implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Connector.class);

@@ -4,7 +4,11 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.platform.Frame;
 
-/** A UDP message from the radio with {@code address}. Its source port is also its TCP port. */
+/**
+ * A UDP message from the radio with {@code address}. Its source port is also its TCP port.
+ *
+ * <p>It is {@code VKB2}, the big-endian 32-bit address, the kind in one byte, and the advert.
+ */
 record Datagram(int address, int kind, byte[] payload) {
   static final int BROADCAST_ADVERT = 0;
 

@@ -24,6 +24,9 @@ import org.vikela.runtime.driver.DaemonThreads;
  * An open link. Each record has the count of frame bytes received so far, a length and a frame; one
  * with no frame is an acknowledgement or a heartbeat. The reader blocks while the device handles
  * its frames, so TCP's window limits what a peer can make this process buffer.
+ *
+ * <p>The count has 8 bytes and the length 4, big-endian. An idle link sends a heartbeat each
+ * second, and closes after 5 s of silence.
  */
 final class TcpLink {
   private static final Logger LOG = LoggerFactory.getLogger(TcpLink.class);

@@ -15,6 +15,9 @@ import org.vikela.runtime.store.port.FilePort;
  *
  * <p>An end marker is a single header with no rows. The next record overwrites it.
  *
+ * <p>The end marker follows the sync, so an invalid record before it is damage, and one after it is
+ * a write that a power loss tore.
+ *
  * @param syncedOffset the log was durable up to this offset when the record was written
  * @param previousChecksum that of the preceding header, so that a discarded record stays invalid
  * @param header the encoded header, which ends with its checksum

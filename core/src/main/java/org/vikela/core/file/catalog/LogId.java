@@ -10,6 +10,9 @@ import org.vikela.core.wire.MalformedDataException;
  * Names a log. A publisher never appends to a log that it loaded from flash, so neither an old or
  * damaged disk nor a clone can fork one.
  *
+ * <p>The encoding is the publisher's index, a 0, its incarnation and the 8-byte nonce. Version 1
+ * has only the index and the incarnation.
+ *
  * @param nonce random for each log; 0 for a log of version 1 entries
  */
 public record LogId(int publisherIndex, long incarnation, long nonce) implements Comparable<LogId> {

@@ -10,6 +10,9 @@ import org.vikela.core.wire.ByteWriter;
  * Consecutive entries of one log, within one aligned run of {@link #MAX_ENTRIES}. It is both a
  * stored row and a message.
  *
+ * <p>The encoding is the log id, first sequence, entry count, entries and signature. A row's key is
+ * the log id and page number, and its expiries are on the age clock.
+ *
  * @param signature the publisher's signature of the chain hash after the last entry
  */
 record LogPage(LogId log, int firstSequence, List<LogEntry> entries, byte[] signature) {

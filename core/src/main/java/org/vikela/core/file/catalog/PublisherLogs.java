@@ -27,6 +27,10 @@ import org.vikela.core.wire.MalformedDataException;
 /**
  * The stored prefix of every publisher's log. No entry is stored or applied before a signature that
  * covers it is verified; one verification covers all the new entries of a page.
+ *
+ * <p>A log's chain hash starts as the SHA-256 of its {@link LogId}, and each entry extends it to
+ * {@code SHA-256(previous, statement)}. The publisher signs it for the purpose {@code vikela
+ * catalog log}.
  */
 public final class PublisherLogs {
   static final Table PAGES = new Table(30, "catalog_page");

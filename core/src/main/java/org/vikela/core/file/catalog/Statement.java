@@ -12,6 +12,11 @@ import org.vikela.core.wire.MalformedDataException;
 /**
  * What a publisher signs about one name of one title.
  *
+ * <p>It is encoded as tagged fields; one with no descriptor is only relayed. For one publisher,
+ * title and name, the highest incarnation and then revision is in force. Version 1 has no length or
+ * tags: it is the descriptor, the name, then the lifetime and the successor, each after a presence
+ * byte.
+ *
  * @param revision orders a handset's statements about the title across its logs, from 1. A version
  *     1 statement has {@link #VERSION_1_REVISION}, and overrides the title's other names too.
  * @param ttlMicros the lifetime; 0 withdraws the name

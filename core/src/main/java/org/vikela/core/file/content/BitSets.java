@@ -38,7 +38,8 @@ public final class BitSets {
 
   /**
    * Writes a scattered set as Rice-coded gaps: the low bits of each, then the rest in unary. That
-   * is within about 5% of the entropy up to a density of one half, and a bitmap above it.
+   * is within about 5% of the entropy up to a density of one half, and a bitmap above it. The
+   * varint {@code 8 * byteCount + lowBitCount} precedes the bits, which are little-endian.
    */
   public static void writeSet(ByteWriter writer, BitSet set) {
     int meanGap = set.length() / Math.max(1, set.cardinality());

@@ -31,6 +31,8 @@ public final class Requests {
 
   private static final int MAX_ENDED_COUNT = 8_192;
   private static final int MAX_ANNOUNCED_COUNT = 32;
+
+  /** By SHA-256: the state, opening time and expiry of each request. */
   private static final Table TABLE = new Table(36, "file_request");
 
   /** Absent from a migrated row, which precedes every recorded outage. */

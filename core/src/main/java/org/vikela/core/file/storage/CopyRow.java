@@ -13,6 +13,8 @@ import org.vikela.core.wire.FieldWriter;
 /**
  * The stored form of a {@link Copy}, which can be read without its catalog entry.
  *
+ * <p>The key is the title's SHA-256, and the value is tagged fields.
+ *
  * @param chunkBytes the nominal size of {@code chunks}
  */
 record CopyRow(int flags, long storageId, BitSet chunks, long chunkBytes) {

@@ -22,6 +22,7 @@ import org.vikela.core.wire.ByteWriter;
  * no title until {@link #convertToCopy}; a marker row lets the next start-up delete them.
  */
 public final class Upload {
+  /** By storage id: the chunk count of each unfinished upload. */
   static final Table MARKERS = new Table(35, "file_upload");
 
   private final Transaction transaction;

@@ -17,6 +17,11 @@ import org.vikela.core.wire.MalformedDataException;
  * A destination's signed list of the last note that it has shown from each sender of one village.
  * Its inbox is ordered, so it needs no earlier note with the same key. That note may have been a
  * gap, so a report never proves a delivery.
+ *
+ * <p>The content is the destination, the village, the version and the sender count, then each
+ * sender's distance from the previous one and its note's 4-byte id prefix. Its length precedes it,
+ * and an Ed25519 signature follows. A report covers a copy with the same destination, sender and
+ * key tag, and a sequence that is not higher.
  */
 public final class CursorReport {
   /** The limit on the senders in a report. */

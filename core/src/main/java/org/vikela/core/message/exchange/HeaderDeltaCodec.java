@@ -15,6 +15,10 @@ import org.vikela.core.wire.ByteWriter;
 /**
  * Encodes each header against the previous one. A byte of flags selects the fields that differ from
  * their prediction. Notes are sent in stream order, so most headers take 2 to 7 bytes.
+ *
+ * <p>The fields follow in the order of their flags. The prediction is the previous note's stream,
+ * epoch and first sequence, its sequence plus 1, the time to live of the previous note of the same
+ * priority (at first the default), no bounds and no extension.
  */
 final class HeaderDeltaCodec {
   private static final int URGENT_FLAG = 1;

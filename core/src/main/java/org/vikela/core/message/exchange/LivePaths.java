@@ -22,6 +22,9 @@ import org.vikela.core.wire.ByteWriter;
  * The devices that can be reached right now, directly or through neighbors: a distance vector whose
  * metric is the age of the evidence plus a penalty for each hop. Ages only grow, so a broken path
  * expires everywhere with no withdrawal and no counting to infinity. Soft state.
+ *
+ * <p>A new path reopens sessions with the other neighbors, and new receipts follow paths to their
+ * senders.
  */
 final class LivePaths {
   static final int NO_PATH = -1;

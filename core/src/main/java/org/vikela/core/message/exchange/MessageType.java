@@ -3,22 +3,70 @@ package org.vikela.core.message.exchange;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
-/** The first byte of each record on the channel; docs/protocol/messages.md has the formats. */
+/**
+ * The first byte of each record on the message channel. A reader skips unknown codes, unknown
+ * topics and bytes after the known content.
+ *
+ * <p>Integers are varints unless a size is given. A device is a roster index, an age is whole
+ * seconds, and a list starts with its count. More than {@link OfferSender#MAX_PAGE_SIZE} notes or
+ * rumors in a list close the link.
+ */
 enum MessageType {
+  /** A {@link Start}. Each end sends one, and the two directions then run independently. */
   START(0),
+  /**
+   * A whole-ids flag and a list of groups. A group is twice its class (0 urgent, 1 routine, 2
+   * backlog), plus 1 if its notes are for the peer, then a list of ids. Without the flag, a note to
+   * relay has only its {@code IdPrefix}.
+   */
   OFFER(1),
+  /** A {@code Reply} for each id of the oldest unanswered offer. */
   ANSWER(2),
+  /**
+   * A list of notes with no tokens: for each, an {@code Age}, then its {@link NoteDeltaCodec} form.
+   */
   BODIES(3),
+  /**
+   * For the oldest unanswered {@link #BODIES} or {@link #TOKENS}, a list of index and reply. Plain
+   * acceptances are omitted.
+   */
   RESULT(4),
+  /**
+   * Device, incarnation, Ed25519 signature and the fence's age. A fenced device sends its own to a
+   * peer whose {@link #START} has an older incarnation, and any device sends one when it refuses a
+   * stale note.
+   */
   ANNOUNCEMENT(5),
+  /** Topic, and a list of 4-byte id prefix and token count. */
   RUMOR_OFFER(6),
+  /** Topic, and a length-prefixed little-endian bitmap of the offered rumors that are missing. */
   RUMOR_REQUEST(7),
+  /**
+   * Topic, and a list of length-prefixed content, target, flags (1 urgent, 2 arrived, 4 times the
+   * hops), token count and, for a reset notice, the fence's age.
+   */
   RUMORS(8),
+  /** A {@code CursorReport}. */
   CURSORS(9),
+  /**
+   * A list of grants for the oldest staged bodies, then a list of 8-byte id and grant for notes
+   * that the peer holds. A grant is twice the token count, plus 1 if the age of an inherited
+   * urgency follows. A grant of 0 drops a staged body.
+   */
   TOKENS(10),
+  /** A closed session's 8-byte id. */
   SETTLEMENT_QUERY(11),
+  /**
+   * That id, and the number of {@link #TOKENS} records read in that session; {@link Long#MAX_VALUE}
+   * if it is unknown.
+   */
   SETTLEMENT(12),
+  /** A list of device and {@link LivePaths} metric, which is one byte of seconds. */
   PATHS(13),
+  /**
+   * The id of the giver's own oldest pending note for the peer, which need not wait for any
+   * predecessor.
+   */
   OLDEST_PENDING(14),
   /** A record of a later version, which is skipped. */
   UNKNOWN(-1);

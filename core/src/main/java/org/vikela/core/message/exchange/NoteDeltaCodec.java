@@ -14,7 +14,17 @@ import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
-/** Encodes or decodes the notes of one direction of a session, without keys that the peer has. */
+/**
+ * Encodes or decodes the notes of one direction of a session, without keys that the peer has.
+ *
+ * <ol>
+ *   <li>A varint of {@code 2 * (3 * ciphertextBytes + k)}, plus 1 if the giver's copy is urgent
+ *   <li>The receipt's digest and, for k = 0, 1 or 2, the first 1, 5 or 32 bytes of the key. Five
+ *       bytes name a key in the peer's {@link KeyCache}.
+ *   <li>The header, as {@link HeaderDeltaCodec} writes it
+ *   <li>The ciphertext, with its tag
+ * </ol>
+ */
 final class NoteDeltaCodec {
   /** The key's first byte, which selects one of the keys that this session has carried. */
   private static final int SLOT_BYTES = 1;

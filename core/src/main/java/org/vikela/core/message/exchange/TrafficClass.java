@@ -2,7 +2,13 @@ package org.vikela.core.message.exchange;
 
 import org.vikela.core.discovery.EnergyUse;
 
-/** The order in which a session serves senders, and the energy that each class may use. */
+/**
+ * The order in which a session serves senders, and the energy that each class may use.
+ *
+ * <p>Urgent notes go first, then routine ones, then any sender's backlog beyond its first mebibyte,
+ * which may use only the energy that files may. Within a class, notes for the peer itself get a
+ * larger share.
+ */
 enum TrafficClass {
   URGENT(0),
   ROUTINE(1),

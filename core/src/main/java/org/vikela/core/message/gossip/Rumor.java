@@ -8,6 +8,9 @@ import org.vikela.core.wire.ByteWriter;
 /**
  * A fact on its way to a target device. Its id is made like that of a receipt. Tokens limit how
  * many devices push it at once; they bound traffic only, so they are not durable.
+ *
+ * <p>The content starts with the id prefix. A device offers a rumor to its target for longer than
+ * to other peers.
  */
 public final class Rumor {
   public static final int NO_PEER = -1;

@@ -23,6 +23,10 @@ import org.vikela.core.wire.MalformedDataException;
  * of one context, numbered by their sequence. Contexts live on the heap only, which a reboot or a
  * failed commit discards, so no nonce is used twice. A receipt is a secret exported from the
  * context, and takes no space in the note.
+ *
+ * <p>Everything before the ciphertext is associated data. A sender starts a new context when its
+ * last has expired, and at each multiple of {@link IdPrefix#MAX_NOTES_PER_KEY}. The export label is
+ * {@code receipt N}, with the sequence in decimal.
  */
 public final class NoteCipher {
   static final String RECEIPT_PURPOSE = "receipt ";

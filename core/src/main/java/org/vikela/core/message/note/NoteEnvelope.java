@@ -13,6 +13,9 @@ import org.vikela.core.wire.MalformedDataException;
 /**
  * The plain text of a sealed note, as tagged fields.
  *
+ * <p>The bytes 1 and 0 precede the fields. Version 1 is a length-prefixed content type and the
+ * body.
+ *
  * @param content null if damage at the sender destroyed it; the note then only fills its position
  * @param sentWallMillis the sender's wall clock, kept to the second, or {@link #UNKNOWN_TIME}
  * @param messageId the note's id in the API if it was sealed again, and otherwise null

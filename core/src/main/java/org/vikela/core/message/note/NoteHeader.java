@@ -14,6 +14,10 @@ import org.vikela.core.wire.MalformedDataException;
  * What carriers can read about a note. It is associated data of the encryption, so the destination
  * detects any change.
  *
+ * <p>The encoding is varints: sender, its incarnation, destination, its incarnation, sequence; a 0,
+ * the 6-byte epoch and the length-prefixed extension, all three absent in version 1; the first
+ * sequence; twice the time to live, plus 1 if urgent; and the {@link ExpiryBounds}.
+ *
  * @param epoch the sender's epoch; {@link Epochs#NONE} in a note of version 1
  * @param firstSequence the sequence of the stream's first note in that epoch
  * @param predecessors when the epoch's earlier notes expire, counted from this note's creation

@@ -24,6 +24,8 @@ import org.vikela.core.wire.ByteWriter;
  * Tells the network which missing notes keep an urgent one out of the inbox. A device that reads a
  * request treats its copies of them as urgent, which also releases the sender's reserve. A request
  * travels toward the sender and floods its village. It is unsigned, as it changes priorities only.
+ *
+ * <p>Its content is 4 bytes of the SHA-256 of the rest, a stream, and the last missing sequence.
  */
 final class RepairRequests implements Topic {
   private static final int MAX_REQUESTS = 1_024;

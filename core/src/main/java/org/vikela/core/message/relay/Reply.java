@@ -9,6 +9,11 @@ import org.vikela.core.wire.ByteWriter;
 /**
  * A device's answer to the offer, the body or the tokens of one note.
  *
+ * <p>A giver takes back the tokens of a refused note. After {@code INCOMPLETE} it sends the note in
+ * full, and after {@code OVER_QUOTA} it skips the stream. It deletes its copy after a receipt that
+ * it has verified, and after {@code NOT_NEEDED}, which leaves the note's sender one token. It
+ * treats {@code COVERED} as an acceptance if the report does not cover its copy.
+ *
  * @param tokenCount for {@code ACCEPTED}, the tokens that the device already holds
  * @param urgent whether the copy with those tokens is urgent
  * @param secret for the two receipt kinds, the receipt without its id prefix; otherwise empty
@@ -28,6 +33,7 @@ public record Reply(Kind kind, int tokenCount, boolean urgent, byte[] secret) {
 
   /** The unassigned codes below that of {@code ACCEPTED} are read as {@code REFUSED}. */
   public enum Kind {
+    /** There is no space or energy, or the note has expired or is undeliverable. */
     REFUSED(0),
     /** The destination holds the note back, released its gap, or found this copy altered. */
     NOT_NEEDED(1),
@@ -35,6 +41,7 @@ public record Reply(Kind kind, int tokenCount, boolean urgent, byte[] secret) {
     TOKEN_NEEDED(2),
     /** A cursor report that was sent in this session seems to cover the offered note. */
     COVERED(3),
+    /** The receipt's secret follows the code. */
     RECEIPT(4),
     /** A receipt that the note's sender is known to have. */
     RETURNED_RECEIPT(5),

@@ -30,6 +30,8 @@ import org.vikela.core.wire.ByteWriter;
  * Ends the streams that fencing, replacement or revocation made undeliverable. A notice is an
  * {@link Announcement} for one village: the fenced device's own, or that of a sender whose stale
  * note was seen. It travels toward that village and floods only there.
+ *
+ * <p>Its content is the signature's first 4 bytes XOR the village index, then the announcement.
  */
 public final class ResetNotices implements Topic {
   private static final int MAX_NOTICES = 4_096;

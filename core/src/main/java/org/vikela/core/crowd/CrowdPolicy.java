@@ -223,7 +223,7 @@ public final class CrowdPolicy implements SessionPolicy {
               : HINT_TTL_MICROS;
       if (neighbor.getHeardMicros() > nowMicros - ttlMicros) {
         survey.addHints(
-            neighbor.getMember().index(),
+            neighbor.getMemberIndex(),
             neighbor.getCrowdHints(),
             neighbor.getHeardMicros() > nowMicros - DECISION_MICROS);
       }

@@ -8,6 +8,7 @@ import org.vikela.core.platform.RadioEvent;
 /** An enrolled device during one contact. */
 public final class Neighbor {
   private final Member member;
+  private final int memberIndex;
 
   // The latest advert is unpacked, because each indirection is a cache miss for every advert heard.
   private byte @Nullable [] payload;
@@ -23,10 +24,16 @@ public final class Neighbor {
 
   Neighbor(Member member) {
     this.member = member;
+    memberIndex = member.index();
   }
 
   public Member getMember() {
     return member;
+  }
+
+  /** Returns the roster index, without the cache miss of {@link #getMember}. */
+  public int getMemberIndex() {
+    return memberIndex;
   }
 
   /** Returns false for a device that is known only from the sessions that it opened. */

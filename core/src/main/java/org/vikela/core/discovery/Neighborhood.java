@@ -2,12 +2,7 @@ package org.vikela.core.discovery;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +35,12 @@ public final class Neighborhood {
   private final DeviceClock clock;
   private final AdvertCodec codec;
   private final Scanner scanner;
-  private final Map<Integer, Neighbor> neighborsByIndex = new LinkedHashMap<>();
-  private final Map<Integer, Neighbor> neighborsByAddress = new HashMap<>();
+
+  /** In the order in which their contacts started. */
+  private final List<Neighbor> neighbors = new ArrayList<>();
+
+  private final IntMap<Neighbor> neighborsByIndex = new IntMap<>();
+  private final IntMap<Neighbor> neighborsByAddress = new IntMap<>();
   private final List<Consumer<Neighbor>> contactListeners = new ArrayList<>();
   private final List<Consumer<Neighbor>> advertListeners = new ArrayList<>();
   private long nextExpiryMicros = Long.MIN_VALUE;
@@ -53,7 +52,7 @@ public final class Neighborhood {
     this.codec = codec;
     this.scanner = scanner;
     membership.addListener(
-        member -> removeNeighbors(neighbor -> neighbor.getMember().index() == member.index()));
+        member -> removeNeighbors(neighbor -> neighbor.getMemberIndex() == member.index()));
   }
 
   /** Calls {@code listener} at the first advert or session of each contact. */
@@ -77,19 +76,19 @@ public final class Neighborhood {
 
   public int getCount() {
     removeAbsentNeighbors();
-    return neighborsByIndex.size();
+    return neighbors.size();
   }
 
-  /** Returns a view of the neighbors. */
+  /** Returns the neighbors in the order in which their contacts started. */
   public Collection<Neighbor> getNeighbors() {
     removeAbsentNeighbors();
-    return Collections.unmodifiableCollection(neighborsByIndex.values());
+    return new ArrayList<>(neighbors);
   }
 
   /** Returns the neighbors with an advert or a session in the last {@code windowMicros}. */
   public List<Neighbor> listHeardWithin(long windowMicros) {
     removeAbsentNeighbors();
-    List<Neighbor> recent = new ArrayList<>(neighborsByIndex.values());
+    List<Neighbor> recent = new ArrayList<>(neighbors);
     recent.removeIf(neighbor -> !neighbor.isSeenSince(clock.getMonotonicMicros() - windowMicros));
     return recent;
   }
@@ -103,7 +102,7 @@ public final class Neighborhood {
     removeAbsentNeighbors();
     Neighbor neighbor = neighborsByAddress.get(advert.address());
     boolean rosterDiffers = false;
-    int previousCount = neighborsByIndex.size();
+    int previousCount = neighbors.size();
     if (neighbor == null || !neighbor.hasPayload(advert.payload())) {
       AdvertCodec.Content content = codec.openAdvert(advert.payload());
       if (content == null) {
@@ -115,13 +114,15 @@ public final class Neighborhood {
         return true;
       }
       rosterDiffers = content.rosterDiffers();
-      neighbor = findOrAddNeighbor(sender);
-      removeAddress(neighbor);
+      if (neighbor == null || neighbor.getMemberIndex() != sender.index()) {
+        neighbor = findOrAddNeighbor(sender);
+        removeAddress(neighbor);
+        neighborsByAddress.put(advert.address(), neighbor);
+      }
       neighbor.setAdvert(advert, AdvertHints.decode(content.hints()));
-      neighborsByAddress.put(advert.address(), neighbor);
     }
     neighbor.setHeardMicros(clock.getMonotonicMicros());
-    recordSighting(neighbor, neighborsByIndex.size() > previousCount);
+    recordSighting(neighbor, neighbors.size() > previousCount);
     notifyListeners(advertListeners, neighbor);
     return rosterDiffers;
   }
@@ -147,10 +148,16 @@ public final class Neighborhood {
   }
 
   private Neighbor findOrAddNeighbor(Member member) {
-    if (neighborsByIndex.isEmpty()) {
+    if (neighbors.isEmpty()) {
       occupiedSinceMicros = clock.getMonotonicMicros();
     }
-    return neighborsByIndex.computeIfAbsent(member.index(), index -> new Neighbor(member));
+    Neighbor neighbor = neighborsByIndex.get(member.index());
+    if (neighbor == null) {
+      neighbor = new Neighbor(member);
+      neighbors.add(neighbor);
+      neighborsByIndex.put(member.index(), neighbor);
+    }
+    return neighbor;
   }
 
   private void recordSighting(Neighbor neighbor, boolean contactStarted) {
@@ -164,7 +171,7 @@ public final class Neighborhood {
   private void removeAbsentNeighbors() {
     long nowMicros = clock.getMonotonicMicros();
     if (nowMicros >= nextExpiryMicros) {
-      double scale = 1 + (double) neighborsByIndex.size() / DOUBLING_NEIGHBOR_COUNT;
+      double scale = 1 + (double) neighbors.size() / DOUBLING_NEIGHBOR_COUNT;
       long startMicros = nowMicros - (long) (scale * ABSENCE_MICROS);
       nextExpiryMicros = nowMicros + (long) (scale * EXPIRY_INTERVAL_MICROS);
       long startReceiveMicros = scanner.getReceiveMicros() - ABSENCE_RECEIVE_MICROS;
@@ -176,19 +183,19 @@ public final class Neighborhood {
   }
 
   private void removeNeighbors(Predicate<Neighbor> filter) {
-    for (Iterator<Neighbor> iterator = neighborsByIndex.values().iterator(); iterator.hasNext(); ) {
-      Neighbor neighbor = iterator.next();
+    for (Neighbor neighbor : neighbors) {
       if (filter.test(neighbor)) {
-        iterator.remove();
+        neighborsByIndex.remove(neighbor.getMemberIndex());
         removeAddress(neighbor);
         neighbor.endContact();
       }
     }
+    neighbors.removeIf(neighbor -> !neighbor.isPresent());
   }
 
   private void removeAddress(Neighbor neighbor) {
-    if (neighbor.isHeard()) {
-      neighborsByAddress.remove(neighbor.getAddress(), neighbor);
+    if (neighbor.isHeard() && neighbor.equals(neighborsByAddress.get(neighbor.getAddress()))) {
+      neighborsByAddress.remove(neighbor.getAddress());
     }
   }
 

@@ -67,11 +67,11 @@ public final class MessageProtocol implements Protocol {
     reconnector = new Reconnector(kernel.getClock(), sessions, paths);
     sessions
         .getNeighborhood()
-        .addAdvertListener(neighbor -> paths.recordAdvert(neighbor.getMember().index()));
+        .addAdvertListener(neighbor -> paths.recordAdvert(neighbor.getMemberIndex()));
     sessions
         .getNeighborhood()
         .addContactListener(
-            neighbor -> reconnector.onContactStarted(neighbor.getMember().index(), relay.buffer()));
+            neighbor -> reconnector.onContactStarted(neighbor.getMemberIndex(), relay.buffer()));
   }
 
   @Override

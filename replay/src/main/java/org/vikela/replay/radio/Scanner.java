@@ -148,13 +148,16 @@ final class Scanner {
       advertsPerSecond += peer == radio ? 0 : peer.advertiser.getAdvertsPerSecond();
     }
     double survival = context.profile().advert().getSurvivalProbability(advertsPerSecond);
-    List<TimedEvent> events = new ArrayList<>();
+    Radio[] heardPeers = new Radio[peers.size()];
+    long[] heardMicros = new long[peers.size()];
+    int heardCount = 0;
     long lastMicros = -1;
     for (Radio peer : peers) {
-      long heardMicros = findHeardAdvert(peer, closeMicros, survival);
-      if (heardMicros >= 0) {
-        lastMicros = Math.max(lastMicros, heardMicros);
-        reportAdvert(peer, heardMicros, events);
+      long timeMicros = findHeardAdvert(peer, closeMicros, survival);
+      if (timeMicros >= 0) {
+        lastMicros = Math.max(lastMicros, timeMicros);
+        heardPeers[heardCount] = peer;
+        heardMicros[heardCount++] = timeMicros;
       }
     }
     if (lastMicros >= 0) {
@@ -165,7 +168,7 @@ final class Scanner {
           && peers.stream().anyMatch(peer -> findHeardAdvert(peer, limitMicros, survival) >= 0)) {
         radio.ledger.chargePastWake();
       }
-      radio.deliverEvents(events);
+      reportAdverts(heardPeers, heardMicros, heardCount);
     }
   }
 
@@ -185,18 +188,26 @@ final class Scanner {
     return -1;
   }
 
-  private void reportAdvert(Radio peer, long heardMicros, List<TimedEvent> events) {
-    long arrivalMicros = context.getArrivalMicros();
-    radio.range.markHeard(peer, arrivalMicros);
-    RadioState.Advert advert = peer.advertiser.getAdvert(heardMicros);
-    long lastMicros = reports.get(peer.address);
-    if (closeMicros - lastMicros > RadioEvent.AdvertHeard.REPEAT_FILTER_MICROS
-        || advert.changeMicros() > lastMicros) {
-      reports.put(peer.address, heardMicros);
-      events.add(
-          new TimedEvent(
-              arrivalMicros, new RadioEvent.AdvertHeard(peer.address, advert.payload())));
+  /** Delivers those of the first {@code count} adverts that pass the repeat filter. */
+  private void reportAdverts(Radio[] peers, long[] heardMicros, int count) {
+    // In a loop of their own, the cache misses of these look-ups overlap.
+    long[] reportedMicros = new long[count];
+    for (int index = 0; index < count; index++) {
+      reportedMicros[index] = reports.get(peers[index].address);
     }
+    long arrivalMicros = context.getArrivalMicros();
+    List<TimedEvent> events = new ArrayList<>(count);
+    for (int index = 0; index < count; index++) {
+      Radio peer = peers[index];
+      radio.range.markHeard(peer, arrivalMicros);
+      Advertiser.Report report = peer.advertiser.getReport(heardMicros[index]);
+      if (closeMicros - reportedMicros[index] > RadioEvent.AdvertHeard.REPEAT_FILTER_MICROS
+          || report.changeMicros() > reportedMicros[index]) {
+        reports.put(peer.address, heardMicros[index]);
+        events.add(new TimedEvent(arrivalMicros, report.event()));
+      }
+    }
+    radio.deliverEvents(events);
   }
 
   private long getDowngradeMicros() {

@@ -1,10 +1,8 @@
 package org.vikela.core.session;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -30,15 +28,12 @@ import org.vikela.core.platform.RadioProfile;
  * new contact in a crowd and up to an hour without a session follow. A failed dial is repeated at
  * once a few times before it backs off.
  *
- * <p>A neighbor that has data waiting and was not heard lately starts a search: a few seconds of
- * continuous scanning. In a crowd only an urgent note does.
+ * <p>A neighbor that has data waiting and was not heard lately starts a {@link PeerSearch}. In a
+ * crowd only an urgent note does.
  */
 final class Dialer {
   /** With more neighbors than this, a device no longer meets each of them. */
   private static final int MAX_GROUP_SIZE = 12;
-
-  /** Long enough to hear the slowest advert several times. */
-  private static final long SEARCH_MICROS = 6 * Micros.SECOND;
 
   /** An advert is reported a little after it was heard, so its address expires that much sooner. */
   private static final long ADDRESS_MARGIN_MICROS = 3 * Micros.SECOND;
@@ -65,6 +60,7 @@ final class Dialer {
   private final Discovery discovery;
   private final RadioProfile.Link limits;
   private final DialPacer pacer;
+  private final PeerSearch search;
   private final Timers.Timer timer;
   private final UnresolvedAddresses unresolved = new UnresolvedAddresses();
   private final Map<Integer, PeerState> peersByIndex = new LinkedHashMap<>();
@@ -77,13 +73,8 @@ final class Dialer {
 
   private final Map<Long, Attempt> attemptsByLink = new LinkedHashMap<>();
 
-  /** The neighbors for which the scan is continuous, until they are heard or the search ends. */
-  private final List<PeerState> searchedPeers = new ArrayList<>();
-
   private @Nullable Attempt pendingDial;
   private boolean selectionNeeded;
-  private long peerSearchEndMicros = Long.MIN_VALUE;
-  private long openSearchEndMicros = Long.MIN_VALUE;
 
   /** Until then, a peer that this device cannot hear may be in range. */
   private long invitingUntilMicros = Long.MIN_VALUE;
@@ -93,6 +84,7 @@ final class Dialer {
     this.discovery = discovery;
     limits = kernel.getSettings().radio().link();
     pacer = new DialPacer(kernel.getClock(), limits, discovery);
+    search = new PeerSearch(kernel.getClock(), discovery.getScanner());
     timer = kernel.getTimers().createTimer(() -> selectionNeeded = true);
     discovery.getNeighborhood().addContactListener(this::onContactStarted);
     discovery.getNeighborhood().addAdvertListener(this::onAdvertHeard);
@@ -165,7 +157,7 @@ final class Dialer {
     if (reopening != Reopening.ROUTINE
         && discovery.getScanner().isProbing()
         && discovery.getSpareJoules(EnergyUse.ROUTINE_NOTES) > 0) {
-      openSearchEndMicros = getNowMicros() + SEARCH_MICROS;
+      search.searchForAnyPeer();
     }
   }
 
@@ -264,12 +256,7 @@ final class Dialer {
       selectionNeeded = false;
       dialNextPeer(pacedDialAllowed);
     }
-    searchedPeers.removeIf(peer -> !peer.hasRequest() || isDialable(peer, getNowMicros()));
-    if (searchedPeers.isEmpty() || getNowMicros() >= peerSearchEndMicros) {
-      searchedPeers.clear();
-      peerSearchEndMicros = Long.MIN_VALUE;
-    }
-    discovery.getScanner().searchUntil(Math.max(openSearchEndMicros, peerSearchEndMicros));
+    search.updateScan(peer -> isDialable(peer, getNowMicros()));
   }
 
   private void addRequest(PeerState peer, Reopening reopening) {
@@ -312,7 +299,7 @@ final class Dialer {
       } else if (!isDialable(peer, nowMicros)) {
         // A crowd has other peers for a paced dial.
         if (!crowded || peer.getPriority() == Reopening.URGENT) {
-          searchForPeer(peer);
+          search.searchForPeer(peer);
         }
       } else if ((best == null || peer.precedes(best))
           && !isLinked(peer.getNeighbor().getAddress())) {
@@ -339,13 +326,6 @@ final class Dialer {
     attempt.chargedMicros = paced ? pacer.chargeEstimate() : 0;
     pendingDial = attempt;
     kernel.submit(new RadioCommand.Connect(attempt.address));
-  }
-
-  private void searchForPeer(PeerState peer) {
-    if (peer.takeSearch()) {
-      searchedPeers.add(peer);
-      peerSearchEndMicros = getNowMicros() + SEARCH_MICROS;
-    }
   }
 
   private void inviteUnheardPeers() {

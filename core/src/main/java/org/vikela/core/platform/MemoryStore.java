@@ -6,7 +6,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link Store} on the heap, for simulations and tests. It shares arrays with its callers. */
+/** A {@link Store} on the heap, for a host's tests. It shares arrays with its callers. */
 public final class MemoryStore implements Store {
   private static final long FREE_BYTES = 1L << 40;
 

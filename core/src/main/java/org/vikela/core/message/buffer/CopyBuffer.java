@@ -31,6 +31,9 @@ import org.vikela.core.wire.ByteReader;
 /**
  * The device's own and relayed copies. Each has at least one token. A sealed note is written once
  * and stays on flash; a change of tokens or priority rewrites a row of about 40 bytes.
+ *
+ * <p>The lists of one stream or destination are views, which are valid until a copy is added or
+ * deleted.
  */
 public final class CopyBuffer {
   /** The limit on relayed copies, and separately on own copies. */
@@ -164,16 +167,8 @@ public final class CopyBuffer {
     return copiesById.findByPrefix(idPrefix);
   }
 
-  /**
-   * Returns each destination's copies, ordered by stream and sequence. Like the results of {@code
-   * getCopies}, they are views that are valid until a copy is added or deleted.
-   */
-  public List<List<Copy>> groupByDestination() {
-    return sorted.groupByDestination();
-  }
-
   /** Returns the copies of {@code stream} in send order. */
-  public List<Copy> getCopies(StreamId stream) {
+  List<Copy> getCopies(StreamId stream) {
     return sorted.getRange(stream);
   }
 

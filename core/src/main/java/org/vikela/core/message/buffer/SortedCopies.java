@@ -75,18 +75,6 @@ final class SortedCopies {
     return getView(findFirstIndex(destination), findFirstIndex(destination + 1));
   }
 
-  List<List<Copy>> groupByDestination() {
-    List<List<Copy>> groups = new ArrayList<>();
-    int start = 0;
-    for (int end = 1; end <= copies.size(); end++) {
-      if (end == copies.size() || (sortKeys[end] ^ sortKeys[start]) >>> Integer.SIZE != 0) {
-        groups.add(getView(start, end));
-        start = end;
-      }
-    }
-    return groups;
-  }
-
   private List<Copy> getView(int start, int end) {
     return Collections.unmodifiableList(copies.subList(start, end));
   }

@@ -1,5 +1,6 @@
 package org.vikela.core.message.exchange;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,9 +15,12 @@ import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.buffer.Copy;
+import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.gossip.Rumor;
+import org.vikela.core.message.gossip.Topic;
 import org.vikela.core.message.relay.NoteIntake;
 import org.vikela.core.message.relay.Relay;
+import org.vikela.core.routing.PeerRoute;
 import org.vikela.core.routing.Routing;
 import org.vikela.core.session.Conversation;
 import org.vikela.core.session.Protocol;
@@ -28,14 +32,14 @@ import org.vikela.core.session.Sessions;
 public final class MessageProtocol implements Protocol {
   private static final long AUDIBLE_MICROS = Micros.MINUTE;
 
-  final Kernel kernel;
-  final Membership membership;
-  final Discovery discovery;
-  final Routing routing;
-  final Relay relay;
-  final NoteIntake intake;
-  final LivePaths paths;
-  final Settlement settlement;
+  private final Kernel kernel;
+  private final Membership membership;
+  private final Discovery discovery;
+  private final Routing routing;
+  private final Relay relay;
+  private final NoteIntake intake;
+  private final LivePaths paths;
+  private final Settlement settlement;
 
   private final KeyCache keys = new KeyCache();
   private final Map<Integer, PeerExchange> exchangesByPeer = new LinkedHashMap<>();
@@ -76,7 +80,9 @@ public final class MessageProtocol implements Protocol {
 
   @Override
   public Conversation open(Session session) {
-    PeerExchange exchange = new PeerExchange(this, session);
+    PathExchange pathExchange =
+        new PathExchange(session, kernel.getClock(), paths, this::needsPathTo);
+    PeerExchange exchange = new PeerExchange(this, session, relay, pathExchange, settlement);
     exchangesByPeer.put(session.getPeer().index(), exchange);
     return exchange;
   }
@@ -111,18 +117,53 @@ public final class MessageProtocol implements Protocol {
     }
   }
 
-  TransferReceiver createReceiver(Session session, Predicate<EnergyUse> hasEnergyFor) {
+  TransferReceiver createReceiver(
+      Session session, AnnouncementSender announcements, Predicate<EnergyUse> hasEnergyFor) {
     CursorSender cursors =
         new CursorSender(session, membership, relay.cursorCache(), relay.cursorPublisher());
     return new TransferReceiver(
         session,
-        relay,
+        announcements,
         intake,
         keys,
         cursors,
         new AgeCodec(kernel.getClock()),
         hasEnergyFor,
         routing::onNoteReceived);
+  }
+
+  PeerExchange.Senders createSenders(
+      Session session, boolean directOnly, boolean wholeIds, Predicate<EnergyUse> hasEnergyFor) {
+    CopyBuffer buffer = relay.buffer();
+    PeerRoute route = routing.getRoute(session);
+    TokenPolicy policy =
+        new TokenPolicy(
+            session.getPeer().index(), route, directOnly, paths, buffer, kernel.getClock());
+    TransferSender transfers =
+        new TransferSender(kernel, session, buffer, intake, policy, hasEnergyFor);
+    OfferSender offers = new OfferSender(session, policy, transfers, hasEnergyFor, wholeIds);
+    offers.addCopies(buffer.listUnexpiredCopies(kernel.getClock().getAgeMicros()));
+    List<RumorExchange> topics = new ArrayList<>();
+    for (Topic topic : relay.listTopics()) {
+      topics.add(new RumorExchange(session, membership, route, policy::isNextHop, topic));
+    }
+    return new PeerExchange.Senders(offers, transfers, topics);
+  }
+
+  void announceOwnIncarnation(AnnouncementSender announcements, long peerKnownIncarnation) {
+    if (peerKnownIncarnation < kernel.getIncarnation()) {
+      announcements.sendAnnouncement(membership.getSelf().index(), peerKnownIncarnation);
+    }
+  }
+
+  void recordLink(int peerIndex) {
+    if (routing.allowsRelaying()) {
+      paths.recordLink(peerIndex);
+    }
+  }
+
+  boolean hasSpareEnergy(EnergyUse use) {
+    return discovery.getSpareJoules(use) > 0;
   }
 
   void removeExchange(int peerIndex, boolean pathsUnsent) {
@@ -136,7 +177,7 @@ public final class MessageProtocol implements Protocol {
    * A device in range needs no relay, so a crowd has few paths. Its notes still get one, in case
    * the link works in one direction only.
    */
-  boolean needsPathTo(int deviceIndex) {
+  private boolean needsPathTo(int deviceIndex) {
     Neighbor neighbor = neighborhood.findNeighbor(deviceIndex);
     return neighbor == null
         || neighbor.getHeardMicros() < kernel.getClock().getMonotonicMicros() - AUDIBLE_MICROS

@@ -1,21 +1,16 @@
 package org.vikela.core.message.exchange;
 
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.discovery.EnergyUse;
-import org.vikela.core.kernel.Kernel;
-import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.cursor.CursorReport;
 import org.vikela.core.message.gossip.Rumor;
-import org.vikela.core.message.gossip.Topic;
 import org.vikela.core.message.incarnation.Announcement;
 import org.vikela.core.message.relay.Relay;
-import org.vikela.core.routing.PeerRoute;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Conversation;
 import org.vikela.core.session.Session;
@@ -28,48 +23,49 @@ final class PeerExchange implements Conversation {
   /** Up to this many copies, an id prefix rarely matches the wrong one. */
   private static final int MAX_SMALL_BUFFER_COPIES = 4_096;
 
-  /** Without this delay, overlapping sessions would keep each other open with new paths. */
-  private static final long MIN_PATH_INTERVAL_MICROS = 5 * Micros.SECOND;
-
-  /** A long session repeats its paths after this time, before the peer's would expire. */
-  private static final long MAX_PATH_INTERVAL_MICROS = Micros.MINUTE;
-
   /** What this device sends. It starts with the peer's {@code START}, which follows its advert. */
-  private record Senders(
-      OfferSender offers, TransferSender transfers, List<RumorExchange> topics) {}
+  record Senders(OfferSender offers, TransferSender transfers, List<RumorExchange> topics) {}
 
   private final MessageProtocol protocol;
   private final Session session;
   private final int peerIndex;
   private final Relay relay;
+  private final PathExchange paths;
+  private final Settlement settlement;
+  private final AnnouncementSender announcements;
   private final TransferReceiver receiver;
   private final boolean largeBuffer;
   private final Map<EnergyUse, Boolean> energyInStep = new EnumMap<>(EnergyUse.class);
   private @Nullable Senders senders;
-  private long pathsSentMicros;
-  private boolean pathsChanged;
 
-  PeerExchange(MessageProtocol protocol, Session session) {
+  PeerExchange(
+      MessageProtocol protocol,
+      Session session,
+      Relay relay,
+      PathExchange paths,
+      Settlement settlement) {
     this.protocol = protocol;
     this.session = session;
+    this.relay = relay;
+    this.paths = paths;
+    this.settlement = settlement;
     peerIndex = session.getPeer().index();
-    relay = protocol.relay;
-    receiver = protocol.createReceiver(session, this::hasEnergyFor);
+    announcements = new AnnouncementSender(session, relay.incarnations());
+    receiver = protocol.createReceiver(session, announcements, this::hasEnergyFor);
     largeBuffer =
         relay.buffer().getOwnCount() + relay.buffer().getRelayedCount() > MAX_SMALL_BUFFER_COPIES;
     long knownIncarnation = relay.incarnations().getIncarnation(session.getPeer());
-    byte[] paths = writePaths(new ByteWriter()).toByteArray();
+    byte[] encodedPaths = paths.writePaths(new ByteWriter()).toByteArray();
     session.send(
         Channel.MESSAGE,
-        new Start(knownIncarnation, largeBuffer, session.getPlan().directOnly(), paths).encode());
-    protocol.settlement.sendQueries(session);
+        new Start(knownIncarnation, largeBuffer, session.getPlan().directOnly(), encodedPaths)
+            .encode());
+    settlement.sendQueries(session);
   }
 
   @Override
   public void onMessage(ByteReader message) {
-    if (protocol.routing.allowsRelaying()) {
-      protocol.paths.recordLink(peerIndex);
-    }
+    protocol.recordLink(peerIndex);
     switch (MessageType.read(message)) {
       case START -> onStart(Start.read(message));
       case OFFER -> receiver.onOffer(message);
@@ -77,7 +73,7 @@ final class PeerExchange implements Conversation {
       case BODIES -> receiver.onBodies(message);
       case TOKENS -> receiver.onTokens(message);
       case RESULT -> requireSenders().transfers().onResult(message);
-      case SETTLEMENT_QUERY -> protocol.settlement.onQuery(session, message);
+      case SETTLEMENT_QUERY -> settlement.onQuery(session, message);
       case SETTLEMENT -> onSettlement(message);
       case PATHS -> onPaths(message);
       case OLDEST_PENDING ->
@@ -103,10 +99,7 @@ final class PeerExchange implements Conversation {
     boolean batchSent = senders.transfers().sendBatch();
     receiver.sendOwnReports();
     sendOffers(senders);
-    if (protocol.kernel.getClock().getMonotonicMicros() - pathsSentMicros
-        > (pathsChanged ? MIN_PATH_INTERVAL_MICROS : MAX_PATH_INTERVAL_MICROS)) {
-      session.send(Channel.MESSAGE, writePaths(MessageType.PATHS.createMessage()));
-    }
+    paths.sendPathsIfDue();
     energyInStep.clear();
     return batchSent;
   }
@@ -131,10 +124,10 @@ final class PeerExchange implements Conversation {
 
   @Override
   public void onClosed(boolean acknowledged) {
-    protocol.removeExchange(peerIndex, pathsChanged);
-    receiver.onClosed(protocol.settlement);
+    protocol.removeExchange(peerIndex, paths.hasUnsentChange());
+    receiver.onClosed(settlement);
     if (senders != null) {
-      senders.transfers().onClosed(protocol.settlement);
+      senders.transfers().onClosed(settlement);
       senders.topics().forEach(RumorExchange::onClosed);
     }
   }
@@ -154,56 +147,30 @@ final class PeerExchange implements Conversation {
   }
 
   void markPathsChanged() {
-    pathsChanged = true;
-  }
-
-  private ByteWriter writePaths(ByteWriter writer) {
-    pathsSentMicros = protocol.kernel.getClock().getMonotonicMicros();
-    pathsChanged = false;
-    return protocol.paths.writePaths(writer, peerIndex);
+    paths.markChanged();
   }
 
   private void onStart(Start start) {
     if (senders != null) {
       throw new MalformedDataException("the message channel was started twice");
     }
-    protocol.paths.readPaths(new ByteReader(start.paths()), peerIndex, protocol::needsPathTo);
-    Kernel kernel = protocol.kernel;
-    PeerRoute route = protocol.routing.getRoute(session);
+    paths.readPaths(new ByteReader(start.paths()));
     boolean directOnly = session.getPlan().directOnly() || start.directOnly();
-    TokenPolicy policy =
-        new TokenPolicy(
-            peerIndex, route, directOnly, protocol.paths, relay.buffer(), kernel.getClock());
-    TransferSender transfers =
-        new TransferSender(
-            kernel, session, relay.buffer(), protocol.intake, policy, this::hasEnergyFor);
-    OfferSender offers =
-        new OfferSender(
-            session, policy, transfers, this::hasEnergyFor, largeBuffer || start.largeBuffer());
-    offers.addCopies(relay.buffer().listUnexpiredCopies(kernel.getClock().getAgeMicros()));
-    List<RumorExchange> topics = new ArrayList<>();
-    for (Topic topic : relay.listTopics()) {
-      topics.add(new RumorExchange(session, protocol.membership, route, policy::isNextHop, topic));
-    }
-    senders = new Senders(offers, transfers, topics);
-    receiver.sendAnnouncement(session.getPeer().index(), session.getPeerIncarnation());
-    if (start.knownIncarnation() < kernel.getIncarnation()) {
-      receiver.sendAnnouncement(protocol.membership.getSelf().index(), start.knownIncarnation());
-    }
+    boolean wholeIds = largeBuffer || start.largeBuffer();
+    senders = protocol.createSenders(session, directOnly, wholeIds, this::hasEnergyFor);
+    announcements.sendAnnouncement(peerIndex, session.getPeerIncarnation());
+    protocol.announceOwnIncarnation(announcements, start.knownIncarnation());
     sendOffers(senders);
   }
 
   private void onSettlement(ByteReader message) {
     OfferSender offers = requireSenders().offers();
-    protocol
-        .settlement
-        .onAnswer(peerIndex, message)
-        .forEach(debit -> offers.onCopyChanged(debit.copy()));
+    settlement.onAnswer(peerIndex, message).forEach(debit -> offers.onCopyChanged(debit.copy()));
   }
 
   private void onPaths(ByteReader message) {
     Senders started = requireSenders();
-    List<Integer> rerouted = protocol.paths.readPaths(message, peerIndex, protocol::needsPathTo);
+    List<Integer> rerouted = paths.readPaths(message);
     if (!rerouted.isEmpty()) {
       rerouted.forEach(
           deviceIndex -> started.offers().addCopies(relay.buffer().getCopies(deviceIndex)));
@@ -236,6 +203,6 @@ final class PeerExchange implements Conversation {
 
   private boolean hasEnergyFor(EnergyUse use) {
 
-    return energyInStep.computeIfAbsent(use, key -> protocol.discovery.getSpareJoules(key) > 0);
+    return energyInStep.computeIfAbsent(use, protocol::hasSpareEnergy);
   }
 }

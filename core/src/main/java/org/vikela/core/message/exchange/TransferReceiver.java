@@ -4,9 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -14,13 +12,11 @@ import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.kernel.Age;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.gossip.Rumor;
-import org.vikela.core.message.incarnation.Announcement;
 import org.vikela.core.message.note.IdIndex;
 import org.vikela.core.message.note.IdPrefix;
 import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.message.note.StreamId;
 import org.vikela.core.message.relay.NoteIntake;
-import org.vikela.core.message.relay.Relay;
 import org.vikela.core.message.relay.Reply;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Session;
@@ -41,7 +37,7 @@ final class TransferReceiver {
 
   private final Session session;
   private final int peerIndex;
-  private final Relay relay;
+  private final AnnouncementSender announcements;
   private final NoteIntake intake;
   private final KeyCache keys;
   private final CursorSender cursors;
@@ -49,7 +45,6 @@ final class TransferReceiver {
   private final Predicate<EnergyUse> hasEnergyFor;
   private final IntConsumer arrivalListener;
   private final NoteDeltaCodec codec = new NoteDeltaCodec();
-  private final Set<Integer> announcedDevices = new HashSet<>();
   private final Deque<StagedBody> staged = new ArrayDeque<>();
   private int stagedBytes;
   private long tokenRecordCount;
@@ -61,7 +56,7 @@ final class TransferReceiver {
   /** {@code arrivalListener} gets the sender of each note that arrives for this device. */
   TransferReceiver(
       Session session,
-      Relay relay,
+      AnnouncementSender announcements,
       NoteIntake intake,
       KeyCache keys,
       CursorSender cursors,
@@ -69,7 +64,7 @@ final class TransferReceiver {
       Predicate<EnergyUse> hasEnergyFor,
       IntConsumer arrivalListener) {
     this.session = session;
-    this.relay = relay;
+    this.announcements = announcements;
     this.intake = intake;
     this.keys = keys;
     this.cursors = cursors;
@@ -143,20 +138,6 @@ final class TransferReceiver {
     }
   }
 
-  /** Sends the known announcement of {@code deviceIndex}, once in a session. */
-  void sendAnnouncement(int deviceIndex, long peerKnownIncarnation) {
-    Announcement announcement = relay.incarnations().findAnnouncement(deviceIndex);
-    if (announcement != null
-        && announcement.incarnation() > peerKnownIncarnation
-        && announcedDevices.add(deviceIndex)) {
-      session.send(
-          Channel.MESSAGE,
-          announcement
-              .write(MessageType.ANNOUNCEMENT.createMessage())
-              .writeVarint(relay.incarnations().getFenceAgeSeconds(deviceIndex)));
-    }
-  }
-
   /** Reports this device's cursors once the peer's notes for it have arrived. */
   void sendOwnReports() {
     if (awaitedCount == 0) {
@@ -166,7 +147,7 @@ final class TransferReceiver {
 
   private Reply answerDirectOffer(long messageId) {
     Reply reply = intake.answerDirectOffer(messageId);
-    Rumor receipt = relay.receipts().getLog().find(messageId);
+    Rumor receipt = intake.findReceipt(messageId);
     if (receipt != null) {
       cursors.onNoteBrought(receipt.getTarget());
     }
@@ -193,7 +174,7 @@ final class TransferReceiver {
             body.note(), body.age(), body.stampMicros(), body.urgent(), 0, peerIndex);
     StreamId stream = body.note().header().stream();
     if (reply.kind() == Reply.Kind.REFUSED) {
-      sendAnnouncement(stream.destination(), stream.destinationIncarnation());
+      announcements.sendAnnouncement(stream.destination(), stream.destinationIncarnation());
     } else if (intake.isForThisDevice(stream)) {
       arrivalListener.accept(stream.sender());
       cursors.onNoteBrought(stream.sender());
@@ -228,11 +209,8 @@ final class TransferReceiver {
                   tokenCount,
                   peerIndex);
     }
-    Copy copy = inherited ? relay.buffer().findCopy(messageId) : null;
-    if (copy != null) {
-      relay
-          .buffer()
-          .promoteCopies(copy.getStream(), copy.getSequence(), inheritedMicros, peerIndex);
+    if (inherited) {
+      intake.inheritUrgency(messageId, inheritedMicros, peerIndex);
     }
     return reply;
   }

@@ -52,7 +52,7 @@ public final class NoteIntake {
 
   /** Answers the offer of a note for this device. */
   public Reply answerDirectOffer(long messageId) {
-    Rumor receipt = relay.receipts().getLog().find(messageId);
+    Rumor receipt = findReceipt(messageId);
     if (receipt != null) {
       return Reply.ofReceipt(receipt);
     } else if (relay.inbox().isHeldBack(messageId)) {
@@ -71,7 +71,7 @@ public final class NoteIntake {
   }
 
   public Reply answerRelayOffer(long messageId) {
-    return createRelayReply(buffer.findCopy(messageId), relay.receipts().getLog().find(messageId));
+    return createRelayReply(buffer.findCopy(messageId), findReceipt(messageId));
   }
 
   private Reply createRelayReply(@Nullable Copy copy, @Nullable Rumor receipt) {
@@ -116,11 +116,23 @@ public final class NoteIntake {
     return Reply.ACCEPTED;
   }
 
+  public @Nullable Rumor findReceipt(long messageId) {
+    return relay.receipts().getLog().find(messageId);
+  }
+
+  /** Makes the copy of {@code messageId}, if it is held, and its predecessors urgent. */
+  public void inheritUrgency(long messageId, long inheritedMicros, int sourceIndex) {
+    Copy copy = buffer.findCopy(messageId);
+    if (copy != null) {
+      buffer.promoteCopies(copy.getStream(), copy.getSequence(), inheritedMicros, sourceIndex);
+    }
+  }
+
   /** Adds tokens to a copy that this device holds. */
   public Reply receiveTokens(long messageId, int tokenCount, int sourceIndex) {
     Copy copy = buffer.findCopy(messageId);
     if (copy == null) {
-      Rumor receipt = relay.receipts().getLog().find(messageId);
+      Rumor receipt = findReceipt(messageId);
       return receipt == null ? Reply.INCOMPLETE : Reply.ofReceipt(receipt);
     }
     creditTokens(copy, tokenCount, Cause.RECEIVED, sourceIndex);

@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 /**
  * A scenario whose tables are streamed from files or from a generator. Every pass over a table
  * yields the same rows in row order, and throws {@link ScenarioException} at the first invalid row.
- * Passes may run concurrently.
+ * Passes may run concurrently. The optional tables are empty by default.
  */
 public interface ScenarioSource {
   ScenarioHeader getHeader();
@@ -20,15 +20,15 @@ public interface ScenarioSource {
   /** Streams the contacts, unsorted and unmerged. */
   void forEachContact(Consumer<Contact> consumer);
 
-  void forEachAttendance(Consumer<Attendance> consumer);
+  default void forEachAttendance(Consumer<Attendance> consumer) {}
 
-  void forEachNote(Consumer<Note> consumer);
+  default void forEachNote(Consumer<Note> consumer) {}
 
-  void forEachPublication(Consumer<Publication> consumer);
+  default void forEachPublication(Consumer<Publication> consumer) {}
 
-  void forEachRequest(Consumer<FileRequest> consumer);
+  default void forEachRequest(Consumer<FileRequest> consumer) {}
 
-  void forEachFault(Consumer<Fault> consumer);
+  default void forEachFault(Consumer<Fault> consumer) {}
 
   default void forEachTrip(Consumer<PlannedTrip> consumer) {}
 

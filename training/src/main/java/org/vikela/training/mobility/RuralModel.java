@@ -8,12 +8,9 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.vikela.scenario.Attendance;
 import org.vikela.scenario.Contact;
-import org.vikela.scenario.Fault;
-import org.vikela.scenario.FileRequest;
 import org.vikela.scenario.Micros;
 import org.vikela.scenario.Note;
 import org.vikela.scenario.PlannedTrip;
-import org.vikela.scenario.Publication;
 import org.vikela.scenario.ScenarioHeader;
 import org.vikela.scenario.ScenarioSource;
 import org.vikela.scenario.generate.Sampler;
@@ -93,15 +90,6 @@ final class RuralModel implements ScenarioSource {
   public void forEachTrip(Consumer<PlannedTrip> consumer) {
     travel.trips.forEach(consumer);
   }
-
-  @Override
-  public void forEachPublication(Consumer<Publication> consumer) {}
-
-  @Override
-  public void forEachRequest(Consumer<FileRequest> consumer) {}
-
-  @Override
-  public void forEachFault(Consumer<Fault> consumer) {}
 
   private void addSchedules() {
     int riderDayCount = sampler.nextInt(1, 5);

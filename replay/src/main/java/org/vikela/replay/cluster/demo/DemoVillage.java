@@ -5,14 +5,10 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import org.vikela.scenario.Attendance;
 import org.vikela.scenario.Contact;
 import org.vikela.scenario.DeviceSpec;
-import org.vikela.scenario.Fault;
-import org.vikela.scenario.FileRequest;
 import org.vikela.scenario.Micros;
 import org.vikela.scenario.Note;
-import org.vikela.scenario.Publication;
 import org.vikela.scenario.ScenarioHeader;
 import org.vikela.scenario.ScenarioSource;
 
@@ -65,18 +61,6 @@ public final class DemoVillage implements ScenarioSource {
   public void forEachNote(Consumer<Note> consumer) {
     notes.forEach(consumer);
   }
-
-  @Override
-  public void forEachAttendance(Consumer<Attendance> consumer) {}
-
-  @Override
-  public void forEachPublication(Consumer<Publication> consumer) {}
-
-  @Override
-  public void forEachRequest(Consumer<FileRequest> consumer) {}
-
-  @Override
-  public void forEachFault(Consumer<Fault> consumer) {}
 
   private void addDevices() {
     addDevice(DESTINATION_ID, "centre", "clinic");

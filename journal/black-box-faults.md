@@ -9,7 +9,7 @@ which clients found the defects below.
 ## Design
 
 The test is in `cli/src/test/java/org/vikela/cli/blackbox`. Clients write every send and answer to a
-record. The judge reads only that record and imports no product class.
+record. The validator reads only that record and imports no product class.
 
 | Decision | Reason |
 | --- | --- |
@@ -79,7 +79,7 @@ and freezes included. It omits the notes that the replacement erased or made und
 
 ## Does the test detect defects?
 
-`JudgeTest` breaks each of the 23 rules in a small record. These changes were also made to a
+`RecordValidatorTest` breaks each of the 23 rules in a small record. These changes were also made to a
 temporary copy of the product:
 
 | Mutation | Result |
@@ -92,7 +92,7 @@ temporary copy of the product:
 
 ## Mistakes in the test
 
-- The first judge assumed that sequences restart after a destination is reset, and reported one
+- The first validator assumed that sequences restart after a destination is reset, and reported one
   false `OUT_OF_ORDER`. They continue. The first entry on a new disk may now skip only notes whose
   sender already shows an outcome. This passes vacuously if the sender is not polled between the
   skip and the expiry.
@@ -174,7 +174,7 @@ The default size had no violation (seed 24, 359 notes), all of 6 titles survived
 ### Review of the smaller default (`707c1f2`)
 
 The commit changes no rule, tolerance, seed or required statistic, and retries remain unlimited.
-The judge is therefore as strict, but the workload is lighter: 13 devices for 16, 8 notes a second
+The validator is therefore as strict, but the workload is lighter: 13 devices for 16, 8 notes a second
 for 15, 8 titles for 12 and a signal every 3.5 s for 2.5. Backoff makes fewer attempts overlap.
 Progress is harder, with about 3 markets after the load for 6.
 
@@ -193,14 +193,14 @@ It still misses gaps released after half the wait.
 
 Default runs used seed 1, except for seeds 21-23 above. All nine unresolved items had a short
 lifetime and were confirmed after 107 s, against a scenario of 110 s. The lag is added to a lifetime,
-so theirs outlasted the scenario, and the judge requires an outcome anyway. The safe limit for a
+so theirs outlasted the scenario, and the validator requires an outcome anyway. The safe limit for a
 confirmation is 95 s, which leaves the slowest two-core machine a margin of 11 s.
 
 ## Third check, at `399afb2`
 
 It followed the changes since `940017d`: the destination's token, cursor reports, idempotency
 conflicts, checkpoints while idle, the paced clock's jumps, and file scheduling. The black-box test and
-its judge were unchanged.
+its validator were unchanged.
 
 ### Four machines, seed 61
 
@@ -217,7 +217,7 @@ The machines had 8 cores each, and the size was as before. No machine was replac
 | 184-212 | Machine 0 partitioned, and without power from 186 to 194 |
 | 226 | Power loss on all four; restarted 3 s later |
 
-The test added 30 signals. Neither the judge nor `check` on the full histories found a violation.
+The test added 30 signals. Neither the validator nor `check` on the full histories found a violation.
 
 | Promise | Record |
 | --- | --- |
@@ -268,7 +268,7 @@ and no deleted row. With the log's `fdatasync` removed, 7 of 8 recoveries lost c
 ## Fourth check, at `fc53a6b`
 
 It followed shared syncs, cheaper checkpoints, rejoining, the new note exchange in crowds and the guard for
-last copies. The black-box test and its judge were unchanged. **The judge failed the run: nine notes had no
+last copies. The black-box test and its validator were unchanged. **The validator failed the run: nine notes had no
 outcome at its end.** No other rule failed, and `check` passed on the full histories.
 
 ### Four machines, seed 71
@@ -291,7 +291,7 @@ The urgent wait was 299 / 771 / 1,071 virtual seconds (p50 / p90 / p99), about h
 
 All nine were routine notes that were shown during the last market. Their receipts had not reached the
 senders when the scenario ended. One cause was a mistake in the test: the fault schedule began 16 s late, so
-the last power loss came after the load, in the first of the two markets that the judge relies on.
+the last power loss came after the load, in the first of the two markets that the validator relies on.
 
 That is not the only cause. `simulate` ran the same contacts, notes and device outages, without files or
 partitions, on seeds 1 to 8:
@@ -334,7 +334,7 @@ With that fix, seeds 9 to 16 leave 2 notes `saved`, as 0.2.0 does, and the recor
 ## Fifth check, at `f3c8b1a`
 
 Release 0.3.0 holds partner rounds more often in mid-sized crowds (`52166d9`). It ran once with the fourth
-check's judge, seed 71, workload and limits, on four machines of 6 cores. **Neither the judge nor `check` on
+check's validator, seed 71, workload and limits, on four machines of 6 cores. **Neither the validator nor `check` on
 the full histories found a violation.**
 
 The faults followed the third check's table to within a second: 9 power losses, 4 partitions, a pause and a
@@ -375,7 +375,7 @@ in the first run, which also had 10 readdressed notes with new sequences.
 | `undeliverable` in place of expiry | `check` on `tiny`: 47 violations |
 | Carriers never delete bodies | `check` on `tiny`: 24 violations |
 
-The judge also checks epochs and ages. Its first age rule assumed that `sent_at` has milliseconds and that
+The validator also checks epochs and ages. Its first age rule assumed that `sent_at` has milliseconds and that
 `delay_s` is right to 2 s. The former has whole seconds, and the latter was up to 9 s low, so it may be 60 s low.
 
 ### Defects found
@@ -426,7 +426,7 @@ contacts and the order of faults, but not their timing against the processes.
 
 ```sh
 # The default size, as in CI:
-mvn -pl cli -am verify -Dtest=JudgeTest -Dit.test=BlackBoxIT \
+mvn -pl cli -am verify -Dtest=RecordValidatorTest -Dit.test=BlackBoxIT \
   -Dsurefire.failIfNoSpecifiedTests=false -Dfailsafe.failIfNoSpecifiedTests=false
 
 mvn -q -Dquick -Dmaven.test.skip=false -DskipTests package dependency:copy-dependencies
@@ -439,7 +439,7 @@ run_black_box() {
 
 # A longer run. Use a new directory for each run: an existing record is resumed.
 run_black_box record runs/long runs/long/record.jsonl --seed 3 --load-s 360
-run_black_box judge runs/long/record.jsonl
+run_black_box validate runs/long/record.jsonl
 ```
 
 On several machines, copy `cli/target` to each, and put a [hosts file](../docs/replay.md) named
@@ -456,7 +456,7 @@ run_black_box record "$RUN" "$RECORD" --hosts hosts --host-index "$I" --start-ep
 
 After a power loss, repeat the command. Before replacing a machine, power it off and copy its record
 and `$RUN/run/history`; on the new one, add `--replaced` and start a new record. At the end, pass all
-five records to `run_black_box judge`. Add the lost machine's `*.part` files to its successor's
+five records to `run_black_box validate`. Add the lost machine's `*.part` files to its successor's
 `history/`, and pass the four `run` directories to `vikela check`.
 
 The same run was repeated after f48b305, which lets a repeated note renew the age of a held-back one:

@@ -11,7 +11,7 @@ import java.util.concurrent.ForkJoinTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.vikela.cli.blackbox.judge.Judge;
+import org.vikela.cli.blackbox.validator.RecordValidator;
 import org.vikela.cli.blackbox.log.Event;
 import org.vikela.cli.blackbox.log.EventLog;
 import org.vikela.cli.run.ClusterProcess;
@@ -87,9 +87,9 @@ class BlackBoxIT {
       List<Path> recordFiles, List<String> requiredStatistics, int machineCount)
       throws IOException {
     List<Event> events = EventLog.readEvents(recordFiles);
-    Judge judge = new Judge(events);
-    assertThat(judge.findViolations()).as("violations in %s", recordFiles).isEmpty();
-    Map<String, Long> statistics = judge.computeStatistics();
+    RecordValidator validator = new RecordValidator(events);
+    assertThat(validator.findViolations()).as("violations in %s", recordFiles).isEmpty();
+    Map<String, Long> statistics = validator.computeStatistics();
     assertThat(requiredStatistics)
         .allSatisfy(name -> assertThat(statistics.get(name)).as(name).isPositive());
     assertThat(EventLog.selectEvents(events, Event.RunEnded.class))

@@ -3,8 +3,8 @@ package org.vikela.cli.blackbox;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.vikela.cli.blackbox.judge.Judge;
-import org.vikela.cli.blackbox.judge.Violation;
+import org.vikela.cli.blackbox.validator.RecordValidator;
+import org.vikela.cli.blackbox.validator.Violation;
 import org.vikela.cli.blackbox.log.EventLog;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -32,13 +32,13 @@ public final class BlackBoxMain {
     BlackBoxRun.recordRun(plan, directory, recordFile);
   }
 
-  @Command(name = "judge", description = "Check the records of all machines of a run.")
-  int judgeRecords(@Parameters(paramLabel = "RECORD_FILE", arity = "1..*") List<Path> recordFiles)
+  @Command(name = "validate", description = "Check the records of all machines of a run.")
+  int validateRecords(@Parameters(paramLabel = "RECORD_FILE", arity = "1..*") List<Path> recordFiles)
       throws IOException {
-    Judge judge = new Judge(EventLog.readEvents(recordFiles));
-    List<Violation> violations = judge.findViolations();
+    RecordValidator validator = new RecordValidator(EventLog.readEvents(recordFiles));
+    List<Violation> violations = validator.findViolations();
     violations.forEach(System.out::println);
-    judge.computeStatistics().forEach((name, value) -> System.out.println(name + " " + value));
+    validator.computeStatistics().forEach((name, value) -> System.out.println(name + " " + value));
     System.out.println("violation_count " + violations.size());
     return violations.isEmpty() ? 0 : 1;
   }

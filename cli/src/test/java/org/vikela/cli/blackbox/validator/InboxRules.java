@@ -1,12 +1,12 @@
-package org.vikela.cli.blackbox.judge;
+package org.vikela.cli.blackbox.validator;
 
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.vikela.cli.blackbox.judge.ClientRecord.Disk;
-import org.vikela.cli.blackbox.judge.NoteIndex.SavedNote;
-import org.vikela.cli.blackbox.judge.NoteIndex.ShownEntry;
+import org.vikela.cli.blackbox.validator.ClientRecord.Disk;
+import org.vikela.cli.blackbox.validator.NoteIndex.SavedNote;
+import org.vikela.cli.blackbox.validator.NoteIndex.ShownEntry;
 import org.vikela.cli.blackbox.log.Event;
 import org.vikela.cli.blackbox.log.Event.InboxEntry;
 import org.vikela.cli.blackbox.log.Event.InboxRead;

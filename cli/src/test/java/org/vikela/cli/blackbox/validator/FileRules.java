@@ -1,9 +1,9 @@
-package org.vikela.cli.blackbox.judge;
+package org.vikela.cli.blackbox.validator;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.vikela.cli.blackbox.judge.Timelines.Observation;
+import org.vikela.cli.blackbox.validator.Timelines.Observation;
 import org.vikela.cli.blackbox.log.Event;
 import org.vikela.cli.blackbox.log.Event.CatalogEntry;
 

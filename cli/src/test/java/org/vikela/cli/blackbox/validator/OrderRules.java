@@ -1,4 +1,4 @@
-package org.vikela.cli.blackbox.judge;
+package org.vikela.cli.blackbox.validator;
 
 import java.util.Collections;
 import java.util.HashSet;
@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.vikela.cli.blackbox.judge.ClientRecord.Disk;
-import org.vikela.cli.blackbox.judge.NoteIndex.SavedNote;
-import org.vikela.cli.blackbox.judge.NoteIndex.ShownEntry;
+import org.vikela.cli.blackbox.validator.ClientRecord.Disk;
+import org.vikela.cli.blackbox.validator.NoteIndex.SavedNote;
+import org.vikela.cli.blackbox.validator.NoteIndex.ShownEntry;
 import org.vikela.cli.blackbox.log.Event;
 import org.vikela.cli.blackbox.log.Event.InboxEntry;
 

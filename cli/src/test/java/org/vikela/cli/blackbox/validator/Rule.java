@@ -1,4 +1,4 @@
-package org.vikela.cli.blackbox.judge;
+package org.vikela.cli.blackbox.validator;
 
 /** What a client record can show to be wrong, in the order of the promises. */
 public enum Rule {

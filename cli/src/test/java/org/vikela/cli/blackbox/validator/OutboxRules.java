@@ -1,9 +1,9 @@
-package org.vikela.cli.blackbox.judge;
+package org.vikela.cli.blackbox.validator;
 
 import java.util.List;
-import org.vikela.cli.blackbox.judge.NoteIndex.SavedNote;
-import org.vikela.cli.blackbox.judge.NoteIndex.ShownEntry;
-import org.vikela.cli.blackbox.judge.Timelines.Observation;
+import org.vikela.cli.blackbox.validator.NoteIndex.SavedNote;
+import org.vikela.cli.blackbox.validator.NoteIndex.ShownEntry;
+import org.vikela.cli.blackbox.validator.Timelines.Observation;
 import org.vikela.cli.blackbox.log.Event;
 import org.vikela.cli.blackbox.log.Event.OutboxEntry;
 

@@ -1,20 +1,20 @@
-package org.vikela.cli.blackbox.judge;
+package org.vikela.cli.blackbox.validator;
 
 import java.util.List;
 import java.util.Map;
 import org.vikela.cli.blackbox.log.Event;
 
 /**
- * Judges the record of a run that has ended. The scenario must let every item arrive or expire
+ * Validates the record of a run that has ended. The scenario must let every item arrive or expire
  * after the load, since an item with no outcome is a violation.
  */
-public final class Judge {
+public final class RecordValidator {
   private final ClientRecord record;
   private final NoteIndex notes;
   private final Timelines<Event.CatalogEntry> catalogs;
 
   /** {@code events} is the concatenation of all machines' records, in any order of machines. */
-  public Judge(List<Event> events) {
+  public RecordValidator(List<Event> events) {
     record = new ClientRecord(events);
     notes = new NoteIndex(record);
     catalogs = new Timelines<>(record, Event.CatalogRead.class);

@@ -1,13 +1,13 @@
-package org.vikela.cli.blackbox.judge;
+package org.vikela.cli.blackbox.validator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.vikela.cli.blackbox.judge.SampleRecord.createAge;
-import static org.vikela.cli.blackbox.judge.SampleRecord.createCall;
-import static org.vikela.cli.blackbox.judge.SampleRecord.createCarrierFlash;
-import static org.vikela.cli.blackbox.judge.SampleRecord.createGap;
-import static org.vikela.cli.blackbox.judge.SampleRecord.createMessage;
-import static org.vikela.cli.blackbox.judge.SampleRecord.createMessageOnNewDisk;
-import static org.vikela.cli.blackbox.judge.SampleRecord.createSenderFlash;
+import static org.vikela.cli.blackbox.validator.SampleRecord.createAge;
+import static org.vikela.cli.blackbox.validator.SampleRecord.createCall;
+import static org.vikela.cli.blackbox.validator.SampleRecord.createCarrierFlash;
+import static org.vikela.cli.blackbox.validator.SampleRecord.createGap;
+import static org.vikela.cli.blackbox.validator.SampleRecord.createMessage;
+import static org.vikela.cli.blackbox.validator.SampleRecord.createMessageOnNewDisk;
+import static org.vikela.cli.blackbox.validator.SampleRecord.createSenderFlash;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,7 +27,7 @@ import org.vikela.cli.blackbox.log.Event.StatedAge;
 import org.vikela.cli.blackbox.log.EventLog;
 
 /** Every rule is reported, and no other, for records that break only that rule. */
-class JudgeTest {
+class RecordValidatorTest {
   private static final String EXPIRED = "expired_unconfirmed";
   private static final InboxEntry FIRST = createMessage(1, 1);
   private static final InboxEntry GAP = createGap(2, 2, 15);
@@ -46,7 +46,7 @@ class JudgeTest {
     List<Consumer<SampleRecord>> variations =
         List.of(
             sample -> {},
-            JudgeTest::skipNotesOnNewDisk,
+            RecordValidatorTest::skipNotesOnNewDisk,
             sample -> showWithNewSequence(sample).changeOutboxEntry(21, 3, "delivered", 4, 10),
             // A late receipt.
             sample -> sample.setSend(1, 1, 2, true).setOutbox(6, EXPIRED, "saved", "saved"),
@@ -104,7 +104,7 @@ class JudgeTest {
   private static List<Rule> findBrokenRules(Consumer<SampleRecord> change) {
     SampleRecord sample = new SampleRecord();
     change.accept(sample);
-    return new Judge(sample.listEvents()).findViolations().stream().map(Violation::rule).toList();
+    return new RecordValidator(sample.listEvents()).findViolations().stream().map(Violation::rule).toList();
   }
 
   private static List<Consumer<SampleRecord>> listCorruptions(Rule rule) {
@@ -177,7 +177,7 @@ class JudgeTest {
       case WRONG_NOTE_SHOWN ->
           List.of(
               sample -> sample.setInbox(30, 0, FIRST, GAP, THIRD, fourth),
-              JudgeTest::showWithNewSequence,
+              RecordValidatorTest::showWithNewSequence,
               sample -> sample.setInbox(20, 0, FIRST, GAP, wrongId));
       case INBOX_NOT_APPEND_ONLY ->
           List.of(

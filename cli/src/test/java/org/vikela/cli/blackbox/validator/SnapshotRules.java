@@ -1,4 +1,4 @@
-package org.vikela.cli.blackbox.judge;
+package org.vikela.cli.blackbox.validator;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.vikela.cli.blackbox.judge.NoteIndex.SavedNote;
+import org.vikela.cli.blackbox.validator.NoteIndex.SavedNote;
 import org.vikela.cli.blackbox.log.Event;
 import org.vikela.cli.blackbox.log.Event.Call;
 import org.vikela.cli.blackbox.log.Event.Flash;

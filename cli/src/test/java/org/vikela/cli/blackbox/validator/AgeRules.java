@@ -1,8 +1,8 @@
-package org.vikela.cli.blackbox.judge;
+package org.vikela.cli.blackbox.validator;
 
 import java.util.concurrent.TimeUnit;
-import org.vikela.cli.blackbox.judge.NoteIndex.SavedNote;
-import org.vikela.cli.blackbox.judge.NoteIndex.ShownEntry;
+import org.vikela.cli.blackbox.validator.NoteIndex.SavedNote;
+import org.vikela.cli.blackbox.validator.NoteIndex.ShownEntry;
 import org.vikela.cli.blackbox.log.Event.OutboxEntry;
 import org.vikela.cli.blackbox.log.Event.StatedAge;
 

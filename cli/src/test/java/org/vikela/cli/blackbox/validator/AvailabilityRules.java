@@ -1,4 +1,4 @@
-package org.vikela.cli.blackbox.judge;
+package org.vikela.cli.blackbox.validator;
 
 import java.util.Set;
 import java.util.TreeSet;

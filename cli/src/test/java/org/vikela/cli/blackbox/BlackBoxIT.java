@@ -11,9 +11,9 @@ import java.util.concurrent.ForkJoinTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.vikela.cli.blackbox.validator.RecordValidator;
 import org.vikela.cli.blackbox.log.Event;
 import org.vikela.cli.blackbox.log.EventLog;
+import org.vikela.cli.blackbox.validator.RecordValidator;
 import org.vikela.cli.run.ClusterProcess;
 import picocli.CommandLine;
 

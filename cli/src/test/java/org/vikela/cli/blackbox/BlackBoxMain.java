@@ -3,9 +3,9 @@ package org.vikela.cli.blackbox;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.vikela.cli.blackbox.log.EventLog;
 import org.vikela.cli.blackbox.validator.RecordValidator;
 import org.vikela.cli.blackbox.validator.Violation;
-import org.vikela.cli.blackbox.log.EventLog;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,7 +33,8 @@ public final class BlackBoxMain {
   }
 
   @Command(name = "validate", description = "Check the records of all machines of a run.")
-  int validateRecords(@Parameters(paramLabel = "RECORD_FILE", arity = "1..*") List<Path> recordFiles)
+  int validateRecords(
+      @Parameters(paramLabel = "RECORD_FILE", arity = "1..*") List<Path> recordFiles)
       throws IOException {
     RecordValidator validator = new RecordValidator(EventLog.readEvents(recordFiles));
     List<Violation> violations = validator.findViolations();

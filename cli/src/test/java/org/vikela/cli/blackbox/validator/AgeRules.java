@@ -1,10 +1,10 @@
 package org.vikela.cli.blackbox.validator;
 
 import java.util.concurrent.TimeUnit;
-import org.vikela.cli.blackbox.validator.NoteIndex.SavedNote;
-import org.vikela.cli.blackbox.validator.NoteIndex.ShownEntry;
 import org.vikela.cli.blackbox.log.Event.OutboxEntry;
 import org.vikela.cli.blackbox.log.Event.StatedAge;
+import org.vikela.cli.blackbox.validator.NoteIndex.SavedNote;
+import org.vikela.cli.blackbox.validator.NoteIndex.ShownEntry;
 
 /** An inbox entry states its note's true age. The scenarios' handset clocks are all correct. */
 record AgeRules(ClientRecord record, NoteIndex notes) {

@@ -3,9 +3,9 @@ package org.vikela.cli.blackbox.validator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.vikela.cli.blackbox.validator.Timelines.Observation;
 import org.vikela.cli.blackbox.log.Event;
 import org.vikela.cli.blackbox.log.Event.CatalogEntry;
+import org.vikela.cli.blackbox.validator.Timelines.Observation;
 
 /** Published and requested titles stay, are served whole, and end with a true outcome. */
 final class FileRules {

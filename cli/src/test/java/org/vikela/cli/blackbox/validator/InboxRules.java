@@ -4,12 +4,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.vikela.cli.blackbox.validator.ClientRecord.Disk;
-import org.vikela.cli.blackbox.validator.NoteIndex.SavedNote;
-import org.vikela.cli.blackbox.validator.NoteIndex.ShownEntry;
 import org.vikela.cli.blackbox.log.Event;
 import org.vikela.cli.blackbox.log.Event.InboxEntry;
 import org.vikela.cli.blackbox.log.Event.InboxRead;
+import org.vikela.cli.blackbox.validator.ClientRecord.Disk;
+import org.vikela.cli.blackbox.validator.NoteIndex.SavedNote;
+import org.vikela.cli.blackbox.validator.NoteIndex.ShownEntry;
 
 /** An inbox is an append-only log of notes that were sent to it, each at most once. */
 record InboxRules(ClientRecord record, NoteIndex notes) {

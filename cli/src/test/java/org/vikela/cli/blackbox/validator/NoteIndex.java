@@ -11,12 +11,12 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.vikela.cli.blackbox.validator.ClientRecord.Disk;
 import org.vikela.cli.blackbox.log.Event;
 import org.vikela.cli.blackbox.log.Event.InboxEntry;
 import org.vikela.cli.blackbox.log.Event.InboxRead;
 import org.vikela.cli.blackbox.log.Event.NoteSaved;
 import org.vikela.cli.blackbox.log.Event.NoteSent;
+import org.vikela.cli.blackbox.validator.ClientRecord.Disk;
 
 /** Joins sends, answers and inbox entries. Bodies are unique, so their hash identifies a note. */
 final class NoteIndex {

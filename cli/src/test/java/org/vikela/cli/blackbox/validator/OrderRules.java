@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.vikela.cli.blackbox.log.Event;
+import org.vikela.cli.blackbox.log.Event.InboxEntry;
 import org.vikela.cli.blackbox.validator.ClientRecord.Disk;
 import org.vikela.cli.blackbox.validator.NoteIndex.SavedNote;
 import org.vikela.cli.blackbox.validator.NoteIndex.ShownEntry;
-import org.vikela.cli.blackbox.log.Event;
-import org.vikela.cli.blackbox.log.Event.InboxEntry;
 
 /** Each stream is shown in send order, and a gap stands only for notes that have expired. */
 record OrderRules(ClientRecord record, NoteIndex notes) {

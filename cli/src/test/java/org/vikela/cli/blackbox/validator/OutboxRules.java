@@ -1,11 +1,11 @@
 package org.vikela.cli.blackbox.validator;
 
 import java.util.List;
+import org.vikela.cli.blackbox.log.Event;
+import org.vikela.cli.blackbox.log.Event.OutboxEntry;
 import org.vikela.cli.blackbox.validator.NoteIndex.SavedNote;
 import org.vikela.cli.blackbox.validator.NoteIndex.ShownEntry;
 import org.vikela.cli.blackbox.validator.Timelines.Observation;
-import org.vikela.cli.blackbox.log.Event;
-import org.vikela.cli.blackbox.log.Event.OutboxEntry;
 
 /** A saved note stays in its sender's outbox, and ends with one outcome, which is true. */
 record OutboxRules(ClientRecord record, NoteIndex notes) {

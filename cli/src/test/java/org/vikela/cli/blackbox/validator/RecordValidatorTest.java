@@ -104,7 +104,8 @@ class RecordValidatorTest {
   private static List<Rule> findBrokenRules(Consumer<SampleRecord> change) {
     SampleRecord sample = new SampleRecord();
     change.accept(sample);
-    return new RecordValidator(sample.listEvents()).findViolations().stream().map(Violation::rule).toList();
+    return new RecordValidator(sample.listEvents())
+        .findViolations().stream().map(Violation::rule).toList();
   }
 
   private static List<Consumer<SampleRecord>> listCorruptions(Rule rule) {

@@ -12,11 +12,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.vikela.cli.blackbox.validator.NoteIndex.SavedNote;
 import org.vikela.cli.blackbox.log.Event;
 import org.vikela.cli.blackbox.log.Event.Call;
 import org.vikela.cli.blackbox.log.Event.Flash;
 import org.vikela.cli.blackbox.log.Event.Snapshot;
+import org.vikela.cli.blackbox.validator.NoteIndex.SavedNote;
 
 /** The copies on frozen devices are within the limits, and include those that must be kept. */
 record SnapshotRules(ClientRecord record, NoteIndex notes, FileRules files) {

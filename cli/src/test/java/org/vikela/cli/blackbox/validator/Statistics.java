@@ -13,8 +13,8 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import org.vikela.cli.blackbox.validator.NoteIndex.SavedNote;
 import org.vikela.cli.blackbox.log.Event;
+import org.vikela.cli.blackbox.validator.NoteIndex.SavedNote;
 
 /** What a run exercised, and its delays. A count that would be 0 is absent. */
 final class Statistics {

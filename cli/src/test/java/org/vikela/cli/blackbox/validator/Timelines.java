@@ -7,9 +7,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.vikela.cli.blackbox.validator.ClientRecord.Disk;
 import org.vikela.cli.blackbox.log.Event;
 import org.vikela.cli.blackbox.log.Event.Call;
+import org.vikela.cli.blackbox.validator.ClientRecord.Disk;
 
 /** The values that each key had in the successive outbox or catalog listings of each disk. */
 final class Timelines<T> {

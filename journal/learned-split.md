@@ -1,5 +1,7 @@
 # A learned split
 
+This describes the router up to 0.3.0. [Another scorer](present-scorer.md) has replaced it.
+
 This entry covers the first weights. [Later training](router-training.md) replaced them.
 
 **Problem.** [The linear split](forwarding.md) had reached a plateau: three evolution-strategy fits ended

@@ -47,3 +47,18 @@ later: see [stale copies](stale-copies.md).
 
 An announcement uses the same exchange. It floods only the fenced device's village and those of senders
 whose stale notes were seen, so its cost follows the device's correspondents and not the network.
+
+## Flooding the sender's village
+
+An urgent receipt took 1.2 to 1.5 times the oracle's round trip. Most of the loss is in the sender's own
+village, where a few tokens must find one worker. Median over the oracle's, and median control bytes a
+session; single runs of tuning seeds:
+
+| An urgent receipt goes to | `generate.py` ward | Its clinic | Irregular ward | Bytes there |
+| --- | --- | --- | --- | --- |
+| Closer peers, with 8 tokens | 1.18 | | 1.48 | 6,900 |
+| The same, with 100 | 1.17 | | | |
+| Every closer peer, and everyone in the village | 1.06 | 1.04 | 1.14 | 12,300 |
+| **Closer peers with 32 tokens, and everyone in the village for 18 h** | | 1.05 | 1.14 | 8,000 |
+
+The last gives 1.10 on `district`. The median jumps by a night between seeds: two wards gave 1.06 and 1.18.

@@ -1,5 +1,7 @@
 # Training the split on more data, and where it stops
 
+This describes the router up to 0.3.0. [Another scorer](present-scorer.md) has replaced it.
+
 **Problem.** [The learned split](learned-split.md) left 0.50 to 0.53 of the baseline's avoidable late
 notes, against a target of 0.5. It only tied on the conference trace, and lost a hamlet's routine notes.
 

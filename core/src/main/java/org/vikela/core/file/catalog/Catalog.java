@@ -37,7 +37,7 @@ public final class Catalog {
     kernel.addAgeListener(this::onDowntimeProved);
     ownIndex = membership.getSelf().index();
     boolean entriesLost = !logs.loadPages() || kernel.isFencedAtBoot();
-    confirmation = new Confirmation(kernel.getTransaction(), kernel.getClock(), entriesLost);
+    confirmation = new Confirmation(kernel, entriesLost);
   }
 
   /** Sets what is called when a title is added, in slot order, or one of its listings changes. */
@@ -72,7 +72,12 @@ public final class Catalog {
     return confirmation;
   }
 
-  /** Returns the current titles in key order, which devices with equal logs agree on. */
+  /** Returns whether this device started {@code log} after it was last fenced. */
+  public boolean isOwnLog(LogId log) {
+    return log.publisherIndex() == ownIndex && log.incarnation() == kernel.getIncarnation();
+  }
+
+/** Returns the current titles in key order, which devices with equal logs agree on. */
   public TitleIndex getIndex() {
     if (index == null) {
       index = new TitleIndex(keyOrder.listSlots(), titles.size());
@@ -151,8 +156,7 @@ public final class Catalog {
     Title title = findTitle(descriptor.id());
     long revision = 0;
     for (Listing listing : title == null ? List.<Listing>of() : title.getListings()) {
-      if (listing.getPublisherIndex() == ownIndex
-          && listing.log().incarnation() == kernel.getIncarnation()) {
+      if (isOwnLog(listing.log())) {
         revision = Math.max(revision, listing.revision());
       }
     }

@@ -1,5 +1,8 @@
 package org.vikela.core.file.catalog;
 
+import org.vikela.core.kernel.Kernel;
+import java.util.Set;
+import java.util.TreeSet;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Transaction;
@@ -9,43 +12,75 @@ import org.vikela.core.wire.FieldWriter;
 
 /**
  * Whether the catalog is at least as new as any that this device has had. After an old, empty or
- * damaged disk it is not, until a peer has sent the entries that it lacks.
+ * damaged disk it is not, until a peer that had all of its entries has sent those that it lacks.
  */
 public final class Confirmation {
   static final Table TABLE = new Table(40, "catalog_unconfirmed");
-
   private static final byte[] KEY = {0};
   private static final int START_TAG = 1;
+  private static final int LAGGING_PEER_TAG = 2;
   private static final long CONFIRMED = -1;
 
   /** After this long any peer suffices, or devices that were all restored would wait for ever. */
   private static final long CONFIRMED_PEER_TIMEOUT_MICROS = Micros.DAY;
 
-  private final Transaction transaction;
-  private final DeviceClock clock;
-  private long startMicros;
+  private final Kernel kernel;
 
-  Confirmation(Transaction transaction, DeviceClock clock, boolean entriesLost) {
-    this.transaction = transaction;
-    this.clock = clock;
+  /** The peers that got entries from this catalog, so that their agreement with it proves nothing. */
+  private final Set<Integer> laggingPeers = new TreeSet<>();
+
+  private long startMicros = CONFIRMED;
+
+  Confirmation(Kernel kernel, boolean entriesLost) {
+    this.kernel = kernel;
+    byte[] row = kernel.getTransaction().get(TABLE, KEY);
     if (entriesLost) {
-      transaction.put(
-          TABLE, KEY, new FieldWriter().writeVarint(START_TAG, clock.getAgeMicros()).toByteArray());
+      startMicros = kernel.getClock().getAgeMicros();
+      kernel.getTransaction().put(TABLE, KEY, encodeRow());
+    } else if (row != null) {
+      FieldReader fields = new FieldReader(row);
+      startMicros = fields.getVarint(START_TAG);
+      fields.listLongs(LAGGING_PEER_TAG).forEach(index -> laggingPeers.add(index.intValue()));
     }
-    byte[] row = transaction.get(TABLE, KEY);
-    startMicros = row == null ? CONFIRMED : new FieldReader(row).getVarint(START_TAG);
   }
 
   public boolean isConfirmed() {
     return startMicros == CONFIRMED;
   }
 
-  /** Records that a peer has sent every entry that this device lacked. */
-  public void recordReconciliation(boolean peerConfirmed) {
-    if (!isConfirmed()
-        && (peerConfirmed || clock.getAgeMicros() - startMicros >= CONFIRMED_PEER_TIMEOUT_MICROS)) {
-      startMicros = CONFIRMED;
-      transaction.delete(TABLE, KEY);
+  /** Records that a peer lacked entries of this catalog. The first such peer restarts the timeout. */
+  public void recordLaggingPeer(int peerIndex) {
+    if (isConfirmed() || !laggingPeers.add(peerIndex)) {
+      return;
     }
+    if (laggingPeers.size() == 1) {
+      startMicros = kernel.getClock().getAgeMicros();
+    }
+    kernel.getTransaction().writeDeferred(TABLE, KEY, encodeRow());
+    if (kernel.hasSpareSpace()) {
+      kernel.getTransaction().requireCommit();
+    }
+  }
+
+  /**
+   * Records that a peer has sent every entry that this device lacked.
+   *
+   * @param peerAhead whether the peer has sent new entries in this session, and lacked none
+   */
+  public void recordReconciliation(int peerIndex, boolean peerConfirmed, boolean peerAhead) {
+    if (isConfirmed()) {
+      return;
+    }
+    if ((peerConfirmed && (peerAhead || !laggingPeers.contains(peerIndex)))
+        || kernel.getClock().getAgeMicros() - startMicros >= CONFIRMED_PEER_TIMEOUT_MICROS) {
+      startMicros = CONFIRMED;
+      kernel.getTransaction().delete(TABLE, KEY);
+    }
+  }
+
+  private byte[] encodeRow() {
+    FieldWriter fields = new FieldWriter().writeVarint(START_TAG, startMicros);
+    laggingPeers.forEach(index -> fields.writeLong(LAGGING_PEER_TAG, index));
+    return fields.toByteArray();
   }
 }

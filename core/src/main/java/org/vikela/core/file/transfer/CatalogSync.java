@@ -1,5 +1,6 @@
 package org.vikela.core.file.transfer;
 
+import java.util.function.Consumer;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -26,6 +27,7 @@ final class CatalogSync {
 
   private final PublisherLogs logs;
   private final FileChannel channel;
+  private final Consumer<LogId> exportListener;
 
   /** The next sequence number to send, for each log that is shorter at the peer. */
   private final NavigableMap<LogId, Integer> unsentSequences = new TreeMap<>();
@@ -33,9 +35,11 @@ final class CatalogSync {
   private @Nullable Runnable afterPages;
   private int bucketCount = 1;
 
-  CatalogSync(PublisherLogs logs, FileChannel channel) {
+  /** {@code exportListener} gets the log of each page that is sent to the peer. */
+  CatalogSync(PublisherLogs logs, FileChannel channel, Consumer<LogId> exportListener) {
     this.logs = logs;
     this.channel = channel;
+    this.exportListener = exportListener;
   }
 
   void sendBuckets() {
@@ -87,6 +91,7 @@ final class CatalogSync {
         ByteWriter record = RecordType.PAGE.createRecord();
         unsentSequences.put(next.getKey(), logs.exportPage(next.getKey(), next.getValue(), record));
         sentBytes += record.size();
+        exportListener.accept(next.getKey());
         channel.sendControl(record);
       }
     }

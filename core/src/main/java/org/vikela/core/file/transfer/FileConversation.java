@@ -1,5 +1,6 @@
 package org.vikela.core.file.transfer;
 
+import org.vikela.core.file.catalog.LogId;
 import java.util.BitSet;
 import org.vikela.core.file.catalog.Catalog;
 import org.vikela.core.file.catalog.Title;
@@ -42,6 +43,7 @@ final class FileConversation implements Conversation {
   private boolean roundOpen = true;
   private boolean reconciled;
   private boolean refreshRequested;
+  private boolean peerLagged;
 
   /** How much this session's pages have changed the catalog's digest. */
   private long importedDigest;
@@ -58,7 +60,7 @@ final class FileConversation implements Conversation {
     this.channel = channel;
     this.closeListener = closeListener;
     catalog = files.getCatalog();
-    catalogSync = new CatalogSync(catalog.getLogs(), channel);
+    catalogSync = new CatalogSync(catalog.getLogs(), channel, this::onPageExported);
     this.summaries = summaries;
     sender = new ChunkSender(channel, files.getReader(), files.getCustody());
     receiver = new ChunkReceiver(channel, files, claimedSlots);
@@ -146,7 +148,15 @@ final class FileConversation implements Conversation {
   private void closeRound(boolean peerConfirmed) {
     roundOpen = false;
     reconciled = false;
-    catalog.getConfirmation().recordReconciliation(peerConfirmed);
+    catalog.getConfirmation().recordReconciliation(channel.getSession().getPeer().index(), peerConfirmed, importedDigest != 0 && !peerLagged);
+  }
+
+  /** Even the best-informed peer lacks what this device has published since its restore. */
+  private void onPageExported(LogId log) {
+    if (!catalog.isOwnLog(log)) {
+      peerLagged = true;
+      catalog.getConfirmation().recordLaggingPeer(channel.getSession().getPeer().index());
+    }
   }
 
   private void importPage(ByteReader record) {

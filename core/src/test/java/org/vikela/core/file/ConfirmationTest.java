@@ -1,0 +1,82 @@
+package org.vikela.core.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.BeforeEach;
+import org.vikela.core.file.FileFixture.TestFile;
+import org.vikela.core.file.model.FileState;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestNetwork;
+
+/** Which peers confirm the catalog of a device whose restore undid a replacement. */
+class ConfirmationTest {
+  private final FileFixture fixture = new FileFixture(3);
+  private final TestNetwork network = fixture.network;
+  private final TestDevice publisher = fixture.getDevice(0);
+  private final TestDevice restored = fixture.getDevice(1);
+  private final TestDevice lagging = fixture.getDevice(2);
+  private final TestFile replaced = fixture.publishFile(publisher, 100, "form.xml");
+
+  @BeforeEach
+  void restoreOldDisk() {
+    network.runSessions(publisher, restored);
+    MemoryStore snapshot = restored.getStore().takeSnapshot();
+    fixture.publishFile(publisher, 100, "form.xml");
+    network.runSessions(publisher, restored);
+    restored.restoreDisk(snapshot);
+    restored.boot();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void emptyPeerConfirmsOnlyOnceItHasNewerEntries(boolean peerDials) {
+    network.runSessions(peerDials ? lagging : restored, peerDials ? restored : lagging);
+    assertThat(isConfirmed()).isFalse();
+
+    restored.boot();
+    network.runSessions(restored, lagging, restored);
+    assertThat(isConfirmed()).isFalse();
+
+    network.runSessions(publisher, lagging, restored);
+    assertThat(isConfirmed()).isTrue();
+    assertThat(FileFixture.getState(restored, replaced)).isEqualTo(FileState.REPLACED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void peerWithOnlyUnrelatedEntriesDoesNotConfirm(boolean peerDials) {
+    fixture.publishFile(lagging, 100);
+
+    network.runSessions(peerDials ? lagging : restored, peerDials ? restored : lagging);
+
+    assertThat(isConfirmed()).isFalse();
+  }
+
+  @Test
+  void publicationAfterTheRestoreDoesNotPreventConfirmation() {
+    fixture.publishFile(restored, 100);
+
+    network.runSessions(restored, publisher);
+
+    assertThat(isConfirmed()).isTrue();
+  }
+
+  @Test
+  void timeoutStartsAtTheFirstLaggingPeer() {
+    network.runFor(2 * Micros.DAY);
+    network.runSessions(restored, lagging, restored);
+    assertThat(isConfirmed()).isFalse();
+
+    network.runFor(25 * Micros.HOUR);
+    network.runSessions(restored, lagging);
+    assertThat(isConfirmed()).isTrue();
+  }
+
+  private boolean isConfirmed() {
+    return restored.read(services -> services.files().isCatalogConfirmed());
+  }
+}

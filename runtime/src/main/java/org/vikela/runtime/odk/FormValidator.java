@@ -95,8 +95,9 @@ public final class FormValidator {
   }
 
   private static Optional<FormDefinition> parseDefinition(String name, byte[] document) {
-    boolean startsAsForm =
-        FORM_START.matcher(new String(document, StandardCharsets.ISO_8859_1)).find();
+    // Without its zero bytes, ASCII markup is the same in UTF-16 and UTF-32, in either byte order.
+    String markup = new String(document, StandardCharsets.ISO_8859_1).replace("\0", "");
+    boolean startsAsForm = FORM_START.matcher(markup).find();
     if (document.length > FormNames.MAX_FORM_BYTES) {
       if (startsAsForm) {
         throw new HttpException(

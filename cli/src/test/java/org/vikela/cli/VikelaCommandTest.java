@@ -1,5 +1,6 @@
 package org.vikela.cli;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -33,8 +34,27 @@ class VikelaCommandTest {
     assertThat(output.toString()).contains("36 devices", "within 24 h");
   }
 
-  @Test
-  void importReportsMergedAndDroppedRows() throws IOException {
+  @ParameterizedTest
+  @CsvSource({
+    "'', '', 2000000000",
+    "cache_bytes = 3000000000, '', 3000000000",
+    "cache_bytes = 3000000000, 500, 500"
+  })
+  void validateNamesATitleThatExceedsItsPublishersCache(String setting, String deviceCacheBytes, long limitBytes) throws IOException {
+    Files.writeString(directory.resolve("scenario.toml"), "duration_s = 60\n" + setting);
+    Files.writeString(directory.resolve("devices.csv"), "device_id,village,role,cache_bytes\na,v,worker,1\nb,v,clinic," + deviceCacheBytes + "\n");
+    Files.writeString(directory.resolve("contacts.csv"), "start_s,end_s,device_a,device_b\n");
+    String table = "time_s,file_id,publisher,size_bytes\n0,video,b,";
+
+    Files.writeString(directory.resolve("files.csv"), table + limitBytes + "\n");
+    assertThat(executeCommand("scenario", "validate", directory.toString())).isZero();
+
+    Files.writeString(directory.resolve("files.csv"), table + (limitBytes + 1) + "\n");
+    assertThat(executeCommand("scenario", "validate", directory.toString())).isEqualTo(2);
+    assertThat(errors.toString()).contains("files.csv", "'video'", "cache_bytes " + limitBytes, "'b'").hasLineCount(1);
+  }
+
+@Test void importReportsMergedAndDroppedRows() throws IOException {
     Path trace = Files.writeString(directory.resolve("trace.dat"), "20 1 2\n40 2 1\n40 2 2\n");
     assertThat(
             executeCommand(

@@ -1,5 +1,10 @@
 package org.vikela.cli.scenario;
 
+import org.vikela.replay.settings.RunSettings;
+import java.util.Map;
+import org.vikela.scenario.Publication;
+import org.vikela.scenario.DeviceSpec;
+import org.vikela.scenario.ScenarioException;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
@@ -29,6 +34,7 @@ final class ValidateCommand implements Runnable {
   @Override
   public void run() {
     Scenario scenario = parameter.loadScenario();
+    checkPublications(scenario);
     PrintWriter output = spec.commandLine().getOut();
     output.printf(
         "%d devices, %d contacts, %d gatherings, %d notes, %d titles, %d requests, %d faults%n",
@@ -66,6 +72,21 @@ final class ValidateCommand implements Runnable {
           100.0 * arrivedCount / notes.size(),
           notes.size(),
           hours);
+    }
+  }
+
+  /** Throws if a publisher would refuse a title as larger than its cache. */
+  private static void checkPublications(Scenario scenario) {
+    RunSettings settings = RunSettings.resolve(scenario.header(), Map.of(), /* seed= */ 1);
+    for (Publication publication : scenario.publications()) {
+      DeviceSpec publisher = scenario.devices().get(publication.publisher());
+      long cacheBytes = settings.getDeviceSettings(publisher).cacheBytes();
+      if (publication.sizeBytes() > cacheBytes) {
+        throw new ScenarioException(
+            "files.csv",
+            "size_bytes %d of title '%s' exceeds cache_bytes %d of its publisher '%s'"
+                .formatted(publication.sizeBytes(), publication.fileId(), cacheBytes, publisher.id()));
+      }
     }
   }
 }

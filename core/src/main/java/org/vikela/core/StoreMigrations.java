@@ -1,5 +1,11 @@
 package org.vikela.core;
 
+import java.util.ArrayList;
+import org.vikela.core.message.MessageMigrations;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.identity.RosterMigrations;
+import org.vikela.core.file.local.Requests;
+import org.vikela.core.file.storage.Upload;
 import java.util.List;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.file.storage.CopyMigration;
@@ -15,12 +21,15 @@ public final class StoreMigrations {
 
   /** Returns each feature's conversion. They are independent of each other. */
   public static List<TableMigration> listMigrations() {
-    return List.of(
-        new InboxMigration(),
-        new OutboxMigration(),
-        TableMigration.dropTables(new Table(3, "peer")),
-        new CopyMigration(),
-        Discovery.createMigration(),
-        Routing.MIGRATION);
+    List<TableMigration> migrations = new ArrayList<>(MessageMigrations.listMigrations());
+    migrations.add(Kernel.createMigration());
+    migrations.add(RosterMigrations.createMigration());
+    migrations.add(TableMigration.dropTables(new Table(3, "peer")));
+    migrations.add(new CopyMigration());
+    migrations.add(Requests.createMigration());
+    migrations.add(Upload.createMigration());
+    migrations.add(Discovery.createMigration());
+    migrations.add(Routing.MIGRATION);
+    return migrations;
   }
 }

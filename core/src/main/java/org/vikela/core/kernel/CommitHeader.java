@@ -31,9 +31,10 @@ record CommitHeader(
   /** Returns the stored header, or one with commit number 0 if {@code store} is empty. */
   static CommitHeader load(StoreReader store) {
     byte[] row = store.get(TABLE, KEY);
-    if (row == null) {
-      return new CommitHeader(0, 0, Epochs.NONE, null);
-    }
+    return row == null ? new CommitHeader(0, 0, Epochs.NONE, null) : decode(row);
+  }
+
+  static CommitHeader decode(byte[] row) {
     ByteReader reader = new ByteReader(row);
     long version = reader.readVarint();
     if (version != FORMAT_VERSION) {

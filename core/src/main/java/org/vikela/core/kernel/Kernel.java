@@ -1,5 +1,6 @@
 package org.vikela.core.kernel;
 
+import org.vikela.core.platform.TableMigration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -94,7 +95,11 @@ public final class Kernel {
     }
   }
 
-  /** Returns a clock whose age resumes from the last commit in {@code store}. */
+  public static TableMigration createMigration() {
+    return TableMigration.copyDecodableRows(CommitHeader.TABLE, (key, row) -> CommitHeader.decode(row));
+  }
+
+/** Returns a clock whose age resumes from the last commit in {@code store}. */
   public static DeviceClock resumeClock(StoreReader store, Reading reading) {
     return new DeviceClock(reading, CommitHeader.load(store).clocks(), new OutageLog(store));
   }

@@ -1,5 +1,6 @@
 package org.vikela.core.platform;
 
+import java.util.function.BiConsumer;
 import java.util.Arrays;
 import java.util.List;
 
@@ -24,9 +25,35 @@ public interface TableMigration {
     };
   }
 
-  /** Returns the format 1 tables whose rows are not copied to the new store as they are. */
+  /**
+   * Returns a migration that copies the rows of {@code table} unchanged, except those for whose key
+   * and value {@code decoder} throws.
+   */
+  static TableMigration copyDecodableRows(Table table, BiConsumer<byte[], byte[]> decoder) {
+    return new TableMigration() {
+      @Override
+      public List<Table> listReplacedTables() {
+        return List.of(table);
+      }
+
+      @Override
+      public void convertRows(StoreReader source, RowWriter target) {
+        source.scan(table, (key, row) -> {
+          decoder.accept(key, row);
+          target.put(table, key, row);
+        });
+      }
+    };
+  }
+
+  /** Returns whether a new row may depend on several old ones, so that a loss has no known extent. */
+  default boolean aggregatesRows() {
+    return false;
+  }
+
+/** Returns the format 1 tables whose rows are not copied to the new store as they are. */
   List<Table> listReplacedTables();
 
-  /** Writes the new rows. {@code source} has every format 1 table, and no converted row. */
+  /** Writes the new rows. {@code source} has every format 1 table, and no converted row. If the visitor of a scan cannot decode a row, the source records that row as lost and continues. */
   void convertRows(StoreReader source, RowWriter target);
 }

@@ -1,5 +1,6 @@
 package org.vikela.runtime.store;
 
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -50,6 +51,7 @@ final class Format1Store implements StoreReader, Closeable {
   private final SqlConnection connection;
   private final ChunkFiles chunkFiles;
   private final NavigableMap<StoreKey, StoredValue> loggedRows = new TreeMap<>();
+  private final List<StoreKey> undecodableKeys = new ArrayList<>();
   private final boolean isSalvaged;
   private boolean hasLostRows;
 
@@ -114,8 +116,7 @@ final class Format1Store implements StoreReader, Closeable {
           table.id(),
           table.id() + 1,
           (key, fileId, value) ->
-              Optional.ofNullable(readValue(fileId, value))
-                  .ifPresent(content -> convertRow(key, content, visitor)));
+              convertRow(key, readValue(fileId, value), visitor));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -149,7 +150,12 @@ final class Format1Store implements StoreReader, Closeable {
     return chunkFiles;
   }
 
-  /** Returns whether damage may have cost any of the rows that have been read. */
+  /** Returns the keys of the rows that the scans so far have skipped. */
+  List<StoreKey> getUndecodableKeys() {
+    return undecodableKeys;
+  }
+
+  /** Returns whether damage may have cost rows whose keys are unknown. */
   boolean hasLostRows() {
     return isSalvaged || hasLostRows;
   }
@@ -170,11 +176,15 @@ final class Format1Store implements StoreReader, Closeable {
   }
 
   /** With no checksums, only its decoder can find that a value is damaged. */
-  private void convertRow(StoreKey key, byte[] value, BiConsumer<byte[], byte[]> converter) {
+  private void convertRow(StoreKey key, byte @Nullable [] value, BiConsumer<byte[], byte[]> converter) {
+    if (value == null) {
+      undecodableKeys.add(key);
+      return;
+    }
     try {
       converter.accept(key.bytes(), value);
-    } catch (MalformedDataException | IndexOutOfBoundsException e) {
-      hasLostRows = true;
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+ undecodableKeys.add(key);
     }
   }
 

@@ -53,8 +53,8 @@ final class StoreMigrator {
       try (SqliteStore target = SqliteStore.open(ports, newDirectory);
           Format1Store source = new Format1Store(ports, directory, salvageFile)) {
         copyRows(source, migrations, target);
-        if (source.hasLostRows()) {
-          LOG.warn("The store in {} had damaged data; 'vikela status' lists any loss", directory);
+        if (source.hasLostRows() || !source.getUndecodableKeys().isEmpty()) {
+LOG.warn("The store in {} had damaged data; 'vikela status' lists any loss", directory);
           for (String name : List.of(Database.FILE_NAME, CommitLog.FILE_NAME)) {
             DurableFiles.keepDamagedFile(directory.resolve(name), newDirectory);
           }
@@ -105,11 +105,17 @@ final class StoreMigrator {
           }
         });
     target.importFiles(importedRows, source.getChunkFiles());
-    migrations.forEach(migration -> migration.convertRows(source, writer));
-    writer.commitBatch();
-    if (source.hasLostRows()) {
-      target.commit(new WriteBatch(List.of(StoreDamage.UNKNOWN_ROWS.toWrite(0)), List.of()));
+    boolean hasUnknownLoss = source.hasLostRows();
+    for (TableMigration migration : migrations) {
+      int previousCount = source.getUndecodableKeys().size();
+      migration.convertRows(source, writer);
+      hasUnknownLoss |= migration.aggregatesRows() && source.getUndecodableKeys().size() > previousCount;
     }
+    source.getUndecodableKeys().forEach(key -> writer.putDamage(StoreDamage.ofRow(key)));
+    if (hasUnknownLoss) {
+      writer.putDamage(StoreDamage.UNKNOWN_ROWS);
+    }
+    writer.commitBatch();
   }
 
   /** Returns the row that names a chunk file, or those that record its loss. */
@@ -128,6 +134,7 @@ final class StoreMigrator {
     private final Store store;
     private List<WriteBatch.Write> writes = new ArrayList<>();
     private int batchBytes;
+ private long damageCount;
 
     BatchWriter(Store store) {
       this.store = store;
@@ -142,7 +149,11 @@ final class StoreMigrator {
       }
     }
 
-    void commitBatch() {
+    void putDamage(StoreDamage damage) {
+      writes.add(damage.toWrite(damageCount++));
+    }
+
+void commitBatch() {
       store.commit(new WriteBatch(writes, List.of()));
       writes = new ArrayList<>();
       batchBytes = 0;

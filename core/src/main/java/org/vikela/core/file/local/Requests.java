@@ -1,5 +1,6 @@
 package org.vikela.core.file.local;
 
+import org.vikela.core.platform.TableMigration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -176,15 +177,21 @@ public final class Requests {
         new FileEvent.RequestOpened(id, Math.max(0, getDueMicros(request) - clock.getAgeMicros())));
   }
 
-  private void loadRequest(byte[] key, byte[] row) {
+  public static TableMigration createMigration() {
+    return TableMigration.copyDecodableRows(TABLE, (key, row) -> decodeRequest(row));
+  }
+
+private void loadRequest(byte[] key, byte[] row) {
+    indexRequest(FileId.fromBytes(key), decodeRequest(row));
+  }
+
+  private static Request decodeRequest(byte[] row) {
     ByteReader reader = new ByteReader(row);
-    indexRequest(
-        FileId.fromBytes(key),
-        new Request(
+    return new Request(
             RequestState.valueOf(reader.readString()),
             reader.readVarint(),
             reader.readVarint(),
-            new FieldReader(reader).getVarint(RENEWED_TAG, 0)));
+            new FieldReader(reader).getVarint(RENEWED_TAG, 0));
   }
 
   private void saveRequest(FileId id, Request request) {

@@ -1,5 +1,6 @@
 package org.vikela.core.file.storage;
 
+import org.vikela.core.platform.TableMigration;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,11 @@ public final class Upload {
     saveMarker();
   }
 
-  /** Deletes the chunks of the uploads that a restart interrupted. */
+  public static TableMigration createMigration() {
+    return TableMigration.copyDecodableRows(MARKERS, (key, row) -> new ByteReader(row).readInt());
+  }
+
+/** Deletes the chunks of the uploads that a restart interrupted. */
   public static void deleteInterrupted(Transaction transaction, Copies copies) {
     transaction
         .getCommitted()

@@ -1,5 +1,6 @@
 package org.vikela.core.message.buffer;
 
+import org.vikela.core.platform.TableMigration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -206,7 +207,11 @@ public final class CopyBuffer {
         Objects.requireNonNull(transaction.get(MessageTables.SEALED_NOTE, encodeKey(copy))));
   }
 
-  /** Stores {@code copy}, whose id must be absent, with a positive {@code tokenCount}. */
+  public static TableMigration createMigration() {
+    return TableMigration.copyDecodableRows(MessageTables.COPY, Copy::new);
+  }
+
+/** Stores {@code copy}, whose id must be absent, with a positive {@code tokenCount}. */
   public void addCopy(Copy copy, SealedNote note, int tokenCount, Cause cause, int peerIndex) {
     copy.applyProvenOutages(clock);
     index(copy);

@@ -1,5 +1,6 @@
 package org.vikela.core.message.gossip;
 
+import org.vikela.core.platform.TableMigration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,7 +53,11 @@ public final class RumorLog {
     rumors.forEach(rumor -> rumor.serial += (int) firstSerial);
   }
 
-  /** Returns a view of the rumors learned in the last {@code windowMicros}, oldest first. */
+  public static TableMigration createMigration(Table table) {
+    return TableMigration.copyDecodableRows(table, (key, row) -> decodeRow(row));
+  }
+
+/** Returns a view of the rumors learned in the last {@code windowMicros}, oldest first. */
   public List<Rumor> listLearnedWithin(long windowMicros) {
     int start = rumors.size();
     while (start > 0 && !isOlderThan(rumors.get(start - 1), windowMicros / Micros.MINUTE)) {
@@ -187,16 +192,22 @@ public final class RumorLog {
   }
 
   private void loadRow(byte[] key, byte[] row) {
+    decodeRow(row).forEach(this::index);
+    storedEndSerial = new ByteReader(key).readLong();
+    rowKeys.add(storedEndSerial);
+  }
+
+  private static List<Rumor> decodeRow(byte[] row) {
+    List<Rumor> decoded = new ArrayList<>();
     ByteReader reader = new ByteReader(row);
     int learnedMinutes = reader.readBounded(Integer.MAX_VALUE);
     while (reader.hasRemaining()) {
       Rumor rumor = Rumor.read(reader);
       rumor.learnedMinutes = learnedMinutes;
       rumor.lastInRow = !reader.hasRemaining();
-      index(rumor);
-    }
-    storedEndSerial = new ByteReader(key).readLong();
-    rowKeys.add(storedEndSerial);
+      decoded.add(rumor);
+}
+return decoded;
   }
 
   private boolean isOlderThan(Rumor rumor, long minutes) {

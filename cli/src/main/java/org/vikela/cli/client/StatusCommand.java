@@ -26,9 +26,8 @@ public final class StatusCommand extends ClientCommand {
   @Override
   protected int runCommand(DeviceClient client) throws IOException {
     if (roster) {
-      printResult(
-          client.getJson("/v1/roster"),
-          json -> Terminal.formatRoster(json) + describeRosterState(json.path("current")));
+      JsonNode header = new RosterPrinter(this).printRoster(client);
+      printText((isJson() ? "" : describeRosterState(header.path("current"))) + "\n");
     } else {
       JsonNode status = client.getJson("/v1/status");
       String damage = describeDamage(client, status.path("damage"));

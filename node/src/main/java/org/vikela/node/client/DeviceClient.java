@@ -1,5 +1,6 @@
 package org.vikela.node.client;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -53,7 +54,12 @@ public final class DeviceClient {
     return createCall("GET", path, Map.of()).readJson();
   }
 
-  public JsonNode putJson(String path, JsonNode body) throws IOException {
+  /** Like {@link #getJson}, for a response that may not fit the heap. The caller closes the parser. */
+  public JsonParser openJson(String path) throws IOException {
+    return Json.MAPPER.createParser(createCall("GET", path, Map.of()).openBody());
+  }
+
+public JsonNode putJson(String path, JsonNode body) throws IOException {
     return createCall("PUT", path, Map.of()).sendJson(body).readJson();
   }
 

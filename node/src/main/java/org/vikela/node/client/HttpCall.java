@@ -66,13 +66,18 @@ final class HttpCall {
     return Json.MAPPER.readTree(body.toByteArray());
   }
 
-  /** Copies a successful response to {@code output}, and fails if it was cut short. */
-  void readBody(OutputStream output) throws IOException {
+  /** Returns the body of a successful response. */
+  InputStream openBody() throws IOException {
     int status = connection.getResponseCode();
     if (status < HttpURLConnection.HTTP_OK || status >= HttpURLConnection.HTTP_MULT_CHOICE) {
       throw new ApiException(status, readProblemDetail(status));
     }
-    try (InputStream body = connection.getInputStream()) {
+    return connection.getInputStream();
+  }
+
+  /** Copies a successful response to {@code output}, and fails if it was cut short. */
+  void readBody(OutputStream output) throws IOException {
+    try (InputStream body = openBody()) {
       long length = body.transferTo(output);
       if (length < connection.getContentLengthLong()) {
         throw new IOException(

@@ -13,5 +13,12 @@
       <groupId>org.vikela</groupId>
       <artifactId>vikela-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.vikela</groupId>
+      <artifactId>vikela-core</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

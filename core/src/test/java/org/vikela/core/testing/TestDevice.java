@@ -142,7 +142,7 @@ public final class TestDevice {
     Platform platform = new Platform(store, counter, random.split()::nextBytes);
     PolicySet policies =
         new PolicySet(
-            TestRouters.getFactory(settings.policies().routing()),
+            network.selectRouter(settings),
             PolicySet.DEFAULT.listening(),
             PolicySet.DEFAULT.caching(),
             PolicySet.DEFAULT.crowd(),

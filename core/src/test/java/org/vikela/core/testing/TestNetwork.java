@@ -1,5 +1,7 @@
 package org.vikela.core.testing;
 
+import org.vikela.core.routing.Router;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -23,6 +25,7 @@ public final class TestNetwork {
   private final List<NetworkObserver> observers = new ArrayList<>();
   private final TestProgram program;
   private final TestRadio radio;
+  private Router.@Nullable Factory router;
 
   public TestNetwork(int deviceCount) {
     this(1, deviceCount, DeviceSettings.DEFAULT);
@@ -58,7 +61,13 @@ public final class TestNetwork {
     return device;
   }
 
-  public TestDevice getDevice(int index) {
+  /** Reboots every device with {@code router}, which later devices also get. */
+  public void setRouter(Router.Factory router) {
+    this.router = router;
+    devices.forEach(TestDevice::boot);
+  }
+
+public TestDevice getDevice(int index) {
     return devices.get(index);
   }
 
@@ -109,7 +118,11 @@ public final class TestNetwork {
     }
   }
 
-  void notifyObservers(Consumer<NetworkObserver> notification) {
+  Router.Factory selectRouter(DeviceSettings settings) {
+    return router != null ? router : TestRouters.getFactory(settings.policies().routing());
+  }
+
+void notifyObservers(Consumer<NetworkObserver> notification) {
     observers.forEach(notification);
   }
 }

@@ -1,6 +1,5 @@
 package org.vikela.cli;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.scenario.io.ScenarioReader;
 
@@ -40,9 +40,12 @@ class VikelaCommandTest {
     "cache_bytes = 3000000000, '', 3000000000",
     "cache_bytes = 3000000000, 500, 500"
   })
-  void validateNamesATitleThatExceedsItsPublishersCache(String setting, String deviceCacheBytes, long limitBytes) throws IOException {
+  void validateNamesATitleThatExceedsItsPublishersCache(
+      String setting, String deviceCacheBytes, long limitBytes) throws IOException {
     Files.writeString(directory.resolve("scenario.toml"), "duration_s = 60\n" + setting);
-    Files.writeString(directory.resolve("devices.csv"), "device_id,village,role,cache_bytes\na,v,worker,1\nb,v,clinic," + deviceCacheBytes + "\n");
+    Files.writeString(
+        directory.resolve("devices.csv"),
+        "device_id,village,role,cache_bytes\na,v,worker,1\nb,v,clinic," + deviceCacheBytes + "\n");
     Files.writeString(directory.resolve("contacts.csv"), "start_s,end_s,device_a,device_b\n");
     String table = "time_s,file_id,publisher,size_bytes\n0,video,b,";
 
@@ -51,10 +54,13 @@ class VikelaCommandTest {
 
     Files.writeString(directory.resolve("files.csv"), table + (limitBytes + 1) + "\n");
     assertThat(executeCommand("scenario", "validate", directory.toString())).isEqualTo(2);
-    assertThat(errors.toString()).contains("files.csv", "'video'", "cache_bytes " + limitBytes, "'b'").hasLineCount(1);
+    assertThat(errors.toString())
+        .contains("files.csv", "'video'", "cache_bytes " + limitBytes, "'b'")
+        .hasLineCount(1);
   }
 
-@Test void importReportsMergedAndDroppedRows() throws IOException {
+  @Test
+  void importReportsMergedAndDroppedRows() throws IOException {
     Path trace = Files.writeString(directory.resolve("trace.dat"), "20 1 2\n40 2 1\n40 2 2\n");
     assertThat(
             executeCommand(

@@ -1,16 +1,14 @@
 package org.vikela.core;
 
 import java.util.ArrayList;
-import org.vikela.core.message.MessageMigrations;
-import org.vikela.core.kernel.Kernel;
-import org.vikela.core.identity.RosterMigrations;
-import org.vikela.core.file.local.Requests;
-import org.vikela.core.file.storage.Upload;
 import java.util.List;
 import org.vikela.core.discovery.Discovery;
+import org.vikela.core.file.local.Requests;
 import org.vikela.core.file.storage.CopyMigration;
-import org.vikela.core.message.inbox.InboxMigration;
-import org.vikela.core.message.outbox.OutboxMigration;
+import org.vikela.core.file.storage.Upload;
+import org.vikela.core.identity.RosterMigrations;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.message.MessageMigrations;
 import org.vikela.core.platform.Table;
 import org.vikela.core.platform.TableMigration;
 import org.vikela.core.routing.Routing;

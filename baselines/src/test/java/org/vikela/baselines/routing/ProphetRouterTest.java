@@ -1,28 +1,34 @@
 package org.vikela.baselines.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Map;
+
 import java.util.List;
 import java.util.stream.LongStream;
-import org.vikela.baselines.Baselines;
-import org.vikela.core.PolicySet;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.burn.RouterBurn;
-import org.vikela.core.kernel.Policies;
-import org.vikela.core.testing.TestNetwork;
-import org.vikela.core.testing.TestDevice;
-import org.vikela.core.testing.TestApp;
-import org.vikela.core.testing.TestSettings;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Policies;
+import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestNetwork;
+import org.vikela.core.testing.TestSettings;
 
 class ProphetRouterTest {
   @ParameterizedTest
   @ValueSource(strings = {"prophet", "spray-and-focus"})
   void promisesHoldUnderRandomFaults(String routing) {
-    List<String> eventNames = LongStream.rangeClosed(1, 25).parallel().boxed()
-        .flatMap(seed -> RouterBurn.runSeed(seed, RoutingBaselines.getFactory(routing)).keySet().stream()).toList();
+    List<String> eventNames =
+        LongStream.rangeClosed(1, 25)
+            .parallel()
+            .boxed()
+            .flatMap(
+                seed ->
+                    RouterBurn.runSeed(seed, RoutingBaselines.getFactory(routing))
+                        .keySet()
+                        .stream())
+            .toList();
 
     assertThat(eventNames).contains("copy GIVEN", "note DELIVERED", "disk swapped");
   }
@@ -30,13 +36,15 @@ class ProphetRouterTest {
   /** Device 1 has met the destination, and device 2 has met nobody. */
   @ParameterizedTest
   @CsvSource({"prophet, 1, 3", "prophet, 2, 0", "spray-and-focus, 1, 3", "spray-and-focus, 2, 2"})
-  void fiveTokensAreSplitByThePeersPredictability(String routing, int peerIndex, int expectedCount) {
+  void fiveTokensAreSplitByThePeersPredictability(
+      String routing, int peerIndex, int expectedCount) {
     TestNetwork network = createNetwork(routing, 5);
     long messageId = TestApp.sendNote(network.getDevice(0), network.getDevice(3), "referral");
 
     network.runSessions(network.getDevice(0), network.getDevice(peerIndex));
 
-    assertThat(TestApp.getTokenCount(network.getDevice(peerIndex), messageId)).isEqualTo(expectedCount);
+    assertThat(TestApp.getTokenCount(network.getDevice(peerIndex), messageId))
+        .isEqualTo(expectedCount);
   }
 
   @ParameterizedTest
@@ -62,5 +70,4 @@ class ProphetRouterTest {
     network.runFor(2 * Micros.HOUR);
     return network;
   }
-
 }

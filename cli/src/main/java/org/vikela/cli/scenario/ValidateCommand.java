@@ -1,17 +1,17 @@
 package org.vikela.cli.scenario;
 
-import org.vikela.replay.settings.RunSettings;
-import java.util.Map;
-import org.vikela.scenario.Publication;
-import org.vikela.scenario.DeviceSpec;
-import org.vikela.scenario.ScenarioException;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.IntStream;
+import org.vikela.replay.settings.RunSettings;
+import org.vikela.scenario.DeviceSpec;
 import org.vikela.scenario.Micros;
 import org.vikela.scenario.Note;
+import org.vikela.scenario.Publication;
 import org.vikela.scenario.Scenario;
+import org.vikela.scenario.ScenarioException;
 import org.vikela.scenario.oracle.Oracle;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -85,7 +85,8 @@ final class ValidateCommand implements Runnable {
         throw new ScenarioException(
             "files.csv",
             "size_bytes %d of title '%s' exceeds cache_bytes %d of its publisher '%s'"
-                .formatted(publication.sizeBytes(), publication.fileId(), cacheBytes, publisher.id()));
+                .formatted(
+                    publication.sizeBytes(), publication.fileId(), cacheBytes, publisher.id()));
       }
     }
   }

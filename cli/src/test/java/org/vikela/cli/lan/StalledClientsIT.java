@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.vikela.core.message.api.NoteRequest;
@@ -43,6 +44,40 @@ class StalledClientsIT {
     }
     writers.shutdown();
     fleet.close();
+  }
+
+  @Test
+  void nodeSurvivesPausedInboxReaders() throws Exception {
+    NodeProcess destination = fleet.getNodes().get(0);
+    NodeProcess sender = fleet.getNodes().get(1);
+    sender.close();
+    sender.addPeer(destination.getPeerPort());
+    sender.startProcess();
+    sender.waitUntilReady();
+    // The listing must exceed the socket buffers, or no response would stall.
+    int noteCount = 80;
+    for (int index = 0; index < noteCount; index++) {
+      sender.sendNote(destination, NoteRequest.MAX_BODY_BYTES, Priority.URGENT);
+    }
+    Fleet.waitUntil(() -> destination.getInboxCount() == noteCount);
+    DataDirectory directory =
+        new DataDirectory(fleet.getDirectory().resolve("program/devices/device-0"));
+    URI url = directory.readUrl().orElseThrow();
+    byte[] request =
+        "GET /v1/inbox HTTP/1.1\r\nAuthorization: Bearer %s\r\n\r\n"
+            .formatted(directory.readToken())
+            .getBytes(UTF_8);
+
+    while (clients.size() < 150) {
+      Socket client = new Socket(url.getHost(), url.getPort());
+      clients.add(client);
+      client.setSoTimeout(60_000);
+      client.getOutputStream().write(request);
+      assertThat(client.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 200");
+    }
+
+    assertThat(destination.getJson("/v1/inbox").path("entries").size()).isEqualTo(noteCount);
+    assertThat(destination.readLog()).doesNotContain("OutOfMemoryError");
   }
 
   @ParameterizedTest

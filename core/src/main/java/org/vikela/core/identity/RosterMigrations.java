@@ -7,6 +7,7 @@ public final class RosterMigrations {
   private RosterMigrations() {}
 
   public static TableMigration createMigration() {
-    return TableMigration.copyDecodableRows(StoredRosterLog.ENTRIES, (key, row) -> RosterEntry.decode(row));
+    return TableMigration.copyDecodableRows(
+        StoredRosterLog.ENTRIES, (key, row) -> RosterEntry.decode(row));
   }
 }

@@ -1,6 +1,5 @@
 package org.vikela.core.kernel;
 
-import org.vikela.core.platform.TableMigration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -11,6 +10,7 @@ import org.vikela.core.platform.Platform;
 import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.Reading;
 import org.vikela.core.platform.StoreReader;
+import org.vikela.core.platform.TableMigration;
 import org.vikela.core.wire.ByteReader;
 
 /** The services that every feature uses, and the commit that ends each step. */
@@ -96,10 +96,11 @@ public final class Kernel {
   }
 
   public static TableMigration createMigration() {
-    return TableMigration.copyDecodableRows(CommitHeader.TABLE, (key, row) -> CommitHeader.decode(row));
+    return TableMigration.copyDecodableRows(
+        CommitHeader.TABLE, (key, row) -> CommitHeader.decode(row));
   }
 
-/** Returns a clock whose age resumes from the last commit in {@code store}. */
+  /** Returns a clock whose age resumes from the last commit in {@code store}. */
   public static DeviceClock resumeClock(StoreReader store, Reading reading) {
     return new DeviceClock(reading, CommitHeader.load(store).clocks(), new OutageLog(store));
   }

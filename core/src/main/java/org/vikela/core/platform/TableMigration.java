@@ -1,8 +1,8 @@
 package org.vikela.core.platform;
 
-import java.util.function.BiConsumer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** Converts some tables of a format 1 store, which release 0.3.0 wrote, to their present rows. */
 public interface TableMigration {
@@ -38,22 +38,29 @@ public interface TableMigration {
 
       @Override
       public void convertRows(StoreReader source, RowWriter target) {
-        source.scan(table, (key, row) -> {
-          decoder.accept(key, row);
-          target.put(table, key, row);
-        });
+        source.scan(
+            table,
+            (key, row) -> {
+              decoder.accept(key, row);
+              target.put(table, key, row);
+            });
       }
     };
   }
 
-  /** Returns whether a new row may depend on several old ones, so that a loss has no known extent. */
+  /**
+   * Returns whether a new row may depend on several old ones, so that a loss has no known extent.
+   */
   default boolean aggregatesRows() {
     return false;
   }
 
-/** Returns the format 1 tables whose rows are not copied to the new store as they are. */
+  /** Returns the format 1 tables whose rows are not copied to the new store as they are. */
   List<Table> listReplacedTables();
 
-  /** Writes the new rows. {@code source} has every format 1 table, and no converted row. If the visitor of a scan cannot decode a row, the source records that row as lost and continues. */
+  /**
+   * Writes the new rows. {@code source} has every format 1 table, and no converted row. If the
+   * visitor of a scan cannot decode a row, the source records that row as lost and continues.
+   */
   void convertRows(StoreReader source, RowWriter target);
 }

@@ -1,10 +1,11 @@
 package org.vikela.core.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.BeforeEach;
 import org.vikela.core.file.FileFixture.TestFile;
 import org.vikela.core.file.model.FileState;
 import org.vikela.core.kernel.Micros;

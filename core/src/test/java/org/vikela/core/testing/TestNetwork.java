@@ -1,17 +1,17 @@
 package org.vikela.core.testing;
 
-import org.vikela.core.routing.Router;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Identity;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.routing.Router;
 
 /** Running devices in virtual time. Everything that happens follows from the seed and the calls. */
 public final class TestNetwork {
@@ -67,7 +67,7 @@ public final class TestNetwork {
     devices.forEach(TestDevice::boot);
   }
 
-public TestDevice getDevice(int index) {
+  public TestDevice getDevice(int index) {
     return devices.get(index);
   }
 
@@ -122,7 +122,7 @@ public TestDevice getDevice(int index) {
     return router != null ? router : TestRouters.getFactory(settings.policies().routing());
   }
 
-void notifyObservers(Consumer<NetworkObserver> notification) {
+  void notifyObservers(Consumer<NetworkObserver> notification) {
     observers.forEach(notification);
   }
 }

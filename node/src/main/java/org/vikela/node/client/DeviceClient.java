@@ -54,12 +54,14 @@ public final class DeviceClient {
     return createCall("GET", path, Map.of()).readJson();
   }
 
-  /** Like {@link #getJson}, for a response that may not fit the heap. The caller closes the parser. */
+  /**
+   * Like {@link #getJson}, for a response that may not fit the heap. The caller closes the parser.
+   */
   public JsonParser openJson(String path) throws IOException {
     return Json.MAPPER.createParser(createCall("GET", path, Map.of()).openBody());
   }
 
-public JsonNode putJson(String path, JsonNode body) throws IOException {
+  public JsonNode putJson(String path, JsonNode body) throws IOException {
     return createCall("PUT", path, Map.of()).sendJson(body).readJson();
   }
 

@@ -1,11 +1,12 @@
 package org.vikela.node.odk;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.node.testing.Reply;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
@@ -29,7 +30,8 @@ class FormEncodingTest {
     byte[] form = FORM.formatted(encoding).getBytes(Charset.forName(encoding));
 
     for (int length : new int[] {form.length / 2, form.length / 2 + 1, form.length - 4}) {
-      Reply reply = clinic.callApi("POST", "/v1/files?name=referral.xml", Arrays.copyOf(form, length));
+      Reply reply =
+          clinic.callApi("POST", "/v1/files?name=referral.xml", Arrays.copyOf(form, length));
 
       assertThat(reply.getStatus()).as("length %d", length).isEqualTo(400);
       assertThat(reply.getField("detail")).contains("not valid XML");

@@ -84,6 +84,18 @@ record Browser(ChromeDriver driver) {
     useElement(selector, element -> assertThat(element.getText()).contains(expected));
   }
 
+  void waitUntilTextIsAbsent(String selector, String text) {
+    useElement(selector, element -> assertThat(element.getText()).doesNotContain(text));
+  }
+
+  void assertContentFits(String selector) {
+    useElement(
+        selector,
+        element ->
+            assertThat(element.getDomProperty("scrollWidth"))
+                .isEqualTo(element.getDomProperty("clientWidth")));
+  }
+
   int countElements(String selector) {
     return driver.findElements(By.cssSelector(selector)).size();
   }

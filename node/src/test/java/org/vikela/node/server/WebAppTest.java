@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.node.program.ProgramDirectory;
 import org.vikela.node.testing.TestFiles;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
@@ -168,6 +169,32 @@ class WebAppTest {
   }
 
   @Test
+  void waitingUrgentNotesAreAnnouncedUntilTheirPredecessorArrives() throws Exception {
+    TestNode clinic = program.startClinicWithHeldBackNotes();
+
+    browser.openApp(clinic, "library");
+    browser.waitForText("#waiting-banner", "2 urgent notes from Amina Achieng");
+
+    program.startNode("amina", clinic);
+    await().until(() -> browser.countElements("#waiting-banner[hidden]") == 1);
+  }
+
+  @Test
+  void unverifiedMarkDisappearsFromAnOpenInboxOnceTheRosterIsConfirmed() throws Exception {
+    TestNode clinic = program.startWipedNode("clinic");
+    program.startNode("amina", clinic).deliverNote("clinic", REFERRAL);
+    browser.openApp(clinic, "inbox");
+    browser.waitForText("#inbox-list", REFERRAL, "cannot yet confirm");
+
+    clinic
+        .client()
+        .uploadFile("PUT", "/v1/roster", ProgramDirectory.getRosterFile(program.getDirectory()));
+
+    browser.waitUntilTextIsAbsent("#inbox-list", "cannot yet confirm");
+    browser.waitForText("#inbox-list", REFERRAL);
+  }
+
+  @Test
   void quarantinedNoteIsMarkedAndAccepted() throws Exception {
     TestNode clinic = program.deliverFromRevokedHandset(program.startNode("amina"), REFERRAL);
     browser.openApp(clinic, "inbox");
@@ -192,6 +219,7 @@ class WebAppTest {
 
     browser.openApp(amina, "library");
     browser.waitForText("#library-list", "Outdated", "Save", "Get");
+    browser.assertContentFits("#library-list li > p");
     browser.saveScreenshot("library-outdated");
   }
 

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -23,15 +24,19 @@ import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Policies;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.FileScale;
 import org.vikela.core.platform.RadioProfile;
+import org.vikela.core.platform.WriteBatch;
 import org.vikela.node.LanNode;
 import org.vikela.node.NodeSettings;
 import org.vikela.node.client.DeviceClient;
 import org.vikela.node.program.ProgramDirectory;
+import org.vikela.node.store.JdbcConnection;
 import org.vikela.runtime.lan.LanSettings;
 import org.vikela.runtime.store.DataDirectory;
 import org.vikela.runtime.store.DurableFiles;
+import org.vikela.runtime.store.SqliteStore;
 
 /** A programme of amina, juma and the publisher clinic. Its nodes use loopback addresses only. */
 public final class TestProgram implements BeforeEachCallback, AfterEachCallback {
@@ -114,7 +119,39 @@ public final class TestProgram implements BeforeEachCallback, AfterEachCallback 
   }
 
   /**
-   * Has juma carry a note from {@code amina}, who is revoked meanwhile. Returns the started clinic.
+   * Returns a started clinic that holds back one routine and two urgent notes of amina, who is
+   * stopped, because their carrier lost the note before them.
+   */
+  public TestNode startClinicWithHeldBackNotes() throws IOException {
+    TestNode amina = startNode("amina");
+    TestNode juma = startNode("juma", amina);
+    List<String> messageIds = new ArrayList<>();
+    for (Priority priority :
+        List.of(Priority.URGENT, Priority.ROUTINE, Priority.URGENT, Priority.URGENT)) {
+      messageIds.add(amina.sendNote(NoteRequest.of("clinic", "fever".getBytes(UTF_8), priority)));
+    }
+    juma.waitForValue("/v1/status", "/queues/relayed_count", "4");
+    stopNodes();
+    byte[] key = HexFormat.of().parseHex(messageIds.get(0));
+    try (SqliteStore store = getDataDirectory("juma").openStore(JdbcConnection.PORTS)) {
+      store.commit(
+          new WriteBatch(List.of(new WriteBatch.Write(MessageTables.COPY, key, null)), List.of()));
+    }
+    TestNode clinic = startNode("clinic", startNode("juma"));
+    clinic.waitForValue("/v1/status", "/queues/held_back_count", "3");
+    return clinic;
+  }
+
+  /** Runs a device once, erases its store, and starts it again. */
+  public TestNode startWipedNode(String deviceId) throws IOException {
+    startNode(deviceId).stopNode();
+    getDataDirectory(deviceId).deleteStore();
+    return startNode(deviceId);
+  }
+
+  /**
+   * * Has juma carry a note from {@code amina}, who is revoked meanwhile. Returns the started
+   * clinic.
    */
   public TestNode deliverFromRevokedHandset(TestNode amina, String text) throws IOException {
     TestNode juma = startNode("juma", amina);

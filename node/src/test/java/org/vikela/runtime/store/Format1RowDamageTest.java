@@ -1,21 +1,22 @@
 package org.vikela.runtime.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.Set;
-import java.util.Random;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.Device;
+import org.vikela.core.identity.Identity;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.MemoryCounter;
@@ -27,7 +28,6 @@ import org.vikela.core.platform.Table;
 import org.vikela.node.store.JdbcConnection;
 import org.vikela.node.testing.TestFiles;
 import org.vikela.runtime.store.port.SqlConnection;
-import org.vikela.core.identity.Identity;
 
 /** Upgrades stores of release 0.3.0 in which one value cannot be decoded. */
 class Format1RowDamageTest {
@@ -63,32 +63,46 @@ class Format1RowDamageTest {
 
         assertThat(lostRows).as("table %d", key.tableId()).containsOnlyKeys(key);
         assertThat(StoreModel.listDamage(store))
-            .isEqualTo(isOutboxRow ? List.of(StoreDamage.ofRow(key), StoreDamage.UNKNOWN_ROWS) : List.of(StoreDamage.ofRow(key)));
+            .isEqualTo(
+                isOutboxRow
+                    ? List.of(StoreDamage.ofRow(key), StoreDamage.UNKNOWN_ROWS)
+                    : List.of(StoreDamage.ofRow(key)));
         loadDevice(template.readIdentity(), store);
       }
     }
   }
 
-  private SqliteStore migrateCopy(DataDirectory template, List<StoreKey> damagedKeys) throws IOException {
+  private SqliteStore migrateCopy(DataDirectory template, List<StoreKey> damagedKeys)
+      throws IOException {
     Path directory = parent.resolve("store");
     TestFiles.copyDirectory(template.getStoreDirectory(), directory);
     try (SqlConnection connection = openDatabase(directory)) {
       for (StoreKey key : damagedKeys) {
-        connection.executeStatement("UPDATE entry SET value = ? WHERE table_id = ? AND key = ?", UNDECODABLE_VALUE, (long) key.tableId(), key.bytes());
+        connection.executeStatement(
+            "UPDATE entry SET value = ? WHERE table_id = ? AND key = ?",
+            UNDECODABLE_VALUE,
+            (long) key.tableId(),
+            key.bytes());
       }
     }
     return SqliteStore.open(JdbcConnection.PORTS, directory);
   }
 
-  /** Moves the logged rows to the database, which has no checksums. Returns each table's last key. */
+  /**
+   * Moves the logged rows to the database, which has no checksums. Returns each table's last key.
+   */
   private Map<Integer, StoreKey> checkpointLog(Path directory) throws IOException {
     Map<Integer, StoreKey> lastKeys = new TreeMap<>();
     List<Object[]> rows = new ArrayList<>();
-    try (Format1Store store = new Format1Store(JdbcConnection.PORTS, directory, parent.resolve("salvage.db"))) {
-      store.scanRows(0, KeyTable.END_TABLE_ID, (key, fileId, value) -> {
-        lastKeys.put(key.tableId(), key);
-        rows.add(new Object[] {(long) key.tableId(), key.bytes(), fileId, value});
-      });
+    try (Format1Store store =
+        new Format1Store(JdbcConnection.PORTS, directory, parent.resolve("salvage.db"))) {
+      store.scanRows(
+          0,
+          KeyTable.END_TABLE_ID,
+          (key, fileId, value) -> {
+            lastKeys.put(key.tableId(), key);
+            rows.add(new Object[] {(long) key.tableId(), key.bytes(), fileId, value});
+          });
     }
     try (SqlConnection connection = openDatabase(directory)) {
       connection.executeStatement("BEGIN");
@@ -107,7 +121,8 @@ class Format1RowDamageTest {
   }
 
   private static boolean isDerivedFromOutbox(StoreKey key) {
-    return key.tableId() == MessageTables.OUTBOX_INDEX.id() || key.tableId() == MessageTables.OUTBOUND_STREAM.id();
+    return key.tableId() == MessageTables.OUTBOX_INDEX.id()
+        || key.tableId() == MessageTables.OUTBOUND_STREAM.id();
   }
 
   private static Map<StoreKey, ByteBuffer> readRows(SqliteStore store) {

@@ -1,6 +1,5 @@
 package org.vikela.runtime.store;
 
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -10,10 +9,10 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -23,7 +22,6 @@ import org.vikela.core.platform.StoreReader;
 import org.vikela.core.platform.Table;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
-import org.vikela.core.wire.MalformedDataException;
 import org.vikela.runtime.store.port.DamagedFileException;
 import org.vikela.runtime.store.port.FilePort;
 import org.vikela.runtime.store.port.SqlConnection;
@@ -115,8 +113,7 @@ final class Format1Store implements StoreReader, Closeable {
       scanRows(
           table.id(),
           table.id() + 1,
-          (key, fileId, value) ->
-              convertRow(key, readValue(fileId, value), visitor));
+          (key, fileId, value) -> convertRow(key, readValue(fileId, value), visitor));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -176,7 +173,8 @@ final class Format1Store implements StoreReader, Closeable {
   }
 
   /** With no checksums, only its decoder can find that a value is damaged. */
-  private void convertRow(StoreKey key, byte @Nullable [] value, BiConsumer<byte[], byte[]> converter) {
+  private void convertRow(
+      StoreKey key, byte @Nullable [] value, BiConsumer<byte[], byte[]> converter) {
     if (value == null) {
       undecodableKeys.add(key);
       return;
@@ -184,7 +182,7 @@ final class Format1Store implements StoreReader, Closeable {
     try {
       converter.accept(key.bytes(), value);
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
- undecodableKeys.add(key);
+      undecodableKeys.add(key);
     }
   }
 

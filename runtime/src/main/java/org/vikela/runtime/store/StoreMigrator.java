@@ -54,7 +54,7 @@ final class StoreMigrator {
           Format1Store source = new Format1Store(ports, directory, salvageFile)) {
         copyRows(source, migrations, target);
         if (source.hasLostRows() || !source.getUndecodableKeys().isEmpty()) {
-LOG.warn("The store in {} had damaged data; 'vikela status' lists any loss", directory);
+          LOG.warn("The store in {} had damaged data; 'vikela status' lists any loss", directory);
           for (String name : List.of(Database.FILE_NAME, CommitLog.FILE_NAME)) {
             DurableFiles.keepDamagedFile(directory.resolve(name), newDirectory);
           }
@@ -109,7 +109,8 @@ LOG.warn("The store in {} had damaged data; 'vikela status' lists any loss", dir
     for (TableMigration migration : migrations) {
       int previousCount = source.getUndecodableKeys().size();
       migration.convertRows(source, writer);
-      hasUnknownLoss |= migration.aggregatesRows() && source.getUndecodableKeys().size() > previousCount;
+      hasUnknownLoss |=
+          migration.aggregatesRows() && source.getUndecodableKeys().size() > previousCount;
     }
     source.getUndecodableKeys().forEach(key -> writer.putDamage(StoreDamage.ofRow(key)));
     if (hasUnknownLoss) {
@@ -134,7 +135,7 @@ LOG.warn("The store in {} had damaged data; 'vikela status' lists any loss", dir
     private final Store store;
     private List<WriteBatch.Write> writes = new ArrayList<>();
     private int batchBytes;
- private long damageCount;
+    private long damageCount;
 
     BatchWriter(Store store) {
       this.store = store;
@@ -153,7 +154,7 @@ LOG.warn("The store in {} had damaged data; 'vikela status' lists any loss", dir
       writes.add(damage.toWrite(damageCount++));
     }
 
-void commitBatch() {
+    void commitBatch() {
       store.commit(new WriteBatch(writes, List.of()));
       writes = new ArrayList<>();
       batchBytes = 0;

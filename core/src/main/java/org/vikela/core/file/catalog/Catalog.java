@@ -77,7 +77,7 @@ public final class Catalog {
     return log.publisherIndex() == ownIndex && log.incarnation() == kernel.getIncarnation();
   }
 
-/** Returns the current titles in key order, which devices with equal logs agree on. */
+  /** Returns the current titles in key order, which devices with equal logs agree on. */
   public TitleIndex getIndex() {
     if (index == null) {
       index = new TitleIndex(keyOrder.listSlots(), titles.size());

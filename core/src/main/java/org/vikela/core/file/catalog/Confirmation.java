@@ -1,11 +1,9 @@
 package org.vikela.core.file.catalog;
 
-import org.vikela.core.kernel.Kernel;
 import java.util.Set;
 import java.util.TreeSet;
-import org.vikela.core.kernel.DeviceClock;
+import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
-import org.vikela.core.kernel.Transaction;
 import org.vikela.core.platform.Table;
 import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.FieldWriter;
@@ -26,7 +24,9 @@ public final class Confirmation {
 
   private final Kernel kernel;
 
-  /** The peers that got entries from this catalog, so that their agreement with it proves nothing. */
+  /**
+   * The peers that got entries from this catalog, so that their agreement with it proves nothing.
+   */
   private final Set<Integer> laggingPeers = new TreeSet<>();
 
   private long startMicros = CONFIRMED;
@@ -48,7 +48,9 @@ public final class Confirmation {
     return startMicros == CONFIRMED;
   }
 
-  /** Records that a peer lacked entries of this catalog. The first such peer restarts the timeout. */
+  /**
+   * Records that a peer lacked entries of this catalog. The first such peer restarts the timeout.
+   */
   public void recordLaggingPeer(int peerIndex) {
     if (isConfirmed() || !laggingPeers.add(peerIndex)) {
       return;

@@ -1,6 +1,5 @@
 package org.vikela.core.file.local;
 
-import org.vikela.core.platform.TableMigration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,6 +20,7 @@ import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.kernel.Timers;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.platform.Table;
+import org.vikela.core.platform.TableMigration;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.FieldReader;
@@ -181,17 +181,17 @@ public final class Requests {
     return TableMigration.copyDecodableRows(TABLE, (key, row) -> decodeRequest(row));
   }
 
-private void loadRequest(byte[] key, byte[] row) {
+  private void loadRequest(byte[] key, byte[] row) {
     indexRequest(FileId.fromBytes(key), decodeRequest(row));
   }
 
   private static Request decodeRequest(byte[] row) {
     ByteReader reader = new ByteReader(row);
     return new Request(
-            RequestState.valueOf(reader.readString()),
-            reader.readVarint(),
-            reader.readVarint(),
-            new FieldReader(reader).getVarint(RENEWED_TAG, 0));
+        RequestState.valueOf(reader.readString()),
+        reader.readVarint(),
+        reader.readVarint(),
+        new FieldReader(reader).getVarint(RENEWED_TAG, 0));
   }
 
   private void saveRequest(FileId id, Request request) {

@@ -1,6 +1,5 @@
 package org.vikela.core.file.storage;
 
-import org.vikela.core.platform.TableMigration;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +14,7 @@ import org.vikela.core.identity.Hashes;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.platform.Table;
+import org.vikela.core.platform.TableMigration;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
@@ -61,7 +61,7 @@ public final class Upload {
     return TableMigration.copyDecodableRows(MARKERS, (key, row) -> new ByteReader(row).readInt());
   }
 
-/** Deletes the chunks of the uploads that a restart interrupted. */
+  /** Deletes the chunks of the uploads that a restart interrupted. */
   public static void deleteInterrupted(Transaction transaction, Copies copies) {
     transaction
         .getCommitted()

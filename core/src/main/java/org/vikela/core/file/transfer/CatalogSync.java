@@ -1,12 +1,12 @@
 package org.vikela.core.file.transfer;
 
-import java.util.function.Consumer;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.cache.Placement;

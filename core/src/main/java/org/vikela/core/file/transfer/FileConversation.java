@@ -1,8 +1,8 @@
 package org.vikela.core.file.transfer;
 
-import org.vikela.core.file.catalog.LogId;
 import java.util.BitSet;
 import org.vikela.core.file.catalog.Catalog;
+import org.vikela.core.file.catalog.LogId;
 import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.catalog.TitleIndex;
 import org.vikela.core.file.local.LocalFiles;
@@ -148,7 +148,12 @@ final class FileConversation implements Conversation {
   private void closeRound(boolean peerConfirmed) {
     roundOpen = false;
     reconciled = false;
-    catalog.getConfirmation().recordReconciliation(channel.getSession().getPeer().index(), peerConfirmed, importedDigest != 0 && !peerLagged);
+    catalog
+        .getConfirmation()
+        .recordReconciliation(
+            channel.getSession().getPeer().index(),
+            peerConfirmed,
+            importedDigest != 0 && !peerLagged);
   }
 
   /** Even the best-informed peer lacks what this device has published since its restore. */

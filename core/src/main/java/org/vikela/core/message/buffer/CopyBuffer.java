@@ -1,6 +1,5 @@
 package org.vikela.core.message.buffer;
 
-import org.vikela.core.platform.TableMigration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,6 +26,7 @@ import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.message.note.StreamId;
 import org.vikela.core.platform.StoreReader;
 import org.vikela.core.platform.Table;
+import org.vikela.core.platform.TableMigration;
 import org.vikela.core.wire.ByteReader;
 
 /**
@@ -211,7 +211,7 @@ public final class CopyBuffer {
     return TableMigration.copyDecodableRows(MessageTables.COPY, Copy::new);
   }
 
-/** Stores {@code copy}, whose id must be absent, with a positive {@code tokenCount}. */
+  /** Stores {@code copy}, whose id must be absent, with a positive {@code tokenCount}. */
   public void addCopy(Copy copy, SealedNote note, int tokenCount, Cause cause, int peerIndex) {
     copy.applyProvenOutages(clock);
     index(copy);

@@ -1,6 +1,5 @@
 package org.vikela.core.message.gossip;
 
-import org.vikela.core.platform.TableMigration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +12,7 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.note.IdIndex;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.Table;
+import org.vikela.core.platform.TableMigration;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
@@ -57,7 +57,7 @@ public final class RumorLog {
     return TableMigration.copyDecodableRows(table, (key, row) -> decodeRow(row));
   }
 
-/** Returns a view of the rumors learned in the last {@code windowMicros}, oldest first. */
+  /** Returns a view of the rumors learned in the last {@code windowMicros}, oldest first. */
   public List<Rumor> listLearnedWithin(long windowMicros) {
     int start = rumors.size();
     while (start > 0 && !isOlderThan(rumors.get(start - 1), windowMicros / Micros.MINUTE)) {
@@ -206,8 +206,8 @@ public final class RumorLog {
       rumor.learnedMinutes = learnedMinutes;
       rumor.lastInRow = !reader.hasRemaining();
       decoded.add(rumor);
-}
-return decoded;
+    }
+    return decoded;
   }
 
   private boolean isOlderThan(Rumor rumor, long minutes) {

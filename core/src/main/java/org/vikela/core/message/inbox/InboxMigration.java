@@ -33,7 +33,8 @@ public final class InboxMigration implements TableMigration {
                 MessageTables.INBOX,
                 key,
                 Arrays.equals(key, InboxLog.COUNT_KEY)
-                    ? MessageTables.encodeKey(new ByteReader(row).readLong()) : readEntry(new ByteReader(row)).encode()));
+                    ? MessageTables.encodeKey(new ByteReader(row).readLong())
+                    : readEntry(new ByteReader(row)).encode()));
     source.scan(
         MessageTables.HELD_BACK,
         (key, row) ->

@@ -26,14 +26,16 @@ public final class OutboxMigration implements TableMigration {
     return true;
   }
 
-@Override public void convertRows(StoreReader source, RowWriter target) {
+  @Override
+  public void convertRows(StoreReader source, RowWriter target) {
     Map<Integer, OutboundStream> streams = new TreeMap<>();
     source.scan(
         MessageTables.OUTBOX,
         (key, row) -> {
           long index = new ByteReader(key).readLong();
           if (index == 0) {
-            target.put(MessageTables.OUTBOX, key, MessageTables.encodeKey(new ByteReader(row).readLong()));
+            target.put(
+                MessageTables.OUTBOX, key, MessageTables.encodeKey(new ByteReader(row).readLong()));
           } else {
             SentNote note = readNote(index, new ByteReader(row));
             note.saveWithIndex(target);

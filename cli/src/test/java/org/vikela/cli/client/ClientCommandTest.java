@@ -1,0 +1,157 @@
+package org.vikela.cli.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.vikela.cli.VikelaCommand;
+import org.vikela.core.identity.Enrolment;
+import org.vikela.node.program.ProgramDirectory;
+import org.vikela.node.testing.TestNode;
+import org.vikela.node.testing.TestProgram;
+import org.vikela.runtime.driver.DaemonThreads;
+
+/** Runs the client commands against real nodes. */
+class ClientCommandTest {
+  private static final String WAITING_NOTICE =
+      "2 urgent notes from Amina Achieng (amina) cannot be shown";
+
+  @RegisterExtension final TestProgram program = new TestProgram();
+  private final StringWriter output = new StringWriter();
+  private final StringWriter errors = new StringWriter();
+  private final ExecutorService executor =
+      Executors.newSingleThreadExecutor(new DaemonThreads("follower"));
+
+  @AfterEach
+  void stopFollower() {
+    executor.shutdownNow();
+  }
+
+  @Test
+  void inboxReportsWaitingUrgentNotesOnceOnStandardError() throws Exception {
+    program.startClinicWithHeldBackNotes();
+
+    assertThat(runCommand("clinic", "inbox", "--json")).isZero();
+    assertThat(output).hasToString("{\"entries\":[]}\n");
+    assertThat(errors.toString()).contains(WAITING_NOTICE);
+
+    program.stopNodes();
+    TestNode juma = program.startNode("juma", program.startNode("clinic"));
+    Future<Integer> follower = executor.submit(() -> runCommand("clinic", "inbox", "--follow"));
+    for (String text : List.of("cough", "rash")) {
+      juma.sendNote("clinic", text);
+      waitForOutput(follower, text);
+    }
+    assertThat(errors.toString()).containsOnlyOnce(WAITING_NOTICE);
+  }
+
+  @Test
+  void followerContinuesAfterARestartWithANewToken() throws Exception {
+    TestNode amina = program.startNode("amina");
+    TestNode clinic = program.startNode("clinic", amina);
+    Future<Integer> follower = executor.submit(() -> runCommand("clinic", "inbox", "--follow"));
+    amina.deliverNote("clinic", "cough");
+    waitForOutput(follower, "cough");
+
+    clinic.stopNode();
+    Files.delete(program.getDataDirectory("clinic").path().resolve("api.token"));
+    program.startNode("clinic", amina);
+    amina.sendNote("clinic", "rash");
+
+    waitForOutput(follower, "rash");
+    assertThat(output.toString()).containsOnlyOnce("cough");
+  }
+
+  @Test
+  void statusReportsAWipedDevicesRosterAsUnconfirmedUntilAPush() throws Exception {
+    program.startWipedNode("clinic");
+    assertRosterState(false);
+
+    assertThat(runCommand("clinic", "program", "push", program.getDirectory().toString())).isZero();
+
+    assertRosterState(true);
+  }
+
+  @Test
+  void withdrawalByNameKeepsTheContentsOtherNames() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    String path = clinic.publishFile("chart.pdf", new byte[1]);
+    clinic.publishFile("dose & weight+age.pdf", new byte[1]);
+    clinic.publishFile("poster.pdf", new byte[1]);
+
+    assertThat(runCommand("clinic", "publish", "--withdraw", "dose & weight+age.pdf")).isZero();
+    assertThat(listPublishedNames(clinic)).containsExactlyInAnyOrder("chart.pdf", "poster.pdf");
+
+    String hash = clinic.client().getJson(path).path("sha256").asText();
+    assertThat(runCommand("clinic", "publish", "--withdraw", hash)).isZero();
+    assertThat(listPublishedNames(clinic)).isEmpty();
+  }
+
+  @Test
+  void contentThatAnotherPublisherWithdrewNeedsReinstate() throws Exception {
+    try (ProgramDirectory directory = ProgramDirectory.open(program.getDirectory())) {
+      directory.enrollDevices(List.of(new Enrolment("office", "Office", "Maseno", true)));
+    }
+    TestNode clinic = program.startNode("clinic");
+    String path = clinic.publishFile("chart.pdf", new byte[1]);
+    assertThat(runCommand("clinic", "publish", "--withdraw", "chart.pdf")).isZero();
+    TestNode office = program.startNode("office", clinic);
+    office.waitForState(path, "withdrawn");
+    String file = Files.write(program.getDirectory().resolve("copy.pdf"), new byte[1]).toString();
+
+    assertThat(runCommand("office", "publish", file)).isEqualTo(2);
+    assertThat(errors.toString()).contains("reinstate").hasLineCount(1);
+    assertThat(listPublishedNames(office)).isEmpty();
+
+    assertThat(runCommand("office", "publish", file, "--reinstate")).isZero();
+    assertThat(listPublishedNames(office)).containsExactly("copy.pdf");
+    clinic.waitForState(path, "complete");
+  }
+
+  private void assertRosterState(boolean confirmed) {
+    for (String option : List.of("--roster=false", "--roster")) {
+      assertThat(runCommand("clinic", "status", option)).isZero();
+      assertThat(output.toString()).contains("Maseno Clinic");
+      assertThat(output.toString().contains("UNCONFIRMED")).as(option).isEqualTo(!confirmed);
+      assertThat(runCommand("clinic", "status", option, "--json")).isZero();
+      assertThat(output.toString()).contains("current\":" + confirmed).hasLineCount(1);
+    }
+  }
+
+  private static List<String> listPublishedNames(TestNode node) throws IOException {
+    return node.client()
+        .getJson("/v1/files")
+        .required("files")
+        .valueStream()
+        .filter(file -> file.path("state").asText().equals("saved"))
+        .map(file -> file.path("name").asText())
+        .toList();
+  }
+
+  private void waitForOutput(Future<Integer> follower, String expected) {
+    await()
+        .failFast("the follower exited", follower::isDone)
+        .until(() -> output.toString().contains(expected));
+  }
+
+  private int runCommand(String deviceId, String... arguments) {
+    output.getBuffer().setLength(0);
+    errors.getBuffer().setLength(0);
+    String address = "--data-directory=" + program.getDataDirectory(deviceId).path();
+    return VikelaCommand.createCommandLine()
+        .setOut(new PrintWriter(output, true))
+        .setErr(new PrintWriter(errors, true))
+        .execute(Stream.concat(Stream.of(arguments), Stream.of(address)).toArray(String[]::new));
+  }
+}

@@ -1,14 +1,22 @@
 package org.vikela.core.identity;
 
+import org.bouncycastle.math.ec.rfc7748.X25519;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.vikela.core.wire.MalformedDataException;
 
 /**
- * The two expensive public-key operations. Both are pure functions, so a host may substitute any
+ * The expensive public-key operations. They are pure functions, so a host may substitute any
  * thread-safe implementation with the same results.
  */
 public interface Curves {
   Curves DEFAULT = new Curves() {};
+
+  /** Computes the X25519 public key of {@code privateKey}. */
+  default byte[] computePublicKey(byte[] privateKey) {
+    byte[] publicKey = new byte[PublicKeys.KEY_BYTES];
+    X25519.generatePublicKey(privateKey, 0, publicKey, 0);
+    return publicKey;
+  }
 
   /**
    * Computes X25519 between one key pair and {@code peerKey}.

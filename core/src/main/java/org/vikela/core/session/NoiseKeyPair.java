@@ -2,7 +2,6 @@ package org.vikela.core.session;
 
 import com.southernstorm.noise.protocol.DHState;
 import java.util.Arrays;
-import org.bouncycastle.math.ec.rfc7748.X25519;
 import org.vikela.core.identity.Curves;
 import org.vikela.core.identity.PrivateKeys;
 import org.vikela.core.identity.PublicKeys;
@@ -41,7 +40,7 @@ final class NoiseKeyPair implements DHState {
   @Override
   public void setPrivateKey(byte[] key, int offset) {
     System.arraycopy(key, offset, privateKey, 0, KEY_BYTES);
-    X25519.generatePublicKey(privateKey, 0, publicKey, 0);
+    System.arraycopy(curves.computePublicKey(privateKey), 0, publicKey, 0, KEY_BYTES);
     initialized = true;
   }
 

@@ -3,6 +3,7 @@ package org.vikela.replay.handset;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.identity.Curves;
@@ -29,6 +30,26 @@ class CachingCurvesTest {
         assertThat(first.getSharedSecret(second.getPublicKeys())).isEqualTo(expected);
         assertThat(second.getSharedSecret(first.getPublicKeys())).isEqualTo(expected);
       }
+    }
+  }
+
+  @Test
+  void agreementsWithCachedPrivateKeysEqualComputedOnes() {
+    Random random = new Random(1);
+    for (int index = 0; index < 200; index++) {
+      PrivateKeys own = keys.get(index % keys.size());
+      byte[] peerPrivateKey = new byte[PrivateKeys.SEED_BYTES];
+      random.nextBytes(peerPrivateKey);
+      byte[] peerKey = curves.computePublicKey(peerPrivateKey);
+      assertThat(peerKey).isEqualTo(Curves.DEFAULT.computePublicKey(peerPrivateKey));
+      // A handshake erases its ephemeral key.
+      random.nextBytes(peerPrivateKey);
+
+      byte[] actual =
+          curves.computeAgreement(
+              own.getAgreementKey(), own.getPublicKeys().agreementKey(), peerKey);
+
+      assertThat(actual).isEqualTo(PrivateKeys.computeAgreement(own.getAgreementKey(), peerKey));
     }
   }
 

@@ -1,5 +1,8 @@
 # The critical path of a market
 
+These measurements are of the crowd protocol at commit `aed708b`, which
+[crowd-admission](crowd-admission.md) replaces.
+
 ## Problem
 
 A market of `district` is about 11,000 batches, each of which waits for its slowest step. Twelve

@@ -1,5 +1,8 @@
 # The note exchange in a market
 
+These measurements are of the crowd protocol at commit `aed708b`, which
+[crowd-admission](crowd-admission.md) replaces.
+
 ## Problem
 
 [Twelve markets in a row](market-critical-path.md) set the time of `simulate` and `replay`. Each was about

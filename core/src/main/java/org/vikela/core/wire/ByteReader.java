@@ -47,7 +47,7 @@ public final class ByteReader {
     return readFixed(Long.BYTES);
   }
 
-  public float readFloat() {
+  float readFloat() {
     return Float.intBitsToFloat(readInt());
   }
 

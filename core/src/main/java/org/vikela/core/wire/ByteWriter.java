@@ -43,7 +43,7 @@ public final class ByteWriter {
     return writeFixed(value, Long.BYTES);
   }
 
-  public ByteWriter writeFloat(float value) {
+  ByteWriter writeFloat(float value) {
     return writeInt(Float.floatToIntBits(value));
   }
 

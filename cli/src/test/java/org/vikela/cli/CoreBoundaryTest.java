@@ -30,6 +30,7 @@ class CoreBoundaryTest {
         .check(
             new ClassFileImporter()
                 .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+                .withImportOption(location -> !location.contains("-tests.jar"))
                 .importPackages("org.vikela.runtime", "org.vikela.node", "org.vikela.cli"));
   }
 }

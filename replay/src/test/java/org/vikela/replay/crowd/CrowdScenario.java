@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.vikela.scenario.Attendance;
+import org.vikela.scenario.Contact;
 import org.vikela.scenario.DeviceSpec;
 import org.vikela.scenario.FileRequest;
 import org.vikela.scenario.Gathering;
@@ -31,7 +32,7 @@ final class CrowdScenario {
 
   private final List<DeviceSpec> devices = new ArrayList<>();
   private final Map<Integer, Attendance> attendances = new TreeMap<>();
-
+  private final List<Contact> contacts = new ArrayList<>();
   private final List<Note> notes = new ArrayList<>();
   private final List<Publication> publications = new ArrayList<>();
   private final List<FileRequest> requests = new ArrayList<>();
@@ -69,6 +70,12 @@ final class CrowdScenario {
                 new Attendance.Position(device * spacingMeters, 0)));
   }
 
+  void addContact(int first, int second, double startSeconds, double endSeconds) {
+    contacts.add(
+        new Contact(
+            Micros.fromSeconds(startSeconds), Micros.fromSeconds(endSeconds), first, second));
+  }
+
   void addNote(double seconds, int sender, int destination, boolean urgent) {
     notes.add(
         new Note(
@@ -99,7 +106,7 @@ final class CrowdScenario {
 
     return new Scenario(
         new ScenarioHeader(Micros.fromSeconds(DURATION_SECONDS), 0, devices),
-        List.of(),
+        contacts,
         List.of(new Gathering("square", rows.get(0).startMicros(), endMicros, rows)),
         notes,
         publications,

@@ -89,6 +89,36 @@ class CrowdTest {
   }
 
   @Test
+  void senderGetsTheReceiptOfANoteThatACarrierDelivered() {
+    scenario.addNote(1, 0, 2, false);
+    scenario.addContact(0, 1, 10, 200);
+    scenario.addContact(1, 2, 300, 500);
+    scenario.setAttendance(0, 700, END_SECONDS);
+    scenario.setAttendance(2, 750, END_SECONDS);
+    scenario.setAttendance(1, END_SECONDS - 10, END_SECONDS);
+
+    CrowdRun run = runScenario(Map.of());
+
+    assertThat(run.listEventSeconds(2, CommitEvent.NoteShown.class).get(0)).isLessThan(500);
+    assertThat(run.listEventSeconds(0, CommitEvent.OutboxChanged.class))
+        .singleElement()
+        .satisfies(seconds -> assertThat(seconds).isBetween(750.0, 1_100.0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"android", "android-slow"})
+  void rareFormReachesItsRequesterAndASecondCustodian(String profile) {
+    scenario.addTitle(0, 6_000_000, IntStream.of(25));
+
+    CrowdRun run = runScenario(Map.of("radio.profile", profile));
+
+    assertThat(run.countCompletedFiles(25)).isOne();
+    assertThat(IntStream.range(1, DEVICE_COUNT))
+        .anyMatch(
+            device -> !run.listEventSeconds(device, CommitEvent.CustodyChanged.class).isEmpty());
+  }
+
+  @Test
   void moreRareRequestsThanAnAdvertHoldsAreMetBesideAPopularVideo() {
     scenario.addTitle(0, VIDEO_BYTES, IntStream.range(2, DEVICE_COUNT));
     IntStream.range(20, 25)

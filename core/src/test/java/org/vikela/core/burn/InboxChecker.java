@@ -31,7 +31,7 @@ final class InboxChecker {
   private final World world;
   private final List<Submission> submissions;
   private final Map<Position, List<Long>> seenEntries = new HashMap<>();
-  private final Map<Correspondence, Integer> lastSerials = new HashMap<>();
+  private final Map<Correspondence, Submission> lastShownNotes = new HashMap<>();
   private final Map<TestDevice, Log> logs = new HashMap<>();
 
   InboxChecker(World world, List<Submission> submissions) {
@@ -169,20 +169,26 @@ final class InboxChecker {
   }
 
   /**
-   * The app remembers what an erased inbox showed. Only a restored counter excuses a reordering.
+   * The app remembers what an erased inbox showed. A restored counter excuses a reordering only if
+   * it erased the later note's entry, or put the two notes on different branches of their sender.
    */
   private void checkOrderAcrossResets(InboxEntry entry, Submission note) {
-    Integer previous =
-        lastSerials.put(
+    Submission previous =
+        lastShownNotes.put(
             new Correspondence(note.destination, entry.sender().index(), entry.incarnation()),
-            note.serial);
+            note);
     world.assertTrue(
         previous == null
-            || previous < note.serial
-            || world.rewoundCounters.contains(note.sender)
-            || world.rewoundCounters.contains(note.destination),
+            || previous.serial < note.serial
+            || previous.showingErased
+            || (world.rewoundCounters.contains(note.sender) && !isAncestorOf(note, previous)),
         "a message was shown after a later one",
         note);
+  }
+
+  private static boolean isAncestorOf(Submission note, Submission descendant) {
+    Submission parent = descendant.parent;
+    return parent != null && (parent.equals(note) || isAncestorOf(note, parent));
   }
 
   private Submission checkGap(TestDevice device, Log log, InboxEntry gap) {

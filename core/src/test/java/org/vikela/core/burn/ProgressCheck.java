@@ -24,7 +24,6 @@ record ProgressCheck(World world, NoteWorkload notes, FileWorkload files, FileCh
     List<Submission> live =
         notes.getSubmissions().stream()
             .filter(note -> note.hasState(OutboxState.SAVED) && isBetweenEnrolled(note))
-            .filter(note -> !note.waitsForErasedShowing())
             .filter(note -> note.getExpiryMicros() > world.network.getNowMicros() + Micros.HOUR)
             .toList();
     meetAllPairs();

@@ -67,11 +67,6 @@ final class Submission {
     return age.minimumMicros() <= nowMicros - submittedMicros + Micros.MILLISECOND;
   }
 
-  /** Returns whether a predecessor, which its sender may no longer have, must expire first. */
-  boolean waitsForErasedShowing() {
-    return parent != null && (parent.mayRepeat || parent.waitsForErasedShowing());
-  }
-
   boolean hasState(OutboxState state) {
     return entry != null && !erased && entry.state() == state;
   }

@@ -165,10 +165,11 @@ public final class Discovery {
       updatePlan();
     }
     // Other features may raise the mode only with energy that the floor does not need.
-    boolean raisable = !membership.isWithdrawn() && getSpareJoules(EnergyUse.ROUTINE_NOTES) > 0;
+    boolean hasSpareEnergy = getSpareJoules(EnergyUse.ROUTINE_NOTES) > 0;
+    boolean raisable = hasSpareEnergy && !membership.isWithdrawn();
     advertiser.setInterval(membership.isWithdrawn() ? AdvertInterval.OFF : mode.advert(), raisable);
     advertiser.flush();
-    kernel.getTimers().setAgeGranularity(raisable ? 1 : LOW_ENERGY_TIMER_MICROS);
+    kernel.getTimers().setAgeGranularity(hasSpareEnergy ? 1 : LOW_ENERGY_TIMER_MICROS);
     scanner.setMode(mode, raisable);
     if (membership.isWithdrawn()) {
       scanner.stopScan();

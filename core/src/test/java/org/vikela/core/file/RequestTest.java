@@ -18,6 +18,7 @@ import org.vikela.core.file.model.FileState;
 import org.vikela.core.file.model.RequestState;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.RequestRejectedException.Reason;
+import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 
 class RequestTest {
@@ -58,6 +59,16 @@ class RequestTest {
     assertThat(getStatus(requester).usedBytes())
         .isPositive()
         .isEqualTo(getInfo(requester, file).receivedBytes());
+  }
+
+  @Test
+  void requestOfARevokedHandsetExpiresOnTime() {
+    new TestAuthority(fixture.network).revokeDevice(requester, requester);
+
+    callFiles(requester, files -> files.requestFile(file.id(), 3 * Micros.SECOND));
+    fixture.network.runFor(4 * Micros.SECOND);
+
+    assertThat(getInfo(requester, file).requestState()).isEqualTo(RequestState.EXPIRED);
   }
 
   @Test

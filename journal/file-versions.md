@@ -43,6 +43,12 @@ page arrives. The catalog has its own, which a finished reconciliation with a co
 After a day any peer suffices, or a network that was restored as a whole would wait for ever. `formList`
 answers 503 meanwhile; an empty or old list could make a client delete or downgrade its forms.
 
+At first any confirmed peer sufficed, so a new handset with an empty catalog brought a replaced form
+back. Ignoring a peer that lacks entries is not enough: it has them one round later, and then agrees. The
+device therefore stores the peers that it sent entries to, and accepts one only in a session where it
+brings new entries and lacks none. The first such peer restarts the day. A third device that got the old
+entries through such a peer still confirms them, as does any peer that is exactly as old as the backup.
+
 ## Validating forms
 
 The structural checks run on every host. JavaRosa runs behind a service interface on a node, with

@@ -31,6 +31,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- What tests print goes to target/*-reports; failures are still printed. -->
     <maven.test.redirectTestOutputToFile>true</maven.test.redirectTestOutputToFile>
+    <!-- One test JVM for each eight cores, and at least one. -->
+    <forkCount>0.125C</forkCount>
     <slf4j.version>2.0.20</slf4j.version>
     <errorprone.disabled>-Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF -Xep:InvalidParam:OFF -Xep:InvalidInlineTag:OFF -Xep:InvalidBlockTag:OFF -Xep:InvalidLink:OFF -Xep:EmptyBlockTag:OFF -Xep:AlmostJavadoc:OFF -Xep:NotJavadoc:OFF -Xep:UnescapedEntity:OFF -Xep:EscapedEntity:OFF -Xep:UnrecognisedJavadocTag:OFF</errorprone.disabled>
     <nullaway.options>-Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=org.vikela -XepOpt:NullAway:TreatGeneratedAsUnannotated=true -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine</nullaway.options>

@@ -26,6 +26,12 @@ final class Database implements Closeable {
   /** With large pages a checkpoint writes few, contiguous blocks. */
   static final int PAGE_BYTES = 16_384;
 
+  /** Limits the page cache to 192 KiB. */
+  private static final String SMALL_CACHE_PRAGMA = "cache_size = -192";
+
+  /** 16 MiB, which the dirty pages of a full commit log take in any case. */
+  private static final String CHECKPOINT_CACHE_PRAGMA = "cache_size = -16384";
+
   /**
    * Exclusive locking saves the lock calls of each query. A rollback journal writes new pages once,
    * where SQLite's own log writes them twice, and a persistent one allocates no space. With no
@@ -40,7 +46,7 @@ final class Database implements Closeable {
           "journal_size_limit = 2097152",
           "synchronous = FULL",
           "fullfsync = ON",
-          "cache_size = -192",
+          SMALL_CACHE_PRAGMA,
           "cache_spill = OFF",
           "cell_size_check = ON",
           "secure_delete = FAST");
@@ -169,6 +175,23 @@ final class Database implements Closeable {
       }
       throw e;
     }
+  }
+
+  /**
+   * Like {@link #runTransaction}, but caches the pages that {@code work} reads until it returns.
+   * Dirty pages would fill the small cache, and each statement would read its path from the root
+   * page again.
+   */
+  @SuppressWarnings("try") // The resource exists only to be closed.
+  void runCheckpoint(long logSalt, Work work) throws IOException {
+    runTransaction(
+        logSalt,
+        () -> {
+          applyPragmas(List.of(CHECKPOINT_CACHE_PRAGMA));
+          try (Closeable unused = () -> applyPragmas(List.of(SMALL_CACHE_PRAGMA))) {
+            work.run();
+          }
+        });
   }
 
   /** Puts or deletes {@code row} under the next serial number. */

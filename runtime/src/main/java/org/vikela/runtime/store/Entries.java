@@ -153,7 +153,7 @@ final class Entries implements Closeable {
     }
     Map<StoreKey, Descriptor> sorted = new TreeMap<>(loggedRows);
     overridingRows.forEach(row -> sorted.remove(row.key()));
-    database.runTransaction(
+    database.runCheckpoint(
         new SecureRandom().nextLong(),
         () -> {
           // Deletions come first, so that insertions reuse their pages.

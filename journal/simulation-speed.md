@@ -1,5 +1,86 @@
 # The speed of `simulate`
 
+## On the handset radio
+
+With adverts and dialed sessions in place of broadcast rounds, `district` took 458 s on 8 cores. The aim
+is 90 s on 32. **The changes below keep every result and save about a tenth, so the aim is still
+missed.** The whole of `district` was not timed again.
+
+All figures are single runs of `simulate --threads 3 --file-scale 4096` on
+`scenario generate market --days 3 --warmup-days 1 --market-notes 100`, seed 1, which has one market of
+400 devices. CPU times are sampled with async-profiler. The machine's 32 cores had a load of 25 to 90,
+and equal runs differed by 30%, so only concurrent runs compare well. The `commit_digest` and every
+summary figure stayed equal on that market and on `tiny --faults 40`.
+
+### Roofline of a market
+
+A batch's path is its slowest step, or a sixteenth of all its steps if that is more. "Before" is
+`b870570` without the three kept changes to the simulation, run at the same time.
+
+| Part | Batches | Steps | Time of all steps, before and after | Path, before and after |
+| --- | --- | --- | --- | --- |
+| One step, mostly of a session | 158,000 | 158,000 | 5.2 s, 4.7 s | 5.2 s, 4.7 s |
+| 2 to 7 such steps | 93,000 | 211,000 | 12.7 s, 11.2 s | 9.0 s, 8.2 s |
+| Larger batches: scan reports, every 500 ms | 14,000 | 318,000 | 39.8 s, 30.2 s | 4.7 s, 4.0 s |
+| The radio model between batches, on 3 threads | | | | 5.2 s, 5.3 s |
+| The whole run: user CPU; wall | | | 146 s, 129 s | 58.5 s, 52.9 s |
+
+Adverts are most of the CPU, but they run in parallel. Sessions are most of the path: their frames end
+at scattered times, so a window of one 20 ms latency holds 1.5 steps, and more cores do not help.
+90 s leave about 6 s for each of the twelve markets. Even if a quiet machine were twice as fast, the
+sessions alone would take that.
+
+A step cannot run further ahead without changing results. Its commands may change the channel's
+shares at once, and with them the input of every later step, and a device cannot be rolled back.
+
+### Each change by itself
+
+| Change | Measured on | Before | After | Kept |
+| --- | --- | --- | --- | --- |
+| Neighbors in a list and two open-addressing maps, in place of boxed maps | CPU of `recordAdvert`; not concurrent, and unchanged code was 12% slower after | 40.3 s | 28.3 s | Yes |
+| A neighbor holds its roster index, and is iterated with no wrapper | CPU of `surveyCrowd`; not concurrent | 8.1 s | 7.2 s | Yes; within the noise |
+| Scanners share each payload's event, and look up their repeat filter in a separate loop | CPU of `resolveWindow` | 8.1 s | 6.5 s | Yes |
+| The simulator multiplies the base point by the product of two private keys, in place of an X25519 agreement | CPU of the market's agreements; path of the batches under 8 steps | 2.9 s; 13.4 s | 1.2 s; 12.3 s | Yes; a handset gains nothing |
+| The JVM's default inlining | CPU of `Device.step`; of the compiler | 88 s; 20 s | 109 s; 70 s | No |
+| A 16 MiB page cache while a checkpoint writes | `DeviceBenchmark` with 100,000 notes and a 256 MB heap: CPU of four sessions | 15.1 s | 13.6 s | Yes |
+| A 128 MiB cache | The same | 17.2 s | 15.7 s | No: the same gain, with a higher bound on memory |
+
+The store's cache holds 12 pages and never spills, so a checkpoint's dirty pages evicted the root and
+interior pages, and each statement read them again. Peak resident memory was 16 and 24 MB higher in the
+two runs above. Without the profiler and the optimizing compiler it was 345 MB before and 346 MB
+after with 80,000 notes, and equal with 30,000.
+
+### What changing the results would gain
+
+A prototype delayed the link events of a radio with more than 16 in range to a multiple of one interval.
+It is two lines in `Radio.deliverEvent`, and is not committed because it changes the radio's latency.
+
+| Delayed events | Batches | Path of those under 8 steps | Sessions | Completed files | Urgent notes in 60 s |
+| --- | --- | --- | --- | --- | --- |
+| None | 266,000 | 13.4-19.6 s | 15,100 | 40.9 GB | 100% |
+| All, to 100 ms | 72,000 | 7.0 s | | 38.1 GB | 100% |
+| All, to 250 ms | 32,000 | 0.8 s | | 29.9 GB | 100% |
+| Those of radios with no Wi-Fi link, to 250 ms | 152,000 | 6.9 s | 12,800 | 40.7 GB | 100% |
+
+The path of the larger batches grows by some of what is saved, from 3-6 s to 7-10 s. The likely cause of
+the lost files is that a Wi-Fi sender waits for each late completion. The next design to try is
+therefore 250 ms for all events, with that much more data queued on a Wi-Fi link.
+
+### Wrong guesses, and what remains
+
+- I expected serial work in the radio model. Apart from scan windows it is 2 to 4% of the CPU.
+- After X25519 a session's profile is flat: AES-GCM and the router's network are the largest parts, with
+  a few percent each. Chunk hashes are 3% of three days of `district`; their tree is part of the
+  signed format.
+- An advert still costs two dependent cache misses. A prefetching pass over each report could overlap
+  them, but would complicate the device for work that is already parallel. I did not build it.
+- Collector pauses were 11 s of 55 s in three days of `district` on 8 threads, which allocate about
+  120 GB. In villages the largest sources are frame buffers and the JDK's AES-GCM.
+- With 100,000 stored notes, over half of a session's CPU is in SQLite. Each row is read from, and written
+  to, both key tables, which is what detects [flash damage](flash-damage.md).
+
+The sections below were measured on the broadcast radio of 0.3.0 and earlier.
+
 ## Result
 
 The target is `district`, 21 days at file scale 1024, in 60 s on 32 cores. **It takes 50 s on a quiet

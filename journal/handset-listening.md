@@ -62,6 +62,7 @@ Wrong guesses:
 | No files, 250L always, ten times the budget | .908 | |
 
 Energy and files explain a quarter of the gap. The rest is the radio's slow discovery, dials and rate.
+On a field ward [energy matters more](slow-radio-gap.md).
 Raising the Wi-Fi threshold 2 and 3.5 times gave .891 and .885 for .894, although many joins end just as
 the backlog does.
 
@@ -101,5 +102,5 @@ Scored urgent notes that arrived, of 108; means of seeds 31-42, with files and m
 
 A later build logged seeds 38 and 39: every visit became a session. A few days' notes leave with one
 visitor, so one carrier's luck moves twenty of them. Seed 38 then delivered 108 for 94. Seed 39 stayed at
-80, and under three other simulator seeds delivered 102, 102 and 102, against 103, 102 and 102. The
-contact that decides seed 39 was not identified.
+80, and under three other simulator seeds delivered 102, 102 and 102, against 103, 102 and 102.
+[remote-village-tokens](remote-village-tokens.md) has the deciding contacts and the cause.

@@ -416,9 +416,59 @@ encounter runs no call until that arrives, while the clients' retries take more 
 
 The four fuzz targets ran 11,443 guided inputs, and three of them 8,232 random ones, with no failure.
 
+## Real nodes, for 0.4.0
+
+A model that wrote none of the code listed the manual's promises, and checked them with temporary Python
+scripts that share no code with the product. Thirteen `vikela node` processes with 64 MB heaps ran on
+loopback, linked by 20 relays, so that workers reached two clinics only through carriers. Each run sent
+20 notes a second for 100 s, three sevenths with lifetimes of 3 to 20 s, with retries and 16 titles.
+`inbox --cursor --webhook` read one clinic. Eleven senders had copy limits of 2 to 6, or all had 48.
+
+Each run had about 50 kills, 12 pauses, 90 cut, stalled or one-way links, 13 restores or wipes with the
+counter kept, lost or restored, 55 flipped bits (8 in the first run), 3 full disks, an enrolment, a
+revocation and a replacement. `inspect` read all nodes in 8 freezes. A node was cut off and polled before it
+lost its disk, so the record has what that disk had shown.
+
+Nine runs confirmed 15,375 notes. The last two, at `58f4c25`, had no violation:
+
+| Promise | Record of those two runs |
+| --- | --- |
+| Saved data survives; a key repeats its answer; a refused call saves nothing | 3,497 notes, 32 titles, 43 answers of 507 |
+| At most once, and whole | 2,974 notes shown, 1,056 correct downloads, 2 cut short |
+| Send order, and no early gap | 55 gaps, 54 of them for confirmed notes |
+| Copy limit, and a title's last copy | 4,017 copies; 130 times a note was at its limit |
+| Outcomes are true, and never early | 2,287 `delivered`, 124 `expired_unconfirmed`, 169 `undeliverable`, 91 still live; all 160 requests ended |
+| A cursor neither skips nor repeats | 978 webhook calls across 4 lost disks |
+| Lost disks fence, damage is named, revoked notes are quarantined | 26 disks, 22 damaged notes and files, 6 quarantined |
+| Ages are never overstated | `delay_s` was at most 3.7 s low |
+
+**One defect.** At `d50136b`, 14 requests on revoked or replaced handsets were still open long after their
+expiry. The rounding that lets expiries share wakes tested a flag that also meant "withdrawn". `3e4ff30`
+fixes it, and both seeds then passed.
+
+**One weakness remains.** A sender's last token never moves. A note whose other tokens were lost therefore
+stays with its sender although a live path exists, and blocks the later notes of its stream, urgent ones too.
+With small limits, every run ended with 11 to 91 such notes, after carriers were fenced or revoked, or notes
+were readdressed. At 48, one run in four ended with 23, after damage had fenced their sender. The promises
+allow this delay, so the validator now counts these notes apart; no run lasted until they expired. A fix needs a
+relay that forwards a body without storing it.
+
+**Mistakes in the validator.** It detects 25 of 25 altered records, but at first missed a deleted title, because any
+two lost disks excused that. It also raised false alarms, each traced in the record before its rule changed.
+It matched gaps to a note of another epoch, took a response that a kill had cut for a failure, and did not
+expect a repaired store's report, or the fence after flips in both copies of a key.
+
+| Test reviewed | Verdict |
+| --- | --- |
+| Burn: one restored counter excused every later reordering, and any stall behind an erased entry. | Too loose. The first excuse is narrowed and the second removed; seeds 1-2,000 pass. |
+| Burn: revived tokens, and repeats or gaps for erased entries | These are the documented limits. |
+| `delay_s` may be 60 s low; a lost machine's clients need not retry; the truncated log | Kept. The manual allows an hour's error. |
+| Crowds: the receipt after a carrier's delivery, and the rare form | Ported; the form now needs a second custodian, not one in each village. |
+| Crowds: the drained publisher | Not ported, because its energy exception is gone. It now serves 0 of 26 requesters, and 25 with ten times the budget. |
+
 ## Not covered
 
-No outside check covers revocation, corrupt chunks or the energy budget. Eviction, rollbacks, clock
+No outside check covers the energy budget. Revocation, corrupt chunks, eviction, rollbacks, clock
 steps, withdrawal and `overdue` were checked by temporary scripts, and are not in `BlackBoxIT`. A seed fixes the
 contacts and the order of faults, but not their timing against the processes.
 

@@ -93,6 +93,11 @@ public final class Discovery {
     return neighborhood;
   }
 
+  /** Returns how often any device of this village meets another village; it may be infinite. */
+  public double getOutsideContactsPerDay() {
+    return knowledge.getEarlierOutsideContactsPerDay();
+  }
+
   public Advertiser getAdvertiser() {
     return advertiser;
   }

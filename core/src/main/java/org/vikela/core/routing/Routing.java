@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.discovery.Discovery;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
@@ -54,12 +55,19 @@ public final class Routing {
 
   private final Router router;
   private final Sessions sessions;
+  private final Discovery discovery;
   private final Trips trips;
   private final SenderReserve reserve;
   private final Map<Session, PeerRoute> routes = new HashMap<>();
   private final boolean priorityInherited;
 
-  public Routing(Kernel kernel, Membership membership, Sessions sessions, Router.Factory factory) {
+  public Routing(
+      Kernel kernel,
+      Membership membership,
+      Sessions sessions,
+      Discovery discovery,
+      Router.Factory factory) {
+    this.discovery = discovery;
     this.sessions = sessions;
     router = factory.createRouter(kernel, membership);
     trips = new Trips(kernel, membership);
@@ -103,7 +111,10 @@ public final class Routing {
   }
 
   private Situation describeSituation() {
-    return new Situation(sessions.getNeighborhood().getCount(), trips.findCurrentTrip());
+    return new Situation(
+        sessions.getNeighborhood().getCount(),
+        trips.findCurrentTrip(),
+        discovery.getOutsideContactsPerDay());
   }
 
   private Conversation openConversation(Session session) {

@@ -89,7 +89,8 @@ public final class CarrierEstimator {
         signals,
         sightings,
         trip,
-        trip == null ? Advert.NO_COSTS : averageVillageCosts(routes, trip.village()));
+        trip == null ? Advert.NO_COSTS : averageVillageCosts(routes, trip.village()),
+        Costs.encodeCost((float) (1 - StrictMath.exp(-situation.outsideContactsPerDay()))) & 0xff);
   }
 
   /** Learns from a session in which this device sent {@code own} and received {@code peer}. */

@@ -24,7 +24,7 @@ policy loses appears to be chance: the two are equal over the 24 villages below.
 ## A correction, measured but not released
 
 The scorer has no input for a village's isolation, which listening already estimates as r outside contacts
-a day. The experiment advertises the cost -ln(1 - exp(-r)), and subtracts a multiple of it from the
+a day. The experiment (`cfde5ed`) advertises the cost -ln(1 - exp(-r)), and subtracts a multiple of it from the
 device's scores when both the peer and the destination are of other villages.
 
 `clinic` seeds 101-103, with urgent notes only and eight remote villages each: 2,592 scored notes on

@@ -31,7 +31,7 @@ record Features(
     Sessions sessions = new Sessions(kernel, membership, discovery);
     Witnesses witnesses = new Witnesses(kernel, identity.keys());
     sessions.register(Channel.WITNESS, witnesses);
-    Routing routing = new Routing(kernel, membership, sessions, discovery, policies.routing());
+    Routing routing = new Routing(kernel, membership, sessions, policies.routing());
     Messages messages = new Messages(kernel, membership, sessions, discovery, routing);
     FileLibrary files =
         new FileLibrary(kernel, membership, sessions, discovery, policies.caching());

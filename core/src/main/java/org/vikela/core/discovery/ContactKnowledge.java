@@ -65,10 +65,6 @@ final class ContactKnowledge {
     return outsiderCount == 0 ? Double.POSITIVE_INFINITY : outsideRate.getContactsPerDay();
   }
 
-  double getEarlierOutsideContactsPerDay() {
-    return outsiderCount == 0 ? Double.POSITIVE_INFINITY : outsideRate.getEarlierContactsPerDay();
-  }
-
   /** Accounts for the time since the last call, in which {@code captureRatio} was in effect. */
   void advanceTime(double captureRatio) {
     long nowMicros = kernel.getClock().getHabitMicros();

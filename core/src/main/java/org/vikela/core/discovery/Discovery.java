@@ -93,11 +93,6 @@ public final class Discovery {
     return neighborhood;
   }
 
-  /** Returns how often any device of this village meets another village; it may be infinite. */
-  public double getOutsideContactsPerDay() {
-    return knowledge.getEarlierOutsideContactsPerDay();
-  }
-
   public Advertiser getAdvertiser() {
     return advertiser;
   }

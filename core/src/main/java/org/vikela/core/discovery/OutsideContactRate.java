@@ -22,17 +22,10 @@ final class OutsideContactRate {
 
   private double count = PRIOR_COUNT;
   private double exposureDays = PRIOR_DAYS;
-  private double lastIncrement;
   private long microsSinceMeeting = MIN_GAP_MICROS;
 
   double getContactsPerDay() {
     return count / Math.max(PRIOR_DAYS, exposureDays);
-  }
-
-  /** Omits a current meeting, which inflates this member's count until the village averages it. */
-  double getEarlierContactsPerDay() {
-    double currentCount = microsSinceMeeting < MIN_GAP_MICROS ? lastIncrement : 0;
-    return Math.max(0, count - currentCount) / Math.max(PRIOR_DAYS, exposureDays);
   }
 
   void advanceTime(long elapsedMicros) {
@@ -46,8 +39,7 @@ final class OutsideContactRate {
   void recordMeeting(int villageSize, int witnessCount) {
     if (microsSinceMeeting >= MIN_GAP_MICROS) {
       microsSinceMeeting = 0;
-      lastIncrement = (double) villageSize / witnessCount;
-      count += lastIncrement;
+      count += (double) villageSize / witnessCount;
     }
   }
 
@@ -61,6 +53,5 @@ final class OutsideContactRate {
     double otherCount = Estimates.readMagnitude(state);
     exposureDays = Estimates.interpolate(exposureDays, Estimates.readMagnitude(state), weight);
     count = Estimates.interpolate(count, otherCount, weight);
-    lastIncrement *= 1 - weight;
   }
 }

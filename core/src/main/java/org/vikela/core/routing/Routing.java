@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.discovery.Discovery;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
@@ -55,19 +54,12 @@ public final class Routing {
 
   private final Router router;
   private final Sessions sessions;
-  private final Discovery discovery;
   private final Trips trips;
   private final SenderReserve reserve;
   private final Map<Session, PeerRoute> routes = new HashMap<>();
   private final boolean priorityInherited;
 
-  public Routing(
-      Kernel kernel,
-      Membership membership,
-      Sessions sessions,
-      Discovery discovery,
-      Router.Factory factory) {
-    this.discovery = discovery;
+  public Routing(Kernel kernel, Membership membership, Sessions sessions, Router.Factory factory) {
     this.sessions = sessions;
     router = factory.createRouter(kernel, membership);
     trips = new Trips(kernel, membership);
@@ -111,10 +103,7 @@ public final class Routing {
   }
 
   private Situation describeSituation() {
-    return new Situation(
-        sessions.getNeighborhood().getCount(),
-        trips.findCurrentTrip(),
-        discovery.getOutsideContactsPerDay());
+    return new Situation(sessions.getNeighborhood().getCount(), trips.findCurrentTrip());
   }
 
   private Conversation openConversation(Session session) {

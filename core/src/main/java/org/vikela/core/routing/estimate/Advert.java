@@ -18,8 +18,6 @@ import org.vikela.core.wire.FieldWriter;
  * @param currentCosts the landmarks' costs at this hour
  * @param laterCosts for each landmark, its reach after each of {@link #LATER_HOURS}
  * @param tripCosts for each landmark, the proximity of the village of {@code trip}; otherwise empty
- * @param isolationCost the {@link Costs cost} of the probability that the device's village meets
- *     another within a day
  */
 public record Advert(
     Address address,
@@ -30,8 +28,7 @@ public record Advert(
     byte[] signals,
     List<Sighting> sightings,
     @Nullable Trip trip,
-    byte[] tripCosts,
-    int isolationCost) {
+    byte[] tripCosts) {
   public static final List<Integer> LATER_HOURS = List.of(3, 10);
 
   static final int MAX_SIGHTING_COUNT = 12;
@@ -45,7 +42,6 @@ public record Advert(
   private static final int SIGNALS = 5;
   private static final int SIGHTINGS = 6;
   private static final int TRIP = 7;
-  private static final int ISOLATION_COST = 8;
 
   /** A peer that was met {@code ageMinutes} ago. */
   public record Sighting(Address peer, int ageMinutes) {
@@ -88,8 +84,7 @@ public record Advert(
         fields.getSection(SIGNALS).readRaw(Signal.COUNT),
         sightings,
         trip,
-        tripCosts,
-        fields.hasField(ISOLATION_COST) ? fields.getBounded(ISOLATION_COST, Costs.MAX_COST) : 0);
+        tripCosts);
   }
 
   public FieldWriter toFields() {
@@ -107,9 +102,6 @@ public record Advert(
       ByteWriter writer = new ByteWriter().writeVarint(trip.village());
       writer.writeVarint(trip.leadMinutes() + (long) Trip.DURATION_MINUTES).writeRaw(tripCosts);
       fields.writeBytes(TRIP, writer.toByteArray());
-    }
-    if (isolationCost > 0) {
-      fields.writeVarint(ISOLATION_COST, isolationCost);
     }
     return fields;
   }

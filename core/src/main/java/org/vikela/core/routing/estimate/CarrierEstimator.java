@@ -89,8 +89,7 @@ public final class CarrierEstimator {
         signals,
         sightings,
         trip,
-        trip == null ? Advert.NO_COSTS : averageVillageCosts(routes, trip.village()),
-        Costs.encodeCost((float) (1 - StrictMath.exp(-situation.outsideContactsPerDay()))) & 0xff);
+        trip == null ? Advert.NO_COSTS : averageVillageCosts(routes, trip.village()));
   }
 
   /** Learns from a session in which this device sent {@code own} and received {@code peer}. */

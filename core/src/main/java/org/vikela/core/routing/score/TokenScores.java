@@ -21,11 +21,6 @@ public record TokenScores(float first, float spare, float slope) {
         Math.max(outputs[0], outputs[1]), outputs[1], Math.max(MIN_SLOPE, outputs[2]));
   }
 
-  /** Returns these scores with every token's lowered by {@code logCost}. */
-  TokenScores subtractCost(float logCost) {
-    return new TokenScores(first - logCost, spare - logCost, slope);
-  }
-
   /** Returns the derivative of {@link #scoreNextToken} by each of the network's outputs. */
   public static float[] differentiateScore(int heldCount) {
     return heldCount == 0

@@ -2,7 +2,6 @@ package org.vikela.core.routing.score;
 
 import org.vikela.core.routing.estimate.Address;
 import org.vikela.core.routing.estimate.Advert;
-import org.vikela.core.routing.estimate.Costs;
 import org.vikela.core.routing.estimate.Signal;
 
 /**
@@ -18,31 +17,15 @@ public record TokenSplit(TokenScores giver, TokenScores taker, float airtimeCost
   /** What it must gain besides for each unit of {@link Signal#NEIGHBOR_COUNT}. */
   private static final float AIRTIME_COST = 0.4f;
 
-  /** Scales {@link Advert#isolationCost} to scores (journal/remote-village-tokens.md). */
-  private static final int ISOLATION_WEIGHT = 4;
-
   public static TokenSplit scoreMeeting(
       Network network, Advert giver, Advert taker, Address destination) {
     float[][] inputs = CarrierInputs.describeMeeting(giver, taker, destination);
     return new TokenSplit(
-        TokenScores.fromOutputs(network.computeActivations(inputs[0]).outputs())
-            .subtractCost(computeIsolationCost(giver, taker, destination)),
-        TokenScores.fromOutputs(network.computeActivations(inputs[1]).outputs())
-            .subtractCost(computeIsolationCost(taker, giver, destination)),
+        TokenScores.fromOutputs(network.computeActivations(inputs[0]).outputs()),
+        TokenScores.fromOutputs(network.computeActivations(inputs[1]).outputs()),
         AIRTIME_COST
             * Math.max(
                 giver.getSignal(Signal.NEIGHBOR_COUNT), taker.getSignal(Signal.NEIGHBOR_COUNT)));
-  }
-
-  /**
-   * The network's inputs cannot tell an isolated village from a connected one. Two devices of one
-   * village share its isolation, so it does not affect their split.
-   */
-  private static float computeIsolationCost(Advert carrier, Advert other, Address destination) {
-    int village = carrier.address().village();
-    return village == destination.village() || village == other.address().village()
-        ? 0
-        : ISOLATION_WEIGHT * carrier.isolationCost() / Costs.COST_PER_LOG_UNIT;
   }
 
   public TokenSplit swapSides() {

@@ -30,11 +30,11 @@ multiply_notes() {
 }
 
 # Usage: add_flood COUNT PRIORITY DESTINATION
-# The first note's sender queues notes of 64 KiB for 14 days, at the end of the warm-up so that none is scored.
-# The added device "dead" has no contacts.
+# The first sender other than the clinic queues notes of 64 KiB that live 14 days. It does so at the end of the
+# warm-up, so that none is scored. The added device "dead" has no contacts.
 add_flood() {
   local sender
-  sender=$(sed -n 2p "$SCENARIO/notes.csv" | cut -d, -f2)
+  sender=$(awk -F, 'NR > 1 && $2 != "clinic-1" { print $2; exit }' "$SCENARIO/notes.csv")
   sed -i '2{p;s/^[^,]*/dead/}' "$SCENARIO/devices.csv"
   seq -f "$(($(read_setting warmup_s) - 1000)).%04g,$sender,$3,65536,$2,1209600" "$1" >>"$SCENARIO/notes.csv"
 }

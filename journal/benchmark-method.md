@@ -43,3 +43,20 @@ It takes our share of the pair's avoidable late notes on `ward` from 0.55 to 0.7
   0.36, 1.07 and 1.03 s, and the two slow ones would have turned a miss into a pass.
 - **A flood lives 14 days.** With an urgent note's usual three days it would end after a quarter of the
   scored period. A ward also dilutes one sender's effect, so the plan adds a sole courier.
+
+## The first full run
+
+Its 828 jobs at `5f9ec7b` took 20 minutes on up to 80 machines of 8 cores. Six jobs ran twice, on different
+machines, and had equal commit digests.
+
+One recipe was wrong. The flooding sender was the first note's, and on `ward` seed 33 that is the clinic, the
+flood's own destination. It is now the first other sender, and that seed's two floods ran again on the same
+build.
+
+Three misses depend on choices made before the run, and we kept the choices:
+
+| Row | As judged | Otherwise |
+| --- | --- | --- |
+| Remote village, worst seed (54) | 0.86 of `periodic` at level 4, which spends 17 mW | Every seed has at least 0.96 of level 3 |
+| Power at equal delivery, `android-slow` | 0.851 of the baseline that delivers most | That baseline is still a point behind: 55.3% against 56.3% |
+| A transfer's CPU | 4.2 times the fastest bare copy | 2.5 times their mean |

@@ -33,7 +33,8 @@ record FamilyTable(Results results, MarkdownTable table) {
     addRatioRow("To other villages", "other_village_24h_ratio");
     addRow(
         "Discovery power: Vikela", family -> results.selectRuns(family).formatMean(POWER) + " mW");
-    addRow("Best pair", family -> bestPair.apply(family).formatMean(POWER) + " mW");
+    addRow(
+        "Discovery power: best pair", family -> bestPair.apply(family).formatMean(POWER) + " mW");
   }
 
   private void addPercentRow(String label, Function<String, Results> runs, String figure) {

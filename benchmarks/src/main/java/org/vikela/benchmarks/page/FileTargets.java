@@ -26,7 +26,7 @@ final class FileTargets extends TargetSection {
         NONE,
         NONE);
     add(
-        "Bytes when each hears a third / hears all",
+        "Those bytes if each device hears a third of the others / all",
         results.selectRuns("market-square").computeRatio(COMPLETED_BYTES, market),
         MEAN_AT_LEAST,
         1.2,

@@ -59,7 +59,7 @@ final class ListeningTargets extends TargetSection {
         0.9,
         NONE);
     add(
-        "Its mean on each profile",
+        "The same, mean on each profile",
         computeByProfile(profile -> compareWithPeriodic(profile, "remote").getMean()),
         EACH_AT_LEAST,
         0.99,

@@ -273,3 +273,17 @@ The path's profile is flat: X25519 and AES-GCM have about 4.5% each, and no othe
 frames of at most three devices (an eighth of the batches' time). A run promotes about 15 GB to keep
 4 GB. On the conference trace, whose batches average under two steps, runs took 30-33 s against 27 and
 43 s before, so a small loss there is not excluded.
+
+## Release 0.4.0 against 0.3.0 on an unseen ward
+
+`generate_irregular.py ward --seed 29`, which nothing was tuned on, at file scale 1024 on an idle 32-core
+machine. The two commits alternated, three runs each, each on its own default radio.
+
+| | `aed708b` | `58f4c25` |
+| --- | --- | --- |
+| Wall time | 96.7, 86.8, 80.4 s | 69.2, 58.3, 60.6 s |
+| CPU time, median | 642 s | 636 s |
+| Urgent 24 h ratio | 0.488 | 0.746 |
+| Discovery power | 8.16 mW | 3.79 mW |
+
+So the slowdown of `district` is not general. Its large markets are what runs in sequence.

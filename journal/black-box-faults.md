@@ -464,7 +464,7 @@ expect a repaired store's report, or the fence after flips in both copies of a k
 | Burn: revived tokens, and repeats or gaps for erased entries | These are the documented limits. |
 | `delay_s` may be 60 s low; a lost machine's clients need not retry; the truncated log | Kept. The manual allows an hour's error. |
 | Crowds: the receipt after a carrier's delivery, and the rare form | Ported; the form now needs a second custodian, not one in each village. |
-| Crowds: the drained publisher | Not ported, because its energy exception is gone. It now serves 0 of 26 requesters, and 25 with ten times the budget. |
+| Crowds: the drained publisher | Its energy exception was gone: it served 0 of 26 requesters, and 25 with ten times the budget. [Fixed and ported](crowd-admission.md#a-publisher-without-spare-energy) afterwards. |
 
 ## Not covered
 

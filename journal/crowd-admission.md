@@ -120,6 +120,35 @@ oldest session gave 99%. Writing all 500 before the market was the harder test:
 Every carrier of a note dials its destination on arrival, and each of those sessions went on to exchange
 hundreds of other notes. I blamed routine notes twice, but relaying the urgent ones alone filled BLE.
 
+## A publisher without spare energy
+
+The rewrite lost the energy exception of 0.3.0. A publisher that had served large downloads before a
+gathering sent its 100 MB video to none of 26 requesters.
+
+The new class `SOLE_COPY` applies when a requester in a crowd needs a title of which the holder knows no
+other custodian. Its reserve is the listening floor plus the forecast for notes, so it adds no constant.
+The receiver takes custody, which ends the exception: in `CrowdTest` the publisher sends exactly one copy.
+
+| Run | Before | After |
+| --- | --- | --- |
+| The test's scenario, simulator seeds 1 and 100-106: requesters served | 0 on each | 26 on each |
+| The same with a 1.5 GB video, 400 MB downloads and a longer gathering | 0 on each | 5 on one seed, 0 on seven |
+| `market`, 3 days, 500 market notes: requested files at the gathering | 41.08 GB | The same `commit_digest` |
+| `clinic`, 7 days: urgent in 24 h; requested files at gatherings | 67.56%; 4.07 GB | 67.56%; 4.41 GB |
+| `clinic`, 21 days, simulator seed 1 | 60.54%; 5.80 GB | 60.26%; 8.10 GB |
+| Simulator seed 100 | 60.33%; 7.81 GB | The same |
+| Simulator seed 101 | 60.40%; 7.35 GB | The same |
+
+The generated scenarios have seed 1, and all runs use `android`. No radio was exhausted; the first two rows
+ran for a whole charge period. The defect was not confined to the test: in the 21-day run with simulator
+seed 1, a gathering's top title reached 0 of its 11 requesters before, and all after. That run also has 8
+more late referrals of 2,871, where the three seeds differed by 6 before.
+
+Three options were rejected without a run. The reserve of routine notes would let one large title stop the
+relaying of notes. Applying the rule outside crowds would let the test's earlier downloads, whose title also
+has one copy, spend the same energy first. Applying it to custody copies would lower a publisher's listening
+for titles that nobody has requested.
+
 ## Not done
 
 An urgent note for an attendee out of its sender's range takes up to seven minutes (p99): it has only

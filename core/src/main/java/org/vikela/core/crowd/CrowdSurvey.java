@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.crowd.CrowdHints.Contention;
 import org.vikela.core.session.SessionPolicy;
@@ -96,7 +96,7 @@ final class CrowdSurvey {
 
   /** Returns the eligible offer with the greatest share of airtime for its size, or null. */
   @Nullable TransferOffer selectOffer(
-      Map<Long, Long> heldBytesByKey, Predicate<TransferOffer> eligible) {
+      Map<Long, Long> heldBytesByKey, BiPredicate<Long, TransferOffer> eligible) {
     TransferOffer best = null;
     double bestScore = 0;
     for (Map.Entry<Long, Long> held : heldBytesByKey.entrySet()) {
@@ -107,7 +107,7 @@ final class CrowdSurvey {
             new TransferOffer(
                 demand.peerIndex, tag, Math.min(held.getValue(), demand.missingBytes));
         double score = demand.computeOwnWeight() / (double) offer.byteCount();
-        if (score > bestScore && eligible.test(offer)) {
+        if (score > bestScore && eligible.test(held.getKey(), offer)) {
           best = offer;
           bestScore = score;
         }

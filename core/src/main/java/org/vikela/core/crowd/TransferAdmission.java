@@ -134,7 +134,8 @@ final class TransferAdmission {
     retryMicrosByOffer.values().removeIf(retryMicros -> retryMicros <= getNowMicros());
     TransferOffer offer =
         survey.selectOffer(
-            files.getHeldBytesByKey(), candidate -> canSend(candidate, EnergyUse.REQUESTED_FILES));
+            files.getHeldBytesByKey(),
+            (titleKey, candidate) -> canSend(candidate, files.selectCrowdEnergyUse(titleKey)));
     if (offer != null) {
       idleHints = addRequests(CrowdHints.encodeOffer(offer.tag()), CrowdHints.REQUEST_COUNT - 1);
       drawReservation(

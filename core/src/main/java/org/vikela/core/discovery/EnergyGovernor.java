@@ -133,6 +133,7 @@ final class EnergyGovernor {
               computeListeningJoules(Math.min(floorWatts, protectedWatts))
                   + getSessionForecastJoules() / 2
                   + computeMarginJoules(URGENT_SHARE, getLinkWatts());
+          case SOLE_COPY -> computeFileReserve(Math.min(floorWatts, protectedWatts), 0);
           case REQUESTED_FILES -> computeFileReserve(protectedWatts, REQUEST_MARGIN_SHARE);
           case CUSTODY -> computeFileReserve(protectedWatts, CUSTODY_MARGIN_SHARE);
           case PREFETCH -> computeFileReserve(forecastWatts, PREFETCH_MARGIN_SHARE);

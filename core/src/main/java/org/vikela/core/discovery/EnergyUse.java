@@ -4,6 +4,9 @@ package org.vikela.core.discovery;
 public enum EnergyUse {
   URGENT_NOTES,
   ROUTINE_NOTES,
+
+  /** Sending, to a requester in a crowd, a title of which no other custodian is known. */
+  SOLE_COPY,
   REQUESTED_FILES,
   CUSTODY,
   PREFETCH

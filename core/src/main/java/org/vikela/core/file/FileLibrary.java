@@ -4,9 +4,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.cache.CachePolicy;
 import org.vikela.core.discovery.Discovery;
+import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.local.CacheSpace;
 import org.vikela.core.file.local.LibraryView;
@@ -163,6 +165,13 @@ public final class FileLibrary {
       }
     }
     return heldBytes;
+  }
+
+  /** Returns the energy class of sending a title of {@link #getHeldBytesByKey} in a crowd. */
+  public EnergyUse selectCrowdEnergyUse(long titleKey) {
+    return files
+        .getCustody()
+        .selectCrowdEnergyUse(Objects.requireNonNull(files.getCatalog().findTitle(titleKey)));
   }
 
   /** The device calls this when it loads its state. See {@link CacheSpace#releaseFlash}. */

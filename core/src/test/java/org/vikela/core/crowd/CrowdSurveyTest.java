@@ -47,7 +47,8 @@ class CrowdSurveyTest {
 
     TransferOffer offer =
         survey.selectOffer(
-            Map.of(VIDEO_KEY, 64 * MEBIBYTE, FORM_KEY, 8 * MEBIBYTE), candidate -> true);
+            Map.of(VIDEO_KEY, 64 * MEBIBYTE, FORM_KEY, 8 * MEBIBYTE),
+            (titleKey, candidate) -> true);
 
     assertThat(offer).isEqualTo(new TransferOffer(8, 0x12345, 32 * MEBIBYTE));
     assertThat(survey.computeRequestedShare(Objects.requireNonNull(offer))).isEqualTo(0.9);

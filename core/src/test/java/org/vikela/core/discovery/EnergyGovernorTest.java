@@ -60,6 +60,7 @@ class EnergyGovernorTest {
             EnergyUse.PREFETCH,
             EnergyUse.CUSTODY,
             EnergyUse.REQUESTED_FILES,
+            EnergyUse.SOLE_COPY,
             EnergyUse.ROUTINE_NOTES,
             EnergyUse.URGENT_NOTES);
   }

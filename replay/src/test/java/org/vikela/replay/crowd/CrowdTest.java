@@ -151,6 +151,32 @@ class CrowdTest {
             Map.of("radio.profile", profile, "energy.budget_j", "600", "energy.period_s", "20000"));
 
     assertThat(countVideos(run)).isPositive();
+    assertNoRadioExhausted(run);
+  }
+
+  @Test
+  void publisherThatSpentItsSpareEnergyStillDeliversItsVideo() {
+    int deviceCount = 30;
+    CrowdScenario drained = new CrowdScenario(deviceCount, 3_990);
+    drained.addTitle(0, 1_800_000_000, IntStream.rangeClosed(1, 3));
+    for (int peer = 1; peer <= 3; peer++) {
+      drained.addContact(0, peer, 1_000 * (peer - 1), 1_000 * peer - 110);
+      drained.setAttendance(peer, 3_980, 3_990);
+    }
+    drained.setAttendance(0, 3_000, 3_990);
+    drained.addTitle(0, 100_000_000, IntStream.range(4, deviceCount));
+
+    CrowdRun run = new CrowdRun(drained.buildScenario(), Map.of());
+
+    for (int device = 4; device < deviceCount; device++) {
+      assertThat(run.countCompletedFiles(device))
+          .as("files completed on device %d", device)
+          .isOne();
+    }
+    assertNoRadioExhausted(run);
+  }
+
+  private static void assertNoRadioExhausted(CrowdRun run) {
     assertThat(run.streamRecords(HistoryRecord.DeviceTotals.class))
         .isNotEmpty()
         .allMatch(totals -> totals.exhaustedMicros() == 0);

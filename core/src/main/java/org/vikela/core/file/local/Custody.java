@@ -6,6 +6,7 @@ import java.util.function.Predicate;
 import org.vikela.core.cache.CustodyEvidence;
 import org.vikela.core.cache.CustodyEvidence.Custodian;
 import org.vikela.core.cache.Placement;
+import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.file.catalog.Catalog;
 import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.storage.Copies;
@@ -82,6 +83,16 @@ public final class Custody {
     List<Custodian> custodians = listCustodians(title);
     custodians.removeIf(custodian -> !isEarlier(title, custodian.memberIndex(), peerIndex));
     return custodians;
+  }
+
+  /**
+   * Returns the energy class of sending {@code title} to a requester in a crowd. The only known
+   * custodian may spend more: one transfer lets the receivers serve all other requesters.
+   */
+  public EnergyUse selectCrowdEnergyUse(Title title) {
+    return enabled && copies.isWhole(title) && evidence.listCustodians(title.getSlot()).isEmpty()
+        ? EnergyUse.SOLE_COPY
+        : EnergyUse.REQUESTED_FILES;
   }
 
   public void recordCustodian(int slot, Custodian custodian) {

@@ -111,7 +111,8 @@ final class ChunkSender {
   private void endFinishedTransfers() {
     while (!transfers.isEmpty()) {
       Fetch fetch = transfers.element().fetch;
-      boolean refused = !channel.allowsContent(fetch.use()) || !admitTransfer(transfers.element());
+      boolean refused =
+          !channel.allowsContent(selectEnergyUse(fetch)) || !admitTransfer(transfers.element());
       if (!refused && fetch.title().isLive() && !transfers.element().isFinished()) {
         return;
       }
@@ -121,6 +122,12 @@ final class ChunkSender {
               custody.listCustodians(fetch.title())));
       transfers.remove();
     }
+  }
+
+  private EnergyUse selectEnergyUse(Fetch fetch) {
+    return fetch.use() == EnergyUse.REQUESTED_FILES && channel.getSession().getPlan().crowded()
+        ? custody.selectCrowdEnergyUse(fetch.title())
+        : fetch.use();
   }
 
   private boolean admitTransfer(Transfer transfer) {

@@ -124,3 +124,37 @@ irregular ward 55% of all notes are routine ones that become urgent before their
 cost that grows by 0.35 for each day after the first saved 0.6 copies and a third of the transfers, but
 lost 0.005 to 0.009 of urgent notes within 72 h and 0.02 of routine ones, so it was not kept. Releasing the
 reserve gradually in old age, instead of at once, saved 0.4.
+
+## Routine notes at the conference
+
+Their 24 h ratio is 0.015 below Spray and Focus, where 0.01 is allowed. **I suspected the airtime cost of a
+copy, and that was wrong.** These scratch builds of `TokenSplit` ran on the reporting seeds, and none was
+kept. On seed 31, the first two rows were rerun and gave the benchmark's commit digests.
+
+| Router | Seed 31 | 32 | 33 | 34 | Copies made of a note, seed 31 | Transfer power, seed 31 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Spray and Focus | 0.980 | 0.971 | 0.976 | 0.977 | 53 | 1.87 mW |
+| **Shipped** | 0.964 | 0.941 | 0.968 | 0.969 | 54 | 1.93 mW |
+| `AIRTIME_COST` 0 | 0.966 | 0.928 | 0.971 | 0.967 | 73 | 2.30 mW |
+| `COPY_COST` 0 too | 0.965 | | | | 87 | 2.61 mW |
+| Half to any peer without a copy; only a last token is scored | 0.964 | 0.947 | 0.970 | | 71 | 2.28 mW |
+
+Without the airtime cost, the mean is 0.958 instead of 0.961, for 35% more copies and 19% more transfer power.
+
+**Three quarters of seed 31's gap depend on the radio.** On `ideal`, the routers give 0.984 and 0.988, so the
+gap falls from 0.016 to 0.004. The lost notes are mostly to or from devices with few contacts:
+
+| Scored routine notes, seed 31 | Count | Shown | By the baseline | Difference | On `ideal` |
+| --- | --- | --- | --- | --- | --- |
+| From device 1780, whose only contact lasts 40 s | 52 | 8 | 36 | -28 | +1 |
+| Others, to a device with under 50 contacts before expiry | 975 | 654 | 739 | -85 | -25 |
+| The rest | 8,208 | 7,968 | 7,995 | -27 | -9 |
+
+The baseline shows 209 notes that the scorer does not, and misses 69 that it shows. Of the 209, 29 never left
+their sender, 88 came from the clinic, and 98 had a predecessor that was never shown either. They did not lack
+copies: their median peak is 27, and 23 under the baseline. Chance matters too. Removing the airtime cost
+recovers 93 of them and loses 91 others that the baseline shows.
+
+`ideal` changes discovery, dials and the link rate together, so which of them matters is not measured. Nor is
+the reason that the baseline suffers less. The last ablation splits nearly as it does and still loses, so I
+would next compare what the two routers send in a short session, and their `isCloserTo`.

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.vikela.core.platform.Frame;
+import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
 /**
@@ -19,7 +20,23 @@ final class FramePacker {
   private static final int VARINT_BITS = 7;
   private static final byte[] TAG_PLACEHOLDER = new byte[FrameCipher.TAG_BYTES];
 
-  private record Message(Channel channel, ByteWriter content, int payloadBytes, int paddingBytes) {}
+  /** A record whose content is {@code header} followed by {@code body}. */
+  record Message(
+      Channel channel, ByteWriter header, ByteReader body, int payloadBytes, int paddingBytes) {
+    private static final byte[] NO_BYTES = {};
+
+    Message(Channel channel, ByteWriter content, int payloadBytes, int paddingBytes) {
+      this(channel, content, new ByteReader(NO_BYTES), payloadBytes, paddingBytes);
+    }
+
+    int getContentBytes() {
+      return header.size() + body.getRemainingBytes();
+    }
+
+    int getAirBytes() {
+      return getContentBytes() + paddingBytes;
+    }
+  }
 
   private final Link link;
   private final FrameCipher cipher;
@@ -35,9 +52,9 @@ final class FramePacker {
     this.cipher = cipher;
   }
 
-  void add(Channel channel, ByteWriter content, int payloadBytes, int paddingBytes) {
-    messages.add(new Message(channel, content, payloadBytes, paddingBytes));
-    queuedBytes += content.size() + paddingBytes;
+  void add(Message message) {
+    messages.add(message);
+    queuedBytes += message.getAirBytes();
   }
 
   void endFrame() {
@@ -62,7 +79,7 @@ final class FramePacker {
     do {
       int end = start;
       for (int airBytes = 0; end < messages.size(); end++) {
-        airBytes += messages.get(end).content().size() + messages.get(end).paddingBytes();
+        airBytes += messages.get(end).getAirBytes();
         if ((airBytes > frameBytes || frameStarts.get(end)) && end > start) {
           break;
         }
@@ -84,13 +101,17 @@ final class FramePacker {
     int paddingBytes = 0;
     for (Message message : batch) {
       capacity += countVarintBytes(message.channel().getCode());
-      capacity += countVarintBytes(message.content().size()) + message.content().size();
+      capacity += countVarintBytes(message.getContentBytes()) + message.getContentBytes();
       payloadBytes += message.payloadBytes();
       paddingBytes += message.paddingBytes();
     }
     ByteWriter plaintext = new ByteWriter(capacity).writeVarint(status);
     for (Message message : batch) {
-      plaintext.writeVarint(message.channel().getCode()).writeSection(message.content());
+      plaintext
+          .writeVarint(message.channel().getCode())
+          .writeVarint(message.getContentBytes())
+          .writeContent(message.header())
+          .writeRemaining(message.body());
     }
     byte[] frame = cipher.encryptInPlace(plaintext.writeRaw(TAG_PLACEHOLDER).toByteArray());
     link.enqueue(new Frame(frame, paddingBytes, payloadBytes));

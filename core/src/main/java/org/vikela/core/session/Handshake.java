@@ -138,7 +138,7 @@ final class Handshake {
     if (withdrawal != null) {
       // This device has the entry but not yet the next group key, and the peer has a session open.
       FramePacker packer = new FramePacker(link, responder.deriveKeys().outbound());
-      packer.add(Channel.ROSTER, RosterSync.encodeEntry(withdrawal), 0, 0);
+      packer.add(new FramePacker.Message(Channel.ROSTER, RosterSync.encodeEntry(withdrawal), 0, 0));
       packer.flush(0, false, 0);
       throw createWithdrawalError(withdrawal);
     }

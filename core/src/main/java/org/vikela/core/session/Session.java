@@ -93,16 +93,31 @@ public final class Session {
    * @param paddingBytes bytes that a scaled run charges for beyond the size of {@code message}
    */
   public void send(Channel channel, ByteWriter message, int payloadBytes, int paddingBytes) {
-    if (message.size() + paddingBytes > MAX_MESSAGE_BYTES) {
+    enqueueMessage(new FramePacker.Message(channel, message, payloadBytes, paddingBytes));
+  }
+
+  /**
+   * Sends {@code header} and the rest of {@code body} as one message. The body is copied only into
+   * its frame, so its bytes must not change during this step.
+   *
+   * @param nominalBytes the size that a scaled run charges for {@code body}
+   */
+  public void sendWithBody(Channel channel, ByteWriter header, ByteReader body, int nominalBytes) {
+    int paddingBytes = nominalBytes - body.getRemainingBytes();
+    enqueueMessage(new FramePacker.Message(channel, header, body, nominalBytes, paddingBytes));
+  }
+
+  private void enqueueMessage(FramePacker.Message message) {
+    if (message.getAirBytes() > MAX_MESSAGE_BYTES) {
       throw new IllegalStateException(
           "a "
-              + channel
+              + message.channel()
               + " message of "
-              + (message.size() + paddingBytes)
+              + message.getAirBytes()
               + " bytes exceeds "
               + MAX_MESSAGE_BYTES);
     }
-    packer.add(channel, message, payloadBytes, paddingBytes);
+    packer.add(message);
     sentCount++;
     flushNeeded = true;
   }

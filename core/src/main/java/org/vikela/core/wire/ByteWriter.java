@@ -72,6 +72,15 @@ public final class ByteWriter {
     return this;
   }
 
+  /** Consumes the rest of {@code source}, and writes it with no length prefix. */
+  public ByteWriter writeRemaining(ByteReader source) {
+    int length = source.getRemainingBytes();
+    reserve(length);
+    source.readInto(buffer, size, length);
+    size += length;
+    return this;
+  }
+
   /** Writes the length of {@code bytes}, then the bytes. */
   public ByteWriter writeBytes(byte[] bytes) {
     return writeVarint(bytes.length).writeRaw(bytes);
@@ -79,7 +88,12 @@ public final class ByteWriter {
 
   /** Writes the size of {@code section}, then its content. */
   public ByteWriter writeSection(ByteWriter section) {
-    return writeVarint(section.size).writeRaw(section.buffer, 0, section.size);
+    return writeVarint(section.size).writeContent(section);
+  }
+
+  /** Writes the content of {@code source} with no length prefix. */
+  public ByteWriter writeContent(ByteWriter source) {
+    return writeRaw(source.buffer, 0, source.size);
   }
 
   public ByteWriter writeString(String text) {

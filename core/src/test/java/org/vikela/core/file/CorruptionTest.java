@@ -156,15 +156,10 @@ class CorruptionTest {
           chunk[chunk.length - 1] ^= 1;
         }
         servedChunks.add(chunkIndex);
+        Piece piece = Piece.sliceChunk(layout, chunkIndex, chunk, start, FileLayout.CHUNK_BYTES);
         session.send(
             Channel.FILE,
-            Piece.write(
-                new ByteWriter().writeByte(PIECE),
-                layout,
-                chunkIndex,
-                chunk,
-                start,
-                FileLayout.CHUNK_BYTES));
+            piece.writeHeader(new ByteWriter().writeByte(PIECE)).writeRemaining(piece.data()));
         start = 0;
       }
       session.send(Channel.FILE, new ByteWriter().writeByte(DONE).writeBoolean(false).writeByte(0));

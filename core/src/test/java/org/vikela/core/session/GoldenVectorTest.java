@@ -74,7 +74,7 @@ class GoldenVectorTest {
     FramePacker packer = new FramePacker(initiator.link, result.keys().outbound());
     for (Channel channel :
         List.of(Channel.WITNESS, Channel.ROSTER, Channel.ROUTING, Channel.MESSAGE, Channel.FILE)) {
-      packer.add(channel, new ByteWriter().writeByte(9), 0, 0);
+      packer.add(new FramePacker.Message(channel, new ByteWriter().writeByte(9), 0, 0));
     }
     packer.flush(2, true, 1_000);
     initiator.takeFrame("frame");

@@ -11,9 +11,6 @@ import org.vikela.core.wire.ByteWriter;
  * @param data a view of the stored bytes
  */
 public record Piece(int chunkIndex, int start, int end, ByteReader data) {
-  /** An upper bound on the encoded size without the data. */
-  public static final int MAX_HEADER_BYTES = 9;
-
   /** Reads a piece of a file with {@code layout}, and leaves any later bytes unread. */
   public static Piece read(ByteReader reader, FileLayout layout) {
     int chunkIndex = reader.readBounded(layout.getChunkCount() - 1);
@@ -23,14 +20,16 @@ public record Piece(int chunkIndex, int start, int end, ByteReader data) {
     return new Piece(chunkIndex, start, end, reader.readSlice(length));
   }
 
-  /** Writes the piece of {@code chunk} from {@code start} until {@code end}. */
-  public static ByteWriter write(
-      ByteWriter writer, FileLayout layout, int chunkIndex, byte[] chunk, int start, int end) {
-    int offset = layout.getStoredBytes(chunkIndex, start);
-    return writer
-        .writeVarint(chunkIndex)
-        .writeVarint(start)
-        .writeVarint(end - start - 1L)
-        .writeRaw(chunk, offset, layout.getStoredBytes(chunkIndex, end) - offset);
+  /** Returns a view of {@code chunk} from {@code start} until {@code end}. */
+  public static Piece sliceChunk(
+      FileLayout layout, int chunkIndex, byte[] chunk, int start, int end) {
+    ByteReader data = new ByteReader(chunk).readSlice(layout.getStoredBytes(chunkIndex, end));
+    data.skipBytes(layout.getStoredBytes(chunkIndex, start));
+    return new Piece(chunkIndex, start, end, data);
+  }
+
+  /** Writes the fields that precede {@link #data} in a record. */
+  public ByteWriter writeHeader(ByteWriter writer) {
+    return writer.writeVarint(chunkIndex).writeVarint(start).writeVarint(end - start - 1L);
   }
 }

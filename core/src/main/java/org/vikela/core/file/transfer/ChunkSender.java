@@ -9,7 +9,6 @@ import org.vikela.core.file.content.Manifest;
 import org.vikela.core.file.content.Piece;
 import org.vikela.core.file.local.Custody;
 import org.vikela.core.file.storage.ContentReader;
-import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.MalformedDataException;
 
 /** Answers one peer's fetches, one file at a time, in pieces that fit the session's batches. */
@@ -169,11 +168,7 @@ final class ChunkSender {
     if (chunk == null) {
       return 0;
     }
-    int storedBytes =
-        layout.getStoredBytes(chunkIndex, end) - layout.getStoredBytes(chunkIndex, start);
-    ByteWriter record = RecordType.PIECE.createRecord(Piece.MAX_HEADER_BYTES + storedBytes);
-    channel.sendContent(
-        Piece.write(record, layout, chunkIndex, chunk, start, end), end - start, storedBytes);
+    channel.sendPiece(Piece.sliceChunk(layout, chunkIndex, chunk, start, end));
     return end - start;
   }
 }

@@ -3,6 +3,7 @@ package org.vikela.core.file.transfer;
 import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
 import org.vikela.core.discovery.EnergyUse;
+import org.vikela.core.file.content.Piece;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Session;
 import org.vikela.core.wire.ByteWriter;
@@ -38,8 +39,11 @@ final class FileChannel {
     session.send(Channel.FILE, record);
   }
 
-  /** Sends a record with {@code storedBytes} of content that represent {@code nominalBytes}. */
-  void sendContent(ByteWriter record, int nominalBytes, int storedBytes) {
-    session.send(Channel.FILE, record, nominalBytes, nominalBytes - storedBytes);
+  void sendPiece(Piece piece) {
+    session.sendWithBody(
+        Channel.FILE,
+        piece.writeHeader(RecordType.PIECE.createRecord()),
+        piece.data(),
+        piece.end() - piece.start());
   }
 }

@@ -92,8 +92,4 @@ enum RecordType {
   ByteWriter createRecord() {
     return new ByteWriter().writeByte(code);
   }
-
-  ByteWriter createRecord(int bodyBytes) {
-    return new ByteWriter(1 + bodyBytes).writeByte(code);
-  }
 }

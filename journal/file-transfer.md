@@ -141,3 +141,41 @@ from fully compiled callers, and with 2 MB frames those are called too seldom to
 What remains is three SHA-256 passes, two of AES-GCM, and copies. Hashing the file as it arrives would save
 reading it back, but could report a file whose earlier chunks have since been lost as complete, so it was
 not done.
+
+### Copies, wake-ups and the compiler
+
+On an idle machine the three transfers took 1.87, 1.48 and 1.66 s, 4.19 times a bare copy of 0.40 s; the
+requirement is 4. The guess was copying again, and it was wrong again. `perf` and each thread's CPU time
+give about this for one transfer on a loaded machine:
+
+| work, both nodes | CPU ms |
+| --- | --- |
+| Three passes of SHA-256, and two of AES-GCM | 510 |
+| The kernel: page cache, fsync, TCP and thread wake-ups | 370 |
+| The two compilers | 220-430 |
+| The interpreter: code that runs once a chunk runs 97 times a file | 165 |
+| The collector, mostly full collections of promoted 2 MB arrays | 120 |
+| Zeroing seven 2 MB arrays a chunk, and copies to and from native buffers | 100 |
+| The receiver's API; in the first transfer, which makes its first calls | 30; 200 |
+
+Each variant ran once, at the same time as the unchanged build. Totals vary by about 100 ms between runs, so
+the table gives the part that a change affects, as the mean of three transfers.
+
+| change, by itself | effect on one transfer | kept |
+| --- | --- | --- |
+| A piece is copied from its chunk straight into the frame | Sender: 593 to 557 ms | yes |
+| The node inlines as little as the simulator | C2: 160 to 81 ms | yes |
+| At most one acknowledgement in 2 ms within a frame, in place of one for each read | Below the noise | yes |
+| File reads and writes of at most 256 KiB | Below the noise | yes |
+| The last two and the inlining, after the first | Kernel: 383 to 313 ms | |
+| C1 thresholds 5 or 10 times as high | C1 saves up to 140 ms, but the total is the same | no |
+| Less inlining in C1 | C1: 170 to 154 ms | no |
+| `SurvivorRatio=2` | Collector: 120 to 150 ms | no |
+| `NewRatio=1` with `SurvivorRatio=4` | Collector: 119 to 72 ms, but a 64 MB heap has 11 MB less for old objects | no |
+
+Together the four changes save 8%. In two simultaneous pairs of `TransferBenchmark` runs at a load average
+of 30, the mean went from 1.88 to 1.72 s, beside bare copies of 0.38-0.46 s.
+
+The goal of 2 times is 0.80 s, and cryptography and the kernel alone take 0.88 s. The sender's hash pass,
+about 120 ms, stays although the store has a CRC: a holder that served a corrupt chunk with a valid CRC would
+never learn that its copy is not whole. Decrypting in place is untried, because frames are immutable by contract.

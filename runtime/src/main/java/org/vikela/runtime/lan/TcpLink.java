@@ -35,6 +35,9 @@ final class TcpLink {
   private static final int BUFFER_BYTES = 16 << 10;
   private static final byte[] NO_FRAME = {};
 
+  /** Limits acknowledgements within a frame; each wakes a thread at both ends. */
+  private static final long MIN_ACKNOWLEDGEMENT_INTERVAL_MICROS = 2_000;
+
   private final long id;
   private final int address;
   private final Socket socket;
@@ -44,6 +47,7 @@ final class TcpLink {
   private final Deque<byte[]> queuedFrames = new ArrayDeque<>();
   private long receivedBytes;
   private long reportedReceivedBytes;
+  private long nextAcknowledgementMicros;
 
   /** When the device closed the link; it expects no further event for it. */
   private volatile long releasedMicros = Long.MAX_VALUE;
@@ -169,14 +173,18 @@ final class TcpLink {
         throw new EOFException("the link closed within a frame");
       }
       offset += byteCount;
-      addReceivedBytes(byteCount);
+      addReceivedBytes(byteCount, offset == length);
     }
     return frame;
   }
 
-  private synchronized void addReceivedBytes(int byteCount) {
+  private synchronized void addReceivedBytes(int byteCount, boolean frameComplete) {
     receivedBytes += byteCount;
-    notifyAll();
+    long nowMicros = context.clock().getAsLong();
+    if (frameComplete || nowMicros >= nextAcknowledgementMicros) {
+      nextAcknowledgementMicros = nowMicros + MIN_ACKNOWLEDGEMENT_INTERVAL_MICROS;
+      notifyAll();
+    }
   }
 
   private synchronized long takeReceivedBytes() {

@@ -9,6 +9,9 @@ import org.vikela.runtime.store.port.FilePort;
 
 /** The operating system's files. */
 public final class SystemFiles implements FilePort {
+  /** Each read or write passes through a native buffer of its size, which should stay in cache. */
+  private static final int MAX_CALL_BYTES = 256 << 10;
+
   @Override
   public FilePort.Handle openFile(Path file, boolean writable) throws IOException {
     return new OpenFile(new RandomAccessFile(file.toFile(), writable ? "rw" : "r"));
@@ -45,14 +48,18 @@ public final class SystemFiles implements FilePort {
     public byte[] readBytes(long offset, int length) throws IOException {
       byte[] bytes = new byte[length];
       file.seek(offset);
-      file.readFully(bytes);
+      for (int start = 0; start < length; start += MAX_CALL_BYTES) {
+        file.readFully(bytes, start, Math.min(MAX_CALL_BYTES, length - start));
+      }
       return bytes;
     }
 
     @Override
     public void writeBytes(long offset, byte[] bytes) throws IOException {
       file.seek(offset);
-      file.write(bytes);
+      for (int start = 0; start < bytes.length; start += MAX_CALL_BYTES) {
+        file.write(bytes, start, Math.min(MAX_CALL_BYTES, bytes.length - start));
+      }
     }
 
     @Override

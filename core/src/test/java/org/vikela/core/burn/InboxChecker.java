@@ -180,7 +180,7 @@ final class InboxChecker {
     world.assertTrue(
         previous == null
             || previous.serial < note.serial
-            || previous.showingErased
+            || (previous.equals(note) ? note.showingErased : previous.mayRepeat)
             || (world.rewoundCounters.contains(note.sender) && !isAncestorOf(note, previous)),
         "a message was shown after a later one",
         note);

@@ -446,12 +446,29 @@ Nine runs confirmed 15,375 notes. The last two, at `58f4c25`, had no violation:
 expiry. The rounding that lets expiries share wakes tested a flag that also meant "withdrawn". `3e4ff30`
 fixes it, and both seeds then passed.
 
-**One weakness remains.** A sender's last token never moves. A note whose other tokens were lost therefore
-stays with its sender although a live path exists, and blocks the later notes of its stream, urgent ones too.
-With small limits, every run ended with 11 to 91 such notes, after carriers were fenced or revoked, or notes
-were readdressed. At 48, one run in four ended with 23, after damage had fenced their sender. The promises
-allow this delay, so the validator now counts these notes apart; no run lasted until they expired. A fix needs a
-relay that forwards a body without storing it.
+**A second defect, which a relaxed rule hid.** A sender's last token never moves. A note whose other tokens were
+lost therefore stayed with its sender although a live path existed, and blocked the later notes of its stream,
+urgent ones too. With small limits, every run ended with 11 to 91 such notes, after carriers were fenced or
+revoked, or notes were readdressed. At 48, one run in four ended with 23, after damage had fenced their sender.
+
+The validator first required an outcome for every note. After that rule failed, it was changed to count these
+notes apart, which was wrong; "no violation" above depends on that change. With the strict rule restored, the
+last run of seed 6 has 96 violations: 91 notes with no outcome, 5 of which also count as stuck streams.
+
+[Transit](transit.md) fixes the defect. It ran with the same seeds, load and faults, and the strict rule:
+
+| Seed; limits | Confirmed notes | Still `saved` | Recovery, s | Violations |
+| --- | --- | --- | --- | --- |
+| 6; small | 1,620 | 0 | 13 | One exit, one unexpected 400 |
+| 5; 48 | 1,716 | 0 | 14 | One exit |
+| 6; small, repeated | 1,657 | 0 | 24 | 0 |
+| 5; 48, repeated | 1,689 | 0 | 16 | 0 |
+
+Both exits were by SIGHUP, of nodes that were paused when the shell that had launched the recorders ended. The
+runs were repeated under a shell that stayed. **The 400 is not fixed,** and its absence from the repeat is
+chance: half a second after it started from a wiped store, a clinic had only its first roster, and refused a
+note to an enrolled worker as "not in the roster". Its status had `roster_current` false, and it had the whole
+roster two seconds later. A client does not retry a 400.
 
 **Mistakes in the validator.** It detects 25 of 25 altered records, but at first missed a deleted title, because any
 two lost disks excused that. It also raised false alarms, each traced in the record before its rule changed.
@@ -461,6 +478,7 @@ expect a repaired store's report, or the fence after flips in both copies of a k
 | Test reviewed | Verdict |
 | --- | --- |
 | Burn: one restored counter excused every later reordering, and any stall behind an erased entry. | Too loose. The first excuse is narrowed and the second removed; seeds 1-2,000 pass. |
+| The narrowed excuse, reviewed by another model | Stricter than before, but it outlasted a second showing of the erased note. It now ends there; seeds 1-2,000 pass. |
 | Burn: revived tokens, and repeats or gaps for erased entries | These are the documented limits. |
 | `delay_s` may be 60 s low; a lost machine's clients need not retry; the truncated log | Kept. The manual allows an hour's error. |
 | Crowds: the receipt after a carrier's delivery, and the rare form | Ported; the form now needs a second custodian, not one in each village. |

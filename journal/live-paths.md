@@ -12,7 +12,7 @@ came back.
 | Option | Outcome |
 | --- | --- |
 | The destination requests its missing predecessors | Built, but not sufficient: a last note has no successor to reveal it, and an urgent copy can be stuck too |
-| A relay passes a body through its memory, with no token | Not built. It would also free a note whose sender has the only token, but it stretches the copy limit. |
+| A relay passes a body through its memory, with no token | [Built later](transit.md), only for a note whose sender has no spare token |
 | A peer lists the devices that it hears | Not built: it repairs one hop only |
 | **A distance vector whose metric is the age of its evidence** | One token and the receipt follow it, and a new path reopens sessions |
 
@@ -47,6 +47,6 @@ destination. Its first version applied to 18 notes in 60 seeds, so it now scatte
 | A link that had just ended outranked a working path, and nothing happened when it went stale | A device asks the neighbors whose paths lost again after 30 s, up to three times for each change |
 | With 15 s for each hop, a dead direct link beat a live path of three hops for half a minute | 5 s |
 
-With these, 2,000 seeds show and confirm all of 8,807 notes within two minutes. The rule excludes a note
+With these, 2,000 seeds show and confirm all of 8,807 notes within two minutes. The rule excluded a note
 whose only token is its sender's, streams with an expired predecessor or a lost disk, and a seed in which a
-carrier fences itself during the check.
+carrier fences itself during the check. [Transit](transit.md) has since removed the first and last exclusions.

@@ -5,20 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.OutboxState;
-import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 
 /**
  * After a run's faults, the devices form a fixed tree in which one relay alone hears a destination,
  * and they open every session themselves. The other senders never meet that destination, yet each
- * of their notes that the copy limit lets move must be shown and confirmed within two minutes.
- * {@code -Dburn.liveness.seeds=COUNT} runs more seeds.
+ * of their live notes must be shown and confirmed within two minutes. {@code
+ * -Dburn.liveness.seeds=COUNT} runs more seeds.
  */
 class RelayLivenessTest {
   private static final int ACTION_COUNT = 100;
@@ -62,22 +60,11 @@ class RelayLivenessTest {
             .filter(
                 note -> note.destination.equals(destination) && !note.sender.equals(devices.get(0)))
             .toList();
-    List<Long> incarnations = listIncarnations(devices);
     world.network.runFor(TIMEOUT_MICROS);
-    if (!incarnations.equals(listIncarnations(devices))) {
-      // A carrier has only now learned that its disk was restored, and had to drop its tokens.
-      return 0;
-    }
     assertThat(expected)
         .as("seed %d", seed)
         .allMatch(note -> note.shown && note.hasState(OutboxState.DELIVERED));
     return expected.size();
-  }
-
-  private static List<Long> listIncarnations(List<TestDevice> devices) {
-    return devices.stream()
-        .map(device -> device.read(services -> services.status().getIncarnation()))
-        .toList();
   }
 
   /** Leaves the tokens of new notes at random carriers, through cuts and restarts. */
@@ -107,17 +94,11 @@ class RelayLivenessTest {
             .filter(
                 other ->
                     other.sender.equals(note.sender) && other.destination.equals(note.destination))
-            .allMatch(other -> other.shown || other.entry == null || canMove(world, other));
+            .allMatch(other -> other.shown || other.entry == null || isLive(world, other));
   }
 
-  /** Returns whether {@code note} is live and has a token besides the one that its sender keeps. */
-  private static boolean canMove(World world, Submission note) {
-    long messageId = Objects.requireNonNull(note.entry).messageId();
+  private static boolean isLive(World world, Submission note) {
     return note.hasState(OutboxState.SAVED)
-        && note.getExpiryMicros() > world.network.getNowMicros() + TIMEOUT_MICROS
-        && world.listEnrolled().stream()
-                .mapToInt(device -> TestApp.getTokenCount(device, messageId))
-                .sum()
-            > 1;
+        && note.getExpiryMicros() > world.network.getNowMicros() + TIMEOUT_MICROS;
   }
 }

@@ -40,6 +40,8 @@ public final class MessageProtocol implements Protocol {
   private final NoteIntake intake;
   private final LivePaths paths;
   private final Settlement settlement;
+  private final TransitBuffer transitBuffer;
+  private final TransitScheduler transitScheduler;
 
   private final KeyCache keys = new KeyCache();
   private final Map<Integer, PeerExchange> exchangesByPeer = new LinkedHashMap<>();
@@ -68,6 +70,10 @@ public final class MessageProtocol implements Protocol {
             membership.getSelf().index(),
             index -> sessions.reopen(index, Reopening.ROUTINE));
     settlement = new Settlement(intake);
+    transitBuffer = new TransitBuffer(kernel.getClock(), kernel.getTimers());
+    transitScheduler =
+        new TransitScheduler(
+            kernel, relay.buffer(), transitBuffer, paths, index -> requestPoll(index, false));
     reconnector = new Reconnector(kernel.getClock(), sessions, paths);
     sessions
         .getNeighborhood()
@@ -82,7 +88,11 @@ public final class MessageProtocol implements Protocol {
   public Conversation open(Session session) {
     PathExchange pathExchange =
         new PathExchange(session, kernel.getClock(), paths, this::needsPathTo);
-    PeerExchange exchange = new PeerExchange(this, session, relay, pathExchange, settlement);
+    TransitExchange transit =
+        new TransitExchange(
+            session, kernel.getClock(), paths, transitBuffer, transitScheduler, this::requestPoll);
+    PeerExchange exchange =
+        new PeerExchange(this, session, relay, pathExchange, transit, settlement);
     exchangesByPeer.put(session.getPeer().index(), exchange);
     return exchange;
   }
@@ -141,7 +151,14 @@ public final class MessageProtocol implements Protocol {
             session.getPeer().index(), route, directOnly, paths, buffer, kernel.getClock());
     TransferSender transfers =
         new TransferSender(kernel, session, buffer, intake, policy, hasEnergyFor);
-    OfferSender offers = new OfferSender(session, policy, transfers, hasEnergyFor, wholeIds);
+    OfferSender offers =
+        new OfferSender(
+            session,
+            policy,
+            transfers,
+            hasEnergyFor,
+            wholeIds,
+            copy -> transitScheduler.onCopyOffered(copy, session.getPeer().index()));
     offers.addCopies(buffer.listUnexpiredCopies(kernel.getClock().getAgeMicros()));
     List<RumorExchange> topics = new ArrayList<>();
     for (Topic topic : relay.listTopics()) {
@@ -164,6 +181,16 @@ public final class MessageProtocol implements Protocol {
 
   boolean hasSpareEnergy(EnergyUse use) {
     return discovery.getSpareJoules(use) > 0;
+  }
+
+  /** Polls the open session with {@code peerIndex}, or requests a session if there is none. */
+  void requestPoll(int peerIndex, boolean urgent) {
+    PeerExchange exchange = exchangesByPeer.get(peerIndex);
+    if (exchange != null) {
+      exchange.requestPoll();
+    } else {
+      reconnector.requestSession(peerIndex, urgent);
+    }
   }
 
   void removeExchange(int peerIndex, boolean pathsUnsent) {

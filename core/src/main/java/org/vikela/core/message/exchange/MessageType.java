@@ -68,6 +68,12 @@ enum MessageType {
    * predecessor.
    */
   OLDEST_PENDING(14),
+  /**
+   * A note to forward along a live path with no token: its timeout in milliseconds, an urgency
+   * flag, an {@code Age} and the length-prefixed {@code SealedNote}. A device that has its receipt
+   * answers with {@link #RUMORS}.
+   */
+  TRANSIT(15),
   /** A record of a later version, which is skipped. */
   UNKNOWN(-1);
 

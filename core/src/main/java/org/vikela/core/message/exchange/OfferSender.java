@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.message.buffer.Copy;
@@ -36,6 +37,7 @@ final class OfferSender {
   private final TransferSender transfers;
   private final Predicate<EnergyUse> hasEnergyFor;
   private final boolean wholeIds;
+  private final Consumer<Copy> answerListener;
   private final FairQueue unoffered;
   private final Deque<List<Copy>> unansweredPages = new ArrayDeque<>();
 
@@ -45,17 +47,20 @@ final class OfferSender {
   private final IdIndex<Copy> changedRoutineCopies = new IdIndex<>(Copy::getMessageId);
   private boolean changedSinceLastPage;
 
+  /** {@code answerListener} gets each offered copy, once the peer's answer has been applied. */
   OfferSender(
       Session session,
       TokenPolicy policy,
       TransferSender transfers,
       Predicate<EnergyUse> hasEnergyFor,
-      boolean wholeIds) {
+      boolean wholeIds,
+      Consumer<Copy> answerListener) {
     this.session = session;
     this.policy = policy;
     this.transfers = transfers;
     this.hasEnergyFor = hasEnergyFor;
     this.wholeIds = wholeIds;
+    this.answerListener = answerListener;
     unoffered = new FairQueue(session.getPeer().index());
   }
 
@@ -119,6 +124,7 @@ final class OfferSender {
       throw new MalformedDataException("an answer arrived with no offer outstanding");
     }
     page.forEach(copy -> transfers.onOfferAnswered(copy, Reply.read(message)));
+    page.forEach(answerListener);
   }
 
   /** Takes a page, grouped by twice the code of the traffic class, plus 1 for direct notes. */

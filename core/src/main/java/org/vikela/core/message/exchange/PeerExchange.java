@@ -4,6 +4,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.message.buffer.Copy;
@@ -31,6 +32,7 @@ final class PeerExchange implements Conversation {
   private final int peerIndex;
   private final Relay relay;
   private final PathExchange paths;
+  private final TransitExchange transit;
   private final Settlement settlement;
   private final AnnouncementSender announcements;
   private final TransferReceiver receiver;
@@ -43,11 +45,13 @@ final class PeerExchange implements Conversation {
       Session session,
       Relay relay,
       PathExchange paths,
+      TransitExchange transit,
       Settlement settlement) {
     this.protocol = protocol;
     this.session = session;
     this.relay = relay;
     this.paths = paths;
+    this.transit = transit;
     this.settlement = settlement;
     peerIndex = session.getPeer().index();
     announcements = new AnnouncementSender(session, relay.incarnations());
@@ -72,6 +76,10 @@ final class PeerExchange implements Conversation {
       case ANSWER -> requireSenders().offers().onAnswer(message);
       case BODIES -> receiver.onBodies(message);
       case TOKENS -> receiver.onTokens(message);
+      case TRANSIT ->
+          withTopic(
+              relay.receipts().getCode(),
+              receipts -> receiver.onTransit(message, transit, receipts));
       case RESULT -> requireSenders().transfers().onResult(message);
       case SETTLEMENT_QUERY -> settlement.onQuery(session, message);
       case SETTLEMENT -> onSettlement(message);
@@ -100,6 +108,7 @@ final class PeerExchange implements Conversation {
     receiver.sendOwnReports();
     sendOffers(senders);
     paths.sendPathsIfDue();
+    batchSent |= transit.sendBatch(batchSent || isAwaitingReply(), this::hasEnergyFor);
     energyInStep.clear();
     return batchSent;
   }
@@ -125,6 +134,9 @@ final class PeerExchange implements Conversation {
   @Override
   public void onClosed(boolean acknowledged) {
     protocol.removeExchange(peerIndex, paths.hasUnsentChange());
+    if (senders != null && transit.hasUnsentBodies()) {
+      protocol.requestPoll(peerIndex, false);
+    }
     receiver.onClosed(settlement);
     if (senders != null) {
       senders.transfers().onClosed(settlement);
@@ -144,6 +156,10 @@ final class PeerExchange implements Conversation {
     }
     senders.topics().forEach(topic -> topic.pushAlongPaths(rumors));
     sendOffers(senders);
+  }
+
+  void requestPoll() {
+    session.requestPoll();
   }
 
   void markPathsChanged() {
@@ -186,10 +202,13 @@ final class PeerExchange implements Conversation {
 
   /** Skips a topic of a later version. */
   private void dispatchToTopic(ByteReader message, BiConsumer<RumorExchange, ByteReader> handler) {
-    long code = message.readVarint();
+    withTopic(message.readVarint(), topic -> handler.accept(topic, message));
+  }
+
+  private void withTopic(long code, Consumer<RumorExchange> action) {
     for (RumorExchange topic : requireSenders().topics()) {
       if (topic.getTopicCode() == code) {
-        handler.accept(topic, message);
+        action.accept(topic);
       }
     }
   }

@@ -39,11 +39,15 @@ final class Reconnector {
     sessions.reopen(uninformed, Reopening.ROUTINE);
   }
 
+  void requestSession(int deviceIndex, boolean urgent) {
+    sessions.reopen(deviceIndex, urgent ? Reopening.URGENT : Reopening.PREFERRED);
+  }
+
   /** A destination that comes into range goes before the other neighbors. */
   void onContactStarted(int deviceIndex, CopyBuffer buffer) {
     List<Copy> copies = buffer.getCopies(deviceIndex);
     if (!copies.isEmpty()) {
-      sessions.reopen(deviceIndex, selectReopening(copies.stream().anyMatch(Copy::isUrgent)));
+      requestSession(deviceIndex, copies.stream().anyMatch(Copy::isUrgent));
     }
   }
 
@@ -64,16 +68,12 @@ final class Reconnector {
     urgencyByTarget.forEach(
         (index, urgentTarget) -> {
           if (index != LivePaths.NO_PATH && hasNoSession.test(index)) {
-            sessions.reopen(index, selectReopening(urgentTarget));
+            requestSession(index, urgentTarget);
           }
         });
     if (!sources.isEmpty() || !rumors.isEmpty()) {
       sessions.reopen(hasNoSession, carriersNeeded ? Reopening.PREFERRED : Reopening.ROUTINE);
     }
-  }
-
-  private static Reopening selectReopening(boolean urgent) {
-    return urgent ? Reopening.URGENT : Reopening.PREFERRED;
   }
 
   private void addTarget(Map<Integer, Boolean> urgencyByTarget, int deviceIndex, boolean urgent) {

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.gossip.Rumor;
@@ -141,12 +142,7 @@ final class RumorExchange {
               + " were offered");
     }
     if (!missing.isEmpty()) {
-      ByteWriter rumors = createMessage(MessageType.RUMORS).writeVarint(missing.cardinality());
-      for (int index : missing.stream().toArray()) {
-        unansweredPage.get(index).writeForPeer(rumors);
-        topic.writeAge(unansweredPage.get(index), rumors);
-      }
-      session.send(Channel.MESSAGE, rumors);
+      sendRumors(missing.stream().mapToObj(unansweredPage::get).collect(Collectors.toList()));
     }
     for (int index = 0; index < unansweredPage.size(); index++) {
       Rumor rumor = unansweredPage.get(index);
@@ -156,6 +152,15 @@ final class RumorExchange {
       rumor.addTokens(-rumor.getPeerTokenCount());
     }
     unansweredPage.clear();
+  }
+
+  void sendRumors(List<Rumor> rumors) {
+    ByteWriter message = createMessage(MessageType.RUMORS).writeVarint(rumors.size());
+    for (Rumor rumor : rumors) {
+      rumor.writeForPeer(message);
+      topic.writeAge(rumor, message);
+    }
+    session.send(Channel.MESSAGE, message);
   }
 
   void onRumors(ByteReader message) {

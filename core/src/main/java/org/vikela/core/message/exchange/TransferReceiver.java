@@ -118,6 +118,26 @@ final class TransferReceiver {
     sendResult(replies);
   }
 
+  /**
+   * Delivers or forwards a body in transit. Its receipt is returned as a new rumor, because the
+   * body proves that the sender lacks it, even if it once arrived there.
+   */
+  void onTransit(ByteReader message, TransitExchange transit, RumorExchange receipts) {
+    TransitBuffer.Body body = transit.readBody(message, intake);
+    StreamId stream = body.note().header().stream();
+    Reply reply =
+        receiveWithoutToken(
+            new StagedBody(body.note(), body.age(), body.stampMicros(), body.urgent()));
+    Rumor receipt = intake.findReceipt(body.note().getMessageId());
+    if (receipt != null && receipt.getHash().equals(body.note().hash())) {
+      Rumor renewed = new Rumor(receipt.getContent(), stream.sender(), receipt.isUrgent());
+      renewed.addTokens(receipt.getPeerTokenCount());
+      receipts.sendRumors(List.of(renewed));
+    } else if (reply.kind() != Reply.Kind.REFUSED && !intake.isForThisDevice(stream)) {
+      transit.forwardBody(body);
+    }
+  }
+
   void onTokens(ByteReader message) {
     tokenRecordCount++;
     List<Reply> replies = new ArrayList<>();
@@ -168,7 +188,7 @@ final class TransferReceiver {
         : reply;
   }
 
-  private Reply receiveBody(StagedBody body) {
+  private Reply receiveWithoutToken(StagedBody body) {
     Reply reply =
         intake.receiveNote(
             body.note(), body.age(), body.stampMicros(), body.urgent(), 0, peerIndex);
@@ -178,6 +198,14 @@ final class TransferReceiver {
     } else if (intake.isForThisDevice(stream)) {
       arrivalListener.accept(stream.sender());
       cursors.onNoteBrought(stream.sender());
+    }
+    return reply;
+  }
+
+  private Reply receiveBody(StagedBody body) {
+    Reply reply = receiveWithoutToken(body);
+    if (reply.kind() != Reply.Kind.REFUSED
+        && intake.isForThisDevice(body.note().header().stream())) {
       awaitedCount = Math.max(0, awaitedCount - 1);
     }
     if (!reply.isStaged()) {

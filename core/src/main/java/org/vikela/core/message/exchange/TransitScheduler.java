@@ -1,0 +1,185 @@
+package org.vikela.core.message.exchange;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import org.vikela.core.kernel.DeviceClock;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Timers;
+import org.vikela.core.message.buffer.Copy;
+import org.vikela.core.message.buffer.CopyBuffer;
+
+/**
+ * Decides when own notes with no spare token enter the {@link TransitBuffer}: when the oldest note
+ * for a destination stays unconfirmed although a live path leads there through a carrier. Attempts
+ * back off exponentially until that note has an outcome. Soft state.
+ */
+final class TransitScheduler {
+  /** A token and its receipt usually cross a live path within this time. */
+  private static final long MIN_INTERVAL_MICROS = 10 * Micros.SECOND;
+
+  /** Permanent neighbors have a session this often in any case. */
+  private static final long MAX_INTERVAL_MICROS = Micros.HOUR;
+
+  private static final double BACKOFF_FACTOR = 1.25;
+
+  /** An attempt ends with the note that reaches this size. */
+  private static final int ATTEMPT_BYTES = 128 << 10;
+
+  private final DeviceClock clock;
+  private final Timers timers;
+  private final CopyBuffer copies;
+  private final TransitBuffer transit;
+  private final LivePaths paths;
+  private final IntConsumer pollRequester;
+  private final Map<Integer, Schedule> schedulesByDestination = new HashMap<>();
+
+  /** The schedules whose next attempt waits only for a session with the next hop. */
+  private final Set<Schedule> dueSchedules = new LinkedHashSet<>();
+
+  /** {@code pollRequester} is given the next hop of each attempt that becomes due. */
+  TransitScheduler(
+      Kernel kernel,
+      CopyBuffer copies,
+      TransitBuffer transit,
+      LivePaths paths,
+      IntConsumer pollRequester) {
+    clock = kernel.getClock();
+    timers = kernel.getTimers();
+    this.copies = copies;
+    this.transit = transit;
+    this.paths = paths;
+    this.pollRequester = pollRequester;
+  }
+
+  /** Schedules an attempt if {@code copy} is an own note and its live path uses that carrier. */
+  void onCopyOffered(Copy copy, int peerIndex) {
+    int destination = copy.getDestination();
+    if (copies.isOwn(copy)
+        && destination != peerIndex
+        && paths.findNextHop(destination) == peerIndex) {
+      schedulesByDestination.computeIfAbsent(destination, Schedule::new).resumeTimer();
+    }
+  }
+
+  boolean hasDueAttempt(int nextHop) {
+    return !dueSchedules.isEmpty()
+        && dueSchedules.stream().anyMatch(schedule -> schedule.findNextHop() == nextHop);
+  }
+
+  /** Adds the bodies of the due attempts through {@code nextHop} to the transit buffer. */
+  void startDueAttempts(int nextHop) {
+    for (Iterator<Schedule> due = dueSchedules.iterator(); due.hasNext(); ) {
+      Schedule schedule = due.next();
+      if (schedule.findNextHop() == nextHop) {
+        due.remove();
+        schedule.startAttempt();
+      }
+    }
+  }
+
+  /** The attempts for one destination. */
+  private final class Schedule {
+    private final int destination;
+    private final Timers.Timer timer = timers.createTimer(this::onTimeout);
+    private long oldestMessageId;
+    private long intervalMicros = MIN_INTERVAL_MICROS;
+    private long nextAttemptMicros = Long.MIN_VALUE;
+
+    Schedule(int destination) {
+      this.destination = destination;
+    }
+
+    int findNextHop() {
+      return paths.findNextHop(destination);
+    }
+
+    void resumeTimer() {
+      if (!resetAfterProgress() && !timer.isScheduled() && !dueSchedules.contains(this)) {
+        timer.scheduleAfter(MIN_INTERVAL_MICROS);
+      }
+    }
+
+    /** The bodies time out before the next attempt, and share a priority to stay in send order. */
+    void startAttempt() {
+      long nowMicros = clock.getMonotonicMicros();
+      long deadlineMicros = nowMicros + Math.min(intervalMicros, TransitBuffer.MAX_TIMEOUT_MICROS);
+      boolean urgent = copies.getOwnCopies(destination).stream().anyMatch(Copy::isUrgent);
+      nextAttemptMicros = nowMicros + intervalMicros;
+      timer.scheduleAt(deadlineMicros);
+      boolean bodyAdded = false;
+      for (Copy copy : selectCopies()) {
+        TransitBuffer.Body body =
+            new TransitBuffer.Body(
+                copies.readNote(copy),
+                copy.getAge(clock),
+                clock.getAgeMicros(),
+                urgent,
+                copy.getSender(),
+                deadlineMicros);
+        if (!transit.addBody(body)) {
+          break;
+        }
+        bodyAdded = true;
+      }
+      // An attempt that found the buffer full keeps its interval, and so goes first next time.
+      if (bodyAdded) {
+        intervalMicros = Math.min(MAX_INTERVAL_MICROS, (long) (intervalMicros * BACKOFF_FACTOR));
+      }
+    }
+
+    /** With no copy to send, the timer stays off until the next offer along a live path. */
+    private void onTimeout() {
+      if (resetAfterProgress()) {
+        return;
+      }
+      if (clock.getMonotonicMicros() < nextAttemptMicros) {
+        timer.scheduleAt(nextAttemptMicros);
+      } else if (!selectCopies().isEmpty()) {
+        dueSchedules.add(this);
+        pollRequester.accept(findNextHop());
+      }
+    }
+
+    /** Ends the backoff, and returns true, if the oldest unconfirmed note has changed. */
+    private boolean resetAfterProgress() {
+      List<Copy> ownCopies = copies.getOwnCopies(destination);
+      if (ownCopies.isEmpty()) {
+        timer.cancel();
+        schedulesByDestination.remove(destination);
+      } else if (ownCopies.get(0).getMessageId() == oldestMessageId) {
+        return false;
+      } else {
+        oldestMessageId = ownCopies.get(0).getMessageId();
+        intervalMicros = MIN_INTERVAL_MICROS;
+        nextAttemptMicros = clock.getMonotonicMicros() + intervalMicros;
+        timer.scheduleAt(nextAttemptMicros);
+      }
+      dueSchedules.remove(this);
+      return true;
+    }
+
+    /** Returns the first live notes with no spare token, or none without a path via a carrier. */
+    private List<Copy> selectCopies() {
+      List<Copy> selected = new ArrayList<>();
+      if (findNextHop() == LivePaths.NO_PATH || findNextHop() == destination) {
+        return selected;
+      }
+      Iterator<Copy> ownCopies = copies.getOwnCopies(destination).iterator();
+      for (int remainingBytes = ATTEMPT_BYTES; remainingBytes > 0 && ownCopies.hasNext(); ) {
+        Copy copy = ownCopies.next();
+        if (copy.getTokenCount() == 1 && copy.getExpiryMicros() > clock.getAgeMicros()) {
+          selected.add(copy);
+          remainingBytes -= TransitBuffer.computeReservationBytes(copy.getSizeBytes());
+        }
+      }
+      return selected;
+    }
+  }
+}

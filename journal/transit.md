@@ -1,0 +1,56 @@
+# Notes with no spare token
+
+## Problem
+
+A sender keeps its last token, and lost tokens are never issued again. After a fence, or after its carriers
+lost their disks, a note could therefore go only straight to its destination, and its whole stream waited
+behind it. [Real nodes](black-box-faults.md#real-nodes-for-040) ended with up to 91 such notes, with every link up.
+
+## Options
+
+Only the last was built and measured.
+
+| Option | Objection |
+| --- | --- |
+| The sender gives its last token to a live path | One cut or lost disk then loses a saved note |
+| The sender issues tokens again | It cannot know that the old ones are gone, so flash copies could exceed the limit |
+| Carriers forward a body only while all links are open at once | Sessions close when idle, and a handset dials one at a time |
+| **Carriers hold a body in memory, for seconds** | The body is briefly on a device with no token, as in every handover |
+
+## Design
+
+| Risk | Bound |
+| --- | --- |
+| Needless traffic | The oldest note for a destination must stay unconfirmed for 10 s after an offer along a live path |
+| Copies | No carrier writes the body. Its timeout, at most 60 s, travels with it and ends before the next attempt, unless a link holds the frame for over a second. |
+| Loops | A carrier takes a note once for each timeout, and each hop deducts a second |
+| Memory | About 128 KiB for an attempt; a device reserves at most 512 KiB for a sender, and 2 MiB in all |
+| Energy beside a destination that refuses | The interval grows by a quarter for each attempt, up to an hour: at most 47 attempts in the first day |
+| Order | Bodies leave in send order, and the destination ignores one that would have to wait |
+
+A restored sender may lack a receipt that the network has marked as returned. A device that has the receipt
+answers a body in transit with it, without that mark.
+
+## Results
+
+| Check | Before | After |
+| --- | --- | --- |
+| `RelayLivenessTest`, without its exclusions for last tokens and fenced carriers | 10 of 100 seeds fail | 1,000 seeds pass, with 4,759 notes |
+| Burn test | | Seeds 1-2,000 pass |
+| Real nodes, seed 6, small limits: notes still `saved` | 91 | 0, in both runs |
+| The same, seed 5, limit 48 | 23 | 0, in both runs |
+
+`clinic` for 3 days, seed 1, with `--file-scale 1024`; one run each. It is too short to score a note, so the
+counts are from `note_results.csv`. No other scenario was measured again.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| Urgent notes of the first two days shown within 24 h, of 553 | 343 | 343 |
+| All notes shown; confirmed | 6,330; 4,053 | 6,327; 4,073 |
+| Discovery; transfer, mW | 4.20; 3.27 | 4.20; 3.24 |
+
+## Limits
+
+A note with no spare token still needs a chain of devices that are linked within a minute; no traveller can
+carry it. Paths expire after three minutes without sessions, so in a quiet network an attempt can wait for the
+hourly ones.

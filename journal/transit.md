@@ -40,14 +40,20 @@ answers a body in transit with it, without that mark.
 | Real nodes, seed 6, small limits: notes still `saved` | 91 | 0, in both runs |
 | The same, seed 5, limit 48 | 23 | 0, in both runs |
 
-`clinic` for 3 days, seed 1, with `--file-scale 1024`; one run each. It is too short to score a note, so the
-counts are from `note_results.csv`. No other scenario was measured again.
+The earlier counts of real nodes are from the builds of that check. All other figures compare `907668a` with and
+without this change.
+
+`clinic` ran for 3 days with `--file-scale 1024`, and `ward` for 10 days with no files; seed 1, one run each.
+Three days are too short to score a note, so those counts are from `note_results.csv`.
 
 | Figure | Before | After |
 | --- | --- | --- |
-| Urgent notes of the first two days shown within 24 h, of 553 | 343 | 343 |
+| `clinic`: urgent notes of the first two days shown within 24 h, of 553 | 343 | 343 |
 | All notes shown; confirmed | 6,330; 4,053 | 6,327; 4,073 |
 | Discovery; transfer, mW | 4.20; 3.27 | 4.20; 3.24 |
+| `ward`: urgent 24 h ratio | 0.896 | 0.902 |
+| Sessions | 31,591 | 31,674 |
+| Discovery; transfer, mW | 4.0; 0.2 | 4.0; 0.2 |
 
 ## Limits
 

@@ -465,10 +465,11 @@ last run of seed 6 has 96 violations: 91 notes with no outcome, 5 of which also 
 | 5; 48, repeated | 1,689 | 0 | 16 | 0 |
 
 Both exits were by SIGHUP, of nodes that were paused when the shell that had launched the recorders ended. The
-runs were repeated under a shell that stayed. **The 400 is not fixed,** and its absence from the repeat is
+runs were repeated under a shell that stayed. **The 400 was a defect,** and its absence from the repeat was
 chance: half a second after it started from a wiped store, a clinic had only its first roster, and refused a
 note to an enrolled worker as "not in the roster". Its status had `roster_current` false, and it had the whole
-roster two seconds later. A client does not retry a 400.
+roster two seconds later. A client does not retry a 400, so the answer is now 503 until the roster is
+confirmed (`MembershipTest`).
 
 **Mistakes in the validator.** It detects 25 of 25 altered records, but at first missed a deleted title, because any
 two lost disks excused that. It also raised false alarms, each traced in the record before its rule changed.

@@ -179,3 +179,7 @@ of 30, the mean went from 1.88 to 1.72 s, beside bare copies of 0.38-0.46 s.
 The goal of 2 times is 0.80 s, and cryptography and the kernel alone take 0.88 s. The sender's hash pass,
 about 120 ms, stays although the store has a CRC: a holder that served a corrupt chunk with a valid CRC would
 never learn that its copy is not whole. Decrypting in place is untried, because frames are immutable by contract.
+
+On an idle machine after these changes, three runs of three transfers took 1.88, 1.54, 1.49; 1.72, 1.50,
+1.46; and 1.73, 1.38, 1.44 CPU seconds, beside bare copies of 0.38-0.45 s. That is 4.0, 4.15 and 4.03 times
+each run's fastest bare copy, and 3.9 times their mean. The required 4 is still missed by the published method.

@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.RequestRejectedException;
+import org.vikela.core.kernel.RequestRejectedException.Reason;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.MalformedDataException;
@@ -171,6 +172,16 @@ public final class Membership {
   /** Returns whether {@link #isStandingKnown} is false for any device. */
   public boolean isRecovering() {
     return recovery.isRecovering();
+  }
+
+  /** Returns the refusal of an unknown {@code subject}, which is temporary during a recovery. */
+  public RequestRejectedException rejectUnknown(String subject) {
+    String message = subject + " is not in the roster";
+    return isRecovering()
+        ? new RequestRejectedException(
+            Reason.UNAVAILABLE,
+            message + ", which may be outdated after a reset; retry after meeting other devices")
+        : new RequestRejectedException(Reason.INVALID, message);
   }
 
   /**

@@ -71,9 +71,7 @@ public final class Trips {
     }
     Member resident = findResident(villageName);
     if (resident == null) {
-      throw new RequestRejectedException(
-          RequestRejectedException.Reason.INVALID,
-          "village '" + villageName + "' is not in the roster");
+      throw membership.rejectUnknown("village '" + villageName + "'");
     }
     String village = resident.enrolment().village();
     int villageIndex = resident.villageIndex();

@@ -1,6 +1,7 @@
 package org.vikela.core.identity;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,6 +10,9 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.Services;
+import org.vikela.core.kernel.RequestRejectedException;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.Priority;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
@@ -39,6 +43,18 @@ class MembershipTest {
     assertThat(getMembership(clinic).isRecovering()).isFalse();
     assertThat(getMembership(clinic).findMember(revoked.getIndex()).revoked()).isTrue();
     assertThat(getMembership(revoked).isWithdrawn()).isTrue();
+  }
+
+  @Test
+  void unknownDestinationIsRetryableOnlyDuringARecovery() {
+    authority.revokeDevice(revoked, clinic);
+    assertThat(sendToUnknownDevice().getReason())
+        .isEqualTo(RequestRejectedException.Reason.INVALID);
+
+    wipeDevice(clinic);
+
+    assertThat(sendToUnknownDevice().getReason())
+        .isEqualTo(RequestRejectedException.Reason.UNAVAILABLE);
   }
 
   @Test
@@ -131,5 +147,12 @@ class MembershipTest {
 
   private static Membership getMembership(TestDevice device) {
     return device.read(Services::membership);
+  }
+
+  private RequestRejectedException sendToUnknownDevice() {
+    NoteRequest note = NoteRequest.of("late-enrolee", new byte[1], Priority.URGENT);
+    return assertThrows(
+        RequestRejectedException.class,
+        () -> clinic.call(services -> services.messages().send(note)));
   }
 }

@@ -57,7 +57,7 @@ final class RequestValidator {
     }
     Member destination = membership.findMember(deviceId);
     if (destination == null) {
-      throw rejectDestination(deviceId, "is not in the roster");
+      throw membership.rejectUnknown("destination '" + deviceId + "'");
     } else if (destination.revoked()) {
       throw rejectDestination(deviceId, "has been revoked");
     } else if (destination.index() == self.index()) {

@@ -471,6 +471,13 @@ note to an enrolled worker as "not in the roster". Its status had `roster_curren
 roster two seconds later. A client does not retry a 400, so the answer is now 503 until the roster is
 confirmed (`MembershipTest`).
 
+**The last repeat, on `f460388`, with the validator unchanged.** Seed 5 had no finding. Seed 6 had two:
+
+- The new 503 counts as an unexpected status.
+- One saved note left its sender's outbox after six simultaneous bit flips aimed at note texts, probably
+  because they hit both copies of its row. The device fenced itself and reported a lost `outbox_note`, but
+  with an empty id. This is not fixed.
+
 **Mistakes in the validator.** It detects 25 of 25 altered records, but at first missed a deleted title, because any
 two lost disks excused that. It also raised false alarms, each traced in the record before its rule changed.
 It matched gaps to a note of another epoch, took a response that a kill had cut for a failure, and did not

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,7 +79,7 @@ final class Connector implements AutoCloseable {
 
   @Override
   public void close() {
-    TcpLink.closeQuietly(serverSocket);
+    IOUtils.closeQuietly(serverSocket);
   }
 
   private void runDial(int address, @Nullable InetSocketAddress target, Socket socket) {
@@ -157,7 +158,7 @@ final class Connector implements AutoCloseable {
   /** Runs {@code task} on its own thread, unless peers already occupy too many. */
   private void servePeer(Socket socket, SocketTask task) {
     if (!incomingPermits.tryAcquire()) {
-      TcpLink.closeQuietly(socket);
+      IOUtils.closeQuietly(socket);
       return;
     }
     DaemonThreads.startThread(

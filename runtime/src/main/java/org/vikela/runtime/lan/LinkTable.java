@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +82,7 @@ final class LinkTable implements AutoCloseable {
   synchronized void abortAll() {
     linksById.values().forEach(TcpLink::abortLink);
     linksById.clear();
-    dialsByAddress.values().forEach(TcpLink::closeQuietly);
+    dialsByAddress.values().forEach(IOUtils::closeQuietly);
     dialsByAddress.clear();
     notifyAll();
   }

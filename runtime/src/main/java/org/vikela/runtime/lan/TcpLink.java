@@ -2,7 +2,6 @@ package org.vikela.runtime.lan;
 
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
-import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -111,14 +111,6 @@ final class TcpLink {
   void abortLink() {
     releasedMicros = context.clock().getAsLong();
     closeSocket();
-  }
-
-  static void closeQuietly(Closeable resource) {
-    try {
-      resource.close();
-    } catch (IOException e) {
-      LOG.debug("A socket did not close cleanly: {}", e.getMessage());
-    }
   }
 
   /**
@@ -228,7 +220,7 @@ final class TcpLink {
   }
 
   private synchronized void closeSocket() {
-    closeQuietly(socket);
+    IOUtils.closeQuietly(socket);
     notifyAll();
   }
 

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.net.Socket;
 import java.util.Collection;
 import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.IOUtils;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.HttpStatus;
@@ -19,7 +20,6 @@ import org.apache.hc.core5.http.protocol.HttpProcessor;
 import org.apache.hc.core5.http.protocol.ResponseConnControl;
 import org.apache.hc.core5.http.protocol.ResponseContent;
 import org.apache.hc.core5.http.protocol.ResponseDate;
-import org.apache.hc.core5.io.Closer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.runtime.http.Exchange;
 import org.vikela.runtime.http.HttpException;
@@ -74,7 +74,7 @@ final class HttpConnection extends DefaultBHttpServerConnection {
 
   /** Closes the socket without ending the response in progress. Thread-safe. */
   void abortConnection() {
-    Closer.closeQuietly(socket.getSocket());
+    IOUtils.closeQuietly(socket.getSocket());
   }
 
   boolean isAborted() {

@@ -23,8 +23,6 @@ import org.vikela.core.testing.TestRadio;
  */
 class BurnTest {
   private static final int SEED_COUNT = 100;
-  private static final int FACILITY_SEED_COUNT = 40;
-  private static final int CANCELLATION_SEED_COUNT = 20;
   static final int ACTION_COUNT = 150;
   private static final int EXHAUSTIVE_ACTION_COUNT = 25;
   private static final long EXHAUSTIVE_SEED = 3;
@@ -72,7 +70,7 @@ class BurnTest {
   void promisesHoldAtAFacility() {
     runSeeds(
         "burn.facility_seeds",
-        FACILITY_SEED_COUNT,
+        SEED_COUNT,
         FacilityRun::runSeed,
         "inbox GAP",
         "inbox ELSEWHERE",
@@ -96,12 +94,9 @@ class BurnTest {
   @Test
   void cancelledNotesAreNeverShownAndBlockNothing() {
     String[] expectedEvents = {"cancelled with a placeholder", "cancelled with no placeholder"};
-    runSeeds("burn.seeds", CANCELLATION_SEED_COUNT, seed -> runSeed(seed, true), expectedEvents);
+    runSeeds("burn.seeds", SEED_COUNT, seed -> runSeed(seed, true), expectedEvents);
     runSeeds(
-        "burn.facility_seeds",
-        CANCELLATION_SEED_COUNT,
-        seed -> FacilityRun.runSeed(seed, true),
-        expectedEvents);
+        "burn.facility_seeds", SEED_COUNT, seed -> FacilityRun.runSeed(seed, true), expectedEvents);
   }
 
   /** A roster import leaves one member, who issues a sole receipt in the same step. */

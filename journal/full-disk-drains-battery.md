@@ -11,9 +11,13 @@ searches and manual scans running. Each reload also repeats the open sessions, s
 the store reports no more space. Beside a neighbour for three days, that second change lowered the sessions' energy from
 342 J to 138 J.
 
-**Cost.** A note that arrives during the hold may get an uncertain age that is up to an hour too high. A neighbour whose
-sessions need a commit still causes a reload each time: three such days cost 2,738 J of sessions instead of 31 J, and
-the governor kept the total at 3,913 J of 6,000 J.
+A neighbour whose sessions need a commit still caused a loop: each reload made it a new contact, which is dialled at
+once. Three such days cost 2,738 J of sessions, against 31 J with free space, and the neighbour 2,343 J. A backoff for
+each such peer now outlives the reload, and ends with the next commit or with free space. That leaves 112 J and 133 J,
+and lowers the total from 3,913 J to 2,699 J. One backoff for all peers would miss a short contact with the clinic.
 
-**Test.** `DeviceTest.probeEndsWhileAFullDiskHoldsTheTimers` and
+**Cost.** A note that arrives during the hold may get an uncertain age that is up to an hour too high. A device whose
+disk stays full dials such a neighbour only every 30 minutes.
+
+**Test.** `CommitBackoffTest`, `DeviceTest.probeEndsWhileAFullDiskHoldsTheTimers` and
 `deviceReloadsHourlyOnAFullDiskAndResumesSoonAfterItHasSpace`.

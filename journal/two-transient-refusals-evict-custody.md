@@ -4,8 +4,9 @@ A tester imported twice on a briefly full disk, with free space in between, and 
 
 **Cause.** Only a step that sees spare space forgets the first refusal, and an idle device makes none.
 
-**Fix.** None yet.
+**Fix.** After a refusal the device asks for a step each second, and forgets the refusal once it sees free space, or
+after 15 s without another.
 
-**Cost.** None.
+**Cost.** Up to 15 steps after each refusal.
 
-**Test.** `FlashDamageTest.twoTransientRefusalsOfANoteFileEvictNothing`, expected to fail.
+**Test.** `FlashDamageTest.twoTransientRefusalsOfANoteFileEvictNothing`.

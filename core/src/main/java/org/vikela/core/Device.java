@@ -28,6 +28,7 @@ import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.platform.Reading;
 import org.vikela.core.platform.StoreDamagedException;
 import org.vikela.core.platform.StoreFullException;
+import org.vikela.core.session.CommitBackoff;
 
 /**
  * One handset as a deterministic state machine. It starts no thread and reads no clock; the host
@@ -44,15 +45,14 @@ public final class Device {
   /** Each repair removes the damage that was found, so only a disk that keeps failing gets here. */
   private static final int MAX_DAMAGED_ATTEMPTS = 16;
 
-  /** How long the flash must stay full before a refused note evicts a copy in custody. */
-  private static final long CUSTODY_EVICTION_DELAY_MICROS = 5 * Micros.SECOND;
-
   private final Identity identity;
   private final DeviceSettings settings;
   private final PolicySet policies;
   private final Platform platform;
   private final DeviceClock clock;
   private final long firstIncarnation;
+  private final FlashShortage flashShortage = new FlashShortage();
+  private final CommitBackoff commitBackoff = new CommitBackoff();
   private @Nullable Features features;
   private boolean essentialCommitPending;
 
@@ -61,9 +61,6 @@ public final class Device {
 
   /** Whether the last load evicted files from a full flash, so that a failed call may now fit. */
   private boolean flashReleased;
-
-  /** The monotonic time of the first refused note since the flash last had spare space. */
-  private long firstRefusalMicros = Long.MAX_VALUE;
 
   private long timersHeldUntilMicros = Long.MIN_VALUE;
   private long commitFailureMicros;
@@ -108,7 +105,7 @@ public final class Device {
             Kernel kernel = runTransaction(reading, running -> runStep(running, batch));
             return kernel.isReloadRequested()
                 ? step(reading, Collections.emptyList())
-                : kernel.drainOutput(timersHeldUntilMicros);
+                : drainOutput(kernel);
           });
     } catch (StaleStoreException e) {
       raiseCounter(e);
@@ -194,12 +191,15 @@ public final class Device {
               || running.kernel().getTransaction().hasEvent(Device::isEssential);
       if (running.kernel().commit()) {
         timersHeldUntilMicros = Long.MIN_VALUE;
+        commitBackoff.clearFailures();
       }
       essentialCommitPending = false;
       features = running.kernel().isReloadRequested() ? null : running;
       return result;
     } catch (StoreFullException e) {
       updateReplicatedKeys(running);
+      running.sessions().onCommitFailed();
+      freeBytesAtFailure = platform.store().getFreeBytes();
       throw e;
     } catch (RequestRejectedException e) {
       if (releaseRequestedFlash(running)) {
@@ -214,20 +214,27 @@ public final class Device {
     }
   }
 
+  private DeviceOutput drainOutput(Kernel kernel) {
+    DeviceOutput output = kernel.drainOutput(timersHeldUntilMicros);
+    long sampleMicros = flashShortage.getNextSampleMicros(clock.getMonotonicMicros());
+    return sampleMicros >= output.nextTimerMicros()
+        ? output
+        : new DeviceOutput(
+            output.commands(), sampleMicros, output.commitCount(), output.coalescingMicros());
+  }
+
   private boolean releaseRequestedFlash(Features running) {
-    if (firstRefusalMicros != Long.MAX_VALUE && running.kernel().hasSpareSpace()) {
-      firstRefusalMicros = Long.MAX_VALUE;
+    boolean requested = running.kernel().takeFlashRequest();
+    if (requested || flashShortage.isActive()) {
+      flashShortage.recordSample(
+          clock.getMonotonicMicros(), running.kernel().hasSpareSpace(), requested);
     }
-    if (!running.kernel().takeFlashRequest()) {
+    if (!requested) {
       return false;
     }
-    firstRefusalMicros = Math.min(firstRefusalMicros, clock.getMonotonicMicros());
-    // The sender offers the note again, whereas an evicted last copy is unrecoverable.
-    boolean essential =
-        clock.getMonotonicMicros() - firstRefusalMicros >= CUSTODY_EVICTION_DELAY_MICROS;
     updateReplicatedKeys(running);
     return running.messages().releaseFlash()
-        || running.files().releaseFlash(essential, replicatedKeys);
+        || running.files().releaseFlash(flashShortage.allowsCustodyEviction(), replicatedKeys);
   }
 
   private void updateReplicatedKeys(Features running) {
@@ -258,7 +265,7 @@ public final class Device {
   private Features loadFeatures(boolean evictsFiles) {
     Kernel kernel = new Kernel(platform, settings, clock, firstIncarnation);
     kernel.submit(new RadioCommand.Reset());
-    Features loaded = Features.load(kernel, identity, policies);
+    Features loaded = Features.load(kernel, identity, policies, commitBackoff);
     new DamageLog(kernel).recordLostRows();
     flashReleased =
         evictsFiles
@@ -270,6 +277,11 @@ public final class Device {
   }
 
   private Kernel runStep(Features running, List<RadioEvent> events) {
+    if (commitBackoff.hasFailures()
+        && running.kernel().hasSpareSpace()
+        && platform.store().getFreeBytes() > freeBytesAtFailure) {
+      commitBackoff.clearFailures();
+    }
     events.forEach(running.sessions()::onEvent);
     Timers timers = running.kernel().getTimers();
     extendTimerHold(running.kernel());

@@ -14,6 +14,7 @@ import org.vikela.core.message.Messages;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.routing.Routing;
 import org.vikela.core.session.Channel;
+import org.vikela.core.session.CommitBackoff;
 import org.vikela.core.session.Sessions;
 import org.vikela.core.witness.Witnesses;
 
@@ -30,7 +31,8 @@ record Features(
     Fleet fleet,
     Drafts drafts) {
   /** Loads every feature's state from the store. */
-  static Features load(Kernel kernel, Identity identity, PolicySet policies) {
+  static Features load(
+      Kernel kernel, Identity identity, PolicySet policies, CommitBackoff commitBackoff) {
     Membership membership = new Membership(identity, kernel.getTransaction());
     kernel.recordRevocation(membership.getStoredRevocationVersion());
     membership.setRevocationVersion(kernel.getRevocationVersion());
@@ -38,7 +40,7 @@ record Features(
       membership.startRecovery();
     }
     Discovery discovery = new Discovery(kernel, membership, policies.listening().apply(kernel));
-    Sessions sessions = new Sessions(kernel, membership, discovery);
+    Sessions sessions = new Sessions(kernel, membership, discovery, commitBackoff);
     Witnesses witnesses = new Witnesses(kernel, identity.keys());
     sessions.register(Channel.WITNESS, witnesses);
     Routing routing = new Routing(kernel, membership, sessions, policies.routing());

@@ -37,6 +37,9 @@ public final class NoteImporter {
   /** The limit on one block of a file. */
   public static final int MAX_BLOCK_BYTES = 1 << 20;
 
+  /** Lower than in a session, so that a file whose notes fit evicts no title's last copy. */
+  private static final long INBOX_RESERVE_BYTES = NoteIntake.INBOX_RESERVE_BYTES / 2;
+
   /** No clock has measured the time since the export. */
   private static final Age FILE_AGE = new Age(0, 0, true);
 
@@ -93,7 +96,7 @@ public final class NoteImporter {
     this.membership = membership;
     clock = kernel.getClock();
     inbox = relay.inbox();
-    intake = new NoteIntake(kernel, membership, relay);
+    intake = new NoteIntake(kernel, membership, relay, INBOX_RESERVE_BYTES);
   }
 
   /**

@@ -60,6 +60,7 @@ final class Dialer {
   private final Discovery discovery;
   private final RadioProfile.Link limits;
   private final DialPacer pacer;
+  private final CommitBackoff commitBackoff;
   private final PeerSearch search;
   private final Timers.Timer timer;
   private final UnresolvedAddresses unresolved = new UnresolvedAddresses();
@@ -79,7 +80,8 @@ final class Dialer {
   /** Until then, a peer that this device cannot hear may be in range. */
   private long invitingUntilMicros = Long.MIN_VALUE;
 
-  Dialer(Kernel kernel, Discovery discovery) {
+  Dialer(Kernel kernel, Discovery discovery, CommitBackoff commitBackoff) {
+    this.commitBackoff = commitBackoff;
     this.kernel = kernel;
     this.discovery = discovery;
     limits = kernel.getSettings().radio().link();
@@ -297,8 +299,11 @@ final class Dialer {
       if (!peer.isDue(nowMicros)) {
         continue;
       }
-      long dialMicros =
-          Math.max(peer.getRetryMicros(), isPaced(peer, crowded) ? pacedMicros : unpacedMicros);
+      long retryMicros =
+          Math.max(
+              peer.getRetryMicros(),
+              commitBackoff.getRetryMicros(peer.getNeighbor().getMemberIndex()));
+      long dialMicros = Math.max(retryMicros, isPaced(peer, crowded) ? pacedMicros : unpacedMicros);
       if (dialMicros > nowMicros) {
         // Any other neighbor waits for its next advert, which wakes the device in any case.
         if (peer.getPriority() != Reopening.ROUTINE || isDialable(peer, dialMicros)) {

@@ -34,13 +34,20 @@ public final class Sessions {
   private final Map<Long, Connection> connections = new LinkedHashMap<>();
   private final Map<Integer, Session> sessionsByPeer = new LinkedHashMap<>();
   private final Set<Neighbor> uplinkNeighbors = new LinkedHashSet<>();
+  private final CommitBackoff commitBackoff;
+
+  /** The peers whose sessions ended in a step that has not committed yet. */
+  private final Set<Integer> uncommittedPeers = new LinkedHashSet<>();
+
   private SessionPolicy policy;
 
-  public Sessions(Kernel kernel, Membership membership, Discovery discovery) {
+  public Sessions(
+      Kernel kernel, Membership membership, Discovery discovery, CommitBackoff commitBackoff) {
+    this.commitBackoff = commitBackoff;
     this.discovery = discovery;
     this.membership = membership;
     this.kernel = kernel;
-    dialer = new Dialer(kernel, discovery);
+    dialer = new Dialer(kernel, discovery, commitBackoff);
     RadioProfile.Wifi wifi = kernel.getSettings().radio().wifi();
     int channelCount = wifi == null ? 1 : wifi.channelCount();
     policy = session -> kernel.getRandom().nextInt(channelCount);
@@ -56,6 +63,7 @@ public final class Sessions {
     if (wifiGroup != null) {
       register(Channel.BEARER, wifiGroup);
     }
+    kernel.addCommitListener(uncommittedPeers::clear);
     membership.addListener(this::onMemberChanged);
     membership.addMoveListener(this::onSelfMoved);
     membership.addSettingsListener(this::announceRoster);
@@ -195,6 +203,13 @@ public final class Sessions {
     discovery.flush();
   }
 
+  /** Delays the next dial to each peer of the step that failed. Only the device calls this. */
+  public void onCommitFailed() {
+    uncommittedPeers.addAll(sessionsByPeer.keySet());
+    long nowMicros = kernel.getClock().getMonotonicMicros();
+    uncommittedPeers.forEach(index -> commitBackoff.recordFailure(index, nowMicros));
+  }
+
   private static void resetLinkRate(Connection connection) {
     Session session = connection.getSession();
     if (session != null) {
@@ -281,6 +296,9 @@ public final class Sessions {
     }
     dialer.onLinkClosed(linkId, session != null && !connection.isAborted() && session.isComplete());
     connection.onClosed();
+    if (session != null && kernel.getTransaction().isCommitRequired()) {
+      uncommittedPeers.add(session.getPeer().index());
+    }
   }
 
   private void withConnection(long linkId, Consumer<Connection> action) {

@@ -32,7 +32,6 @@ import org.vikela.core.message.api.NoteEvent;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.platform.StoreFullException;
 import org.vikela.core.platform.Table;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestHandovers;
@@ -197,18 +196,18 @@ class FlashDamageTest {
   }
 
   @Test
-  @ExpectedToFail(message = "the first import")
-  void noteFileEvictsACopyInCustody() {
+  void noteFileThatFitsInTheReserveEvictsNothing() {
     List<byte[]> blocks = exportReferral();
-    custodian.getStore().fillUntilChunkDeleted();
+    custodian.getStore().setMaxFreeBytes(900_000);
 
-    assertThat(catchThrowable(() -> TestHandovers.importFile(custodian, blocks)))
-        .as("the first import")
-        .isNull();
+    TestHandovers.importFile(custodian, blocks);
+    network.runFor(Micros.MINUTE);
+
+    assertThat(fixture.listEvents(custodian, NoteEvent.MessageAppended.class)).hasSize(1);
+    assertContent(custodian, video);
   }
 
   @Test
-  @ExpectedToFail(message = "the copy in custody")
   void twoTransientRefusalsOfANoteFileEvictNothing() {
     List<byte[]> blocks = exportReferral();
     for (int attempt = 0; attempt < 2; attempt++) {

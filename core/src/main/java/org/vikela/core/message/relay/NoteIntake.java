@@ -34,8 +34,15 @@ public final class NoteIntake {
   private final CopyBuffer buffer;
   private final int selfIndex;
   private final NoteCipher fragmentCipher;
+  private final long inboxReserveBytes;
 
   public NoteIntake(Kernel kernel, Membership membership, Relay relay) {
+    this(kernel, membership, relay, INBOX_RESERVE_BYTES);
+  }
+
+  /** Creates an intake that refuses deliveries with less than {@code inboxReserveBytes} free. */
+  public NoteIntake(Kernel kernel, Membership membership, Relay relay, long inboxReserveBytes) {
+    this.inboxReserveBytes = inboxReserveBytes;
     this.kernel = kernel;
     this.membership = membership;
     this.relay = relay;
@@ -375,7 +382,7 @@ public final class NoteIntake {
 
   /** Returns whether an incoming note fits. If not, files give way at the end of this step. */
   public boolean hasInboxSpace() {
-    boolean fits = kernel.getTransaction().getFreeBytes() >= INBOX_RESERVE_BYTES;
+    boolean fits = kernel.getTransaction().getFreeBytes() >= inboxReserveBytes;
     if (!fits) {
       kernel.requestFlash();
     }

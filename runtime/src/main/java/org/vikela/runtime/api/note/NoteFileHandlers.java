@@ -11,6 +11,9 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.vikela.core.FlashShortage;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.message.NoteExporter;
 import org.vikela.core.message.NoteImporter;
@@ -33,6 +36,10 @@ final class NoteFileHandlers {
 
   /** A block is on the heap encrypted, decrypted, decoded and in a commit. */
   private static final int HEAP_BYTES = 4 * NoteImporter.MAX_BLOCK_BYTES;
+
+  /** Attempts are a second apart, and the last is late enough to evict a copy in custody. */
+  private static final long MAX_BLOCK_ATTEMPTS =
+      FlashShortage.CUSTODY_EVICTION_DELAY_MICROS / Micros.SECOND + 2;
 
   private NoteFileHandlers() {}
 
@@ -103,9 +110,7 @@ final class NoteFileHandlers {
         }
         byte[] block = new byte[length];
         input.readFully(block);
-        NoteImporter.Progress previous = progress;
-        progress =
-            device.call(services -> services.messages().getImporter().importBlock(previous, block));
+        progress = importBlock(device, progress, block);
       }
       return Objects.requireNonNull(progress.findReport());
     } catch (EOFException e) {
@@ -114,6 +119,28 @@ final class NoteFileHandlers {
       throw e.getReason() == RequestRejectedException.Reason.INVALID
           ? createDamageError(String.valueOf(e.getMessage()), progress)
           : e;
+    }
+  }
+
+  /** Repeats a block that is refused for lack of space, as the sender in a session would. */
+  static NoteImporter.Progress importBlock(
+      DeviceAccess device, NoteImporter.Progress progress, byte[] block) throws IOException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return device.call(
+            services -> services.messages().getImporter().importBlock(progress, block));
+      } catch (RequestRejectedException e) {
+        if (e.getReason() != RequestRejectedException.Reason.NO_SPACE
+            || attemptCount == MAX_BLOCK_ATTEMPTS) {
+          throw e;
+        }
+      }
+      try {
+        TimeUnit.SECONDS.sleep(1);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new IOException("the import was interrupted while it waited for free space", e);
+      }
     }
   }
 

@@ -213,9 +213,14 @@ public final class Messages {
     return outboxLog.isIncomplete(messageId);
   }
 
-  /** Compares {@code content} with that of the request that saved {@code messageId}. */
+  /**
+   * Compares {@code content} with that of the request that saved {@code messageId}. An erased ODK
+   * submission also equals a request that has only some of its files.
+   */
   public ContentMatch compareContent(long messageId, NoteContent content) {
-    return outboxLog.compareContent(messageId, content);
+    return outboxLog.hasErasedParts(messageId, content)
+        ? ContentMatch.EQUAL
+        : outboxLog.compareContent(messageId, content);
   }
 
   public @Nullable OutboxEntry findOutboxEntry(long messageId) {

@@ -3,8 +3,10 @@ package org.vikela.core.message;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.kernel.Transaction;
+import org.vikela.core.message.api.AttachmentDescriptor;
 import org.vikela.core.message.api.AttachmentList;
 import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.MessageIds;
@@ -133,6 +135,10 @@ final class SentNoteEraser implements RetainedLog {
   }
 
   private void eraseNote(OutboxEntry entry) {
+    List<AttachmentDescriptor> files =
+        relay.attachments().listSent(entry.messageId(), List.of()).items().stream()
+            .map(AttachmentList.Item::descriptor)
+            .collect(Collectors.toList());
     boolean inInbox = relay.inbox().getLog().hasNote(selfIndex, entry.messageId());
     if (!inInbox) {
       relay.outbox().discardCopies(entry.messageId());
@@ -146,6 +152,6 @@ final class SentNoteEraser implements RetainedLog {
     relay.shared().replies().deleteReply(entry.messageId());
     conversations.packNote(entry.messageId());
     relay.outbox().getFacilities().packNote(entry.index());
-    log.eraseNote(entry.index());
+    log.eraseNote(entry.index(), files);
   }
 }

@@ -39,7 +39,6 @@ class DeletedSubmissionTest {
   }
 
   @Test
-  @ExpectedToFail(message = "already submitted with other content")
   void repeatOfASplitSubmissionSucceedsAfterItsNoteIsDeleted() throws Exception {
     program.startNode("clinic", amina);
     String first =
@@ -53,8 +52,12 @@ class DeletedSubmissionTest {
     amina.waitForValue(path, "/attachments/0/state", "delivered");
     amina.waitForValue(path, "/attachments/1/state", "delivered");
     amina.client().deleteResource(path);
+    amina.stopNode();
+    startNode();
 
     assertStatus(submitBody(first), 201);
+    assertStatus(submitBody(FORM_PART + createPhotos(0, 2, 1) + END), 201);
+    assertRefused(FORM_PART + createPhotos(0, 3, 1) + END, 409, messageId);
     assertStatus(submitBody(second), 201);
     assertRefused(second.replace("Zoë", "Anna"), 409, messageId);
     assertRefused(FORM_PART + createPhotos(1, 2, 2) + END, 409, messageId);

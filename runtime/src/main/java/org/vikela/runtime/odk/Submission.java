@@ -155,7 +155,9 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
     boolean different =
         latest.deleted()
             ? messages.compareContent(answer.messageId(), request.getContent())
-                == ContentMatch.DIFFERENT
+                    == ContentMatch.DIFFERENT
+                && messages.compareContent(latest.messageId(), request.getContent())
+                    != ContentMatch.EQUAL
             : latest.sizeBytes() != request.body().length
                 || (content != null && !Arrays.equals(content.body(), request.body()));
     if (different) {

@@ -15,6 +15,7 @@ import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Parameter;
 import org.vikela.core.kernel.Transaction;
+import org.vikela.core.message.api.AttachmentDescriptor;
 import org.vikela.core.message.api.ContentMatch;
 import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.NoteEvent;
@@ -159,10 +160,13 @@ public final class OutboxLog {
     return overdueEntries;
   }
 
-  /** Deletes the content of note {@code index}, and packs the rows that stay. */
-  public void eraseNote(long index) {
+  /** Deletes the content of note {@code index}, which had {@code files}, and packs the rest. */
+  public void eraseNote(long index, List<AttachmentDescriptor> files) {
     SentNote note = Objects.requireNonNull(findByIndex(index));
-    notes.putPacked(note.encodeKey(), note.toTombstone(false, readFieldMask(note)).encode());
+    NoteContent content = files.isEmpty() ? null : readContent(note);
+    PartDigests digests = content == null ? PartDigests.NONE : PartDigests.compute(content, files);
+    notes.putPacked(
+        note.encodeKey(), note.toTombstone(false, readFieldMask(note), digests).encode());
     transaction.delete(MessageTables.OUTBOX_CONTENT, note.encodeKey());
     indexesByKey.packRow(note.submission().idempotencyKey().getBytes(StandardCharsets.UTF_8));
     // Every receipt in the network is looked up, so that reads only live rows.
@@ -175,7 +179,9 @@ public final class OutboxLog {
   /** Records that an attachment of the erased note with {@code messageId} had no receipt. */
   public void markIncomplete(long messageId) {
     SentNote note = Objects.requireNonNull(findById(messageId));
-    notes.putPacked(note.encodeKey(), note.toTombstone(true, readFieldMask(note)).encode());
+    notes.putPacked(
+        note.encodeKey(),
+        note.toTombstone(true, readFieldMask(note), note.submission().partDigests()).encode());
   }
 
   /** Returns whether the note with {@code messageId}, which may be erased, is a retraction. */
@@ -225,6 +231,12 @@ public final class OutboxLog {
   public ContentMatch compareContent(long messageId, NoteContent content) {
     SentNote note = findById(messageId);
     return note == null ? ContentMatch.UNKNOWN : note.compareContent(content);
+  }
+
+  /** Returns whether an erased submission with files had every part of {@code content}. */
+  public boolean hasErasedParts(long messageId, NoteContent content) {
+    SentNote note = findById(messageId);
+    return note != null && note.submission().partDigests().coversContent(content);
   }
 
   @Nullable SentNote findByIndex(long index) {
@@ -293,7 +305,8 @@ public final class OutboxLog {
             false,
             0,
             header.priority().getCopyLimit(kernel.getSettings()),
-            Correspondents.describeMember(membership, header.stream().destination()).version());
+            Correspondents.describeMember(membership, header.stream().destination()).version(),
+            PartDigests.NONE);
     SentNote note =
         new SentNote(
             ++entryCount,

@@ -64,7 +64,8 @@ public final class OutboxMigration implements TableMigration {
             false,
             0,
             0,
-            0);
+            0,
+            PartDigests.NONE);
     return new SentNote(index, submission, hash, header, state, reason);
   }
 }

@@ -67,6 +67,7 @@ record SentNote(
   private static final int ERASED_FIELDS_TAG = 23;
   private static final int COPY_LIMIT_TAG = 24;
   private static final int DESTINATION_VERSION_TAG = 25;
+  private static final int PART_DIGESTS_TAG = 26;
 
   private static final long TOMBSTONE_DIGEST_MASK = 0xffff_ffffL;
 
@@ -89,7 +90,8 @@ record SentNote(
       boolean incomplete,
       int erasedFieldMask,
       int copyLimit,
-      int destinationVersion) {}
+      int destinationVersion,
+      PartDigests partDigests) {}
 
   /**
    * What the app has recorded about a note. See {@link org.vikela.core.message.api.OutboxEntry}.
@@ -123,7 +125,8 @@ record SentNote(
             fields.getBoolean(INCOMPLETE_TAG),
             (int) fields.getVarint(ERASED_FIELDS_TAG, 0),
             (int) fields.getVarint(COPY_LIMIT_TAG, 0),
-            (int) fields.getVarint(DESTINATION_VERSION_TAG, 0)),
+            (int) fields.getVarint(DESTINATION_VERSION_TAG, 0),
+            PartDigests.readField(fields, PART_DIGESTS_TAG)),
         ReceiptHash.read(fields.getSection(HASH_TAG)),
         NoteHeader.read(fields.getSection(HEADER_TAG)),
         STATES.get(fields.getBounded(STATE_TAG, STATES.size() - 1)),
@@ -157,6 +160,7 @@ record SentNote(
             .writeBoolean(DISMISSED_TAG, marks.dismissed);
     fields.writeOptionalLong(RESENT_AS_TAG, marks.resentAs);
     fields.writeOptionalLong(RETRACTION_ID_TAG, marks.retractionId);
+    submission.partDigests.writeField(fields, PART_DIGESTS_TAG);
     if (reason != null) {
       fields.writeVarint(REASON_TAG, REASONS.indexOf(reason));
     }
@@ -199,7 +203,7 @@ record SentNote(
   }
 
   /** Keeps 32 bits of the content's digest, which tell a retry from a reuse of the note's key. */
-  SentNote toTombstone(boolean incomplete, int erasedFieldMask) {
+  SentNote toTombstone(boolean incomplete, int erasedFieldMask, PartDigests partDigests) {
     Submission erased =
         new Submission(
             submission.messageId,
@@ -213,7 +217,8 @@ record SentNote(
             incomplete,
             erasedFieldMask,
             submission.copyLimit,
-            submission.destinationVersion);
+            submission.destinationVersion,
+            partDigests);
     return new SentNote(index, erased, hash, header, state, reason, marks);
   }
 

@@ -6,9 +6,10 @@
 
 **Cause.** Labels come only from a submission's own version, whose file is deleted when it is replaced.
 
-**Fix.** The first use of a form's labels saves a compressed copy in table 53. A replaced version is read from that
-copy, unless two files have had the version. A version whose labels the device never used still shows raw values.
+**Fix.** Table 53 gets a compressed copy at the first use of a form's labels. That alone missed unread referrals, so
+`FormArchiver` also writes it in the commit that deletes the file. A replaced or expired version is read from that copy.
 
-**Cost.** One row of at most 1 MiB for each version used, which is never deleted.
+**Cost.** One row of at most 1 MiB for each version that the device has had, which is never deleted.
 
-**Test.** `ReplacedFormTest`, whose second test is expected to fail
+**Test.** `ReplacedFormTest`. `AnswersTest.submissionOfAReplacedVersionHasItsRawValues` now uses a device that never had
+the version.

@@ -9,8 +9,7 @@ true.
 catalogs of 0.4.0, can still have two such files, so a version whose content key two titles have had supplies no
 labels.
 
-**Cost.** An edit needs a new version. A form that 0.3.0 published has no content key, so its reuse of a version is
-not detected once its file has left the device.
+**Cost.** An edit needs a new version. Forms of 0.3.0 needed [a further fix](reused-version-without-content-key.md).
 
 **Test.** `FormVersionsTest.otherContentUnderAUsedVersionIsRefused`,
 `AnswersTest.submissionHasItsRawValuesIfAnotherFileHasHadItsVersion`.

@@ -124,6 +124,12 @@ public final class FileLibrary {
     return view.getNamedFile(id, name);
   }
 
+  /** Sets the {@code contentKey} of this device's live listings of title {@code id}. */
+  public void setContentKey(FileId id, String contentKey) {
+    files.getEditor().setContentKey(id, contentKey);
+    protocol.announceChange();
+  }
+
   /** Returns the active alerts and the live versions that are assigned to any device. */
   public List<AssignedItem> listAssignedItems() {
     return files.listAssignedItems();
@@ -147,7 +153,7 @@ public final class FileLibrary {
     return view.findFile(id);
   }
 
-  /** Returns the withdrawal of a title with {@code contentKey}, unless a live one has that key. */
+  /** Returns the withdrawal of a title with {@code contentKey}, unless that title is live again. */
   public FileInfo.@Nullable Withdrawal findWithdrawal(String contentKey) {
     return view.findWithdrawal(contentKey);
   }

@@ -16,7 +16,6 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 import org.vikela.runtime.driver.DeviceAccess;
@@ -112,12 +111,11 @@ class AnswersTest {
 
   @Test
   void submissionOfAReplacedVersionHasItsRawValues() throws Exception {
-    TestNode clinic = program.startNode("clinic");
-    clinic.publishFile("referral.xml", FORM.getBytes(UTF_8));
-    String path = "/v1/messages/" + sendXml(clinic, SUBMISSION) + "/answers";
+    TestNode office = program.startPublisher("office");
+    office.publishFile("referral.xml", FORM.getBytes(UTF_8));
+    TestNode clinic = startClinicWithSecondVersion(office);
 
-    clinic.publishFile(
-        "referral.xml", RELABELLED_FORM.replace("version=\"1\"", "version=\"2\"").getBytes(UTF_8));
+    String path = "/v1/messages/" + sendXml(clinic, SUBMISSION) + "/answers";
 
     assertThat(readLines(clinic, path)).startsWith("page", " transport: 1");
     assertThat(clinic.callApi("GET", path).getField("version_matches")).isEqualTo("false");
@@ -237,28 +235,91 @@ class AnswersTest {
   }
 
   @Test
-  @ExpectedToFail(message = "answers of a version reused under 0.3.0")
   void submissionHasItsRawValuesIfAFormWithoutAContentKeyHasHadItsVersion() throws Exception {
     TestNode clinic = program.startNode("clinic");
-    publishWithoutContentKey(clinic, FORM);
+    publishWithoutContentKey(clinic, "referral.xml", FORM);
     String path = "/v1/messages/" + sendXml(clinic, SUBMISSION) + "/answers";
     assertThat(readLines(clinic, path)).contains("Transport: On foot");
 
-    publishWithoutContentKey(clinic, RELABELLED_FORM);
+    publishWithoutContentKey(clinic, "referral.xml", RELABELLED_FORM);
 
     assertThat(readLines(clinic, path))
         .as("answers of a version reused under 0.3.0")
         .doesNotContain("Transport: By ambulance");
   }
 
-  private static void publishWithoutContentKey(TestNode node, String form) {
+  @ParameterizedTest
+  @ValueSource(strings = {"referral.xml", "renamed.xml"})
+  void deviceThatNeverHadTheEarlierFormWithoutAContentKeyShowsRawValues(String name)
+      throws Exception {
+    TestNode office = program.startPublisher("office");
+    String firstPath = publishWithoutContentKey(office, "referral.xml", FORM);
+    if (!name.equals("referral.xml")) {
+      office.client().deleteResource(firstPath);
+    }
+    TestNode clinic =
+        startClinicWithFile(office, publishWithoutContentKey(office, name, RELABELLED_FORM));
+
+    assertThat(readLines(clinic, "/v1/messages/" + sendXml(clinic, SUBMISSION) + "/answers"))
+        .startsWith("page", " transport: 1");
+  }
+
+  @Test
+  void successorOfAFormWithoutAContentKeyNeedsANewVersionAndHasItsLabels() throws Exception {
+    TestNode office = program.startPublisher("office");
+    publishWithoutContentKey(office, "referral.xml", FORM);
+    assertThat(
+            office
+                .callApi("POST", "/v1/files?name=referral.xml", RELABELLED_FORM.getBytes(UTF_8))
+                .getText())
+        .contains("give it a new version");
+
+    TestNode clinic = startClinicWithSecondVersion(office);
+
+    assertThat(
+            readLines(
+                clinic,
+                "/v1/messages/" + sendXml(clinic, toSecondVersion(SUBMISSION)) + "/answers"))
+        .contains("Transport: By ambulance");
+    assertThat(readLines(office, "/v1/messages/" + sendXml(office, SUBMISSION) + "/answers"))
+        .contains("Transport: On foot");
+  }
+
+  @Test
+  void withdrawalOfAFormWithoutAContentKeyMarksItsSubmissions() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    String path = "/v1/messages/" + sendXml(clinic, SUBMISSION) + "/answers";
+
+    clinic.client().deleteResource(publishWithoutContentKey(clinic, "referral.xml", FORM));
+
+    assertThat(clinic.client().getJson(path).has("form_withdrawal")).isTrue();
+  }
+
+  private TestNode startClinicWithSecondVersion(TestNode publisher) throws Exception {
+    return startClinicWithFile(
+        publisher,
+        publisher.publishFile("referral.xml", toSecondVersion(RELABELLED_FORM).getBytes(UTF_8)));
+  }
+
+  private TestNode startClinicWithFile(TestNode publisher, String filePath) throws Exception {
+    TestNode clinic = program.startNode("clinic", publisher);
+    clinic.callApi("PUT", filePath + "/request");
+    clinic.waitForState(filePath, "complete");
+    return clinic;
+  }
+
+  private static String toSecondVersion(String document) {
+    return document.replaceFirst("version=.1.", "version='2'");
+  }
+
+  private static String publishWithoutContentKey(TestNode node, String name, String form) {
     byte[] content = form.getBytes(UTF_8);
     PublishOptions options =
-        new PublishOptions("referral.xml", PublishOptions.NO_EXPIRY, content.length, null);
+        new PublishOptions(name, PublishOptions.NO_EXPIRY, content.length, null);
     DeviceAccess device = node.node().getEndpoint().device();
     long uploadId = device.call(services -> services.files().beginPublish(options));
     device.run(services -> services.files().appendPublish(uploadId, content));
-    device.run(services -> services.files().finishPublish(uploadId));
+    return "/v1/files/" + device.call(services -> services.files().finishPublish(uploadId)).id();
   }
 
   private static String sendXml(TestNode sender, String body) throws IOException {

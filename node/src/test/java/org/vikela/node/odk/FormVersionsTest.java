@@ -15,7 +15,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.testing.Reply;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
@@ -163,7 +162,6 @@ class FormVersionsTest {
   }
 
   @Test
-  @ExpectedToFail(message = "withdrawal of a reused version")
   void submissionStaysMarkedIfAnUninformedPublisherReusesItsVersion() throws Exception {
     TestNode office = program.startPublisher("office");
     String otherPath = office.publishFile("referral.xml", createForm("Other", 1, ""));
@@ -172,6 +170,7 @@ class FormVersionsTest {
         .client()
         .deleteResource(
             clinic.publishFile("referral.xml", createForm("Wrong", 1, "")) + "?reason=Wrong");
+    clinic.publishFile("marker.txt", new byte[1]);
     submitForm(program.startNode("amina", clinic), 1);
     clinic.waitForValue("/v1/inbox/1/answers", "/form_withdrawal/reason", "Wrong");
     clinic.stopNode();
@@ -182,6 +181,20 @@ class FormVersionsTest {
     assertThat(clinic.client().getJson("/v1/inbox/1/answers").has("form_withdrawal"))
         .as("withdrawal of a reused version")
         .isTrue();
+    office.waitForValue("/v1/files?q=marker", "/files/0/name", "marker.txt");
+    assertThat(submitForm(office, 1)).contains("WITHDRAWN: get the blank form again");
+  }
+
+  @Test
+  void submissionOfAReinstatedFormIsNotMarked() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    clinic.client().deleteResource(clinic.publishFile("referral.xml", createForm("Right", 1, "")));
+
+    clinic.callApi("POST", "/v1/files?name=renamed.xml&reinstate=true", createForm("Right", 1, ""));
+    TestNode amina = program.startNode("amina", clinic);
+    await().until(() -> listForms(amina).contains("Right"));
+
+    assertThat(submitForm(amina, 1)).contains("submit_success").doesNotContain("WITHDRAWN");
   }
 
   @Test

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 
@@ -54,11 +53,23 @@ class ReplacedFormTest {
   }
 
   @Test
-  @ExpectedToFail(message = "answer of the replaced version")
   void labelsThatWereNeverShownSurviveAReplacement() throws Exception {
     publishForm(2, "Negative");
 
     assertThat(readAnswer()).as("answer of the replaced version").isEqualTo("Positive");
+  }
+
+  @Test
+  void labelsSurviveAReplacementThatArrivesFromAPeer() throws Exception {
+    String oldId = clinic.client().getJson("/v1/files").at("/files/0/sha256").asText();
+    TestNode office = program.startPublisher("office", clinic);
+    office.waitForValue("/v1/files/" + oldId, "/publisher", "clinic");
+    byte[] form = FORM.formatted(INSTANCE.formatted(2), "Negative").getBytes(UTF_8);
+
+    office.callApi("POST", "/v1/files?name=referral.xml&replaces=" + oldId, form);
+    clinic.waitForState("/v1/files/" + oldId, "replaced");
+
+    assertThat(readAnswer()).isEqualTo("Positive");
   }
 
   private void publishForm(int version, String label) throws Exception {

@@ -24,12 +24,10 @@ public final class AnswerReader {
       new Answers.Item(
           "Encrypted form", "Only the holder of the form's private key can read it.", null, 0);
 
-  private record LabelSource(String title, Optional<NamedFile> file) {}
-
   private final DeviceAccess device;
   private final FormCatalog catalog;
   private final ArchivedForms archive;
-  private final Map<List<String>, LabelSource> formsByIdAndVersion = new HashMap<>();
+  private final Map<List<String>, FormCatalog.Match> formsByIdAndVersion = new HashMap<>();
 
   public AnswerReader(DeviceAccess device) {
     this.device = device;
@@ -62,17 +60,17 @@ public final class AnswerReader {
     List<NamedFile> files = NamedFile.listFiles(device);
     return Stream.concat(
             catalog.listVersions(files).stream().map(FormCatalog.Form::file),
-            archive.selectReplacedForms(files.stream()))
+            new FormVersions(archive, files).listArchivedForms())
         .flatMap(form -> getLabels(form).listChoiceTexts());
   }
 
   private Answers readAnswers(Element root, @Nullable String language) {
     String formId = Submission.getFormId(root);
     String version = root.getAttribute("version");
-    LabelSource match =
+    FormCatalog.Match match =
         formsByIdAndVersion.computeIfAbsent(
             List.of(formId, version), key -> resolveLabelSource(formId, version));
-    Optional<NamedFile> form = match.file();
+    Optional<NamedFile> form = match.form();
     FormLabels labels = form.map(this::getLabels).orElseGet(FormLabels::new);
     return new Answers(
         match.title(),
@@ -83,12 +81,10 @@ public final class AnswerReader {
             : new AnswerFormatter(root, labels, labels.selectLanguage(language)).listItems());
   }
 
-  private LabelSource resolveLabelSource(String formId, String version) {
+  private FormCatalog.Match resolveLabelSource(String formId, String version) {
     FormCatalog.Match match = catalog.findOrRequestForm(formId, version);
-    Optional<NamedFile> file = match.form().map(FormCatalog.Form::file);
-    file.ifPresent(archive::archiveForm);
-    return new LabelSource(
-        match.title(), file.isPresent() ? file : archive.findReplacedForm(formId, version));
+    match.form().ifPresent(archive::archiveForm);
+    return match;
   }
 
   private FormLabels getLabels(NamedFile file) {

@@ -85,9 +85,9 @@ final class FormCatalog {
    * What a device has for the submissions of one version of a form.
    *
    * @param title that of {@code form}, else of the newest version here, else the form's id
-   * @param form the file that they were filled from, without its media
+   * @param form the file that they were filled from, which is whole or archived
    */
-  record Match(String title, Optional<Form> form) {}
+  record Match(String title, Optional<NamedFile> form) {}
 
   private static final ParsedFileCache<Optional<FormDefinition>> DEFINITIONS =
       new ParsedFileCache<>();
@@ -165,21 +165,24 @@ final class FormCatalog {
 
   /**
    * Looks {@code version} of a form up. If this device lacks it, requests every missing file that
-   * may be a form. A submission names no hash, so a version that two files have had matches
+   * may be a form. A submission names no hash, so a version that two files may have had matches
    * neither.
    */
   Match findOrRequestForm(String formId, String version) {
     List<NamedFile> files = NamedFile.listFiles(device);
+    FormVersions history = new FormVersions(new ArchivedForms(device), files);
     List<Form> versions = listVersions(files);
     versions.removeIf(form -> !form.definition().formId().equals(formId));
     for (Form form : versions) {
       if (form.definition().version().equals(version)) {
         updateRetention(form.file().info(), true);
-        String contentKey = FormNames.computeContentKey(formId, version);
-        boolean ambiguous =
-            NamedFile.findOtherContent(contentKey, form.file().info().id(), files).isPresent();
+        history
+            .listUnknownVersions(form.file())
+            .filter(NamedFile::isMissing)
+            .forEach(file -> updateRetention(file.info(), true));
         return new Match(
-            form.definition().title(), ambiguous ? Optional.empty() : Optional.of(form));
+            form.definition().title(),
+            Optional.of(form.file()).filter(file -> !history.isAmbiguous(file)));
       }
     }
     files.stream()
@@ -191,7 +194,9 @@ final class FormCatalog {
             .max(Comparator.comparing(FormDefinition::version, VERSION_ORDER))
             .map(FormDefinition::title)
             .orElse(formId),
-        Optional.empty());
+        history
+            .findArchivedForm(FormNames.computeContentKey(formId, version))
+            .filter(file -> !history.isAmbiguous(file)));
   }
 
   /** Returns every form among {@code files}, current or not, without its media. */
@@ -217,11 +222,21 @@ final class FormCatalog {
    * Returns the withdrawal of the form that {@code submission} was filled from, if one is known.
    */
   Optional<FileInfo.Withdrawal> findWithdrawal(Element submission) {
-    String contentKey =
-        FormNames.computeContentKey(
-            Submission.getFormId(submission), submission.getAttribute("version"));
+    String contentKey = computeContentKey(submission);
     return device.query(
         services -> Optional.ofNullable(services.files().findWithdrawal(contentKey)));
+  }
+
+  /** Returns whether a live title has the id and version of the form of {@code submission}. */
+  boolean hasLiveForm(Element submission) {
+    String contentKey = computeContentKey(submission);
+    return NamedFile.listFiles(device).stream()
+        .anyMatch(file -> file.isLive() && file.listing().contentKey().equals(contentKey));
+  }
+
+  private static String computeContentKey(Element submission) {
+    return FormNames.computeContentKey(
+        Submission.getFormId(submission), submission.getAttribute("version"));
   }
 
   /** Returns the hash by which OpenRosa clients detect a change. Integrity rests on SHA-256. */

@@ -3,15 +3,16 @@ package org.vikela.runtime.odk;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.bouncycastle.util.encoders.Hex;
+import org.vikela.core.app.FormArchive;
 import org.vikela.core.file.model.FileNames;
 import org.vikela.core.identity.Hashes;
 import org.vikela.core.wire.ByteWriter;
 
 /** A form is a file {@code NAME.xml}, and its media are files {@code NAME-media/FILE}. */
 final class FormNames {
-  static final int MAX_FORM_BYTES = 4 << 20;
+  static final int MAX_FORM_BYTES = FormArchive.MAX_FORM_BYTES;
 
-  private static final String FORM_SUFFIX = ".xml";
+  private static final String FORM_SUFFIX = FormArchive.FORM_SUFFIX;
   private static final String MEDIA_SUFFIX = "-media/";
   private static final Pattern MEDIA_NAME =
       Pattern.compile("[^./\\\\:\\p{Cntrl}][^/\\\\:\\p{Cntrl}]*");

@@ -11,10 +11,14 @@ import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileNames;
 import org.vikela.core.identity.Hashes;
+import org.vikela.core.kernel.RequestRejectedException;
+import org.vikela.core.platform.StoreFullException;
 import org.vikela.runtime.driver.DeviceAccess;
 import org.vikela.runtime.http.HttpException;
 import org.vikela.runtime.http.Status;
@@ -98,9 +102,9 @@ public final class FormValidator {
     }
     String version = parsed.get().version();
     String contentKey = FormNames.computeContentKey(parsed.get().formId(), version);
-    Optional<NamedFile> other =
-        NamedFile.findOtherContent(
-            contentKey, FileId.fromBytes(Hashes.computeSha256(document)), files);
+    FileId id = FileId.fromBytes(Hashes.computeSha256(document));
+    FormVersions versions = new FormVersions(new ArchivedForms(device), files);
+    Optional<NamedFile> other = versions.findOtherContent(contentKey, id);
     if (other.isPresent()) {
       throw createRefusal(
           name,
@@ -110,7 +114,31 @@ public final class FormValidator {
               + version
               + "'; give it a new version");
     }
+    listPredecessors(device, name, replaces)
+        .map(file -> file.info().id())
+        .filter(predecessorId -> !predecessorId.equals(id))
+        .forEach(predecessorId -> publishContentKey(device, predecessorId));
     return new Result(content, requiredNames, contentKey);
+  }
+
+  /**
+   * Lists the content key of this device's form {@code id}, if release 0.3.0 published it. Call
+   * this before the form ends, after which the devices that lack it cannot read its version.
+   */
+  public static void publishContentKey(DeviceAccess device, FileId id) {
+    List<NamedFile> files = NamedFile.listFiles(device);
+    FormVersions versions = new FormVersions(new ArchivedForms(device), files);
+    try {
+      files.stream()
+          .filter(file -> file.info().id().equals(id) && file.listing().contentKey().isEmpty())
+          .findFirst()
+          .flatMap(versions::findContentKey)
+          .filter(key -> !key.isEmpty())
+          .ifPresent(key -> device.run(services -> services.files().setContentKey(id, key)));
+    } catch (HttpException | RequestRejectedException | StoreFullException e) {
+      LoggerFactory.getLogger(FormValidator.class)
+          .warn("The content key of form file {} was not listed: {}", id, e.getMessage());
+    }
   }
 
   private static Optional<FormDefinition> parseDefinition(String name, byte[] document) {
@@ -137,15 +165,20 @@ public final class FormValidator {
 
   private static synchronized boolean replacesForm(
       DeviceAccess device, String name, @Nullable FileId replaces) {
+    return listPredecessors(device, name, replaces)
+        .anyMatch(file -> file.parseDefinition(device).isPresent());
+  }
+
+  /** Returns the whole files that may be forms, and that an upload would replace. */
+  private static Stream<NamedFile> listPredecessors(
+      DeviceAccess device, String name, @Nullable FileId replaces) {
     String deviceId = getDeviceId(device);
     return NamedFile.listFiles(device).stream()
         .filter(file -> file.mayBeForm() && file.isWhole())
         .filter(
             file ->
                 file.info().id().equals(replaces)
-                    || (file.listing().publisher().equals(deviceId)
-                        && FileNames.toKey(file.listing().name()).equals(FileNames.toKey(name))))
-        .anyMatch(file -> file.parseDefinition(device).isPresent());
+                    || (file.listing().publisher().equals(deviceId) && file.hasName(name)));
   }
 
   private static String getDeviceId(DeviceAccess device) {

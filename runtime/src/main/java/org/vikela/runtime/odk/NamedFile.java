@@ -34,7 +34,7 @@ record NamedFile(FileInfo info, FileInfo.Listing listing) {
     return info.state() == FileState.AVAILABLE || info.state() == FileState.PARTIAL;
   }
 
-  private boolean isLive() {
+  boolean isLive() {
     return isMissing() || (isWhole() && !isOutdated());
   }
 
@@ -89,13 +89,8 @@ record NamedFile(FileInfo info, FileInfo.Listing listing) {
     }
   }
 
-  /**
-   * Returns a listing, live or not, that has {@code contentKey} and other content than {@code id}.
-   */
-  static Optional<NamedFile> findOtherContent(String contentKey, FileId id, List<NamedFile> files) {
-    return files.stream()
-        .filter(file -> file.listing.contentKey().equals(contentKey) && !file.info.id().equals(id))
-        .findFirst();
+  boolean hasName(String name) {
+    return FileNames.toKey(listing.name()).equals(FileNames.toKey(name));
   }
 
   /** Reads this whole file, and returns nothing if it is not an XForm. */

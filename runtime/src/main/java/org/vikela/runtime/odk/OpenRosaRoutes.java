@@ -151,13 +151,14 @@ public final class OpenRosaRoutes {
     // Earlier submissions go first.
     QueuedSubmissionSender.drainQueue(device, destination);
     OutboxEntry note = device.call(services -> submission.sendTo(services, destination));
+    Element root = submission.parseRoot();
     return createEnvelope(
         Status.CREATED,
         "submit_success",
         describeOutcome(note)
             + catalog
-                .findWithdrawal(submission.parseRoot())
-                .map(OpenRosaRoutes::describeWithdrawal)
+                .findWithdrawal(root)
+                .map(withdrawal -> describeWithdrawal(withdrawal, catalog.hasLiveForm(root)))
                 .orElse(""));
   }
 
@@ -170,8 +171,10 @@ public final class OpenRosaRoutes {
         + ". The Vikela outbox shows when it is delivered.";
   }
 
-  private static String describeWithdrawal(FileInfo.Withdrawal withdrawal) {
-    return " This form was WITHDRAWN: stop using it."
+  private static String describeWithdrawal(FileInfo.Withdrawal withdrawal, boolean versionReused) {
+    return (versionReused
+            ? " One of two forms with this version was WITHDRAWN: get the blank form again."
+            : " This form was WITHDRAWN: stop using it.")
         + (withdrawal.reason().isEmpty() ? "" : " Reason: " + withdrawal.reason());
   }
 

@@ -93,6 +93,17 @@ public final class CatalogEditor {
     }
   }
 
+  /** Sets the {@code contentKey} of this device's live listings of title {@code id}. */
+  public void setContentKey(FileId id, String contentKey) {
+    requirePublishingRight();
+    for (Listing listing : new ArrayList<>(getTitle(id).getListings())) {
+      if (listing.isLive() && listing.getPublisherIndex() == membership.getSelf().index()) {
+        catalog.relabelListing(
+            listing, listing.labels().applyChanges(listing.name(), null, null, contentKey));
+      }
+    }
+  }
+
   /** Returns the id of the new alert, or of an equal one with the same {@code idempotencyKey}. */
   public long sendAlert(
       String text,

@@ -21,6 +21,7 @@ final class EndedCopies {
   private final Requests requests;
   private final AssignedTitles assignedTitles;
   private final AlertInbox alerts;
+  private final FormArchiver formArchiver;
   private final Set<Title> endedTitles = new LinkedHashSet<>();
 
   EndedCopies(
@@ -28,7 +29,9 @@ final class EndedCopies {
       Copies copies,
       Requests requests,
       AssignedTitles assignedTitles,
-      AlertInbox alerts) {
+      AlertInbox alerts,
+      FormArchiver formArchiver) {
+    this.formArchiver = formArchiver;
     this.assignedTitles = assignedTitles;
     this.alerts = alerts;
     this.catalog = catalog;
@@ -99,6 +102,9 @@ final class EndedCopies {
     }
     if (!retained) {
       alerts.reviewTitle(title, copies::isWhole);
+      if (copy.isWhole()) {
+        formArchiver.archiveIfForm(title);
+      }
       copies.deleteCopy(copy, FileEvent.LossReason.valueOf(title.getMainListing().state().name()));
     }
     return retained;

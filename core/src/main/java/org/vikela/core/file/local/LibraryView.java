@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.catalog.Catalog;
 import org.vikela.core.file.catalog.Listing;
@@ -111,19 +112,17 @@ public final class LibraryView {
   }
 
   public FileInfo.@Nullable Withdrawal findWithdrawal(String contentKey) {
-    FileInfo.Withdrawal withdrawal = null;
-    for (Title title : catalog.getTitles()) {
-      for (Listing listing : title.getListings()) {
-        if (!listing.labels().contentKey().equals(contentKey)) {
-          continue;
-        }
-        if (listing.isLive()) {
-          return null;
-        }
-        withdrawal = withdrawal != null ? withdrawal : describeWithdrawal(title, listing);
-      }
-    }
-    return withdrawal;
+    Predicate<Listing> hasKey = listing -> listing.labels().contentKey().equals(contentKey);
+    return catalog.getTitles().stream()
+        .filter(title -> title.getListings().stream().noneMatch(hasKey.and(Listing::isLive)))
+        .flatMap(
+            title ->
+                title.getListings().stream()
+                    .filter(hasKey)
+                    .map(listing -> describeWithdrawal(title, listing)))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   public LibraryStatus getStatus() {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.app.FormArchive;
 import org.vikela.core.cache.CacheKnowledge;
 import org.vikela.core.cache.CachePolicy;
 import org.vikela.core.cache.Demand;
@@ -91,7 +92,8 @@ public final class LocalFiles implements ContentWriter.Listener {
     villageCache =
         new VillageCache(
             copies, knowledge.getVillageCopies(), quota, ownIndex, policy.usesCustody());
-    endedCopies = new EndedCopies(catalog, copies, requests, assignedTitles, alerts);
+    FormArchiver formArchiver = new FormArchiver(new FormArchive(transaction), reader);
+    endedCopies = new EndedCopies(catalog, copies, requests, assignedTitles, alerts, formArchiver);
     removals = new Removals(kernel, copies, custody, assignedTitles);
     planner =
         new DownloadPlanner(

@@ -106,6 +106,7 @@ final class FileHandlers {
     Fields query = request.parseQuery();
     String name = query.findText("name").orElse(null);
     String reason = query.findText("reason").orElse("");
+    FormValidator.publishContentKey(request.getDevice(), id);
     return changeFile(request, files -> files.withdrawFile(id, name, reason));
   }
 

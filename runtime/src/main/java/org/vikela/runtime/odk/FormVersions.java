@@ -1,0 +1,100 @@
+package org.vikela.runtime.odk;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.vikela.core.file.model.FileId;
+import org.vikela.core.file.model.FileState;
+import org.xml.sax.SAXException;
+
+/**
+ * Finds the {@code files} that have had one id and version. Release 0.3.0 listed no content keys,
+ * so those of its files are computed from their content.
+ */
+record FormVersions(ArchivedForms archive, List<NamedFile> files) {
+  private static final ParsedFileCache<String> CONTENT_KEYS = new ParsedFileCache<>();
+
+  /** Returns an empty key if {@code file} is no form, and nothing if this device cannot tell. */
+  Optional<String> findContentKey(NamedFile file) {
+    if (!file.listing().contentKey().isEmpty() || !file.mayBeForm()) {
+      return Optional.of(file.listing().contentKey());
+    } else if (!file.isWhole() && !archive.hasForm(file)) {
+      return Optional.empty();
+    }
+    return Optional.of(CONTENT_KEYS.getOrParse(file.info().id(), () -> parseContentKey(file)));
+  }
+
+  /**
+   * Returns a listing, live or not, that has {@code contentKey} and other content than {@code id}.
+   */
+  Optional<NamedFile> findOtherContent(String contentKey, FileId id) {
+    return files.stream()
+        .filter(file -> !file.info().id().equals(id) && hasContentKey(file, contentKey))
+        .findFirst();
+  }
+
+  /** Returns the archived forms that are replaced or expired. */
+  Stream<NamedFile> listArchivedForms() {
+    return selectArchived(
+        files.stream().filter(file -> !findContentKey(file).orElse("").isEmpty()));
+  }
+
+  /** Returns the one of {@link #listArchivedForms} that has {@code contentKey}. */
+  Optional<NamedFile> findArchivedForm(String contentKey) {
+    return selectArchived(files.stream().filter(file -> hasContentKey(file, contentKey)))
+        .findFirst();
+  }
+
+  /** Returns whether another file has had, or may have had, the id and version of {@code form}. */
+  boolean isAmbiguous(NamedFile form) {
+    return findContentKey(form).flatMap(key -> findOtherContent(key, form.info().id())).isPresent()
+        || listUnknownVersions(form).findAny().isPresent();
+  }
+
+  /**
+   * Returns the files with no known key from which {@code form} may have kept its version. A form
+   * that replaces one with a known key was edited from that.
+   */
+  Stream<NamedFile> listUnknownVersions(NamedFile form) {
+    FileId id = form.info().id();
+    boolean hasKnownPredecessor =
+        files.stream()
+            .anyMatch(
+                file -> id.equals(file.listing().replacedBy()) && findContentKey(file).isPresent());
+    return files.stream()
+        .filter(file -> !file.info().id().equals(id))
+        .filter(
+            file ->
+                file.listing().replacedBy() != null
+                    ? id.equals(file.listing().replacedBy())
+                    : !hasKnownPredecessor && mayBeVersionOf(file, form))
+        .filter(file -> !findContentKey(file).isPresent());
+  }
+
+  /** Renaming a form under release 0.3.0 took a withdrawal. */
+  private static boolean mayBeVersionOf(NamedFile file, NamedFile form) {
+    return file.hasName(form.listing().name())
+        || (form.listing().contentKey().isEmpty() && !file.isMissing());
+  }
+
+  private Stream<NamedFile> selectArchived(Stream<NamedFile> forms) {
+    return forms
+        .filter(
+            file -> file.listing().replacedBy() != null || file.info().state() == FileState.EXPIRED)
+        .filter(archive::hasForm);
+  }
+
+  private boolean hasContentKey(NamedFile file, String contentKey) {
+    return findContentKey(file).filter(contentKey::equals).isPresent();
+  }
+
+  private String parseContentKey(NamedFile file) {
+    try {
+      return FormReader.parseForm(archive.readContent(file))
+          .map(form -> FormNames.computeContentKey(form.formId(), form.version()))
+          .orElse("");
+    } catch (SAXException notXml) {
+      return "";
+    }
+  }
+}

@@ -5,7 +5,7 @@
 - **Cause:** The fragments of a delivered note were sealed again for the new incarnation, in case the note had survived.
   An attachment that was added after the reset had the same fault. A destination cannot refuse such fragments, because
   fragments may precede their note.
-- **Fix:** Fragments are always sealed for their note's incarnation, so these end `undeliverable`.
-- **Cost:** A restored destination that kept the text no longer gets the photo by itself. A person sends the note again.
+- **Fix:** Fragments are sealed for their note's incarnation, so these end `undeliverable`.
+- **Cost:** A destination that kept the text has to [request the photo](fence-with-intact-inbox-loses-photo.md).
 - **Test:** `AttachmentOutcomeTest.attachmentOfANoteThatAWipeDestroyedIsUndeliverable` and
   `attachmentThatIsAddedAfterAWipeIsUndeliverable`.

@@ -17,7 +17,6 @@ import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.MemoryStore;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestAuthority;
@@ -149,18 +148,93 @@ class AttachmentOutcomeTest extends NoteFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "the attachment of a note that survived a fence")
   void attachmentFollowsANoteThatSurvivedAFence() {
-    deliverTextOnly();
+    long messageId = deliverTextOnly();
+    loseDestinationCounter();
+
+    network.runSessions(sender, destination);
+
+    assertReceivedStates(AttachmentState.COMPLETE);
+    assertSentState(messageId, AttachmentState.DELIVERED);
+  }
+
+  @Test
+  void carrierTakesARequestAndItsAttachmentWithinTheCopyLimit() {
+    long messageId = deliverTextOnly();
+    network.runSessions(sender, secondCarrier);
+    loseDestinationCounter();
+    destination.boot();
+
+    network.runSessions(destination, carrier, sender);
+
+    assertSentState(messageId, AttachmentState.SAVED);
+    assertThat(network.getDevices().stream().mapToInt(device -> countFragmentTokens(device)).sum())
+        .isEqualTo(COPY_LIMIT);
+    network.runSessions(carrier, destination);
+    assertReceivedStates(AttachmentState.COMPLETE);
+  }
+
+  @Test
+  void restoredDestinationGetsAnAttachmentThatItHadConfirmed() {
+    long messageId = deliverTextOnly();
     MemoryStore snapshot = destination.getStore().takeSnapshot();
-    destination.getCounter().write(CommitCounter.LOST);
+    network.runSessions(sender, destination);
     restoreAndBoot(destination, snapshot);
 
-    network.runSessions(sender, destination, sender);
+    network.runSessions(sender, destination);
 
-    assertThat(TestAttachments.listReceived(destination).get(0).state())
-        .as("the attachment of a note that survived a fence")
-        .isEqualTo(AttachmentState.COMPLETE);
+    assertReceivedStates(AttachmentState.COMPLETE);
+    assertSentState(messageId, AttachmentState.DELIVERED);
+  }
+
+  @Test
+  void requestOmitsWholeAttachmentsAndCoversLaterOnes() {
+    long messageId = sendReferral(PHOTO.withSuccessor());
+    network.runSessions(sender, destination);
+    deliverRequestOnly();
+    assertSentState(messageId, AttachmentState.DELIVERED);
+    assertThat(countFragmentTokens(sender)).isZero();
+    sender.boot();
+
+    addAttachment(messageId, TestAttachments.createPhoto("second.jpg", 20_000));
+    network.runSessions(sender, destination);
+
+    assertReceivedStates(AttachmentState.COMPLETE, AttachmentState.COMPLETE);
+  }
+
+  @Test
+  void requestedAttachmentSurvivesARestartAndASecondFence() {
+    long messageId = deliverTextOnly();
+    deliverRequestOnly();
+    sender.boot();
+    loseDestinationCounter();
+
+    network.runSessions(sender, destination);
+
+    assertReceivedStates(AttachmentState.COMPLETE);
+    assertSentState(messageId, AttachmentState.DELIVERED);
+  }
+
+  @Test
+  void requestFromBeforeAWipeLeavesTheAttachmentUndeliverable() {
+    long messageId = deliverTextOnly();
+    loseDestinationCounter();
+    network.runSessions(destination, carrier);
+    restoreAndBoot(destination, new MemoryStore());
+
+    network.runSessions(destination, sender, carrier, sender, destination);
+
+    assertSentState(messageId, AttachmentState.UNDELIVERABLE);
+  }
+
+  @Test
+  void attachmentOfARetractedNoteIsNotSealedAgain() {
+    long messageId = deliverTextOnly();
+    TestApp.retractNote(sender, messageId, "wrong patient");
+
+    deliverRequestOnly();
+
+    assertThat(countFragmentTokens(sender)).isZero();
   }
 
   @Test
@@ -185,6 +259,18 @@ class AttachmentOutcomeTest extends NoteFixture {
     destination.getStore().setMaxFreeBytes(Long.MAX_VALUE);
     assertReceivedStates(AttachmentState.PENDING);
     return messageId;
+  }
+
+  private void loseDestinationCounter() {
+    destination.getCounter().write(CommitCounter.LOST);
+    destination.boot();
+  }
+
+  private void deliverRequestOnly() {
+    loseDestinationCounter();
+    destination.getStore().setMaxFreeBytes(8 << 20);
+    network.runSessions(sender, destination);
+    destination.getStore().setMaxFreeBytes(Long.MAX_VALUE);
   }
 
   private long sendReferral(Attachment... attachments) {

@@ -26,6 +26,7 @@ final class AttachmentSet {
   private static final int SLOT_TAG = 7;
   private static final int SHARED_COPY_TAG = 8;
   private static final int ARRIVED_TAG = 9;
+  private static final int REQUESTED_INCARNATION_TAG = 10;
 
   final int sender;
   final long messageId;
@@ -44,6 +45,9 @@ final class AttachmentSet {
   boolean sharedCopy;
 
   boolean undeliverable;
+
+  /** At the sender, the destination's incarnation in its latest {@link AttachmentRequest}, or 0. */
+  long requestedIncarnation;
 
   /** The age clock when the latest fragment arrived. */
   long arrivedMicros;
@@ -72,6 +76,7 @@ final class AttachmentSet {
     set.stampMicros = fields.getVarint(STAMP_TAG);
     set.remainingMicros = fields.getLong(REMAINING_TAG);
     set.arrivedMicros = fields.getVarint(ARRIVED_TAG, 0);
+    set.requestedIncarnation = fields.getVarint(REQUESTED_INCARNATION_TAG, 0);
     set.linked = fields.getBoolean(LINKED_TAG);
     set.erased = fields.getBoolean(ERASED_TAG);
     set.sharedCopy = fields.getBoolean(SHARED_COPY_TAG);
@@ -93,6 +98,9 @@ final class AttachmentSet {
             .writeBoolean(ERASED_TAG, erased)
             .writeBoolean(SHARED_COPY_TAG, sharedCopy)
             .writeBoolean(UNDELIVERABLE_TAG, undeliverable);
+    if (requestedIncarnation != 0) {
+      fields.writeVarint(REQUESTED_INCARNATION_TAG, requestedIncarnation);
+    }
     slots.values().forEach(slot -> fields.writeFields(SLOT_TAG, slot.encode()));
     return fields.toByteArray();
   }
@@ -113,6 +121,14 @@ final class AttachmentSet {
   Slot ensureSlot(Fragment fragment) {
     return slots.computeIfAbsent(
         fragment.position(), position -> new Slot(position, fragment.descriptor()));
+  }
+
+  /** Returns a mask with the bit of each position whose attachment is whole. */
+  int computeCompleteMask() {
+    return slots.values().stream()
+        .filter(Slot::isStored)
+        .mapToInt(slot -> 1 << slot.position)
+        .sum();
   }
 
   void setRemainingMicros(DeviceClock clock, long micros) {

@@ -1,6 +1,9 @@
 package org.vikela.core.message.attachment;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.Attachment;
@@ -31,6 +34,24 @@ final class AttachmentStore {
   @Nullable AttachmentSet findSet(byte[] key) {
     byte[] row = sets.findRow(Arrays.copyOf(key, AttachmentSet.KEY_BYTES));
     return row == null ? null : AttachmentSet.decode(key, row);
+  }
+
+  /**
+   * Returns the committed sets that satisfy {@code filter}, except packed ones, which are erased.
+   */
+  List<AttachmentSet> listSets(Predicate<AttachmentSet> filter) {
+    List<AttachmentSet> matches = new ArrayList<>();
+    transaction
+        .getCommitted()
+        .scan(
+            MessageTables.ATTACHMENT_SET,
+            (key, row) -> {
+              AttachmentSet set = AttachmentSet.decode(key, row);
+              if (filter.test(set)) {
+                matches.add(set);
+              }
+            });
+    return matches;
   }
 
   void saveSet(AttachmentSet set) {

@@ -3,6 +3,7 @@ package org.vikela.core.message.attachment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.DeviceClock;
@@ -60,6 +61,24 @@ public final class Attachments {
     return listReceived(sender, messageId, List.of()).pending()
         ? 0
         : clock.getAgeSince(set.arrivedMicros).minimumMicros();
+  }
+
+  /**
+   * Returns a request for each note to this device with pending attachments. Reads every set.
+   *
+   * @param isInInbox tests a sender's index and a message id
+   */
+  public List<AttachmentRequest> listRequests(BiPredicate<Integer, Long> isInInbox) {
+    List<AttachmentRequest> requests = new ArrayList<>();
+    for (AttachmentSet set :
+        store.listSets(
+            stored -> stored.destination == selfIndex && stored.getRemainingMicros(clock) > 0)) {
+      if (isInInbox.test(set.sender, set.messageId)
+          && listReceived(set.sender, set.messageId, List.of()).pending()) {
+        requests.add(new AttachmentRequest(set.sender, set.messageId, set.computeCompleteMask()));
+      }
+    }
+    return requests;
   }
 
   /** Returns the verified attachment, or null unless this device has all of it. */

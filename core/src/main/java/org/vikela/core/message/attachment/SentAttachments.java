@@ -21,6 +21,7 @@ import org.vikela.core.message.note.Fragment;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.ReceiptHash;
+import org.vikela.core.message.note.StreamId;
 
 /**
  * The attachments of this device's own notes: their plain text, and which fragments have a receipt.
@@ -97,13 +98,60 @@ public final class SentAttachments {
             .collect(Collectors.toList());
   }
 
-  /** Forgets a note's receipts, and passes the fragments of each attachment to {@code sealer}. */
+  /**
+   * Makes the attachments of an unexpired note deliverable to the {@code incarnation} that issued
+   * {@code request}, whose mask replaces their receipts. Returns false if it changed nothing.
+   */
+  public boolean acceptRequest(AttachmentRequest request, long incarnation) {
+    AttachmentSet set = store.findSet(selfIndex, request.messageId());
+    if (set == null
+        || set.erased
+        || set.requestedIncarnation >= incarnation
+        || set.getRemainingMicros(clock) <= 0) {
+      return false;
+    }
+    set.requestedIncarnation = incarnation;
+    set.undeliverable = false;
+    for (Slot slot : set.slots.values()) {
+      boolean complete = (request.completeMask() & (1 << slot.position)) != 0;
+      slot.confirmed.set(0, Fragment.countFragments(slot.descriptor), complete);
+    }
+    store.saveSet(set);
+    return true;
+  }
+
+  /** Returns {@code noteStream} with the incarnation that the note's fragments are sealed for. */
+  public StreamId findFragmentStream(long messageId, StreamId noteStream) {
+    AttachmentSet set = store.findSet(selfIndex, messageId);
+    return new StreamId(
+        noteStream.sender(),
+        noteStream.senderIncarnation(),
+        noteStream.destination(),
+        Math.max(noteStream.destinationIncarnation(), set == null ? 0 : set.requestedIncarnation));
+  }
+
+  /** Fails the unconfirmed attachments of a note, whether or not they have sealed forms. */
+  public void markUndeliverable(long messageId) {
+    AttachmentSet set = store.findSet(selfIndex, messageId);
+    if (set != null) {
+      set.undeliverable = true;
+      store.saveSet(set);
+    }
+  }
+
+  /**
+   * Forgets a note's receipts, and passes the fragments of each attachment to {@code sealer}. After
+   * {@link #acceptRequest}, it skips the attachments that the destination has.
+   */
   public void restartDelivery(long messageId, Consumer<List<Fragment>> sealer) {
     AttachmentSet set = store.findSet(selfIndex, messageId);
     if (set == null) {
       return;
     }
     for (Slot slot : set.slots.values()) {
+      if (set.requestedIncarnation != 0 && slot.isConfirmed()) {
+        continue;
+      }
       slot.confirmed.clear();
       sealer.accept(
           slot.stored.stream()

@@ -38,6 +38,11 @@ final class FragmentSealer {
     this.sent = sent;
   }
 
+  /** Returns the stream that decides whether the fragments of {@code note} are deliverable. */
+  StreamId findStream(SentNote note) {
+    return sent.findFragmentStream(note.getMessageId(), note.header().stream());
+  }
+
   /** Seals {@code fragments} with all their tokens. */
   void sealFragments(List<Fragment> fragments) {
     sealFragments(fragments, fragment -> Priority.ROUTINE.getCopyLimit(kernel.getSettings()));
@@ -58,7 +63,7 @@ final class FragmentSealer {
             membership.getSelf().index(),
             kernel.getIncarnation(),
             destination.index(),
-            note.header().stream().destinationIncarnation());
+            findStream(note).destinationIncarnation());
     // The indexes are nonces, so the attachment must not share the context of the stream's notes.
     NoteCipher cipher = new NoteCipher(kernel, membership);
     for (Fragment fragment : fragments) {

@@ -21,9 +21,11 @@ import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.UndeliverableReason;
+import org.vikela.core.message.attachment.AttachmentRequest;
 import org.vikela.core.message.attachment.SentAttachments;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
+import org.vikela.core.message.incarnation.Announcement;
 import org.vikela.core.message.incarnation.Incarnations;
 import org.vikela.core.message.note.NoteCipher;
 import org.vikela.core.message.note.NoteEnvelope;
@@ -39,12 +41,12 @@ public final class Outbox {
   private final Transaction transaction;
   private final Membership membership;
   private final CopyBuffer buffer;
-  private final Incarnations incarnations;
   private final NoteCipher cipher;
   private final OutboxLog log;
   private final PendingNotes pending;
   private final SentAttachments sentAttachments;
   private final AttachmentSender attachmentSender;
+  private final AttachmentReaddresser attachmentReaddresser;
   private final NoteResealer resealer;
   private final FacilityOutbox facilities;
 
@@ -58,14 +60,13 @@ public final class Outbox {
     this.kernel = kernel;
     this.membership = membership;
     this.buffer = buffer;
-    this.incarnations = incarnations;
     this.cipher = cipher;
     transaction = kernel.getTransaction();
     log = new OutboxLog(kernel, membership, sentAttachments);
     pending = new PendingNotes(kernel, buffer, log);
     this.sentAttachments = sentAttachments;
     FragmentSealer sealer = new FragmentSealer(kernel, membership, log, pending, sentAttachments);
-    AttachmentReaddresser attachmentReaddresser =
+    attachmentReaddresser =
         new AttachmentReaddresser(kernel, incarnations, pending, log, sentAttachments, sealer);
     attachmentSender = new AttachmentSender(kernel, buffer, pending, sentAttachments, sealer);
     attachmentSender.repairDamage();
@@ -138,7 +139,7 @@ public final class Outbox {
     attachmentSender.requireSpace(attachments);
     resealer.requireNoBacklog(note.header().stream().destination());
     attachmentSender.sendAttachments(note, attachments);
-    if (incarnations.findUndeliverableReason(note.header().stream()) != null) {
+    if (!attachmentReaddresser.isDeliverable(note)) {
       attachmentSender.discardFragments(note);
     }
   }
@@ -305,6 +306,7 @@ public final class Outbox {
 
   public void reportUndeliverable(Copy ownCopy, UndeliverableReason reason) {
     if (ownCopy.isFragment()) {
+      attachmentReaddresser.recordDiscardedTokens(ownCopy);
       attachmentSender.reportUndeliverable(ownCopy);
     }
     pending.reportFailure(ownCopy, OutboxState.UNDELIVERABLE, reason);
@@ -313,6 +315,14 @@ public final class Outbox {
   /** Seals the notes that a reset {@code destination} cannot have shown for its new incarnation. */
   public void readdressNotes(Member destination) {
     resealer.readdressNotes(destination);
+  }
+
+  /**
+   * Seals the attachments of a verified {@code request} for the incarnation of {@code
+   * announcement}.
+   */
+  public void resumeAttachments(AttachmentRequest request, Announcement announcement) {
+    attachmentReaddresser.resumeAttachments(request, announcement);
   }
 
   /** An unchanged resend keeps its original's digest, as that note may only lack its receipt. */

@@ -6,6 +6,7 @@ import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.OutboxEntry;
+import org.vikela.core.message.attachment.AttachmentRequest;
 import org.vikela.core.message.attachment.Attachments;
 import org.vikela.core.message.attachment.ReceivedAttachments;
 import org.vikela.core.message.buffer.ChangeQueue;
@@ -33,6 +34,7 @@ public record Relay(
     SecondReceipts secondReceipts,
     FacilityItems shared,
     ResetNotices notices,
+    AttachmentRequests attachmentRequests,
     RepairRequests repairs,
     CursorPublisher cursorPublisher,
     CursorCache cursorCache,
@@ -83,6 +85,14 @@ public record Relay(
                 fragments,
                 changeLog),
             sharedFragments);
+    ResetNotices notices = new ResetNotices(kernel, membership, incarnations, buffer, outbox);
+    AttachmentRequests requests =
+        new AttachmentRequests(kernel, membership, notices, outbox, changes);
+    if (kernel.isFencedAtBoot()) {
+      for (AttachmentRequest request : attachments.listRequests(inbox.getLog()::hasNote)) {
+        requests.issueRequest(request, incarnations.getOwnAnnouncement());
+      }
+    }
     Relay relay =
         new Relay(
             buffer,
@@ -95,7 +105,8 @@ public record Relay(
             receipts,
             secondReceipts,
             shared,
-            new ResetNotices(kernel, membership, incarnations, buffer, outbox),
+            notices,
+            requests,
             new RepairRequests(kernel, membership, inbox, buffer, changes),
             publisher,
             new CursorCache(kernel.getClock(), membership, buffer),
@@ -120,6 +131,6 @@ public record Relay(
   }
 
   public List<Topic> listTopics() {
-    return List.of(receipts, notices, repairs, secondReceipts);
+    return List.of(receipts, attachmentRequests, notices, repairs, secondReceipts);
   }
 }

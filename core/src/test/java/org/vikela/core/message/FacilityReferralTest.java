@@ -104,7 +104,7 @@ class FacilityReferralTest extends FacilityFixture {
     network.runSessions(dayNurse, nightNurse);
     assertPhotoState(nightNurse, AttachmentState.PENDING);
 
-    network.runFor(2 * Micros.DAY);
+    network.runFor(32 * Micros.DAY);
     assertPhotoState(nightNurse, AttachmentState.EXPIRED);
   }
 

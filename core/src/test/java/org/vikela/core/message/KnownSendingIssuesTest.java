@@ -10,32 +10,14 @@ import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
-import org.vikela.core.testing.TestInbox;
 
 class KnownSendingIssuesTest extends FacilityFixture {
   @Test
-  @ExpectedToFail(message = "an attachment that no member stored")
-  void attachmentOfADeletedFacilityNoteIsNotDelivered() {
-    long messageId =
-        TestAttachments.sendReferral(worker, CLINIC, TestAttachments.createPhoto("wound.jpg", 100));
-    dayNurse.getStore().setMaxFreeBytes(8 << 20);
-    network.runSessions(worker, dayNurse);
-    dayNurse.getStore().setMaxFreeBytes(Long.MAX_VALUE);
-    new TestInbox(dayNurse).deleteEntry(1);
-
-    network.runSessions(worker, dayNurse);
-
-    assertThat(TestAttachments.listSent(worker, messageId).items().get(0).state())
-        .as("an attachment that no member stored")
-        .isNotEqualTo(AttachmentState.DELIVERED);
-  }
-
-  @Test
   @ExpectedToFail(message = "the earlier state of an attachment that arrived")
-  void attachmentThatAColleagueSuppliesWasNeverExpired() {
+  void attachmentOfAColleagueWhoNeverOfferedItWasNeverExpired() {
     TestAttachments.sendReferral(worker, CLINIC, TestAttachments.createPhoto("wound.jpg", 100));
     nightNurse.getStore().setMaxFreeBytes(8 << 20);
-    network.runSessions(worker, dayNurse, nightNurse);
+    network.runSessions(nightNurse, worker, dayNurse);
     nightNurse.getStore().setMaxFreeBytes(Long.MAX_VALUE);
     network.runFor(4 * Micros.DAY);
     AttachmentState earlierState = TestAttachments.listReceived(nightNurse).get(0).state();

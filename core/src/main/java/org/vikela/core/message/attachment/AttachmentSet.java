@@ -27,6 +27,7 @@ final class AttachmentSet {
   private static final int SHARED_COPY_TAG = 8;
   private static final int ARRIVED_TAG = 9;
   private static final int REQUESTED_INCARNATION_TAG = 10;
+  private static final int ERASED_COMPLETE_TAG = 11;
 
   final int sender;
   final long messageId;
@@ -43,6 +44,9 @@ final class AttachmentSet {
 
   /** Whether only a reply's shared copy was {@link #erased}, so that the reply can still arrive. */
   boolean sharedCopy;
+
+  /** The {@link #computeCompleteMask} of the slots that were {@link #erased}. */
+  int erasedCompleteMask;
 
   boolean undeliverable;
 
@@ -77,6 +81,7 @@ final class AttachmentSet {
     set.remainingMicros = fields.getLong(REMAINING_TAG);
     set.arrivedMicros = fields.getVarint(ARRIVED_TAG, 0);
     set.requestedIncarnation = fields.getVarint(REQUESTED_INCARNATION_TAG, 0);
+    set.erasedCompleteMask = (int) fields.getVarint(ERASED_COMPLETE_TAG, 0);
     set.linked = fields.getBoolean(LINKED_TAG);
     set.erased = fields.getBoolean(ERASED_TAG);
     set.sharedCopy = fields.getBoolean(SHARED_COPY_TAG);
@@ -100,6 +105,9 @@ final class AttachmentSet {
             .writeBoolean(UNDELIVERABLE_TAG, undeliverable);
     if (requestedIncarnation != 0) {
       fields.writeVarint(REQUESTED_INCARNATION_TAG, requestedIncarnation);
+    }
+    if (erasedCompleteMask != 0) {
+      fields.writeVarint(ERASED_COMPLETE_TAG, Integer.toUnsignedLong(erasedCompleteMask));
     }
     slots.values().forEach(slot -> fields.writeFields(SLOT_TAG, slot.encode()));
     return fields.toByteArray();
@@ -129,6 +137,11 @@ final class AttachmentSet {
         .filter(Slot::isStored)
         .mapToInt(slot -> 1 << slot.position)
         .sum();
+  }
+
+  /** Returns whether the attachment at {@code position} is whole, or was at its erasure. */
+  boolean wasWhole(int position) {
+    return ((erasedCompleteMask | computeCompleteMask()) & (1 << position)) != 0;
   }
 
   void setRemainingMicros(DeviceClock clock, long micros) {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.AttachmentDescriptor;
 import org.vikela.core.message.api.AttachmentId;
@@ -17,6 +18,9 @@ import org.vikela.core.message.api.InboxEntry;
 
 /** The attachments of sent and received notes, and what an app sees of them. */
 public final class Attachments {
+  /** Ends the wait for an expired attachment that another member had, whose disk may be lost. */
+  private static final long OFFER_TIMEOUT_MICROS = 30 * Micros.DAY;
+
   private final DeviceClock clock;
   private final int selfIndex;
   private final AttachmentStore store;
@@ -134,6 +138,7 @@ public final class Attachments {
   public void eraseAttachments(int sender, long messageId) {
     AttachmentSet set = store.findSet(sender, messageId);
     if (set != null) {
+      set.erasedCompleteMask |= set.computeCompleteMask();
       set.slots.values().forEach(slot -> store.deleteFragments(set, slot));
       set.slots.clear();
       set.linked = true;
@@ -170,8 +175,9 @@ public final class Attachments {
     boolean pending = live && set.expectsMoreSlots();
     List<AttachmentList.Item> items = new ArrayList<>();
     for (Slot slot : set.slots.values()) {
+      boolean offered = slot.offered && set.getRemainingMicros(clock) > -OFFER_TIMEOUT_MICROS;
       AttachmentState state =
-          outgoing ? getSentState(set, slot, live) : getReceivedState(slot, live);
+          outgoing ? getSentState(set, slot, live) : getReceivedState(slot, live || offered);
       pending |= state == AttachmentState.SAVED || state == AttachmentState.PENDING;
       items.add(
           new AttachmentList.Item(

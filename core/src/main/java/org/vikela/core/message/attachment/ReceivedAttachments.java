@@ -36,6 +36,7 @@ public final class ReceivedAttachments {
   /** Members copy fragments at any age, so a member awaits them this long after a late note. */
   private static final long COPY_TIMEOUT_MICROS = Micros.DAY;
 
+  private final Kernel kernel;
   private final Transaction transaction;
   private final DeviceClock clock;
   private final Membership membership;
@@ -48,6 +49,7 @@ public final class ReceivedAttachments {
       Membership membership,
       Attachments attachments,
       BiPredicate<Integer, Long> isInInbox) {
+    this.kernel = kernel;
     transaction = kernel.getTransaction();
     clock = kernel.getClock();
     this.membership = membership;
@@ -76,7 +78,9 @@ public final class ReceivedAttachments {
     }
     Slot known = set.slots.get(fragment.position());
     if (set.erased) {
-      return FragmentOutcome.NOTE_DELETED;
+      return set.wasWhole(fragment.position())
+          ? FragmentOutcome.DUPLICATE
+          : FragmentOutcome.NOTE_DELETED;
     } else if (set.destination != destination
         && set.destination != membership.getSelf().index()
         && set.destination != AttachmentSet.UNKNOWN_DESTINATION) {
@@ -187,6 +191,25 @@ public final class ReceivedAttachments {
     AttachmentSet set = store.findSet(id.senderIndex(), id.messageId());
     Slot slot = set == null ? null : set.slots.get(id.position());
     return slot == null ? set != null && set.erased : slot.isStored();
+  }
+
+  /** Returns whether the attachment with {@code id} is whole, or was when its note was deleted. */
+  public boolean wasWhole(AttachmentId id) {
+    AttachmentSet set = store.findSet(id.senderIndex(), id.messageId());
+    return set != null && set.wasWhole(id.position());
+  }
+
+  /** Records that another member has all of the attachment with {@code id}, to copy at any age. */
+  public void recordOffer(AttachmentId id) {
+    AttachmentSet set = store.findSet(id.senderIndex(), id.messageId());
+    Slot slot = set == null ? null : set.slots.get(id.position());
+    if (set != null && slot != null && !slot.offered) {
+      slot.offered = true;
+      transaction.writeDeferred(MessageTables.ATTACHMENT_SET, set.getKey(), set.encode());
+      if (kernel.hasSpareSpace()) {
+        transaction.requireCommit();
+      }
+    }
   }
 
   /** Returns whether the fragment with {@code key} expires later than {@code graceMicros} ago. */

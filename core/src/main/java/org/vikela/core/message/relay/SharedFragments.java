@@ -35,7 +35,7 @@ import org.vikela.core.wire.FieldReader;
 /**
  * The attachment fragments of facilities, as their members copy them. A key is a fragment's key in
  * the store, then its receipt if it is addressed to the facility. An attachment gets one second
- * receipt, when a member that has all of it learns that another has.
+ * receipt, when a member with all of it, or its note's tombstone, learns that another has had all.
  */
 final class SharedFragments implements SharedItems {
   private static final int MAX_RECEIPTS = 32_768;
@@ -44,7 +44,7 @@ final class SharedFragments implements SharedItems {
   /**
    * What a member states about one fragment.
    *
-   * @param complete whether it has the whole attachment, or the note's tombstone
+   * @param complete whether it has the whole attachment, or had it when the note was deleted
    * @param recent whether the sender may still wait for a second receipt
    */
   private record Summary(boolean complete, boolean recent, byte[] fragmentKey, byte[] receipt) {
@@ -85,15 +85,13 @@ final class SharedFragments implements SharedItems {
 
   /**
    * Stores the authenticated {@code fragment} of {@code sealed}, and shares it if it is a
-   * facility's or a shared reply's. Returns whether its {@code receipt} may be issued. At a
-   * facility, a note's tombstone stands for its attachments.
+   * facility's or a shared reply's. Returns whether its {@code receipt} may be issued.
    */
   boolean storeFragment(SealedNote sealed, Fragment fragment, byte[] receipt) {
     StreamId stream = sealed.header().stream();
     boolean personal = stream.destination() == membership.getSelf().index();
     FragmentOutcome outcome = fragments.storeFragment(stream, fragment);
-    if (outcome == FragmentOutcome.REJECTED
-        || (personal && outcome == FragmentOutcome.NOTE_DELETED)) {
+    if (outcome == FragmentOutcome.REJECTED || outcome == FragmentOutcome.NOTE_DELETED) {
       RecencyMaps.putNewest(rejectedIds, sealed.getMessageId(), true, MAX_REJECTED_IDS);
       return false;
     }
@@ -152,7 +150,7 @@ final class SharedFragments implements SharedItems {
   public byte[] summarizeItem(byte[] key) {
     byte[] fragmentKey = getFragmentKey(key);
     return new ByteWriter()
-        .writeBoolean(fragments.isComplete(ReceivedAttachments.decodeKey(fragmentKey)))
+        .writeBoolean(fragments.wasWhole(ReceivedAttachments.decodeKey(fragmentKey)))
         .writeBoolean(isRecent(fragmentKey))
         .writeRaw(key)
         .toByteArray();
@@ -168,7 +166,11 @@ final class SharedFragments implements SharedItems {
         && fragments.isStoredFor(facility, summary.fragmentKey)) {
       recordFragment(facility, summary.fragmentKey, summary.receipt, false);
     }
-    return fragments.isNeeded(summary.fragmentKey);
+    boolean needed = fragments.isNeeded(summary.fragmentKey);
+    if (needed && summary.complete) {
+      fragments.recordOffer(id);
+    }
+    return needed;
   }
 
   @Override

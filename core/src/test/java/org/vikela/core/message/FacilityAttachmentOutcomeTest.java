@@ -1,0 +1,98 @@
+package org.vikela.core.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.AttachmentState;
+import org.vikela.core.message.api.Replication;
+import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestAttachments;
+import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestInbox;
+
+/** The states of a facility note's attachment that is separated from its text. */
+class FacilityAttachmentOutcomeTest extends FacilityFixture {
+  @Test
+  void attachmentOfADeletedFacilityNoteIsNotDelivered() {
+    long messageId = sendReferral();
+    copyTextOnly(worker, dayNurse);
+    new TestInbox(dayNurse).deleteEntry(1);
+
+    network.runSessions(worker, dayNurse, nightNurse, worker, nightNurse, dayNurse, worker);
+    network.runFor(4 * Micros.DAY);
+
+    assertThat(getSentState(messageId)).isEqualTo(AttachmentState.EXPIRED_UNCONFIRMED);
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
+  }
+
+  @Test
+  void attachmentThatWasWholeAtItsDeletionIsConfirmed() {
+    long messageId = sendReferral();
+    network.runSessions(worker, carrier, dayNurse);
+    new TestInbox(dayNurse).deleteEntry(1);
+    dayNurse.boot();
+
+    network.runSessions(dayNurse, nightNurse, worker);
+
+    assertThat(getSentState(messageId)).isEqualTo(AttachmentState.DELIVERED);
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
+  }
+
+  @Test
+  void tombstoneIsTheSecondCopyOfAnAttachmentThatAColleagueHas() {
+    long messageId = sendReferral();
+    copyTextOnly(worker, nightNurse);
+    new TestInbox(nightNurse).deleteEntry(1);
+
+    network.runSessions(nightNurse, worker, dayNurse, nightNurse, worker);
+
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
+    assertThat(TestApp.getStatistics(worker).storedBytes()).isZero();
+  }
+
+  @Test
+  void attachmentThatAColleagueSuppliesWasNeverExpired() {
+    sendReferral();
+    network.runSessions(worker, dayNurse);
+    copyTextOnly(dayNurse, nightNurse);
+    nightNurse.boot();
+    network.runFor(20 * Micros.DAY);
+    assertThat(getReceivedState(nightNurse)).isEqualTo(AttachmentState.PENDING);
+
+    network.runSessions(dayNurse, nightNurse);
+
+    assertThat(getReceivedState(nightNurse)).isEqualTo(AttachmentState.COMPLETE);
+  }
+
+  @Test
+  void attachmentOfAColleagueWhoNeverReturnsExpires() {
+    sendReferral();
+    network.runSessions(worker, dayNurse);
+    copyTextOnly(dayNurse, nightNurse);
+
+    network.runFor(34 * Micros.DAY);
+
+    assertThat(getReceivedState(nightNurse)).isEqualTo(AttachmentState.EXPIRED);
+  }
+
+  private long sendReferral() {
+    return TestAttachments.sendReferral(
+        worker, CLINIC, TestAttachments.createPhoto("wound.jpg", 100));
+  }
+
+  /** A {@code member} that is short of flash takes the note, and refuses its fragments. */
+  private void copyTextOnly(TestDevice giver, TestDevice member) {
+    member.getStore().setMaxFreeBytes(8 << 20);
+    network.runSessions(giver, member);
+    member.getStore().setMaxFreeBytes(Long.MAX_VALUE);
+  }
+
+  private AttachmentState getSentState(long messageId) {
+    return TestAttachments.listSent(worker, messageId).items().get(0).state();
+  }
+
+  private static AttachmentState getReceivedState(TestDevice member) {
+    return TestAttachments.listReceived(member).get(0).state();
+  }
+}

@@ -7,8 +7,8 @@ the revoked handset's note was shown.
 
 **Fix.** `PUT /v1/roster` first compares all entries that both sides have, a page at a time, and answers 409 with the
 first version that differs. Comparing only the last one would miss a fork, since the same change gives the same entry on
-both branches. Importing the later entries anyway was rejected: a branch can give an index to another device. Contacts
-exchange only versions, so devices that got different branches still do not notice.
+both branches. Importing the later entries anyway was rejected: a branch can give an index to another device. Devices
+that got different branches [exchange only their revocations](forked-roster-misses-revocation.md).
 
 **Cost.** A push reads the whole roster once more. A programme that has lost its current `roster.bin` can no longer push
 to a device that has the lost entries.

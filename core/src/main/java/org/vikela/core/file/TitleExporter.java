@@ -12,7 +12,6 @@ import org.vikela.core.file.content.Manifest;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.storage.ContentReader;
 import org.vikela.core.identity.GroupCipher;
-import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.RequestRejectedException;
@@ -85,9 +84,8 @@ public final class TitleExporter {
             membership.findMember(log.publisherIndex()),
             membership.findPublisherEntry(log.publisherIndex(), log.incarnation()))
         .filter(Objects::nonNull)
-        .map(Member::version)
         .distinct()
-        .map(membership.getRoster().getLog()::getEntry)
+        .map(membership.getRoster()::getSignedEntry)
         .forEach(entry -> entries.writeBytes(entry.getEncoded()));
     return entries.toByteArray();
   }

@@ -59,6 +59,10 @@ public record Member(
     return !isFacility() && !revoked;
   }
 
+  boolean isDeviceRevocation() {
+    return !isFacility() && revoked;
+  }
+
   /** Returns the incarnation of this handset until it fences itself. */
   public long getFirstIncarnation() {
     return getFirstIncarnationOf(generation);

@@ -3,6 +3,7 @@ package org.vikela.core.identity;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -63,7 +64,7 @@ public final class Membership {
   public @Nullable RosterEntry findWithdrawal(Member handset) {
     Member latest = findMember(handset.index());
     return latest != null && latest.withdrawsHandset(handset)
-        ? log.getEntry(latest.version())
+        ? roster.getSignedEntry(latest)
         : null;
   }
 
@@ -101,7 +102,8 @@ public final class Membership {
    * has not heard of that handset.
    */
   public @Nullable Member findHandset(int index, long incarnation) {
-    return roster.findHandset(index, Member.getGenerationOf(incarnation), entry -> true);
+    Member handset = roster.findHandset(index, Member.getGenerationOf(incarnation), entry -> true);
+    return handset == null ? null : roster.applyRevocation(handset);
   }
 
   /** As {@link #findHandset}, but among the entries that grant the right to publish. */
@@ -218,12 +220,25 @@ public final class Membership {
     groupKeyListeners.add(listener);
   }
 
-  /** Verifies and stores {@code entry}, unless it is known. */
+  /** Returns a value that is equal on two devices if they know of the same revoked handsets. */
+  public long getRevocationDigest() {
+    return roster.getRevocations().getDigest();
+  }
+
+  /** Returns the entries behind {@link #getRevocationDigest}, the highest version first. */
+  public Iterator<RosterEntry> iterateRevocations() {
+    return roster.getRevocations().iterateEntries();
+  }
+
+  /** Verifies and stores {@code entry} if its version is new, or if it revokes another handset. */
   public void acceptEntry(RosterEntry entry) {
     int version = entry.getMember().version();
     if (!log.hasEntry(version)) {
       requireSignature(entry.isSignedBy(log.getProgramKeys()), "roster entry " + version);
       saveEntry(entry);
+    } else if (log.isNewForkedRevocation(entry)) {
+      requireSignature(entry.isSignedBy(log.getProgramKeys()), "roster entry " + version);
+      saveForkedRevocation(entry);
     }
   }
 
@@ -358,6 +373,15 @@ public final class Membership {
       }
     } else if (member.index() == RosterEntry.SETTINGS_INDEX) {
       settingsListeners.forEach(Runnable::run);
+    }
+  }
+
+  private void saveForkedRevocation(RosterEntry entry) {
+    Member previous = findMember(entry.getMember().index());
+    log.saveForkedRevocation(entry);
+    Member latest = findMember(entry.getMember().index());
+    if (latest != null && !latest.equals(previous)) {
+      listeners.forEach(listener -> listener.accept(latest));
     }
   }
 

@@ -31,6 +31,7 @@ public final class Roster {
 
   private final RosterLog log;
   private final @Nullable Roster base;
+  private final Revocations revocations;
   private final LongIntMap latestVersions = new LongIntMap();
 
   /** Links the entries of each device, from the latest to the earliest. */
@@ -58,10 +59,14 @@ public final class Roster {
   public Roster(RosterLog log) {
     this.log = log;
     base = null;
+    revocations = new Revocations(log, null);
     for (int version = 1; version <= log.getVersion(); version++) {
       Member member = log.getMember(version);
       addMember(member);
       addToVillage(member);
+      if (member.isDeviceRevocation()) {
+        revocations.addLogEntry(member);
+      }
     }
   }
 
@@ -69,6 +74,7 @@ public final class Roster {
   Roster(Roster base, RosterLog log) {
     this.log = log;
     this.base = base;
+    revocations = new Revocations(log, base.revocations);
     memberCount = base.memberCount;
     villageCount = base.villageCount;
   }
@@ -100,7 +106,7 @@ public final class Roster {
       return null;
     }
     Member facility = findFacility(index);
-    return facility != null ? facility : log.getMember(version);
+    return facility != null ? facility : applyRevocation(log.getMember(version));
   }
 
   public @Nullable Member findMember(String deviceId) {
@@ -174,6 +180,29 @@ public final class Roster {
     return Math.max(0, findValue(roster -> roster.villageSizes, villageIndex));
   }
 
+  /** Returns the signed entry that states {@code member}; a revocation may be another branch's. */
+  public RosterEntry getSignedEntry(Member member) {
+    RosterEntry revocation = member.revoked() ? revocations.findEntry(member) : null;
+    return revocation != null ? revocation : log.getEntry(member.version());
+  }
+
+  Revocations getRevocations() {
+    return revocations;
+  }
+
+  /** Returns the log's {@code entry}, marked as revoked if any branch has revoked its handset. */
+  Member applyRevocation(Member entry) {
+    return entry.revoked() || revocations.findEntry(entry) == null
+        ? entry
+        : new Member(
+            entry.version(),
+            entry.index(),
+            entry.villageIndex(),
+            entry.generation(),
+            true,
+            entry.enrolment());
+  }
+
   /** Returns the latest entry of one handset of a device that {@code filter} accepts. */
   @Nullable Member findHandset(int index, long generation, Predicate<Member> filter) {
     int version = findValue(roster -> roster.latestVersions, index);
@@ -190,17 +219,17 @@ public final class Roster {
 
   /** Returns the first entry that revoked or replaced a handset, if there is one. */
   public @Nullable RosterEntry findFirstWithdrawal(int index, long generation) {
-    int endVersion = LongIntMap.ABSENT;
+    Member end = null;
     int version = findValue(roster -> roster.latestVersions, index);
     while (version != LongIntMap.ABSENT) {
-      Member entry = log.getMember(version);
+      Member entry = applyRevocation(log.getMember(version));
       if (entry.generation() > generation
           || (entry.generation() == generation && entry.revoked())) {
-        endVersion = version;
+        end = entry;
       }
       version = findPreviousVersion(version);
     }
-    return endVersion == LongIntMap.ABSENT ? null : log.getEntry(endVersion);
+    return end == null ? null : getSignedEntry(end);
   }
 
   /** Indexes a new entry; entries may come in any order. */

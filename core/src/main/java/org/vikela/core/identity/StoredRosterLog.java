@@ -18,6 +18,10 @@ final class StoredRosterLog implements RosterLog {
   static final Table STATE = new Table(8, "roster_state");
 
   private static final byte[] GROUP_KEY_ROW = {1};
+
+  /** Precedes a handset's key id, in the key of its revocation from another branch. */
+  private static final byte FORKED_REVOCATION_PREFIX = 3;
+
   private static final int MAX_CACHED_MEMBERS = 4_096;
 
   private final RosterLog base;
@@ -27,6 +31,9 @@ final class StoredRosterLog implements RosterLog {
 
   /** By version, less {@link #baseVersion}. Entries may arrive out of order. */
   private final BitSet storedVersions = new BitSet();
+
+  /** The subset of {@link #storedVersions} that revokes devices. */
+  private final BitSet storedRevocations = new BitSet();
 
   private final Map<Integer, Member> cachedMembers = new LinkedHashMap<>(2, 0.75f, true);
   private @Nullable GroupKey groupKey;
@@ -42,6 +49,16 @@ final class StoredRosterLog implements RosterLog {
     transaction
         .getCommitted()
         .scan(ENTRIES, (key, row) -> indexMember(RosterEntry.decode(row).getMember()));
+    indexRevocationsAfter(baseVersion);
+    transaction
+        .getCommitted()
+        .scan(
+            STATE,
+            (key, value) -> {
+              if (key[0] == FORKED_REVOCATION_PREFIX) {
+                roster.getRevocations().addForkedEntry(RosterEntry.decode(value));
+              }
+            });
     groupKey = base.findGroupKey();
     byte[] row = transaction.get(STATE, GROUP_KEY_ROW);
     if (row != null && isNewer(new GroupKey(row))) {
@@ -120,7 +137,28 @@ final class StoredRosterLog implements RosterLog {
 
   void saveEntry(RosterEntry entry) {
     transaction.put(ENTRIES, encodeKey(entry.getMember().version()), entry.getEncoded());
+    int previousVersion = version;
     indexMember(entry.getMember());
+    indexRevocationsAfter(previousVersion);
+  }
+
+  /**
+   * Returns whether {@code entry}, whose version is stored, is a new revocation of another branch.
+   */
+  boolean isNewForkedRevocation(RosterEntry entry) {
+    Member member = entry.getMember();
+    return member.isDeviceRevocation()
+        && !roster.getRevocations().containsHandset(member, entry.getKeys())
+        && (member.version() <= version || !getEntry(member.version()).isSameChange(entry));
+  }
+
+  void saveForkedRevocation(RosterEntry entry) {
+    ByteWriter key = new ByteWriter().writeByte(FORKED_REVOCATION_PREFIX);
+    transaction.put(
+        STATE,
+        key.writeLong(Revocations.getKeyId(entry.getKeys())).toByteArray(),
+        entry.getEncoded());
+    roster.getRevocations().addForkedEntry(entry);
   }
 
   boolean isNewer(GroupKey candidate) {
@@ -140,10 +178,20 @@ final class StoredRosterLog implements RosterLog {
     if (member.revoked()) {
       revocationVersion = Math.max(revocationVersion, member.version());
     }
+    storedRevocations.set(member.version() - baseVersion, member.isDeviceRevocation());
     cacheMember(member);
     roster.addMember(member);
     while (hasEntry(version + 1)) {
       roster.addToVillage(getMember(++version));
+    }
+  }
+
+  /** Omits detached entries, so that equal versions of one branch have equal digests. */
+  private void indexRevocationsAfter(int previousVersion) {
+    for (int entryVersion = previousVersion + 1; entryVersion <= version; entryVersion++) {
+      if (storedRevocations.get(entryVersion - baseVersion)) {
+        roster.getRevocations().addLogEntry(getMember(entryVersion));
+      }
     }
   }
 

@@ -178,6 +178,7 @@ final class Handshake {
             kernel.getIncarnation(),
             membership.getVersion(),
             !membership.canWitness(),
+            membership.getRevocationDigest(),
             membership.getGroupCipher().getGeneration(),
             Channel.VERSIONS_BY_CODE,
             peerRosterVersion < self.version()

@@ -15,6 +15,7 @@ import org.vikela.core.wire.FieldWriter;
  *
  * @param rosterVersion the version up to which the sender has every entry
  * @param rosterInDoubt whether the sender lost its store and has not received a roster since
+ * @param revocationDigest of the sender's revoked handsets; 0 if none, and from release 0.4.0
  * @param keyGeneration the generation of the sender's newest group key
  * @param channels the sender's version range for each channel code
  * @param entry the sender's own entry, for a peer whose roster is older
@@ -24,6 +25,7 @@ record Hello(
     long incarnation,
     int rosterVersion,
     boolean rosterInDoubt,
+    long revocationDigest,
     int keyGeneration,
     Map<Long, VersionRange> channels,
     @Nullable RosterEntry entry) {
@@ -37,6 +39,7 @@ record Hello(
   private static final int KEY_GENERATION_TAG = 5;
   private static final int CHANNELS_TAG = 6;
   private static final int ENTRY_TAG = 7;
+  private static final int REVOCATION_DIGEST_TAG = 9;
 
   static Hello decode(FieldReader fields) {
     Map<Long, VersionRange> channels = new TreeMap<>();
@@ -48,6 +51,7 @@ record Hello(
         fields.getVarint(INCARNATION_TAG),
         fields.getBounded(ROSTER_VERSION_TAG, Member.MAX_VERSION),
         fields.getBoolean(ROSTER_IN_DOUBT_TAG),
+        fields.getLong(REVOCATION_DIGEST_TAG, 0),
         fields.getBounded(KEY_GENERATION_TAG, Integer.MAX_VALUE),
         channels,
         fields.hasField(ENTRY_TAG) ? RosterEntry.decode(fields.getBytes(ENTRY_TAG)) : null);
@@ -64,6 +68,9 @@ record Hello(
             .writeBoolean(ROSTER_IN_DOUBT_TAG, rosterInDoubt)
             .writeVarint(KEY_GENERATION_TAG, keyGeneration)
             .writeBytes(CHANNELS_TAG, list.toByteArray());
+    if (revocationDigest != 0) {
+      fields.writeLong(REVOCATION_DIGEST_TAG, revocationDigest);
+    }
     return (entry == null ? fields : fields.writeBytes(ENTRY_TAG, entry.getEncoded()))
         .toByteArray();
   }

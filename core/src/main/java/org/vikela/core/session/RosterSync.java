@@ -1,7 +1,9 @@
 package org.vikela.core.session;
 
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.GroupKey;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.RosterEntry;
@@ -17,6 +19,11 @@ final class RosterSync implements Conversation {
   /** An entry that does not imply that its sender has the earlier ones. */
   private static final int DETACHED_ENTRY = 3;
 
+  /**
+   * Asks for all revocations, because equal versions have different ones: the roster has forked.
+   */
+  private static final int REVOCATION_REQUEST = 4;
+
   /** This much precedes the notes, whose senders it may enrol; a longer backlog follows them. */
   private static final int OPENING_BYTES = 16 << 10;
 
@@ -31,6 +38,9 @@ final class RosterSync implements Conversation {
   /** The session's sent count at the end of the backlog, or 0 before that. */
   private long backlogEndCount;
 
+  /** Null until either end has detected a fork. */
+  private @Nullable Iterator<RosterEntry> unsentRevocations;
+
   private int peerVersion;
   private int peerKeyGeneration;
 
@@ -42,7 +52,7 @@ final class RosterSync implements Conversation {
     peerHello = session.getPeerHello();
     peerVersion = peerHello.rosterVersion();
     peerKeyGeneration = peerHello.keyGeneration();
-    recordWitnessIfComplete();
+    compareWithHello();
     sendRecords(OPENING_BYTES);
     backlogPending = peerVersion < log.getVersion();
   }
@@ -58,11 +68,14 @@ final class RosterSync implements Conversation {
       RosterEntry entry = RosterEntry.decode(message.readBytes());
       membership.acceptEntry(entry);
       peerVersion = Math.max(peerVersion, entry.getMember().version());
-      recordWitnessIfComplete();
+      compareWithHello();
     } else if (code == DETACHED_ENTRY) {
       RosterEntry entry = RosterEntry.decode(message.readBytes());
       membership.acceptEntry(entry);
       sharedDetachedVersions.add(entry.getMember().version());
+      compareWithHello();
+    } else if (code == REVOCATION_REQUEST && unsentRevocations == null) {
+      startRevocations();
     } else if (code == GROUP_KEY) {
       GroupKey key = new GroupKey(message.readBytes());
       membership.acceptGroupKey(key);
@@ -111,13 +124,31 @@ final class RosterSync implements Conversation {
   void sendDetachedEntries() {
     for (int version : membership.listDetachedVersions()) {
       if (version > peerVersion && sharedDetachedVersions.add(version)) {
-        session.send(
-            Channel.ROSTER,
-            new ByteWriter()
-                .writeVarint(DETACHED_ENTRY)
-                .writeBytes(log.getEntry(version).getEncoded()));
+        sendDetachedEntry(log.getEntry(version));
       }
     }
+  }
+
+  private void sendDetachedEntry(RosterEntry entry) {
+    session.send(
+        Channel.ROSTER,
+        new ByteWriter().writeVarint(DETACHED_ENTRY).writeBytes(entry.getEncoded()));
+  }
+
+  private void startRevocations() {
+    unsentRevocations = membership.iterateRevocations();
+    sendRevocations(OPENING_BYTES);
+  }
+
+  /** Returns the size of the sent entries. */
+  private int sendRevocations(int maxBytes) {
+    int sentBytes = 0;
+    while (unsentRevocations != null && unsentRevocations.hasNext() && sentBytes < maxBytes) {
+      RosterEntry entry = unsentRevocations.next();
+      sendDetachedEntry(entry);
+      sentBytes += entry.getEncoded().length;
+    }
+    return sentBytes;
   }
 
   /** Returns the size of the message. */
@@ -129,7 +160,7 @@ final class RosterSync implements Conversation {
   }
 
   private boolean sendRecords(int maxBytes) {
-    int sentBytes = 0;
+    int sentBytes = sendRevocations(maxBytes);
     while (peerVersion < log.getVersion() && sentBytes < maxBytes) {
       sentBytes += sendNextEntry();
     }
@@ -151,8 +182,21 @@ final class RosterSync implements Conversation {
     return true;
   }
 
-  private void recordWitnessIfComplete() {
-    if (!peerHello.rosterInDoubt() && log.getVersion() >= peerHello.rosterVersion()) {
+  /** Records the peer as a witness once this device has its entries, or else detects a fork. */
+  private void compareWithHello() {
+    // An older peer compares once it has caught up, but takes a digest of 0 for release 0.4.0.
+    boolean comparable =
+        membership.getRevocationDigest() == 0
+            ? log.getVersion() >= peerHello.rosterVersion()
+            : log.getVersion() == peerHello.rosterVersion();
+    if (comparable
+        && peerHello.revocationDigest() != 0
+        && peerHello.revocationDigest() != membership.getRevocationDigest()) {
+      if (unsentRevocations == null) {
+        session.send(Channel.ROSTER, new ByteWriter().writeVarint(REVOCATION_REQUEST));
+        startRevocations();
+      }
+    } else if (!peerHello.rosterInDoubt() && log.getVersion() >= peerHello.rosterVersion()) {
       membership.recordWitness(session.getPeer());
     }
   }

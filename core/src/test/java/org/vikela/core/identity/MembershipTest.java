@@ -14,7 +14,6 @@ import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.platform.MemoryStore;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
@@ -59,7 +58,6 @@ class MembershipTest {
   }
 
   @Test
-  @ExpectedToFail(message = "revoked at the device on the other branch")
   void revocationInAForkedRosterSpreads() {
     TestAuthority restored = new TestAuthority(network);
     authority.revokeDevice(other, clinic);

@@ -92,6 +92,7 @@ public final class LaterRelease implements NetworkObserver {
             hello.incarnation(),
             hello.rosterVersion(),
             hello.rosterInDoubt(),
+            hello.revocationDigest(),
             hello.keyGeneration(),
             channels,
             hello.entry())

@@ -110,8 +110,7 @@ public final class InboxEditor {
    * A retraction that applies stays, as its note must not look valid again.
    */
   void quarantineUnhandledNotes(Member revocation) {
-    long revokedMillis =
-        membership.getRoster().getLog().getEntry(revocation.version()).getSigningWallMillis();
+    long revokedMillis = membership.getRoster().getSignedEntry(revocation).getSigningWallMillis();
     for (long index = 1; index <= rows.getCount(); index++) {
       int summary = rows.getSummaries().getSummary(index);
       InboxRow row =

@@ -190,8 +190,7 @@ public final class InboxLog {
     if (handset == null || !handset.revoked()) {
       return false;
     }
-    long revokedMillis =
-        membership.getRoster().getLog().getEntry(handset.version()).getSigningWallMillis();
+    long revokedMillis = membership.getRoster().getSignedEntry(handset).getSigningWallMillis();
     return revokedMillis != Long.MAX_VALUE && row.origin().wallMillis() < revokedMillis;
   }
 

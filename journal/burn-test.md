@@ -53,10 +53,6 @@ devices make cursor reports for a single sender, so the burn test and the fuzzer
 wrongly covers later notes breaks no promise, because the sender keeps its copy, so the burn test passes
 with that bug; `CursorReportTest` fails.
 
-## Narrower excuses at a facility
+## Allowances
 
-The facility checker waived an entry for any note of an earlier incarnation, and accepted `elsewhere` for any expired note.
-It accepted `single_member` if the facility had ever had one member, and let members lack a confirmed note once any two
-holders were lost. It now requires the entry, a showing or a gap at some member, one member in the sender's own roster, and
-the loss of every holder. One case of the old rule remains, from seed 42: a restored sender forgets a cancellation that
-members have already applied, and its receipt then covers that expired note.
+[What the checkers allow](burn-allowances.md) after each kind of fault has a file of its own.

@@ -93,6 +93,12 @@ final class BurnRun {
     return monitor.finishTraceDigest();
   }
 
+  void verifyProgressWithoutReboot() {
+    faults.stopFaults();
+    new ProgressCheck(world, notes, files, fileChecker).verifyProgressWithoutReboot();
+    FleetCheck.verifyReportsArrive(world, getAuthority());
+  }
+
   /** Spends a note's tokens at once; half the carriers are delayed, so later notes overtake it. */
   private void relayThroughCarrier(Submission note) {
     TestDevice carrier = world.pickOtherDevice(note.sender);

@@ -99,6 +99,16 @@ class BurnTest {
         "burn.facility_seeds", SEED_COUNT, seed -> FacilityRun.runSeed(seed, true), expectedEvents);
   }
 
+  @Test
+  void progressNeedsNoRebootAndNoLargerCache() {
+    runSeeds(
+        "burn.seeds",
+        SEED_COUNT,
+        BurnTest::runSeedWithoutReboot,
+        "carrier verified",
+        "request fitted a small cache");
+  }
+
   /** A roster import leaves one member, who issues a sole receipt in the same step. */
   @Test
   void soleReceiptInTheStepOfARemovalIsTruthful() {
@@ -235,7 +245,23 @@ class BurnTest {
       }
       run.runActions(ACTION_COUNT, true);
       run.verifyProgress();
-      new CloneRun(seed).runAndVerify();
+      for (CloneRun.Role role : CloneRun.Role.values()) {
+        new CloneRun(seed, role).runAndVerify();
+      }
+      return run.getWorld().eventCounts;
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError("rerun with -Dburn.seeds=" + seed + ": " + e, e);
+    }
+  }
+
+  private static Map<String, Long> runSeedWithoutReboot(long seed) {
+    try {
+      BurnRun run = new BurnRun(seed);
+      if (seed % 4 >= 2) {
+        run.enableCancellations();
+      }
+      run.runActions(ACTION_COUNT, true);
+      run.verifyProgressWithoutReboot();
       return run.getWorld().eventCounts;
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError("rerun with -Dburn.seeds=" + seed + ": " + e, e);

@@ -9,12 +9,13 @@ import org.vikela.core.platform.WriteBatch;
 import org.vikela.core.testing.TestDevice;
 
 /** A committed cancellation. */
-record Cancellation(long messageId, long committedMicros) {
+record Cancellation(long messageId, long committedMicros, Commit commit) {
   /**
    * Passes the id and the cancellation of the note that {@code batch} cancels, if any, to {@code
    * recorder}.
    */
-  static void recordCommit(World world, WriteBatch batch, BiConsumer<Long, Cancellation> recorder) {
+  static void recordCommit(
+      World world, TestDevice device, WriteBatch batch, BiConsumer<Long, Cancellation> recorder) {
     boolean copyCreated = false;
     for (AuditEvent event : batch.events()) {
       copyCreated |=
@@ -25,7 +26,9 @@ record Cancellation(long messageId, long committedMicros) {
         world.countEvent(
             copyCreated ? "cancelled with a placeholder" : "cancelled with no placeholder");
         recorder.accept(
-            change.messageId(), new Cancellation(change.messageId(), world.network.getNowMicros()));
+            change.messageId(),
+            new Cancellation(
+                change.messageId(), world.network.getNowMicros(), world.disks.getHead(device)));
       }
     }
   }
@@ -46,13 +49,13 @@ record Cancellation(long messageId, long committedMicros) {
 
   /** A disk from before the cancellation sends the note, unless the counter has recorded that. */
   boolean mayBeUndone(World world, TestDevice sender) {
-    return mayBeUnannounced(world, sender)
+    return mayBeUnannounced(world)
         && (world.counterLossMicros.getOrDefault(sender, -1L) >= committedMicros
             || !world.acknowledgedCancellations.contains(messageId));
   }
 
   /** A lost disk may have held the only statement of the cancellation for a note that had left. */
-  boolean mayBeUnannounced(World world, TestDevice sender) {
-    return world.hasLostDiskSince(sender, committedMicros);
+  boolean mayBeUnannounced(World world) {
+    return world.disks.wasErased(commit);
   }
 }

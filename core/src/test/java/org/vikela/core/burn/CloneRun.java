@@ -8,17 +8,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.OutboxEntry;
+import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.message.api.UndeliverableReason;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
 
 /**
- * One seed's run in which a sender's data is copied to a second handset, and both go on sending
- * through crashes and cuts. Every note must arrive once, after those before it in its own outbox.
+ * One seed's run in which the data of a sender or its destination is copied to a second handset,
+ * and both go on through crashes and cuts. See {@link CloneChecker} for the checks during the run.
  */
 final class CloneRun {
+  /** The device that is copied. */
+  enum Role {
+    SENDER,
+    DESTINATION
+  }
+
   private static final int ACTION_COUNT = 60;
 
   private final World world;
@@ -26,13 +35,20 @@ final class CloneRun {
   private final TestDevice original;
   private final TestDevice destination;
   private final Map<TestDevice, List<String>> textsBySender = new LinkedHashMap<>();
+  private final List<TestDevice> destinations = new ArrayList<>();
+  private final CloneChecker checker;
+  private final Role role;
 
-  CloneRun(long seed) {
+  CloneRun(long seed, Role role) {
+    this.role = role;
     world = new World(seed);
     network = world.network;
     original = network.getDevice(0);
     destination = network.getDevice(1);
     textsBySender.put(original, new ArrayList<>());
+    destinations.add(destination);
+    checker = new CloneChecker(world);
+    network.addObserver(checker);
   }
 
   void runAndVerify() {
@@ -57,18 +73,27 @@ final class CloneRun {
     }
     network.getRadio().scheduleCut(-1);
     network.runUntilLinksClose();
-    verifyInbox();
+    if (role == Role.SENDER) {
+      verifyInbox();
+    } else {
+      verifyClonedInboxes();
+    }
   }
 
   private void startClone() {
+    TestDevice source = role == Role.SENDER ? original : destination;
     TestDevice clone =
-        network.addDevice(original.getIdentity(), world.settings, world.random.nextLong());
-    clone.restoreDisk(original.getStore().takeSnapshot());
+        network.addDevice(source.getIdentity(), world.settings, world.random.nextLong());
     clone
         .getCounter()
-        .write(world.random.nextBoolean() ? original.getCounter().read() : CommitCounter.LOST);
+        .write(world.random.nextBoolean() ? source.getCounter().read() : CommitCounter.LOST);
+    checker.copyDisk(source, clone);
     clone.boot();
-    textsBySender.put(clone, new ArrayList<>(getTexts(original)));
+    if (role == Role.SENDER) {
+      textsBySender.put(clone, new ArrayList<>(getTexts(original)));
+    } else {
+      destinations.add(clone);
+    }
   }
 
   private void openLink(TestDevice device) {
@@ -78,6 +103,26 @@ final class CloneRun {
     }
   }
 
+  /** Each copy shows notes in send order, and each note ends with an outcome. */
+  private void verifyClonedInboxes() {
+    destinations.forEach(copy -> network.runSessions(original, copy, original));
+    List<String> texts = getTexts(original);
+    for (TestDevice copy : destinations) {
+      List<String> shown =
+          TestApp.readTexts(copy).stream().filter(text -> !text.equals(TestApp.GAP)).toList();
+      assertThat(texts).filteredOn(shown::contains).isEqualTo(shown);
+    }
+    List<OutboxEntry> sent =
+        original.read(services -> services.messages().listOutbox(0, Integer.MAX_VALUE));
+    assertThat(sent)
+        .hasSameSizeAs(texts)
+        .allMatch(
+            entry ->
+                entry.state() == OutboxState.DELIVERED
+                    || entry.reason() == UndeliverableReason.DESTINATION_RESET);
+  }
+
+  /** Every note must arrive once, after those before it in its own outbox. */
   private void verifyInbox() {
     // The first session may end in a fence.
     textsBySender.keySet().forEach(sender -> network.runSessions(sender, destination, sender));

@@ -11,6 +11,7 @@ import org.vikela.core.message.api.NoteEvent;
 import org.vikela.core.message.inbox.Inbox;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.AuditEvent;
+import org.vikela.core.platform.StoreReader;
 import org.vikela.core.platform.WriteBatch;
 import org.vikela.core.testing.TestDevice;
 
@@ -22,6 +23,9 @@ final class CopyChecker {
   /** The ids of all sealed forms of each note that has several. They share one copy limit. */
   private final Map<Long, List<Long>> formsBySealedId = new HashMap<>();
 
+  /** By device and sealed id, the tokens that restores have added and no fence has dropped. */
+  private final Map<TestDevice, Map<Long, Integer>> revivedTokens = new HashMap<>();
+
   CopyChecker(World world) {
     this.world = world;
   }
@@ -30,6 +34,11 @@ final class CopyChecker {
   void checkCommit(TestDevice device, WriteBatch batch, boolean diskSwapped) {
     Map<Long, Integer> audited = new HashMap<>(storedTokens.getOrDefault(device, Map.of()));
     boolean comparable = !diskSwapped;
+    if (diskSwapped) {
+      recordRevivedTokens(device);
+    } else if (batch.events().stream().anyMatch(Fenced.class::isInstance)) {
+      recordDroppedTokens(device);
+    }
     for (AuditEvent event : batch.events()) {
       if (event instanceof Fenced) {
         audited.clear();
@@ -60,10 +69,49 @@ final class CopyChecker {
         stored);
   }
 
-  void checkStore(TestDevice device) {
+  /** Checks a swapped disk that {@code device} has loaded without a commit. */
+  void checkSwappedStore(TestDevice device) {
+    recordRevivedTokens(device);
+    checkStore(device);
+  }
+
+  /** An undetected restore adds the tokens that its image has beyond those of the lost disk. */
+  private void recordRevivedTokens(TestDevice device) {
+    StoreReader image = world.disks.findStaleImage(device);
+    if (image != null) {
+      Map<Long, Integer> lost = storedTokens.getOrDefault(device, Map.of());
+      readTokens(image)
+          .forEach(
+              (sealedId, count) ->
+                  addRevivedTokens(
+                      device, sealedId, Math.max(0, count - lost.getOrDefault(sealedId, 0))));
+    }
+  }
+
+  private void recordDroppedTokens(TestDevice device) {
+    Map<Long, Integer> kept = readTokens(device.getStore());
+    storedTokens
+        .getOrDefault(device, Map.of())
+        .forEach(
+            (sealedId, count) ->
+                addRevivedTokens(
+                    device, sealedId, Math.min(0, kept.getOrDefault(sealedId, 0) - count)));
+  }
+
+  void addRevivedTokens(TestDevice device, long sealedId, int difference) {
+    Map<Long, Integer> revived = revivedTokens.computeIfAbsent(device, key -> new HashMap<>());
+    revived.put(sealedId, Math.max(0, revived.getOrDefault(sealedId, 0) + difference));
+  }
+
+  private static Map<Long, Integer> readTokens(StoreReader store) {
     Map<Long, Integer> tokens = new HashMap<>();
-    MessageInspector.listCopies(device.getStore())
+    MessageInspector.listCopies(store)
         .forEach(copy -> tokens.put(copy.messageId(), copy.tokenCount()));
+    return tokens;
+  }
+
+  private void checkStore(TestDevice device) {
+    Map<Long, Integer> tokens = readTokens(device.getStore());
     storedTokens.put(device, tokens);
     device
         .getStore()
@@ -84,7 +132,9 @@ final class CopyChecker {
   private void checkCopyLimit(long messageId) {
     int tokenCount = 0;
     for (long sealedId : formsBySealedId.getOrDefault(messageId, List.of(messageId))) {
-      tokenCount -= world.revivedTokenCounts.getOrDefault(sealedId, 0);
+      for (Map<Long, Integer> revived : revivedTokens.values()) {
+        tokenCount -= revived.getOrDefault(sealedId, 0);
+      }
       for (Map.Entry<TestDevice, Map<Long, Integer>> holder : storedTokens.entrySet()) {
         if (!world.unloaded.contains(holder.getKey())) {
           tokenCount += holder.getValue().getOrDefault(sealedId, 0);

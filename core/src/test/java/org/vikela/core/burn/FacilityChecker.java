@@ -7,8 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.Services;
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.core.message.Messages;
 import org.vikela.core.message.api.FacilityEvent;
 import org.vikela.core.message.api.InboxEntry;
@@ -27,7 +31,7 @@ final class FacilityChecker implements NetworkObserver {
   private final World world;
   private final List<FacilityNote> notes;
   private final Set<TestDevice> pastMembers;
-  private final BooleanSupplier hasHadSingleMember;
+  private final ProgramAuthority authority;
   private final CopyChecker copies;
   private final FacilityAttachmentChecker attachments;
   private final Map<Long, FacilityNote> notesById = new HashMap<>();
@@ -38,8 +42,8 @@ final class FacilityChecker implements NetworkObserver {
       List<FacilityNote> notes,
       Set<TestDevice> pastMembers,
       FacilityAttachmentChecker attachments,
-      BooleanSupplier hasHadSingleMember) {
-    this.hasHadSingleMember = hasHadSingleMember;
+      ProgramAuthority authority) {
+    this.authority = authority;
     this.world = world;
     this.attachments = attachments;
     this.notes = notes;
@@ -56,13 +60,17 @@ final class FacilityChecker implements NetworkObserver {
     copies.checkCommit(device, batch, world.unloaded.remove(device));
     changed.add(device);
     Cancellation.recordCommit(
-        world, batch, (messageId, cancellation) -> getNote(messageId).cancellation = cancellation);
+        world,
+        device,
+        batch,
+        (messageId, cancellation) -> getNote(messageId).cancellation = cancellation);
     for (AuditEvent event : batch.events()) {
       if (event instanceof NoteEvent.NoteSaved saved) {
         FacilityNote note = notes.get(notes.size() - 1);
         note.messageId = saved.messageId();
         note.incarnation = saved.incarnation();
         note.sequence = saved.sequence();
+        note.saveCommit = world.disks.getHead(device);
         notesById.put(saved.messageId(), note);
       } else if (event instanceof FacilityEvent.NoteAppended appended) {
         checkShowing(device, getNote(appended.entry().messageId()));
@@ -79,20 +87,21 @@ final class FacilityChecker implements NetworkObserver {
 
   @Override
   public void onStepCompleted(TestDevice device) {
-    if (!world.canLoad(device)) {
+    if (!world.disks.canLoad(device)) {
       return;
     }
     if (world.unloaded.remove(device)) {
-      copies.checkStore(device);
+      copies.checkSwappedStore(device);
+      changed.add(device);
     }
     if (changed.remove(device)) {
       device.read(
           services -> {
-            checkInbox(device, services.messages());
+            notes.forEach(this::recordReplication);
+            List<InboxEntry> entries = services.messages().readInbox(0, Integer.MAX_VALUE);
+            checkInbox(device, entries, services.messages());
             for (OutboxEntry entry : services.messages().listOutbox(0, Integer.MAX_VALUE)) {
-              getNote(entry.messageId()).senderKnewOneMember |=
-                  services.membership().listRecipients(entry.destination().index()).size() < 2;
-              checkOutboxEntry(entry, services.messages());
+              checkOutboxEntry(entry, services.messages().findReplication(entry), services);
             }
             return services;
           });
@@ -115,7 +124,23 @@ final class FacilityChecker implements NetworkObserver {
     }
     world.assertTrue(
         note.cancellation == null || note.cancellationUndone, "a cancelled note was shown", note);
+    recordHolder(device, note);
+  }
+
+  private void recordHolder(TestDevice device, FacilityNote note) {
     note.holders.add(device);
+    note.appendCommits.add(world.disks.getHead(device));
+    recordReplication(note);
+  }
+
+  private void recordReplication(FacilityNote note) {
+    note.replicated =
+        note.replicated
+            || note.holders.stream().filter(holder -> hasAppendCommit(holder, note)).count() >= 2;
+  }
+
+  boolean hasAppendCommit(TestDevice device, FacilityNote note) {
+    return note.appendCommits.stream().anyMatch(commit -> world.disks.hasCommit(device, commit));
   }
 
   /** A restored sender repeats sequences, so one of the notes with each must justify the entry. */
@@ -136,15 +161,12 @@ final class FacilityChecker implements NetworkObserver {
           };
       if (note.sender.getIndex() == entry.sender()
           && note.incarnation == entry.incarnation()
+          && entry.sequence() <= note.sequence
+          && note.sequence <= entry.lastSequence()
           && truthful
           && (note.cancellation == null || note.cancellationUndone)) {
         justified.add(note.sequence);
         note.gapAppended |= range.kind() == FacilityEvent.RangeAppended.Kind.GAP;
-        if (range.kind() == FacilityEvent.RangeAppended.Kind.DELETED
-            && note.sequence == entry.sequence()) {
-          note.holders.add(device);
-          note.tombstoneHolders.add(device);
-        }
       }
     }
     world.assertTrue(
@@ -155,8 +177,7 @@ final class FacilityChecker implements NetworkObserver {
         range);
   }
 
-  private void checkInbox(TestDevice device, Messages messages) {
-    List<InboxEntry> entries = messages.readInbox(0, Integer.MAX_VALUE);
+  void checkInbox(TestDevice device, List<InboxEntry> entries, Messages messages) {
     Set<FacilityNote> shown = new HashSet<>();
     Set<FacilityNote> overtaken = new HashSet<>();
     for (InboxEntry entry : entries) {
@@ -165,7 +186,12 @@ final class FacilityChecker implements NetworkObserver {
       }
       FacilityNote note = getNote(entry.messageId());
       if (entry.message() == null) {
+        // The event of a copied tombstone has no id, and a restored sender repeats sequences.
+        world.assertTrue(!note.holders.isEmpty(), "a note that no member showed is deleted", note);
         note.tombstoneHolders.add(device);
+        if (!hasAppendCommit(device, note)) {
+          recordHolder(device, note);
+        }
       }
       attachments.checkEntry(device, note, entry, messages);
       world.assertTrue(shown.add(note), "a member showed a note twice", device, note);
@@ -183,7 +209,8 @@ final class FacilityChecker implements NetworkObserver {
       for (FacilityNote ancestor : note.listAncestors()) {
         world.assertTrue(
             !overtaken.add(ancestor)
-                || entry.outOfOrder()
+                // No header of a later note names one that its sender has lost.
+                || (entry.outOfOrder() && world.disks.wasErased(ancestor.saveCommit))
                 || entries.stream().limit(entry.index()).anyMatch(ancestor::isCoveredBy),
             "a note was skipped without an entry",
             device,
@@ -191,10 +218,16 @@ final class FacilityChecker implements NetworkObserver {
             ancestor);
       }
     }
+    for (FacilityNote note : notes) {
+      world.assertTrue(
+          shown.contains(note) || !hasAppendCommit(device, note),
+          "a member lost a note that no fault erased",
+          device,
+          note);
+    }
   }
 
-  private void checkOutboxEntry(OutboxEntry entry, Messages messages) {
-    Replication replication = messages.findReplication(entry);
+  void checkOutboxEntry(OutboxEntry entry, @Nullable Replication replication, Services services) {
     FacilityNote note = getNote(entry.messageId());
     if (note.cancellation != null
         && !note.cancellationUndone
@@ -205,7 +238,14 @@ final class FacilityChecker implements NetworkObserver {
       note.cancellationUndone = true;
     }
     boolean held = copies.isHeld(note.sender, note.messageId);
-    boolean withdrawn = world.revoked.contains(note.sender) || world.replaced.contains(note.sender);
+    boolean withdrawn = world.isWithdrawn(note.sender, Member.getGenerationOf(note.incarnation));
+    int rosterVersion = services.membership().getVersion();
+    if (replication != Replication.SINGLE_MEMBER) {
+      note.rosterVersion = rosterVersion;
+    } else if (!note.singleMemberVerified) {
+      note.singleMemberVerified =
+          hadSingleMember(entry.destination().index(), note.rosterVersion, services.membership());
+    }
     boolean truthful =
         switch (entry.state()) {
           case SAVED -> held;
@@ -216,11 +256,10 @@ final class FacilityChecker implements NetworkObserver {
               !note.holders.isEmpty()
                   && switch (Objects.requireNonNull(replication)) {
                     case PENDING ->
-                        held || (note.holders.size() >= 2 && !note.request.attachments().isEmpty());
-                    case CONFIRMED -> note.holders.size() >= 2;
+                        held || (note.replicated && !note.request.attachments().isEmpty());
+                    case CONFIRMED -> note.replicated;
                     case UNCONFIRMED -> isExpired(note) || withdrawn;
-                    case SINGLE_MEMBER ->
-                        note.senderKnewOneMember && hasHadSingleMember.getAsBoolean();
+                    case SINGLE_MEMBER -> note.singleMemberVerified;
                   };
           case EXPIRED_UNCONFIRMED -> isExpired(note);
           case UNDELIVERABLE -> entry.reason() == UndeliverableReason.SENDER_REVOKED && withdrawn;
@@ -228,9 +267,28 @@ final class FacilityChecker implements NetworkObserver {
     world.assertTrue(
         truthful, "the outbox state is wrong", note, entry.state(), String.valueOf(replication));
     if (replication == Replication.CONFIRMED && !note.request.attachments().isEmpty()) {
-      attachments.checkConfirmed(note, messages);
+      attachments.checkConfirmed(note, services.messages());
     }
     world.countEvent("replication " + replication);
+  }
+
+  /**
+   * Returns whether {@code facility} had fewer than two members in a roster from {@code
+   * firstVersion} to that of {@code membership}. One step can pass through all of them.
+   */
+  private boolean hadSingleMember(int facility, int firstVersion, Membership membership) {
+    for (int version = Objects.requireNonNull(membership.findFacility(facility)).version();
+        version > 0;
+        version--) {
+      Member entry = authority.getRoster().getLog().getEntry(version).getMember();
+      if (entry.index() == facility) {
+        boolean single = Objects.requireNonNull(entry.facility()).memberIndexes().size() < 2;
+        if (single || version <= firstVersion) {
+          return single;
+        }
+      }
+    }
+    return false;
   }
 
   private boolean isExpired(FacilityNote note) {

@@ -19,6 +19,12 @@ final class FacilityNote {
   /** The members that have ever had the note or its tombstone. */
   final Set<TestDevice> holders = new HashSet<>();
 
+  /** The commits that appended the note or its tombstone, at any member. */
+  final List<Commit> appendCommits = new ArrayList<>();
+
+  /** Whether two disks have had one of those commits at the same time. */
+  boolean replicated;
+
   final Set<TestDevice> tombstoneHolders = new HashSet<>();
 
   /** The devices that deleted the note while their own roster did not have them as members. */
@@ -34,6 +40,7 @@ final class FacilityNote {
 
   long incarnation;
   long sequence;
+  Commit saveCommit = Commit.ROOT;
   @Nullable Cancellation cancellation;
 
   /** Whether the sender has run on a disk from between the note's saving and its cancellation. */
@@ -42,8 +49,11 @@ final class FacilityNote {
   /** Whether any member has appended a gap for the note. */
   boolean gapAppended;
 
-  /** Whether its sender has had a roster with fewer than two members since it saved the note. */
-  boolean senderKnewOneMember;
+  /** The sender's roster version when it last had the note without {@code single_member}. */
+  int rosterVersion;
+
+  /** Whether {@code single_member} has been reported for the note, and was true then. */
+  boolean singleMemberVerified;
 
   FacilityNote(int serial, TestDevice sender, NoteRequest request, long submittedMicros) {
     this.serial = serial;

@@ -35,21 +35,19 @@ import org.vikela.core.testing.TestNetwork;
  * progress check follows.
  */
 final class FacilityRun {
-  private static final String SINGLE_MEMBER_EVENT = "fewer than two members";
-
   private static final String FACILITY = "clinic";
   private static final int ACTION_COUNT = 200;
   private static final int MAX_BODY_BYTES = 20_000;
   private static final int SENT_DELETION_INTERVAL = 11;
 
-  private final World world;
+  final World world;
+  final FaultInjector faults;
+  final FacilityChecker checker;
   private final TestNetwork network;
-  private final FaultInjector faults;
   private final ProgramAuthority authority;
   private final int facilityIndex;
   private final List<FacilityNote> notes = new ArrayList<>();
   private final Set<TestDevice> pastMembers = new HashSet<>();
-  private final FacilityChecker checker;
   private final FacilityAttachmentChecker attachments;
   private final HandoverCutter cutter;
   private boolean cancelsNotes;
@@ -65,7 +63,7 @@ final class FacilityRun {
         faults.getAuthority().createFacility(FACILITY, members.toArray(TestDevice[]::new)).index();
     pastMembers.addAll(members);
     attachments = new FacilityAttachmentChecker(world);
-    checker = new FacilityChecker(world, notes, pastMembers, attachments, this::hasHadSingleMember);
+    checker = new FacilityChecker(world, notes, pastMembers, attachments, authority);
     cutter = new HandoverCutter(world);
     network.addObserver(checker);
     network.addObserver(cutter);
@@ -107,9 +105,7 @@ final class FacilityRun {
       if (index % SENT_DELETION_INTERVAL == 0 && !notes.isEmpty()) {
         deleteSentNote(notes.get(index / 2 % notes.size()));
       }
-      if (listMembers().size() < 2) {
-        world.countEvent(SINGLE_MEMBER_EVENT);
-      }
+
       network.runFor(
           world.random.nextInt(3) == 0
               ? world.pickLogUniform(Micros.SECOND, Micros.DAY)
@@ -148,7 +144,7 @@ final class FacilityRun {
     }
   }
 
-  private FacilityNote sendNote(TestDevice sender, long ttlMicros) {
+  FacilityNote sendNote(TestDevice sender, long ttlMicros) {
     byte[] body = new byte[(int) world.pickLogUniform(Long.BYTES, MAX_BODY_BYTES)];
     world.random.nextBytes(body);
     NoteRequest request =
@@ -160,6 +156,7 @@ final class FacilityRun {
     world.tryCall(
         sender,
         services -> {
+          note.rosterVersion = services.membership().getVersion();
           note.parent =
               services.messages().listOutbox(0, Integer.MAX_VALUE).stream()
                   .filter(
@@ -248,19 +245,14 @@ final class FacilityRun {
     pastMembers.add(device);
   }
 
-  /** The event is counted after each action, and a device can import the roster during one. */
-  private boolean hasHadSingleMember() {
-    return world.eventCounts.containsKey(SINGLE_MEMBER_EVENT) || listMembers().size() < 2;
-  }
-
-  private List<TestDevice> listMembers() {
+  List<TestDevice> listMembers() {
     Member facility = Objects.requireNonNull(authority.getRoster().findFacility(facilityIndex));
     return Objects.requireNonNull(facility.facility()).memberIndexes().stream()
         .map(network::getDevice)
         .toList();
   }
 
-  private void verifyProgress() {
+  void verifyProgress() {
     for (TestDevice device : world.listEnrolled()) {
       if (listMembers().size() < 2 && !listMembers().contains(device)) {
         addMember(device);
@@ -268,6 +260,7 @@ final class FacilityRun {
     }
     faults.getAuthority().pushRoster(network.getDevices().toArray(TestDevice[]::new));
     List<FacilityNote> live = notes.stream().filter(this::isLiveAtSender).toList();
+    List<FacilityNote> deliverable = notes.stream().filter(this::isDeliverable).toList();
     meetMembers();
     live.forEach(this::verifyConfirmed);
 
@@ -280,6 +273,7 @@ final class FacilityRun {
         world.listEnrolled().stream().map(sender -> sendNote(sender, Micros.DAY)).toList();
     meetMembers();
     probes.forEach(this::verifyConfirmed);
+    deliverable.forEach(this::verifyShown);
     Map<TestDevice, Map<Long, String>> inboxes = new LinkedHashMap<>();
     listMembers().forEach(member -> inboxes.put(member, readNoteStates(member)));
     for (FacilityNote note : notes) {
@@ -308,18 +302,30 @@ final class FacilityRun {
     }
   }
 
-  private boolean isLiveAtSender(FacilityNote note) {
+  /**
+   * Returns whether a member holds {@code note} back, or its sender has a live copy of any kind.
+   */
+  private boolean isDeliverable(FacilityNote note) {
+    return hasLiveCopy(note)
+        || listMembers().stream()
+            .anyMatch(member -> Inbox.readHeldBackIds(member.getStore()).contains(note.messageId));
+  }
+
+  private boolean hasLiveCopy(FacilityNote note) {
     return !world.revoked.contains(note.sender)
         && note.cancellation == null
         && note.expiryMicros > network.getNowMicros() + Micros.HOUR
-        && TestApp.getTokenCount(note.sender, note.messageId) > 0
+        && TestApp.getTokenCount(note.sender, note.messageId) > 0;
+  }
+
+  private boolean isLiveAtSender(FacilityNote note) {
+    return hasLiveCopy(note)
         // A restored member can hold back a note that it wrote on the lost disk, which is no own
         // copy.
         && !Inbox.readHeldBackIds(note.sender.getStore()).contains(note.messageId)
         && !TestApp.getOutboxEntry(note.sender, note.messageId).deleted();
   }
 
-  /** A second receipt from before the faults ended may stand for two disks that were then lost. */
   private void verifyConfirmed(FacilityNote note) {
     OutboxEntry entry = TestApp.getOutboxEntry(note.sender, note.messageId);
     world.assertTrue(
@@ -328,19 +334,23 @@ final class FacilityRun {
         "a live note got no second receipt",
         note,
         entry);
-    long submittedMicros = note.expiryMicros - note.request.ttlMicros();
+    verifyShown(note);
+  }
+
+  /** A second receipt from before the faults ended may stand for two disks that were then lost. */
+  private void verifyShown(FacilityNote note) {
     boolean everyHolderLost =
         note.holders.stream()
             .allMatch(
                 holder ->
-                    world.hasLostDiskSince(holder, submittedMicros)
+                    !checker.hasAppendCommit(holder, note)
                         || !listMembers().contains(holder)
                         || note.localDeleters.contains(holder));
     world.assertTrue(
         listMembers().stream()
                 .allMatch(member -> readNoteStates(member).containsKey(note.messageId))
-            || (everyHolderLost && note.holders.size() >= 2),
-        "a member lacks a confirmed note",
+            || (everyHolderLost && note.replicated),
+        "a member lacks a confirmed or deliverable note",
         note);
   }
 

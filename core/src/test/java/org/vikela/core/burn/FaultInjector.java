@@ -7,9 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.vikela.core.identity.Roster;
-import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
-import org.vikela.core.message.MessageInspector;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.TestAuthority;
@@ -52,7 +50,7 @@ final class FaultInjector {
     addFault(1, this::stepWallClock);
     if (world.random.nextBoolean()) {
       addFault(4, this::snapshotOrRollBack);
-      addFault(1, device -> restoreDisk(device, new MemoryStore()));
+      addFault(1, device -> world.restoreDisk(device, new MemoryStore()));
       addFault(1, this::changeRoster);
       addFault(1, device -> enrollDevice());
       if (world.random.nextBoolean()) {
@@ -91,6 +89,7 @@ final class FaultInjector {
     offUntilMicros.clear();
     bootStoppedDevices(1);
     network.runFor(MAX_FAULT_MICROS + Micros.HOUR);
+    network.getDevices().forEach(world.disks::checkFenced);
   }
 
   private void addFault(int weight, Consumer<TestDevice> fault) {
@@ -141,13 +140,13 @@ final class FaultInjector {
             .computeIfAbsent(other, key -> new ArrayList<>())
             .add(
                 new Snapshot(
-                    other.getStore().takeSnapshot(),
+                    world.disks.takeSnapshot(other),
                     other.getCounter().read(),
                     other.getCounter().readRecords(),
-                    getGeneration(other)));
+                    World.getGeneration(other)));
       }
     } else {
-      restoreDisk(device, world.pickFrom(earlier).store());
+      world.restoreDisk(device, world.pickFrom(earlier).store());
     }
   }
 
@@ -155,7 +154,7 @@ final class FaultInjector {
   private void restoreWithCounter(TestDevice device) {
     List<Snapshot> images =
         snapshots.getOrDefault(device, List.of()).stream()
-            .filter(snapshot -> snapshot.generation() == getGeneration(device))
+            .filter(snapshot -> snapshot.generation() == World.getGeneration(device))
             .toList();
     if (images.isEmpty()) {
       snapshotOrRollBack(device);
@@ -165,17 +164,17 @@ final class FaultInjector {
     device.getCounter().write(image.counter());
     replaceCounterRecords(device, image.records());
     world.rewoundCounters.add(device);
-    restoreDisk(device, image.store());
+    world.restoreDisk(device, image.store());
     world.countEvent("restored with the counter");
   }
 
   /** Loses the counter alone, or with a wipe or restore of the store. */
   private void loseCounter(TestDevice device) {
     List<MemoryStore> stores =
-        new ArrayList<>(List.of(device.getStore().takeSnapshot(), new MemoryStore()));
+        new ArrayList<>(List.of(world.disks.takeSnapshot(device), new MemoryStore()));
     snapshots.getOrDefault(device, List.of()).forEach(snapshot -> stores.add(snapshot.store()));
-    restoreDisk(device, world.pickFrom(stores));
     device.getCounter().write(CommitCounter.LOST);
+    world.restoreDisk(device, world.pickFrom(stores));
     replaceCounterRecords(device, new byte[0]);
     world.countEvent("counter lost");
   }
@@ -187,34 +186,17 @@ final class FaultInjector {
     }
   }
 
-  private static int getGeneration(TestDevice device) {
-    return device.getIdentity().getMember().generation();
-  }
-
-  private void restoreDisk(TestDevice device, MemoryStore snapshot) {
-    recordDiskLoss(device);
-    device.restoreDisk(snapshot);
-    // A rewound counter repeats its numbers, so a store of another branch can match it.
-    long lead = Kernel.readCommitNumber(snapshot) - device.getCounter().read();
-    if (world.rewoundCounters.contains(device) && (lead == 0 || lead == 1)) {
-      world.restoredWithCounter.add(device);
-      MessageInspector.listCopies(snapshot)
-          .forEach(
-              copy ->
-                  world.revivedTokenCounts.merge(
-                      copy.messageId(), copy.tokenCount(), Integer::sum));
-    }
-  }
-
   private void changeRoster(TestDevice device) {
     if (world.random.nextBoolean()) {
-      recordDiskLoss(device);
+      device.getCounter().write(0);
+      world.restoreDisk(device, new MemoryStore());
       replaceCounterRecords(device, new byte[0]);
-      world.replaced.add(device);
+
       world.revoked.remove(device);
       authority.replaceHandset(device);
     } else if (world.revoked.isEmpty()) {
       world.revoked.add(device);
+      world.revokedGenerations.put(device, World.getGeneration(device));
       Roster roster = authority.revokeDevice(device);
       world.tryCall(
           world.pickOtherDevice(device), services -> TestAuthority.importRoster(services, roster));
@@ -224,11 +206,6 @@ final class FaultInjector {
   private void replaceCounterRecords(TestDevice device, byte[] records) {
     device.getCounter().writeRecords(records);
     world.counterLossMicros.put(device, network.getNowMicros());
-  }
-
-  private void recordDiskLoss(TestDevice device) {
-    world.diskLossMicros.put(device, network.getNowMicros());
-    world.unloaded.add(device);
   }
 
   private void scheduleEnd(Runnable action) {

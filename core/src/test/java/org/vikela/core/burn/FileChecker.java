@@ -3,13 +3,14 @@ package org.vikela.core.burn;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.vikela.core.burn.FileWorkload.Title;
 import org.vikela.core.file.FileInspector;
@@ -31,7 +32,10 @@ final class FileChecker {
   private final Map<TestDevice, Set<FileId>> wholeFiles = new HashMap<>();
   private final Map<TestDevice, Map<FileId, FileState>> checkedStates = new HashMap<>();
 
-  private final List<Long> diskLossMicros = new ArrayList<>();
+  private final Map<TestDevice, Set<FileId>> custodyFiles = new HashMap<>();
+
+  /** The devices whose custody of each title a disk fault has erased. */
+  private final Map<FileId, Set<TestDevice>> lostCustodians = new HashMap<>();
 
   FileChecker(World world, List<Title> titles) {
     this.world = world;
@@ -41,10 +45,20 @@ final class FileChecker {
   void onDiskSwapped(TestDevice device) {
     wholeFiles.put(device, listWholeFiles(device));
     checkedStates.remove(device);
-    diskLossMicros.add(world.network.getNowMicros());
+    recordLostCustody(device);
+  }
+
+  private void recordLostCustody(TestDevice device) {
+    Set<FileId> kept = listCustodyFiles(device);
+    for (FileId id : Objects.requireNonNullElse(custodyFiles.put(device, kept), Set.<FileId>of())) {
+      if (!kept.contains(id)) {
+        lostCustodians.computeIfAbsent(id, key -> new HashSet<>()).add(device);
+      }
+    }
   }
 
   void checkCommit(TestDevice device, WriteBatch batch) {
+    custodyFiles.put(device, listCustodyFiles(device));
     Set<FileId> whole = listWholeFiles(device);
     Set<FileId> previous = Objects.requireNonNullElse(wholeFiles.put(device, whole), Set.of());
     for (Title title : titles) {
@@ -92,8 +106,7 @@ final class FileChecker {
   /** A title also ends when its publisher's key does. */
   boolean isLive(Title title) {
     return world.network.getNowMicros() < title.endMicros
-        && !world.revoked.contains(title.publisher)
-        && !world.replaced.contains(title.publisher);
+        && !world.isWithdrawn(title.publisher, title.publisherGeneration);
   }
 
   boolean isWhole(TestDevice device, Title title) {
@@ -115,19 +128,16 @@ final class FileChecker {
 
   private void checkEviction(TestDevice device, Title title, WriteBatch batch) {
     world.countEvent("file evicted");
+    world.unloaded.forEach(this::recordLostCustody);
     List<TestDevice> devices = world.network.getDevices();
     world.assertTrue(
-        !device.equals(title.publisher) || world.hasLostDiskSince(device, title.publishedMicros),
+        !device.equals(title.publisher) || !world.disks.hasCommit(device, title.commit),
         "the publisher dropped a saved file",
         title);
     world.assertTrue(
         devices.stream().anyMatch(other -> isWhole(other, title))
-            || diskLossMicros.stream().filter(micros -> micros >= title.publishedMicros).count()
-                    + world.unloaded.stream()
-                        .filter(other -> world.hasLostDiskSince(other, title.publishedMicros))
-                        .count()
-                >= 2,
-        "the last copy was dropped although at most one disk was lost",
+            || lostCustodians.getOrDefault(title.id, Set.of()).size() >= 2,
+        "the last copy was dropped although at most one custodian was lost",
         device,
         title);
     world.assertTrue(
@@ -155,8 +165,16 @@ final class FileChecker {
   }
 
   private static Set<FileId> listWholeFiles(TestDevice device) {
+    return listFiles(device, StoredFile::complete);
+  }
+
+  private static Set<FileId> listCustodyFiles(TestDevice device) {
+    return listFiles(device, file -> file.complete() && file.custody());
+  }
+
+  private static Set<FileId> listFiles(TestDevice device, Predicate<StoredFile> filter) {
     return FileInspector.listFiles(device.getStore()).stream()
-        .filter(StoredFile::complete)
+        .filter(filter)
         .map(StoredFile::id)
         .collect(Collectors.toSet());
   }

@@ -22,7 +22,12 @@ final class FileWorkload {
     final FileId id;
     final byte[] content;
     final TestDevice publisher;
+    final int publisherGeneration;
     final long publishedMicros;
+
+    /** The publisher's last commit when the publication was confirmed. */
+    Commit commit = Commit.ROOT;
+
     String name;
     long endMicros;
 
@@ -38,6 +43,7 @@ final class FileWorkload {
       name = id.toHex();
       mayHaveEnded = ttlMicros != PublishOptions.NO_EXPIRY;
       this.publisher = publisher;
+      publisherGeneration = World.getGeneration(publisher);
       this.publishedMicros = publishedMicros;
       endMicros =
           ttlMicros == PublishOptions.NO_EXPIRY ? Long.MAX_VALUE : publishedMicros + ttlMicros;
@@ -92,7 +98,7 @@ final class FileWorkload {
     world.tryCall(device, services -> services.files().requestFile(title.id, ttlMicros));
   }
 
-  private void publishFile(TestDevice publisher, @Nullable Title replaced) {
+  void publishFile(TestDevice publisher, @Nullable Title replaced) {
     byte[] content = new byte[world.random.nextInt(MAX_FILE_BYTES / 4, MAX_FILE_BYTES)];
     world.random.nextBytes(content);
     long ttlMicros =
@@ -108,6 +114,7 @@ final class FileWorkload {
             publisher,
             nowMicros,
             ttlMicros);
+
     if (replaced != null) {
       title.name = replaced.name;
       replaced.successor = title;
@@ -116,7 +123,11 @@ final class FileWorkload {
     world
         .tryCall(
             publisher, services -> TestApp.publishFile(services, title.name, content, ttlMicros))
-        .ifPresent(id -> titles.add(title));
+        .ifPresent(
+            id -> {
+              title.commit = world.disks.getHead(publisher);
+              titles.add(title);
+            });
     if (content[0] % 4 == 0) {
       world.tryCall(
           publisher, services -> services.files().assignFile(title.id, Audience.EVERYONE));

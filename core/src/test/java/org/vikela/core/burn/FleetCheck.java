@@ -20,10 +20,11 @@ final class FleetCheck {
     world.assertTrue(
         versions.stream().distinct().count() == 1, "the roster versions differ", versions);
     // After disk losses, a revoked headquarters can be the only device that has its revocation.
-    authority.pushRoster(devices.toArray(TestDevice[]::new));
-    TestDevice headquarters =
-        world.network.getDevice(
-            devices.get(0).read(services -> services.fleet().getHeadquarters().index()));
+    if (getHeadquarters(world).read(services -> services.membership().isWithdrawn())) {
+      world.countEvent("revocation known only to headquarters");
+      authority.pushRoster(devices.toArray(TestDevice[]::new));
+    }
+    TestDevice headquarters = getHeadquarters(world);
     for (TestDevice device : devices) {
       if (!device.equals(headquarters)) {
         world.network.runFor(Micros.MINUTE);
@@ -41,5 +42,10 @@ final class FleetCheck {
             report);
       }
     }
+  }
+
+  private static TestDevice getHeadquarters(World world) {
+    return world.network.getDevice(
+        world.listEnrolled().get(0).read(services -> services.fleet().getHeadquarters().index()));
   }
 }

@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
-import org.vikela.core.message.Messages;
 import org.vikela.core.message.api.InboxEntry;
+import org.vikela.core.message.api.NoteEvent;
+import org.vikela.core.platform.AuditEvent;
+import org.vikela.core.platform.WriteBatch;
 import org.vikela.core.testing.TestDevice;
 
 /** Promises 2 and 3, from what each destination's app reads; the app survives a disk fault. */
@@ -35,6 +37,9 @@ final class InboxChecker {
   private final Map<Correspondence, Submission> lastShownNotes = new HashMap<>();
   private final Map<TestDevice, Log> logs = new HashMap<>();
 
+  /** The indexes that each {@link Commit#stale} commit appended. */
+  private final Map<Commit, Set<Long>> staleIndexes = new HashMap<>();
+
   InboxChecker(World world, List<Submission> submissions) {
     this.world = world;
     this.submissions = submissions;
@@ -44,10 +49,35 @@ final class InboxChecker {
     logs.remove(device);
   }
 
-  void checkInbox(TestDevice device, Messages messages) {
-    List<InboxEntry> entries = messages.readInbox(0, Integer.MAX_VALUE);
+  void recordCommit(TestDevice device, WriteBatch batch) {
+    Commit commit = world.disks.getHead(device);
+    if (!commit.stale) {
+      return;
+    }
+    for (AuditEvent event : batch.events()) {
+      if (event instanceof NoteEvent.MessageAppended appended) {
+        staleIndexes.computeIfAbsent(commit, key -> new HashSet<>()).add(appended.index());
+      } else if (event instanceof NoteEvent.GapAppended appended) {
+        staleIndexes.computeIfAbsent(commit, key -> new HashSet<>()).add(appended.index());
+      }
+    }
+  }
+
+  /**
+   * Returns whether {@code entry} was appended between a restore with the counter and its fence.
+   */
+  private boolean isStale(TestDevice device, InboxEntry entry) {
+    return staleIndexes.entrySet().stream()
+        .anyMatch(
+            each ->
+                each.getValue().contains(entry.index())
+                    && world.disks.hasCommit(device, each.getKey()));
+  }
+
+  void checkInbox(TestDevice device, List<InboxEntry> entries) {
+    boolean swapped = !logs.containsKey(device);
     Log log = logs.computeIfAbsent(device, key -> new Log());
-    if (world.restoredWithCounter.remove(device)) {
+    if (swapped && world.rewoundCounters.contains(device)) {
       submissions.stream()
           .filter(note -> note.destination.equals(device))
           .filter(
@@ -106,15 +136,24 @@ final class InboxChecker {
         entry);
     // A sender that has a receipt no longer names the epochs before it.
     int lastErasedSerial =
-        submissions.stream()
-            .filter(
-                other ->
-                    other.showingErased
-                        && other.sender.equals(note.sender)
-                        && other.destination.equals(note.destination))
-            .mapToInt(other -> other.serial)
-            .max()
-            .orElse(-1);
+        !isStale(note.destination, entry)
+            ? -1
+            : submissions.stream()
+                .filter(
+                    other ->
+                        other.showingErased
+                            && !log.shown.contains(other)
+                            && other.sender.equals(note.sender)
+                            && other.destination.equals(note.destination))
+                .mapToInt(other -> other.serial)
+                .max()
+                .orElse(-1);
+    Commit sealingCommit =
+        note.forms.stream()
+            .filter(form -> form.destinationIncarnation() == entry.destinationIncarnation())
+            .findFirst()
+            .orElseThrow()
+            .commit();
     for (Submission ancestor = note.parent;
         ancestor != null && ancestor.serial > lastErasedSerial;
         ancestor = ancestor.parent) {
@@ -123,11 +162,11 @@ final class InboxChecker {
               || log.gaps.contains(ancestor)
               || ancestor.cancellation != null;
       world.assertTrue(
-          resolved || !isAddressedTo(ancestor, entry.destinationIncarnation()),
+          resolved || !isAddressedTo(ancestor, entry.destinationIncarnation(), sealingCommit),
           "a note was skipped without a gap",
           ancestor,
           entry);
-      if (!resolved && !isReaddressedOnALostBranch(ancestor)) {
+      if (!resolved && !isReaddressedOnALostBranch(ancestor, sealingCommit)) {
         log.overtaken.add(ancestor);
       }
     }
@@ -141,15 +180,20 @@ final class InboxChecker {
             || isCancelledAncestor(parent, sequence));
   }
 
-  private boolean isAddressedTo(Submission note, long destinationIncarnation) {
+  private static boolean isAddressedTo(
+      Submission note, long destinationIncarnation, Commit successorCommit) {
     return note.forms.stream()
-        .limit(isReaddressedOnALostBranch(note) ? 1 : Long.MAX_VALUE)
+        .filter(form -> !isOnAnotherBranch(form.commit(), successorCommit))
         .anyMatch(form -> form.destinationIncarnation() == destinationIncarnation);
   }
 
-  /** A restored sender may know only a note's first form, so its later notes wait for no other. */
-  private boolean isReaddressedOnALostBranch(Submission note) {
-    return note.forms.size() > 1 && world.hasLostDiskSince(note.sender, note.submittedMicros);
+  /** A successor waits for no form that a restore had erased when it was sealed. */
+  private static boolean isReaddressedOnALostBranch(Submission note, Commit successorCommit) {
+    return note.forms.stream().anyMatch(form -> isOnAnotherBranch(form.commit(), successorCommit));
+  }
+
+  private static boolean isOnAnotherBranch(Commit first, Commit second) {
+    return !first.includesCommit(second) && !second.includesCommit(first);
   }
 
   private Submission checkMessage(
@@ -165,7 +209,8 @@ final class InboxChecker {
         note,
         entry);
     world.assertTrue(
-        log.shown.add(note) && (!unread || !note.shown || note.mayRepeat),
+        log.shown.add(note)
+            && (!unread || !note.shown || (note.mayRepeat && isStale(device, entry))),
         "a message was shown twice",
         note);
     world.assertTrue(
@@ -199,7 +244,8 @@ final class InboxChecker {
     world.assertTrue(
         previous == null
             || previous.serial < note.serial
-            || (previous.equals(note) ? note.showingErased : previous.mayRepeat)
+            || (isStale(note.destination, entry)
+                && (previous.equals(note) ? note.showingErased : previous.mayRepeat))
             || (world.rewoundCounters.contains(note.sender) && !isAncestorOf(note, previous)),
         "a message was shown after a later one",
         note);
@@ -228,15 +274,16 @@ final class InboxChecker {
             .toList();
     world.assertTrue(missing.size() == 1, "a gap does not stand for one note", gap, missing);
     Submission note = missing.get(0);
+    boolean forgotten = note.showingErased && isStale(device, gap);
     world.assertTrue(
         !log.shown.contains(note)
-            && (!note.shown || note.showingErased)
-            && (note.getExpiryMicros() <= world.network.getNowMicros() || note.showingErased),
+            && (!note.shown || forgotten)
+            && (note.getExpiryMicros() <= world.network.getNowMicros() || forgotten),
         "a gap does not stand for an expired note",
         gap,
         note);
     world.assertTrue(
-        note.cancellation == null || note.cancellation.mayBeUnannounced(world, note.sender),
+        note.cancellation == null || note.cancellation.mayBeUnannounced(world),
         "a cancelled note has a gap",
         gap,
         note);

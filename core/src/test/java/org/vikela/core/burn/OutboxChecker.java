@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.Fenced;
 import org.vikela.core.message.Messages;
 import org.vikela.core.message.api.NoteEvent;
@@ -35,6 +36,7 @@ final class OutboxChecker {
   void recordCommit(TestDevice device, WriteBatch batch) {
     Cancellation.recordCommit(
         world,
+        device,
         batch,
         (messageId, cancellation) ->
             Objects.requireNonNull(notesById.get(messageId)).cancellation = cancellation);
@@ -49,7 +51,8 @@ final class OutboxChecker {
                 saved.messageId(),
                 saved.incarnation(),
                 saved.destinationIncarnation(),
-                saved.sequence()));
+                saved.sequence(),
+                world.disks.getHead(device)));
       } else if (event instanceof NoteEvent.NoteResealed resealed) {
         List<Submission.SealedForm> forms =
             Objects.requireNonNull(notesById.get(resealed.messageId())).forms;
@@ -58,7 +61,8 @@ final class OutboxChecker {
                 resealed.sealedId(),
                 forms.get(0).incarnation(),
                 resealed.destinationIncarnation(),
-                resealed.sequence()));
+                resealed.sequence(),
+                world.disks.getHead(device)));
         world.countEvent("note readdressed");
       }
     }
@@ -75,7 +79,9 @@ final class OutboxChecker {
         note.erased = entry == null;
         if (entry == null) {
           world.assertTrue(
-              world.hasLostDiskSince(sender, note.observedMicros), "a saved note is lost", note);
+              !world.disks.hasCommit(sender, note.forms.get(0).commit()),
+              "a saved note is lost",
+              note);
         } else {
           checkEntry(note, entry);
         }
@@ -89,17 +95,18 @@ final class OutboxChecker {
     }
   }
 
-  private void checkEntry(Submission note, OutboxEntry entry) {
+  void checkEntry(Submission note, OutboxEntry entry) {
     OutboxState previous = note.entry == null ? OutboxState.SAVED : note.entry.state();
     if (previous != entry.state()) {
       world.countEvent("note " + entry.state());
       world.assertTrue(
           previous == OutboxState.SAVED
               || entry.state() == OutboxState.DELIVERED
-              || world.hasLostDiskSince(note.sender, note.observedMicros),
+              || !world.disks.hasCommit(note.sender, note.stateCommit),
           "a reported state changed",
           note,
           entry);
+      note.stateCommit = world.disks.getHead(note.sender);
     }
     note.entry = entry;
     note.observedMicros = world.network.getNowMicros();
@@ -123,20 +130,25 @@ final class OutboxChecker {
         note);
   }
 
+  /** Judges by the last sealed form that the sender's present disk has. */
   private boolean hasCause(Submission note, UndeliverableReason reason) {
+    Submission.SealedForm form =
+        note.forms.stream()
+            .filter(each -> world.disks.hasCommit(note.sender, each.commit()))
+            .reduce((first, second) -> second)
+            .orElseThrow();
+    long addressedGeneration = Member.getGenerationOf(form.destinationIncarnation());
     return switch (reason) {
       case DESTINATION_RESET ->
           world.hasLostDiskSince(note.destination, 0)
               && fencedIncarnations.getOrDefault(note.destination, 0L)
-                  > note.forms.get(0).destinationIncarnation();
-      case DESTINATION_REPLACED -> world.replaced.contains(note.destination);
-      case DESTINATION_REVOKED -> hasRosterChange(note.destination);
+                  > form.destinationIncarnation();
+      case DESTINATION_REPLACED -> World.getGeneration(note.destination) > addressedGeneration;
+      case DESTINATION_REVOKED ->
+          world.revokedGenerations.getOrDefault(note.destination, -1) >= addressedGeneration;
       case DAMAGED -> false;
-      case SENDER_REVOKED -> hasRosterChange(note.sender);
+      case SENDER_REVOKED ->
+          world.isWithdrawn(note.sender, Member.getGenerationOf(form.incarnation()));
     };
-  }
-
-  private boolean hasRosterChange(TestDevice device) {
-    return world.revoked.contains(device) || world.replaced.contains(device);
   }
 }

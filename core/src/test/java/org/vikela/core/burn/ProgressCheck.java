@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.vikela.core.Internals;
 import org.vikela.core.burn.FileWorkload.Title;
 import org.vikela.core.file.model.AssignedItem;
 import org.vikela.core.file.model.FileInfo;
@@ -14,6 +15,7 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.MessageInspector;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.StoredCopy;
+import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestSettings;
 
@@ -24,17 +26,92 @@ record ProgressCheck(World world, NoteWorkload notes, FileWorkload files, FileCh
 
   void verifyProgress() {
     enlargeCaches();
-    List<Submission> live =
-        notes.getSubmissions().stream()
-            .filter(note -> note.hasState(OutboxState.SAVED) && isBetweenEnrolled(note))
-            // The destination may have skipped the position of a revived note.
-            .filter(
-                note ->
-                    note.cancellation == null || !note.cancellation.mayBeUndone(world, note.sender))
-            .filter(note -> note.getExpiryMicros() > world.network.getNowMicros() + Micros.HOUR)
-            .toList();
+    verifyNotesResolve(this::verifyRequestsComplete);
+  }
+
+  /** Keeps each heap and full cache as the faults left it, and starts with the carriers alone. */
+  void verifyProgressWithoutReboot() {
+    for (Submission note : listLiveNotes()) {
+      world.listEnrolled().forEach(carrier -> verifyCarrierDelivers(carrier, note));
+    }
+    verifyNotesResolve(this::meetAllPairs);
+    world.listEnrolled().forEach(this::verifyCacheYields);
+  }
+
+  private List<Submission> listLiveNotes() {
+    return notes.getSubmissions().stream()
+        .filter(note -> note.hasState(OutboxState.SAVED) && isBetweenEnrolled(note))
+        // The destination may have skipped the position of a revived note.
+        .filter(
+            note -> note.cancellation == null || !note.cancellation.mayBeUndone(world, note.sender))
+        .filter(note -> note.getExpiryMicros() > world.network.getNowMicros() + Micros.HOUR)
+        .toList();
+  }
+
+  private void verifyCarrierDelivers(TestDevice carrier, Submission note) {
+    for (Submission.SealedForm form : List.copyOf(note.forms)) {
+      if (note.shown
+          || carrier.equals(note.sender)
+          || carrier.equals(note.destination)
+          || TestApp.getTokenCount(carrier, form.sealedId()) == 0) {
+        continue;
+      }
+      long carrierIncarnation = getIncarnation(carrier);
+      world.network.runSessions(carrier, note.destination);
+      world.countEvent("carrier verified");
+      world.assertTrue(
+          note.shown
+              || TestApp.getTokenCount(note.destination, form.sealedId()) > 0
+              || getIncarnation(note.destination) > form.destinationIncarnation()
+              || getIncarnation(carrier) > carrierIncarnation,
+          "a carrier did not deliver a live note",
+          carrier,
+          note);
+    }
+  }
+
+  private static long getIncarnation(TestDevice device) {
+    return device.read(services -> Internals.getKernel(services).getIncarnation());
+  }
+
+  /**
+   * Only custody and assignments may keep a request out of a cache, if no other request is open.
+   */
+  private void verifyCacheYields(TestDevice requester) {
+    Title title =
+        listAvailableTitles().stream()
+            .filter(each -> !fileChecker.isWhole(requester, each))
+            .findFirst()
+            .orElse(null);
+    if (title == null) {
+      return;
+    }
+    files.requestFile(requester, title, Micros.DAY);
+    // A session may supply only the evidence that an eviction needs.
+    for (int round = 0; round < 2; round++) {
+      world.listEnrolled().stream()
+          .filter(peer -> !peer.equals(requester))
+          .forEach(peer -> world.network.runSessions(requester, peer));
+    }
+    boolean whole = fileChecker.isWhole(requester, title);
+    world.countEvent(whole ? "request fitted a small cache" : "cache full of pinned copies");
+    long pinnedBytes =
+        requester.read(services -> services.files().listFiles()).stream()
+            .filter(file -> file.custody() || (file.listing() != null && file.listing().assigned()))
+            .mapToLong(FileInfo::receivedBytes)
+            .sum();
+    world.assertTrue(
+        whole || pinnedBytes + title.content.length > FileWorkload.CACHE_BYTES,
+        "a request is stuck although the cache could hold it",
+        requester,
+        title);
+  }
+
+  /** Runs {@code secondRound}, in which all pairs must meet again, before any lifetime passes. */
+  private void verifyNotesResolve(Runnable secondRound) {
+    List<Submission> live = listLiveNotes();
     meetAllPairs();
-    verifyRequestsComplete();
+    secondRound.run();
     AttachmentChecker attachments = new AttachmentChecker(world, notes.getSubmissions());
     attachments.verifyOutcomes(live);
     world.network.runFor(SETTLE_MICROS);
@@ -65,16 +142,19 @@ record ProgressCheck(World world, NoteWorkload notes, FileWorkload files, FileCh
     }
   }
 
+  private List<Title> listAvailableTitles() {
+    return files.getTitles().stream()
+        .filter(title -> fileChecker.isLive(title) && title.endMicros == Long.MAX_VALUE)
+        .filter(
+            title ->
+                world.listEnrolled().stream()
+                    .anyMatch(holder -> fileChecker.isWhole(holder, title)))
+        .toList();
+  }
+
   private void verifyRequestsComplete() {
     TestDevice requester = world.pickFrom(world.listEnrolled());
-    List<Title> available =
-        files.getTitles().stream()
-            .filter(title -> fileChecker.isLive(title) && title.endMicros == Long.MAX_VALUE)
-            .filter(
-                title ->
-                    world.listEnrolled().stream()
-                        .anyMatch(holder -> fileChecker.isWhole(holder, title)))
-            .toList();
+    List<Title> available = listAvailableTitles();
     available.forEach(title -> files.requestFile(requester, title, Micros.DAY));
     meetAllPairs();
     for (Title title : available) {

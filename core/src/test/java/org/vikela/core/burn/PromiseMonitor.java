@@ -14,10 +14,10 @@ import org.vikela.core.testing.TestDevice;
 
 /** Runs the checkers after every commit, and hashes all commits and frames. */
 final class PromiseMonitor implements NetworkObserver {
+  final CopyChecker copies;
+  final OutboxChecker outboxes;
+  final InboxChecker inboxes;
   private final World world;
-  private final CopyChecker copies;
-  private final OutboxChecker outboxes;
-  private final InboxChecker inboxes;
   private final AttachmentChecker attachments;
   private final FileChecker files;
   private final Set<TestDevice> changed = new HashSet<>();
@@ -40,6 +40,7 @@ final class PromiseMonitor implements NetworkObserver {
   public void onCommit(TestDevice device, WriteBatch batch) {
     copies.checkCommit(device, batch, markLoaded(device));
     outboxes.recordCommit(device, batch);
+    inboxes.recordCommit(device, batch);
     files.checkCommit(device, batch);
     changed.add(device);
     world.countEvent("commit");
@@ -56,17 +57,17 @@ final class PromiseMonitor implements NetworkObserver {
 
   @Override
   public void onStepCompleted(TestDevice device) {
-    if (!world.canLoad(device)) {
+    if (!world.disks.canLoad(device)) {
       return;
     }
     if (markLoaded(device)) {
-      copies.checkStore(device);
+      copies.checkSwappedStore(device);
       changed.add(device);
     }
     if (changed.remove(device)) {
       device.read(
           services -> {
-            inboxes.checkInbox(device, services.messages());
+            inboxes.checkInbox(device, services.messages().readInbox(0, Integer.MAX_VALUE));
             outboxes.checkOutbox(device, services.messages());
             attachments.checkDevice(device, services.messages());
             if (Internals.getKernel(services).getClock().getProvenOutageSeconds(0) > 0) {

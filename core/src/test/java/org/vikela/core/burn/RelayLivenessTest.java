@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.vikela.core.Internals;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.testing.TestDevice;
@@ -89,12 +90,19 @@ class RelayLivenessTest {
     return !note.shown
         && note.hasState(OutboxState.SAVED)
         && !world.revoked.contains(note.sender)
-        && !world.hasLostDiskSince(note.destination, 0)
+        && isAddressedToPresentDisk(world, note)
         && notes.subList(0, note.serial + 1).stream()
             .filter(
                 other ->
                     other.sender.equals(note.sender) && other.destination.equals(note.destination))
             .allMatch(other -> other.shown || other.entry == null || isLive(world, other));
+  }
+
+  private static boolean isAddressedToPresentDisk(World world, Submission note) {
+    long incarnation =
+        note.destination.read(services -> Internals.getKernel(services).getIncarnation());
+    return world.disks.findStaleImage(note.destination) == null
+        && note.forms.get(0).destinationIncarnation() == incarnation;
   }
 
   private static boolean isLive(World world, Submission note) {

@@ -12,7 +12,8 @@ import org.vikela.core.testing.TestDevice;
 
 /** A note that an app tried to send, and what has been observed of it. */
 final class Submission {
-  record SealedForm(long sealedId, long incarnation, long destinationIncarnation, long sequence) {}
+  record SealedForm(
+      long sealedId, long incarnation, long destinationIncarnation, long sequence, Commit commit) {}
 
   final int serial;
   final TestDevice sender;
@@ -24,6 +25,10 @@ final class Submission {
   @Nullable OutboxEntry entry;
 
   long observedMicros;
+
+  /** The last commit on the sender's disk when the app first saw the state of {@link #entry}. */
+  Commit stateCommit = Commit.ROOT;
+
   boolean shown;
   @Nullable Cancellation cancellation;
 
@@ -35,9 +40,7 @@ final class Submission {
   /** Each sealed form of the note, oldest first. */
   final List<SealedForm> forms = new ArrayList<>();
 
-  /**
-   * Whether its showing was erased by a restore of both store and counter. No device can know that.
-   */
+  /** Whether its showing was erased at a destination whose counter has been restored. */
   boolean showingErased;
 
   /** Whether that has happened since it was last shown. */

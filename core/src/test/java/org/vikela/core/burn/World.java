@@ -12,9 +12,9 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.vikela.core.Services;
 import org.vikela.core.kernel.DeviceSettings;
-import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Policies;
 import org.vikela.core.kernel.RequestRejectedException;
+import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.platform.StoreFullException;
 import org.vikela.core.testing.FaultyStore;
 import org.vikela.core.testing.TestDevice;
@@ -40,6 +40,7 @@ final class World {
   final SplittableRandom random;
   final DeviceSettings settings;
   final TestNetwork network;
+  final DiskHistory disks = new DiskHistory(this);
 
   /** The true time of each device's latest wipe, rollback or replacement. */
   final Map<TestDevice, Long> diskLossMicros = new HashMap<>();
@@ -56,14 +57,10 @@ final class World {
   /** Devices whose counter has ever been restored. */
   final Set<TestDevice> rewoundCounters = new HashSet<>();
 
-  /** Devices that were restored with their counter, and whose inbox has not been read since. */
-  final Set<TestDevice> restoredWithCounter = new HashSet<>();
-
-  /** The tokens that such restores have revived, by sealed id. */
-  final Map<Long, Integer> revivedTokenCounts = new HashMap<>();
-
   final Set<TestDevice> revoked = new HashSet<>();
-  final Set<TestDevice> replaced = new HashSet<>();
+
+  /** The generation of each device's latest revoked handset, which may have been replaced since. */
+  final Map<TestDevice, Integer> revokedGenerations = new HashMap<>();
 
   /** How often each kind of event occurred; shows that the seeds reach the cases they should. */
   final Map<String, Long> eventCounts = new TreeMap<>();
@@ -77,6 +74,11 @@ final class World {
             random.nextLong(),
             seed % CROWD_SEED_INTERVAL == 0 ? CROWD_SIZE : random.nextInt(3, 9),
             settings);
+    network.addObserver(disks);
+  }
+
+  static int getGeneration(TestDevice device) {
+    return device.getIdentity().getMember().generation();
   }
 
   <T> T pickFrom(List<T> options) {
@@ -116,11 +118,19 @@ final class World {
     return network.getDevices().stream().filter(device -> !revoked.contains(device)).toList();
   }
 
-  /** With a full disk, a device that has to fence itself cannot load. */
-  boolean canLoad(TestDevice device) {
-    return !device.getStore().isFull()
-        || (!unloaded.contains(device)
-            && device.getCounter().read() <= Kernel.readCommitNumber(device.getStore()));
+  /**
+   * Returns whether the handset of {@code device} with {@code generation} was revoked or replaced.
+   */
+  boolean isWithdrawn(TestDevice device, long generation) {
+    return revoked.contains(device) || generation < getGeneration(device);
+  }
+
+  /** Stops {@code device} and replaces its store. Its counter must already have its next value. */
+  void restoreDisk(TestDevice device, MemoryStore snapshot) {
+    device.restoreDisk(snapshot);
+    diskLossMicros.put(device, network.getNowMicros());
+    unloaded.add(device);
+    disks.recordRestore(device, snapshot);
   }
 
   boolean hasLostDiskSince(TestDevice device, long startMicros) {

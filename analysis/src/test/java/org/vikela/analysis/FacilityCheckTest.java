@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.analysis.finding.Rule;
 import org.vikela.analysis.output.Digest;
@@ -320,6 +321,72 @@ class FacilityCheckTest extends CheckFixture {
 
     assertThat(history.checkRun(runDirectory).digest())
         .contains("entered the inbox after sequence 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void detectsAnOmissionBeforeATombstoneAfterARollback(boolean lateGap) {
+    restoreElsewhereEntry(lateGap);
+    history.addCommit(
+        FIRST,
+        239.8,
+        new CommitEvent.FacilityTombstoneCopied(
+            FACILITY, new CommitEvent.GapReleased(3, SENDER, 1, 3, 3)));
+
+    assertViolation(Rule.ORDER, "before sequence 2, with no gap");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 2", "false, 3", "true, 2", "true, 3"})
+  void detectsARecoveryWithNoSkipAfterARollback(boolean lateGap, long sequence) {
+    restoreElsewhereEntry(lateGap);
+    showNote(FIRST, 239.8, 3, sequence, true);
+
+    assertViolation(Rule.ORDER, "had not been skipped");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void detectsTheOmissionOfAnEntryThatARollbackErased(boolean lateGap) {
+    completeThreeNotesOnSecondMember();
+    skipFirstNote(FIRST, 239.4, true);
+    showNote(FIRST, 239.55, 2, 2, false);
+    rollBackFirstMember(239.6, 239.5);
+    if (lateGap) {
+      skipFirstNote(FIRST, 239.7, 2, false);
+    }
+    showNote(FIRST, 239.8, 3, 3, false);
+
+    assertViolation(Rule.ORDER, "before sequence 2, with no gap");
+  }
+
+  @Test
+  void detectsAnOmissionInTheFirstEntryOfAWipedMember() {
+    showNote(FIRST, 2, 1, 1, false);
+    wipeFirstMember(3);
+    showNote(FIRST, 4, 1, 2, false);
+
+    assertViolation(Rule.ORDER, "before sequence 1, with no gap");
+  }
+
+  @Test
+  void acceptsTheSuccessorOfAnEntryInASnapshotFromBeforeAWipe() {
+    showNote(FIRST, 2, 1, 1, false);
+    wipeFirstMember(4);
+    history.addRollback(FIRST, 5, 3);
+    history.addCommit(FIRST, 5, new CommitEvent.Fenced(10, false));
+    showNote(FIRST, 6, 2, 2, false);
+
+    assertNoViolation();
+  }
+
+  private void restoreElsewhereEntry(boolean lateGap) {
+    completeThreeNotesOnSecondMember();
+    skipFirstNote(FIRST, 239.4, true);
+    rollBackFirstMember(239.6, 239.5);
+    if (lateGap) {
+      skipFirstNote(FIRST, 239.7, 2, false);
+    }
   }
 
   private void completeThreeNotesOnSecondMember() {

@@ -75,13 +75,15 @@ public final class StreamCheck {
 
   /** Checks the entries that one device appended between two fences. */
   private void checkInbox(List<InboxEntry> entries) {
-    // A restored member continues from the unknown cursor of its snapshot.
-    boolean cursorKnown = entries.get(0).fenceCount() == 0;
+    // A restored member's cursor is known only to lie between these two.
     long cursor = Long.MIN_VALUE;
-    // An upper bound on the unknown cursor, once a late gap has shown that it was restored.
-    long maxRestoredCursor = Long.MAX_VALUE;
+    long maxCursor = entries.get(0).fenceCount() == 0 ? cursor : Long.MAX_VALUE;
     for (InboxEntry entry : entries) {
-      boolean skipped = !cursorKnown || entry.firstSequence() <= cursor;
+      if (entry.kind() == InboxEntry.Kind.RESTORED_CURSOR) {
+        maxCursor = entry.lastSequence();
+        continue;
+      }
+      boolean skipped = entry.firstSequence() <= maxCursor;
       // A later incarnation of the sender can overtake a note without an entry for it.
       if (entry.kind() == InboxEntry.Kind.RECOVERED
           && (skipped || !wasResetBy(sender, stream.key().incarnation(), entry.timeMicros()))) {
@@ -92,19 +94,16 @@ public final class StreamCheck {
         // It is in the position of a skipped note, and shows nothing.
         checkRange(entry);
         continue;
-      } else if (entry.kind() == InboxEntry.Kind.LATE_GAP
-          && (!cursorKnown || entry.lastSequence() <= cursor)) {
-        maxRestoredCursor = cursorKnown ? cursor : findMaxSequenceBeforeFence(entry);
+      } else if (entry.kind() == InboxEntry.Kind.LATE_GAP && entry.lastSequence() <= maxCursor) {
         cursor = Math.max(cursor, entry.lastSequence());
       } else if (entry.firstSequence() <= cursor || entry.lastSequence() < entry.firstSequence()) {
         findings.addViolation(
             createEntryViolation(Rule.ORDER, entry, "entered the inbox after sequence " + cursor));
         continue;
       } else {
-        checkNoneOmitted(
-            cursorKnown ? cursor : Math.min(maxRestoredCursor, entry.firstSequence() - 1), entry);
+        checkNoneOmitted(Math.min(maxCursor, entry.firstSequence() - 1), entry);
         cursor = entry.lastSequence();
-        cursorKnown = true;
+        maxCursor = cursor;
       }
       if (entry.hasBody()) {
         checkShownNote(entry);
@@ -112,14 +111,6 @@ public final class StreamCheck {
         checkRange(entry);
       }
     }
-  }
-
-  private long findMaxSequenceBeforeFence(InboxEntry entry) {
-    return stream.entries().stream()
-        .filter(
-            other -> other.device() == entry.device() && other.fenceCount() < entry.fenceCount())
-        .mapToLong(InboxEntry::lastSequence)
-        .reduce(entry.lastSequence(), Math::max);
   }
 
   private void checkNoneOmitted(long cursor, InboxEntry entry) {

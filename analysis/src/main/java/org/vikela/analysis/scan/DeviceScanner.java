@@ -147,7 +147,7 @@ public final class DeviceScanner {
   }
 
   /** A wipe restores the empty disk of time 0. */
-  private static long computeSnapshotMicros(FaultInjected fault) {
+  static long computeSnapshotMicros(FaultInjected fault) {
     return Downtime.hasKind(fault, FaultKind.DISK_WIPE)
         ? 0
         : fault.timeMicros() - fault.valueMicros();

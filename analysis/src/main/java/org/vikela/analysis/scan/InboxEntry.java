@@ -16,7 +16,7 @@ public record InboxEntry(
     int fingerprint,
     int device,
     int fenceCount) {
-  /** Only a facility's members append the last four kinds. */
+  /** Only a facility's members have the last five kinds. */
   public enum Kind {
     NOTE,
     GAP,
@@ -24,7 +24,12 @@ public record InboxEntry(
     RECOVERED,
     TOMBSTONE,
     /** A gap for sequences that have {@link #ELSEWHERE} entries on the disk, and no other. */
-    LATE_GAP
+    LATE_GAP,
+    /**
+     * No entry of the inbox: it precedes a stream's first entry after a fence, and states the
+     * highest sequence that the disk can have kept, or 0.
+     */
+    RESTORED_CURSOR
   }
 
   public boolean isGap() {

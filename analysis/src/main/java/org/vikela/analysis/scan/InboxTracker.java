@@ -99,6 +99,7 @@ final class InboxTracker implements Tracker {
         entries
             .getOrDefault(createKey(gap.sender(), gap.incarnation(), facility), List.of())
             .stream()
+            .filter(entry -> entry.kind() != Kind.RESTORED_CURSOR)
             .filter(entry -> entry.firstSequence() <= gap.lastSequence())
             .filter(entry -> entry.lastSequence() >= gap.firstSequence())
             .filter(entry -> entry.fenceCount() == fenceCount || !wasErased(entry.timeMicros()))
@@ -127,6 +128,24 @@ final class InboxTracker implements Tracker {
                     || fault.timeMicros() - fault.valueMicros() <= commitMicros);
   }
 
+  /**
+   * Follows the disk back through its snapshots, since one can predate the fault that erased the
+   * commit at {@code commitMicros}.
+   */
+  private boolean mayHaveSurvived(long commitMicros) {
+    long diskMicros = context.timeMicros;
+    for (int index = diskFaults.size() - 1; index >= 0; index--) {
+      FaultInjected fault = diskFaults.get(index);
+      if (commitMicros < fault.timeMicros() && fault.timeMicros() <= diskMicros) {
+        diskMicros = DeviceScanner.computeSnapshotMicros(fault);
+      }
+    }
+    // A snapshot that fell due in an outage is taken in the first step after it.
+    return commitMicros <= diskMicros
+        || (context.downtime.hasCrashEndingAt(commitMicros)
+            && context.downtime.findLastCommitBeforeCrash(commitMicros) < diskMicros);
+  }
+
   private void checkIndex(long index) {
     if (nextIndexKnown && index != nextIndex) {
       context.reportInferredViolation(
@@ -152,16 +171,25 @@ final class InboxTracker implements Tracker {
           Rule.AT_MOST_ONCE, "appended an entry of a facility of which it is not a member");
       return;
     }
-    entries
-        .computeIfAbsent(key, absent -> new ArrayList<>())
-        .add(
-            new InboxEntry(
-                context.timeMicros,
-                firstSequence,
-                lastSequence,
-                kind,
-                fingerprint,
-                context.device,
-                key.destination() == context.device ? 0 : fenceCount));
+    List<InboxEntry> stream = entries.computeIfAbsent(key, absent -> new ArrayList<>());
+    int streamFenceCount = key.destination() == context.device ? 0 : fenceCount;
+    int previousFenceCount = stream.isEmpty() ? 0 : stream.get(stream.size() - 1).fenceCount();
+    if (kind != Kind.RESTORED_CURSOR && previousFenceCount < streamFenceCount) {
+      long maxCursor =
+          stream.stream()
+              .filter(entry -> mayHaveSurvived(entry.timeMicros()))
+              .mapToLong(InboxEntry::lastSequence)
+              .reduce(0, Math::max);
+      appendEntry(key, maxCursor, maxCursor, Kind.RESTORED_CURSOR, 0);
+    }
+    stream.add(
+        new InboxEntry(
+            context.timeMicros,
+            firstSequence,
+            lastSequence,
+            kind,
+            fingerprint,
+            context.device,
+            streamFenceCount));
   }
 }

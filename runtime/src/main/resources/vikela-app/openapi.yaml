@@ -27,7 +27,7 @@ paths:
               required: [destination, body_base64]
               additionalProperties: false
               properties:
-                destination: {type: string, description: A device id of the roster}
+                destination: {type: string, description: A device or facility id of the roster}
                 body_base64: {type: string, contentEncoding: base64, description: At most 65536 bytes decoded}
                 priority: {enum: [urgent, routine], default: routine}
                 ttl_s: {type: number, exclusiveMinimum: 0, maximum: 31536000, description: "Default: 3 days if urgent, otherwise 7"}
@@ -791,7 +791,7 @@ paths:
   /v1/messages/{message_id}/export:
     post:
       operationId: exportNote
-      summary: Prepare a sealed file with a saved note, its pending predecessors and their attachments. Each spends one token at its first export; 409 if a note has none to spare.
+      summary: Prepare a sealed file with a saved note, its pending predecessors and their attachments. Each spends one token at its first export; 409 if a note has none to spare, unless it is from before a restore.
       parameters:
         - $ref: "#/components/parameters/MessageId"
       responses:

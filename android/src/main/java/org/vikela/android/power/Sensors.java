@@ -60,7 +60,7 @@ public final class Sensors extends BroadcastReceiver implements AutoCloseable {
               (long) (budget.periodMicros() * Math.max(level, LOW_LEVEL)));
     }
     return new Reading(
-        getBootMicros(), System.currentTimeMillis(), joules, microsUntilCharge, bootId);
+        getBootMicros(), System.currentTimeMillis(), joules, microsUntilCharge, bootId, true);
   }
 
   /** Returns the battery's state. The arguments are those of {@link #takeReading}. */

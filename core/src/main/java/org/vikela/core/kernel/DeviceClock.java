@@ -44,7 +44,9 @@ public final class DeviceClock {
     }
     long gainedMillis =
         next.wallMillis() - reading.wallMillis() - elapsedMicros / Micros.MILLISECOND;
-    if (isPlausibleWallJump(gainedMillis)) {
+    if (isPlausibleWallJump(gainedMillis) && next.continuous()) {
+      outages.markLastUnmeasured();
+    } else if (isPlausibleWallJump(gainedMillis)) {
       // A clock with a boot id counts suspend, so the date was set, or a virtual machine paused.
       boolean measured = next.bootId() == Reading.UNKNOWN_BOOT_ID;
       recordOutage(getAgeMicros(), measured ? gainedMillis : 0, !measured);
@@ -164,7 +166,9 @@ public final class DeviceClock {
     startHabitMicros = committed.habitMicros() + countedMicros;
     long gainedMillis =
         reading.wallMillis() - committed.wallMillis() - countedMicros / Micros.MILLISECOND;
-    if (!sameBoot || isPlausibleWallJump(gainedMillis)) {
+    if (sameBoot && isPlausibleWallJump(gainedMillis) && reading.continuous()) {
+      outages.markLastUnmeasured();
+    } else if (!sameBoot || isPlausibleWallJump(gainedMillis)) {
       boolean measured =
           !sameBoot
               && gainedMillis > -MIN_WALL_JUMP_MILLIS

@@ -69,6 +69,10 @@ public final class Kernel {
     CommitHeader header = CommitHeader.load(platform.store());
     epochs = new Epochs(transaction, platform.entropy(), header);
     committedEpoch = header.epoch();
+    if (platform.counter().takeRestoredFlag()) {
+      // Any other write would destroy the evidence before this is durable.
+      CounterRecord.SPARE_TOKENS.writeTo(platform.counter(), new byte[0]);
+    }
     long counter = platform.counter().read();
     if (counter < 0 || counter > CommitCounter.MAX_VALUE) {
       counter = CommitCounter.LOST;

@@ -78,6 +78,14 @@ final class OutageLog {
     unsaved = true;
   }
 
+  /** Records that the date was corrected, so it may have been wrong when the last outage ended. */
+  void markLastUnmeasured() {
+    if (!outages.isEmpty()) {
+      Outage last = outages.remove(outages.size() - 1);
+      addOutage(last.startMicros, last.seconds, true);
+    }
+  }
+
   /** Returns whether the proof raises any lower bound. */
   boolean addProof(long startMicros, long endMicros, long seconds) {
     if (!hasOutageSince(startMicros) || seconds <= getProvenSeconds(startMicros)) {

@@ -36,6 +36,14 @@ public interface CommitCounter {
     return new byte[0];
   }
 
+  /**
+   * Returns true, once, if the host has evidence that this counter was itself restored or copied.
+   * Its records may then lack the latest commits.
+   */
+  default boolean takeRestoredFlag() {
+    return false;
+  }
+
   /** Replaces the records atomically, and returns once they are durable. */
   default void writeRecords(byte[] records) {}
 }

@@ -5,6 +5,19 @@ public final class MemoryCounter implements CommitCounter {
   private long value;
   private int revocationVersion;
   private byte[] records = {};
+  private boolean restored;
+
+  /** Makes the next {@link #takeRestoredFlag} return true. */
+  public void markRestored() {
+    restored = true;
+  }
+
+  @Override
+  public boolean takeRestoredFlag() {
+    boolean wasRestored = restored;
+    restored = false;
+    return wasRestored;
+  }
 
   @Override
   public long read() {

@@ -10,14 +10,27 @@ package org.vikela.core.platform;
  * @param microsUntilCharge time until the radio budget is refilled
  * @param bootId equal in two processes only if their monotonic clocks have the same origin, to
  *     within a second; otherwise different or {@link #UNKNOWN_BOOT_ID}
+ * @param continuous whether the monotonic clock counts all time, as on a phone; a virtual machine's
+ *     stops while it is paused
  */
 public record Reading(
     long monotonicMicros,
     long wallMillis,
     double remainingJoules,
     long microsUntilCharge,
-    long bootId) {
+    long bootId,
+    boolean continuous) {
   public static final long UNKNOWN_BOOT_ID = 0;
+
+  /** Creates a reading of a monotonic clock that may stop unnoticed. */
+  public Reading(
+      long monotonicMicros,
+      long wallMillis,
+      double remainingJoules,
+      long microsUntilCharge,
+      long bootId) {
+    this(monotonicMicros, wallMillis, remainingJoules, microsUntilCharge, bootId, false);
+  }
 
   /** Creates a reading of a monotonic clock that ends with the process. */
   public Reading(

@@ -226,6 +226,44 @@ class AgeTest extends NoteFixture {
     assertThat(getMinimumAge(messageId)).isLessThan(Micros.SECOND);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void phonesDateCorrectionDoesNotMakeItsNoteLate(boolean stopped) {
+    sender.markClockContinuous();
+    sender.setWallMillis(sender.getWallMillis() - YEAR_MILLIS / 12);
+    sender.boot();
+    sendUrgentNote();
+    if (stopped) {
+      sender.crash();
+    }
+    sender.setWallMillis(destination.getWallMillis());
+    if (stopped) {
+      sender.restartProcess();
+    }
+
+    network.runSessions(sender, destination);
+
+    assertThat(readMessage().late()).isFalse();
+    assertThat(readMessage().delay()).isEqualTo(Age.ZERO);
+  }
+
+  @Test
+  void phonesDateCorrectionMakesTheOutageBeforeItUncertain() {
+    sender.markClockContinuous();
+    long messageId = sendUrgentNote();
+    long savedWallMillis = sender.getWallMillis();
+    sender.crash();
+    network.runFor(4 * Micros.DAY);
+    sender.setWallMillis(savedWallMillis);
+    sender.boot();
+
+    sender.setWallMillis(destination.getWallMillis());
+
+    assertThat(TestApp.getOutboxEntry(sender, messageId).age().isUncertain()).isTrue();
+    network.runSessions(sender, destination);
+    assertThat(readMessage().late()).isTrue();
+  }
+
   @Test
   @ExpectedToFail(message = "late after its sender's date correction")
   void sendersDateCorrectionDoesNotMakeANoteLate() {

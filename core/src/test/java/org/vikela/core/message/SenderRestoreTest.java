@@ -141,24 +141,14 @@ class SenderRestoreTest extends NoteFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "tokens after the spare one left")
   void storeRestoredWithAStaleCounterRevivesNoToken() {
-    long messageId = TestApp.sendNote(sender, destination, "urgent", Priority.URGENT);
-    MemoryStore snapshot = sender.getStore().takeSnapshot();
-    commitDeferredWrites();
-    long counter = sender.getCounter().read();
-    byte[] records = sender.getCounter().readRecords();
-    restoreAndBoot(sender, snapshot);
-    handOver(carrier);
-    assertThat(TestApp.getTokenCount(sender, messageId)).isEqualTo(1);
+    verifyRestoreWithStaleCounter(true);
+  }
 
-    sender.getCounter().write(counter);
-    sender.getCounter().writeRecords(records);
-    restoreAndBoot(sender, snapshot);
-
-    assertThat(TestApp.getTokenCount(sender, messageId))
-        .as("tokens after the spare one left")
-        .isEqualTo(1);
+  @Test
+  @ExpectedToFail(message = "tokens after the spare one left")
+  void storeRestoredWithALaterImageOfTheCountersVolumeRevivesNoToken() {
+    verifyRestoreWithStaleCounter(false);
   }
 
   @Test
@@ -179,6 +169,28 @@ class SenderRestoreTest extends NoteFixture {
                 event.cause() == NoteEvent.CopyHeld.Cause.KEPT && event.messageId() == messageId)
         .map(NoteEvent.CopyHeld::tokenCount)
         .containsExactly(1);
+  }
+
+  private void verifyRestoreWithStaleCounter(boolean detectable) {
+    long messageId = TestApp.sendNote(sender, destination, "urgent", Priority.URGENT);
+    MemoryStore snapshot = sender.getStore().takeSnapshot();
+    commitDeferredWrites();
+    long counter = sender.getCounter().read();
+    byte[] records = sender.getCounter().readRecords();
+    restoreAndBoot(sender, snapshot);
+    handOver(carrier);
+    assertThat(TestApp.getTokenCount(sender, messageId)).isEqualTo(1);
+
+    sender.getCounter().write(counter);
+    sender.getCounter().writeRecords(records);
+    if (detectable) {
+      sender.getCounter().markRestored();
+    }
+    restoreAndBoot(sender, snapshot);
+
+    assertThat(TestApp.getTokenCount(sender, messageId))
+        .as("tokens after the spare one left")
+        .isEqualTo(1);
   }
 
   private void handOver(TestDevice taker) {

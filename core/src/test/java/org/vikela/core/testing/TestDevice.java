@@ -15,7 +15,6 @@ import org.vikela.core.identity.Identity;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.cursor.CursorPublisher;
-import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.DeviceOutput;
 import org.vikela.core.platform.MemoryCounter;
 import org.vikela.core.platform.MemoryStore;
@@ -47,6 +46,7 @@ public final class TestDevice {
   private long timerMicros = Long.MAX_VALUE;
   private long timerSerial;
   private boolean paused;
+  private boolean clockContinuous;
 
   TestDevice(
       TestNetwork network, Identity identity, DeviceSettings settings, SplittableRandom random) {
@@ -78,7 +78,7 @@ public final class TestDevice {
     return store;
   }
 
-  public CommitCounter getCounter() {
+  public MemoryCounter getCounter() {
     return counter;
   }
 
@@ -177,6 +177,11 @@ public final class TestDevice {
     step();
   }
 
+  /** Makes the readings state, as a phone's do, that the hardware clock never stops. */
+  public void markClockContinuous() {
+    clockContinuous = true;
+  }
+
   /** Ends a pause that the hardware clock did not count, as in a paused virtual machine. */
   public void resumeWithStoppedClock() {
     if (paused) {
@@ -260,6 +265,12 @@ public final class TestDevice {
 
   private Reading takeReading() {
     lastReadingMicros = getMonotonicMicros();
-    return new Reading(getMonotonicMicros(), getWallMillis(), remainingJoules, Micros.DAY, bootId);
+    return new Reading(
+        getMonotonicMicros(),
+        getWallMillis(),
+        remainingJoules,
+        Micros.DAY,
+        bootId,
+        clockContinuous);
   }
 }

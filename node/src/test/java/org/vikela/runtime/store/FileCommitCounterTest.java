@@ -6,6 +6,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Clock;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -59,6 +62,31 @@ class FileCommitCounterTest {
   }
 
   @Test
+  void fileThatWasWrittenAfterItsContentIsRestored() throws IOException {
+    Path file = writeCounter(Duration.ofSeconds(-2));
+
+    try (FileCommitCounter counter = FileCommitCounter.open(file, true)) {
+      assertThat(counter.takeRestoredFlag()).isTrue();
+      assertThat(counter.takeRestoredFlag()).isFalse();
+      assertThat(counter.read()).isEqualTo(17);
+    }
+  }
+
+  @Test
+  void fileWithAResetModificationTimeIsRestoredEvenIfTheDateWasSetBack() throws IOException {
+    Path file = writeCounter(Duration.ofDays(1));
+    try (FileCommitCounter counter = FileCommitCounter.open(file, true)) {
+      assertThat(counter.takeRestoredFlag()).isFalse();
+    }
+
+    Files.setLastModifiedTime(file, FileTime.fromMillis(1_000_000));
+
+    try (FileCommitCounter counter = FileCommitCounter.open(file, true)) {
+      assertThat(counter.takeRestoredFlag()).isTrue();
+    }
+  }
+
+  @Test
   void opensTheShorterFileOfRelease040() throws IOException {
     Path file = directory.resolve("counter");
     ByteBuffer content = ByteBuffer.allocate(FilePort.SECTOR_BYTES + 4 * Long.BYTES);
@@ -83,6 +111,17 @@ class FileCommitCounterTest {
   @Test
   void firstEightBytesAreACounterOfFormat1() throws IOException {
     assertThat(ByteBuffer.wrap(upgradeCounter(17)).getLong()).isEqualTo(17);
+  }
+
+  /** Writes a counter whose stored time is {@code clockOffset} ahead of its file's. */
+  private Path writeCounter(Duration clockOffset) throws IOException {
+    Path file = directory.resolve("counter");
+    try (FileCommitCounter counter =
+        new FileCommitCounter(file, true, 0, Clock.offset(Clock.systemUTC(), clockOffset))) {
+      counter.writeRecords(new byte[] {1});
+      counter.write(17);
+    }
+    return file;
   }
 
   private byte[] upgradeCounter(long commitNumber) throws IOException {

@@ -8,6 +8,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Clock;
 import java.util.List;
 import java.util.zip.CRC32;
 import org.vikela.core.platform.CommitCounter;
@@ -16,13 +18,18 @@ import org.vikela.runtime.store.port.FilePort;
 /**
  * A {@link CommitCounter} in a file outside the data directory. Two sectors each hold both numbers
  * and their complements, so damage to one does not fence the device. The records follow in each: a
- * CRC-32, the number of their write, their length and their bytes.
+ * CRC-32, the number of their write, their length and their bytes. Each ends with the wall time of
+ * its write and its complement, by which a restored file is recognized.
  */
 public final class FileCommitCounter implements CommitCounter, Closeable {
   private static final List<Integer> COPY_OFFSETS = List.of(0, FilePort.SECTOR_BYTES);
   private static final int REVOCATION_OFFSET = 2 * Long.BYTES;
   private static final int RECORDS_OFFSET = 4 * Long.BYTES;
+  private static final int WRITE_TIME_OFFSET = FilePort.SECTOR_BYTES - 2 * Long.BYTES;
   private static final int FILE_BYTES = 2 * FilePort.SECTOR_BYTES;
+
+  /** A write that reaches the file later than this is taken for a restore, which is safe. */
+  private static final long MAX_WRITE_DELAY_MILLIS = 500;
 
   private record Records(long writeNumber, byte[] bytes) {
     int computeChecksum() {
@@ -35,21 +42,25 @@ public final class FileCommitCounter implements CommitCounter, Closeable {
 
   private final FileChannel channel;
   private final boolean syncEveryWrite;
+  private final Clock clock;
+  private boolean restored;
   private long value;
   private int revocationVersion;
   private Records records = new Records(0, new byte[0]);
   private boolean syncNextWrite = true;
 
-  private FileCommitCounter(Path file, boolean syncEveryWrite, long initialValue)
+  FileCommitCounter(Path file, boolean syncEveryWrite, long initialValue, Clock clock)
       throws IOException {
     this.syncEveryWrite = syncEveryWrite;
+    this.clock = clock;
     if (!Files.exists(file)) {
       DurableFiles.createDirectories(DurableFiles.getParent(file));
       DurableFiles.writeAtomically(file, encodeFile(initialValue, 0).array());
     }
-    value = readValue(file, 0);
-    revocationVersion = (int) Math.max(0, readValue(file, REVOCATION_OFFSET));
+    value = readValue(file, 0, MAX_VALUE);
+    revocationVersion = (int) Math.max(0, readValue(file, REVOCATION_OFFSET, MAX_VALUE));
     records = loadRecords(file);
+    restored = records.bytes.length > 0 && isChangedSinceLastWrite(file);
     channel = FileChannel.open(file, StandardOpenOption.WRITE).truncate(FILE_BYTES);
   }
 
@@ -59,7 +70,7 @@ public final class FileCommitCounter implements CommitCounter, Closeable {
    * @param hasRun whether the device has run before, so that a missing file is a lost counter
    */
   public static FileCommitCounter open(Path file, boolean hasRun) throws IOException {
-    return new FileCommitCounter(file, true, hasRun ? LOST : 0);
+    return new FileCommitCounter(file, true, hasRun ? LOST : 0, Clock.systemUTC());
   }
 
   /**
@@ -70,7 +81,7 @@ public final class FileCommitCounter implements CommitCounter, Closeable {
    * commit number. See journal/storage.md.
    */
   public static FileCommitCounter openWriteBack(Path file) throws IOException {
-    return new FileCommitCounter(file, false, 0);
+    return new FileCommitCounter(file, false, 0, Clock.systemUTC());
   }
 
   @Override
@@ -108,6 +119,13 @@ public final class FileCommitCounter implements CommitCounter, Closeable {
   }
 
   @Override
+  public boolean takeRestoredFlag() {
+    boolean wasRestored = restored;
+    restored = false;
+    return wasRestored;
+  }
+
+  @Override
   public void writeRecords(byte[] bytes) {
     if (bytes.length > MAX_RECORDS_BYTES) {
       throw new IllegalArgumentException(
@@ -135,7 +153,10 @@ public final class FileCommitCounter implements CommitCounter, Closeable {
 
   private ByteBuffer encodeFile(long value, long revocationVersion) {
     ByteBuffer content = ByteBuffer.allocate(FILE_BYTES);
+    long nowMillis = clock.millis();
     for (int offset : COPY_OFFSETS) {
+      content.putLong(offset + WRITE_TIME_OFFSET, nowMillis);
+      content.putLong(offset + WRITE_TIME_OFFSET + Long.BYTES, ~nowMillis);
       content.putLong(offset, value).putLong(offset + Long.BYTES, ~value);
       content.putLong(offset + REVOCATION_OFFSET, revocationVersion);
       content.putLong(offset + REVOCATION_OFFSET + Long.BYTES, ~revocationVersion);
@@ -147,6 +168,18 @@ public final class FileCommitCounter implements CommitCounter, Closeable {
           .put(records.bytes);
     }
     return content;
+  }
+
+  /** A backup tool can restore a file's modification time, but not its inode's change time. */
+  private static boolean isChangedSinceLastWrite(Path file) throws IOException {
+    FileTime modified = Files.getLastModifiedTime(file);
+    FileTime changed =
+        file.getFileSystem().supportedFileAttributeViews().contains("unix")
+            ? (FileTime) Files.getAttribute(file, "unix:ctime")
+            : modified;
+    long writtenMillis = readValue(file, WRITE_TIME_OFFSET, Long.MAX_VALUE);
+    return changed.toMillis()
+        > Math.min(modified.toMillis(), writtenMillis + MAX_WRITE_DELAY_MILLIS);
   }
 
   /** Returns the later of the intact copies, or no bytes. Release 0.4.0 wrote none. */
@@ -173,7 +206,7 @@ public final class FileCommitCounter implements CommitCounter, Closeable {
   }
 
   /** A counter of storage format 1 is one value with no complement. */
-  private static long readValue(Path file, int fieldOffset) {
+  private static long readValue(Path file, int fieldOffset, long maxValue) {
     try (FilePort.Handle handle = new SystemFiles().openFile(file, false)) {
       ByteBuffer content = ByteBuffer.wrap(new SectorReader(handle).readBytes(0, FILE_BYTES));
       long highest = LOST;
@@ -181,7 +214,7 @@ public final class FileCommitCounter implements CommitCounter, Closeable {
         int offset = copyOffset + fieldOffset;
         long copy = content.getLong(offset);
         boolean isFormat1 = offset == 0 && handle.getLength() == Long.BYTES;
-        if ((isFormat1 || copy == ~content.getLong(offset + Long.BYTES)) && copy <= MAX_VALUE) {
+        if ((isFormat1 || copy == ~content.getLong(offset + Long.BYTES)) && copy <= maxValue) {
           highest = Math.max(highest, copy);
         }
       }

@@ -29,6 +29,7 @@ public final class Transaction {
   private final Set<Runnable> deferredWriters = new LinkedHashSet<>();
   private boolean commitRequired;
   private boolean erasureRequired;
+  private boolean reserveAllowed;
 
   Transaction(Store store) {
     this.store = store;
@@ -103,6 +104,11 @@ public final class Transaction {
     requireCommit();
   }
 
+  /** Sets {@link WriteBatch#usesReserve} for the commit that is now required, if there is one. */
+  public void allowReserve() {
+    reserveAllowed = commitRequired;
+  }
+
   /** See {@link Store#finishErasure}. */
   public boolean finishErasure() {
     return store.finishErasure();
@@ -124,11 +130,13 @@ public final class Transaction {
     List<Runnable> writers = new ArrayList<>(deferredWriters);
     deferredWriters.clear();
     writers.forEach(Runnable::run);
-    WriteBatch batch = new WriteBatch(new ArrayList<>(writes.values()), events, erasureRequired);
+    WriteBatch batch =
+        new WriteBatch(new ArrayList<>(writes.values()), events, erasureRequired, reserveAllowed);
     writes = new LinkedHashMap<>();
     events = new ArrayList<>();
     commitRequired = false;
     erasureRequired = false;
+    reserveAllowed = false;
     return batch;
   }
 }

@@ -10,8 +10,15 @@ import org.jspecify.annotations.Nullable;
  *     atomically with the writes, and others ignore them
  * @param requiresErasure whether the commit also removes every deleted or overwritten value from
  *     the store's files
+ * @param usesReserve whether the device cannot start without the commit, so that it may take any
+ *     space that the store holds back from others
  */
-public record WriteBatch(List<Write> writes, List<AuditEvent> events, boolean requiresErasure) {
+public record WriteBatch(
+    List<Write> writes, List<AuditEvent> events, boolean requiresErasure, boolean usesReserve) {
+  public WriteBatch(List<Write> writes, List<AuditEvent> events, boolean requiresErasure) {
+    this(writes, events, requiresErasure, false);
+  }
+
   public WriteBatch(List<Write> writes, List<AuditEvent> events) {
     this(writes, events, false);
   }

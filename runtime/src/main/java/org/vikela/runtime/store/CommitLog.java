@@ -28,7 +28,10 @@ final class CommitLog implements Closeable {
   /** The file always extends this far past its last record. */
   static final int MIN_FREE_BYTES = 32 << 10;
 
-  /** On a full disk, the space that is kept for commits that delete chunk files or erase. */
+  /**
+   * On a full disk, the space that is kept for commits that delete chunk files, erase, repair, or
+   * start the device.
+   */
   static final int RESERVE_BYTES = 128 << 10;
 
   private static final int MAX_TARGET_BYTES = 16 << 20;

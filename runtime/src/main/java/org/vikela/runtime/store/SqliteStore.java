@@ -151,7 +151,7 @@ public final class SqliteStore implements Store, AutoCloseable {
           for (Row row : List.copyOf(rows)) {
             rows.addAll(new RowMirrors(entries).listUpdates(row));
           }
-          applyRows(rows, newFileRows);
+          applyRows(rows, newFileRows, batch.usesReserve());
         });
   }
 
@@ -265,7 +265,7 @@ public final class SqliteStore implements Store, AutoCloseable {
 
   void saveWrappedKey(WrappedKey key) throws IOException {
     Row row = Row.create(InternalRows.WRAPPED_KEY, key.getEncoded(), Descriptor.NO_FILE);
-    applyRows(List.of(row), List.of());
+    applyRows(List.of(row), List.of(), false);
     entries.getLog().syncRecords();
   }
 
@@ -303,7 +303,7 @@ public final class SqliteStore implements Store, AutoCloseable {
 
   /** Applies {@code rows} whose chunk files exist in {@code source}, and links those files. */
   void importFiles(List<Row> rows, ChunkFiles source) throws IOException {
-    applyRows(rows, List.of());
+    applyRows(rows, List.of(), false);
     source.linkFiles(entries.listFileIds(), chunkFiles);
     lastFileId = entries.listFileIds().stream().reduce(lastFileId, Math::max);
   }
@@ -314,7 +314,7 @@ public final class SqliteStore implements Store, AutoCloseable {
       for (StoreKey key : entries.takeLoadedMirrorKeys()) {
         List<Row> rows = new RowMirrors(entries).listMissingUpdates(key);
         if (!rows.isEmpty()) {
-          applyRows(rows, List.of());
+          applyRows(rows, List.of(), false);
         }
       }
     } catch (DamagedFileException e) {
@@ -362,7 +362,7 @@ public final class SqliteStore implements Store, AutoCloseable {
     if (!damagedKeys.isEmpty()) {
       List<Row> rows = new ArrayList<>();
       damagedKeys.forEach(key -> rows.addAll(Row.listDamageRows(StoreDamage.ofRow(key))));
-      applyRows(rows, List.of());
+      applyRows(rows, List.of(), true);
       damagedKeys.clear();
     }
   }
@@ -403,13 +403,19 @@ public final class SqliteStore implements Store, AutoCloseable {
   }
 
   /** Claims all the space that {@code rows} need before it changes any. */
-  private void applyRows(List<Row> rows, List<Row> newFileRows) throws IOException {
+  private void applyRows(List<Row> rows, List<Row> newFileRows, boolean usesReserve)
+      throws IOException {
     List<Long> replacedFileIds = entries.listReplacedFileIds(rows);
     int recordBytes = LogRecord.computeMaxBytes(rows);
     prepareLog(recordBytes, logOverrunBytes);
     boolean requiresErasure = rows.contains(Eraser.REQUEST_ROW);
     int reserveBytes = replacedFileIds.isEmpty() && !requiresErasure ? CommitLog.RESERVE_BYTES : 0;
-    space.claimSpace(() -> entries.getLog().allocateSpace(recordBytes + reserveBytes));
+    if (usesReserve) {
+      space.claimReservedSpace(() -> entries.getLog().allocateSpace(recordBytes));
+      space.invalidateEstimate();
+    } else {
+      space.claimSpace(() -> entries.getLog().allocateSpace(recordBytes + reserveBytes));
+    }
     try {
       space.claimSpace(() -> chunkFiles.writeFiles(newFileRows));
     } catch (DiskFullException e) {

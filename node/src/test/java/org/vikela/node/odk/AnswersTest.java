@@ -140,6 +140,26 @@ class AnswersTest {
   }
 
   @Test
+  void valueOfTwoChoicesIsShownRaw() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    String duplicate = "<item><label>By boat</label><value>1</value></item></select1>";
+    clinic.publishFile("referral.xml", FORM.replace("</select1>", duplicate).getBytes(UTF_8));
+
+    assertThat(readLines(clinic, "/v1/messages/" + sendXml(clinic, SUBMISSION) + "/answers"))
+        .startsWith("Transport: 1");
+  }
+
+  @Test
+  void outputThatIsNoPathIsShownAsAnOmission() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    String label = ">Transport for <output value='count(/data/child)'/> children<";
+    clinic.publishFile("referral.xml", FORM.replace(">Transport<", label).getBytes(UTF_8));
+
+    assertThat(readLines(clinic, "/v1/messages/" + sendXml(clinic, SUBMISSION) + "/answers"))
+        .startsWith("Transport for […] children: On foot");
+  }
+
+  @Test
   void labelsKeepTheTextOfInlineElements() throws Exception {
     TestNode clinic = program.startNode("clinic");
     clinic.publishFile(

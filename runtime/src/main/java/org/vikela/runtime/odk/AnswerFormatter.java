@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.vikela.runtime.odk.FormLabels.Control;
@@ -14,6 +15,12 @@ import org.w3c.dom.Element;
  * Labels the answers below {@code root}, the root element of a submission, in one {@code language}.
  */
 record AnswerFormatter(Element root, FormLabels labels, String language) {
+  private static final Pattern PLAIN_PATH =
+      Pattern.compile("(current\\(\\))?[\\p{L}\\p{M}\\p{N}_./:-]+");
+
+  /** Stands for an output whose expression is not a path. */
+  private static final String UNEVALUATED_OUTPUT = "[…]";
+
   /** Lists the answered questions in the submission's order, without its metadata. */
   List<Answers.Item> listItems() {
     return listItems(root, "", 0);
@@ -107,7 +114,10 @@ record AnswerFormatter(Element root, FormLabels labels, String language) {
     String[] segments = text.split(FormLabels.OUTPUT_DELIMITER, -1);
     for (int index = 1; index < segments.length; index += 2) {
       segments[index] =
-          findAnswer(context, contextPath, LabelReader.resolvePath(contextPath, segments[index]));
+          PLAIN_PATH.matcher(segments[index]).matches()
+              ? findAnswer(
+                  context, contextPath, LabelReader.resolvePath(contextPath, segments[index]))
+              : UNEVALUATED_OUTPUT;
     }
     return String.join("", segments);
   }

@@ -198,7 +198,12 @@ final class LabelReader extends DefaultHandler {
         }
       }
       case "value" -> choiceValue = reference + content;
-      case "item" -> control.choices.put(choiceValue, choiceLabel);
+      // A value that two choices have gets no label.
+      case "item" ->
+          control.choices.merge(
+              choiceValue,
+              choiceLabel,
+              (first, second) -> first.equals(second) ? first : new Label("", false));
       case "itemset" -> {
         Matcher call = INSTANCE_CALL.matcher(element.getAttribute("nodeset"));
         control.itemset = new Itemset(call.find() ? call.group(1) : "", choiceValue, choiceLabel);

@@ -14,8 +14,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.NoteContent;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.platform.Table;
 import org.vikela.core.platform.WriteBatch;
 import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.testing.Reply;
@@ -65,6 +70,31 @@ class DeletedSubmissionTest {
   }
 
   @Test
+  void formThatTheAppResentIsNotSentAgainAfterItsDeletion() throws Exception {
+    submitBody(FORM_PART + END);
+    String firstId = getFirstMessageId();
+    amina.client().postAction("/v1/messages/" + firstId + "/cancel");
+    String path =
+        "/v1/messages/"
+            + amina.sendNote(
+                new NoteRequest(
+                        "clinic",
+                        INSTANCE.getBytes(UTF_8),
+                        Priority.URGENT,
+                        Micros.DAY,
+                        "text/xml",
+                        null)
+                    .withReferences(null, MessageIds.parse(firstId)));
+    program.startNode("clinic", amina);
+    amina.waitForState(path, "delivered");
+    amina.client().deleteResource(path);
+
+    assertStatus(submitBody(FORM_PART + END), 201);
+
+    assertThat(amina.getOutboxCount()).isOne();
+  }
+
+  @Test
   void formWhoseTombstoneHasNoDigestIsNotSentAgain() throws Exception {
     deleteFormWithoutDigest();
 
@@ -88,20 +118,29 @@ class DeletedSubmissionTest {
     String path = "/v1/messages/" + getFirstMessageId();
     program.stopNodes();
     try (SqliteStore store = program.openStore("amina")) {
-      byte[] key = MessageTables.encodeKey(1);
       HexFormat hex = HexFormat.of();
       long digest = new NoteContent("text/xml", INSTANCE.getBytes(UTF_8)).computeDigest();
-      byte[] row =
-          hex.parseHex(
-              hex.formatHex(Objects.requireNonNull(store.get(MessageTables.OUTBOX, key)))
-                  .replace(hex.toHexDigits(digest), hex.toHexDigits(0L)));
-      store.commit(
-          new WriteBatch(List.of(new WriteBatch.Write(MessageTables.OUTBOX, key, row)), List.of()));
+      replaceInRow(store, MessageTables.OUTBOX, hex.toHexDigits(digest), hex.toHexDigits(0L));
+      // Deletion computes the digests of parts only for a submission.
+      replaceInRow(
+          store,
+          MessageTables.OUTBOX_CONTENT,
+          hex.formatHex("text/xml".getBytes(UTF_8)),
+          hex.formatHex("text/csv".getBytes(UTF_8)));
     }
     startNode();
     program.startNode("clinic", amina);
     amina.waitForState(path, "delivered");
     amina.client().deleteResource(path);
+  }
+
+  private static void replaceInRow(SqliteStore store, Table table, String oldHex, String newHex) {
+    byte[] key = MessageTables.encodeKey(1);
+    HexFormat hex = HexFormat.of();
+    byte[] row =
+        hex.parseHex(
+            hex.formatHex(Objects.requireNonNull(store.get(table, key))).replace(oldHex, newHex));
+    store.commit(new WriteBatch(List.of(new WriteBatch.Write(table, key, row)), List.of()));
   }
 
   private String getFirstMessageId() throws IOException {

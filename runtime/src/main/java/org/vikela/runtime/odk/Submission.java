@@ -95,7 +95,7 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
       if (completeNote(messages, latest, request)) {
         return latest;
       }
-      requireComparable(messages, answer, latest, request);
+      requireComparable(messages, latest, request);
     }
     long firstId = Objects.requireNonNull(messages.findFirstAnswer(createKey(0))).messageId();
     OutboxEntry last = findLastSentTo(services, firstId, destination);
@@ -167,9 +167,9 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
 
   /** Without a digest, 201 could drop a changed form, and a resend could duplicate a referral. */
   private static void requireComparable(
-      Messages messages, OutboxEntry answer, OutboxEntry latest, NoteRequest request) {
+      Messages messages, OutboxEntry latest, NoteRequest request) {
     if (latest.deleted()
-        && messages.compareContent(answer.messageId(), request.getContent())
+        && messages.compareContent(latest.messageId(), request.getContent())
             == ContentMatch.UNKNOWN) {
       throw new RequestRejectedException(
           RequestRejectedException.Reason.CONFLICT,

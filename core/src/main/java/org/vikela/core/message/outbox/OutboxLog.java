@@ -163,7 +163,7 @@ public final class OutboxLog {
   /** Deletes the content of note {@code index}, which had {@code files}, and packs the rest. */
   public void eraseNote(long index, List<AttachmentDescriptor> files) {
     SentNote note = Objects.requireNonNull(findByIndex(index));
-    NoteContent content = files.isEmpty() ? null : readContent(note);
+    NoteContent content = readContent(note);
     PartDigests digests = content == null ? PartDigests.NONE : PartDigests.compute(content, files);
     notes.putPacked(
         note.encodeKey(), note.toTombstone(false, readFieldMask(note), digests).encode());
@@ -233,7 +233,7 @@ public final class OutboxLog {
     return note == null ? ContentMatch.UNKNOWN : note.compareContent(content);
   }
 
-  /** Returns whether an erased submission with files had every part of {@code content}. */
+  /** Returns whether an erased submission had every part of {@code content}. */
   public boolean hasErasedParts(long messageId, NoteContent content) {
     SentNote note = findById(messageId);
     return note != null && note.submission().partDigests().coversContent(content);

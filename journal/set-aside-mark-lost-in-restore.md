@@ -8,7 +8,7 @@
 
 **Fix.** The cursor keeps each refusal until the entry or its retry succeeds, and a review sends the entry again if its
 mark is gone. Sending every unmarked entry again was rejected: it would submit a form whose retraction the restore has
-erased. So an entry that the receiver has may still lose its `forwarded` mark.
+erased. The `forwarded` mark has [its own fix](restore-erases-forwarded-marks.md).
 
 **Cost.** An optional field in the cursor file. Clearing `set_aside` through the API now causes a new attempt.
 

@@ -11,8 +11,7 @@ receivers also read.
 **Fix.** They are posted again. The cursor keeps their values from the first attempt until the entry is forwarded.
 
 **Cost.** The cursor file has the sender's name and village for each unfinished entry. A cursor of 0.4.0 has no such
-values, so a retry of an entry that 0.4.0 set aside still differs, as does a note that a restore makes the device
-forward again.
+values, so [its retries take them from the first entry](retry-changes-other-webhooks-payload.md).
 
 **Test.** `WebhookTest.repeatOfAPostOfThePreviousReleaseHasThatReleasesFields` and
 `refusedEntryIsSetAsideUntilItIsRetried`

@@ -115,7 +115,7 @@ export const CATALOG = {
     'entry.written': 'Written {time}, {delay} before',
     'entry.forwarded': 'In the records system',
     'entry.quarantineWarning': 'Check with the sender before you act on this note.',
-    'entry.setAsideWarning': 'The records system refused this note, so it is not there. Its reason: {reason}',
+    'entry.setAsideWarning': 'The records system refused this note or one of its files. Its reason: {reason}',
     'entry.lateWarning': 'It arrived after its time limit.',
     'entry.repeatWarning': 'You have received this note before.',
     'entry.recoveredWarning': 'This phone was restored from a backup after this note arrived, so you may have acted on it already.',

@@ -116,7 +116,7 @@ export const CATALOG = {
     'entry.written': 'Écrit le {time}, {delay} plus tôt',
     'entry.forwarded': 'Dans le système de dossiers',
     'entry.quarantineWarning': 'Vérifiez auprès de l’expéditeur avant de donner suite à ce message.',
-    'entry.setAsideWarning': 'Le système de dossiers a refusé ce message, qui n’y figure donc pas. Motif : {reason}',
+    'entry.setAsideWarning': 'Le système de dossiers a refusé ce message ou l’un de ses fichiers. Motif : {reason}',
     'entry.lateWarning': 'Il est arrivé après la fin de son délai.',
     'entry.repeatWarning': 'Vous avez déjà reçu ce message.',
     'entry.recoveredWarning': 'Ce téléphone a été restauré depuis une sauvegarde après l’arrivée de ce message : '

@@ -115,7 +115,7 @@ export const CATALOG = {
     'entry.written': 'Uliandikwa {time}, muda wa {delay} kabla',
     'entry.forwarded': 'Uko kwenye mfumo wa rekodi',
     'entry.quarantineWarning': 'Thibitisha na mtumaji kabla ya kuchukua hatua kuhusu ujumbe huu.',
-    'entry.setAsideWarning': 'Mfumo wa rekodi uliukataa ujumbe huu, kwa hiyo haumo humo. Sababu yake: {reason}',
+    'entry.setAsideWarning': 'Mfumo wa rekodi uliukataa ujumbe huu au mojawapo ya faili zake. Sababu yake: {reason}',
     'entry.lateWarning': 'Ulifika baada ya muda wake kuisha.',
     'entry.repeatWarning': 'Umewahi kupokea ujumbe huu.',
     'entry.recoveredWarning': 'Simu hii ilirejeshwa kutoka nakala ya akiba baada ya ujumbe huu kufika, kwa hiyo huenda umeshaushughulikia.',

@@ -1246,6 +1246,7 @@ components:
         min_delay_s: {type: integer, description: A lower bound on that age}
         age_uncertain: {type: boolean, description: The estimate may be wrong by more than an hour}
         late: {type: boolean, description: delay_s exceeds its time to live}
+        deleted: {type: boolean, description: "Only in a gap that was deleted, which takes no marks"}
         accepted_as: {type: integer, description: The entry that accepting or repairing this one appended}
         accepted_from: {type: integer, description: "The quarantined, set-aside or damaged entry that this one repeats"}
         reply_to: {type: string, description: "The facility that the answered note was sent to. Send an answer there, not to the sender."}
@@ -1291,6 +1292,7 @@ components:
         size_bytes: {type: integer}
         progress: {type: number, minimum: 0, maximum: 1}
         replaced_by: {type: string}
+        content_key: {type: string, description: Equal for ODK forms with one id and version}
         content_path: {type: string, description: Reads this whole file with no Authorization header}
     Member:
       type: object

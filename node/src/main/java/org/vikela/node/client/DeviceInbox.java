@@ -5,10 +5,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.apache.hc.core5.http.HttpStatus;
 import org.vikela.node.client.InboxCursor.Position;
 import org.vikela.node.client.RecordsSystem.AttachedFile;
@@ -64,12 +65,20 @@ final class DeviceInbox {
         .asLong();
   }
 
-  /** Returns the hashes of the withdrawn files that may be forms. */
-  Set<String> listWithdrawnForms() throws IOException, InterruptedException {
-    return readArray("/v1/files?q=xml", "files").stream()
-        .filter(file -> file.has("withdrawal"))
-        .map(file -> file.path("sha256").asText())
-        .collect(Collectors.toSet());
+  /** Returns the content keys, by hash, of the possible forms whose every name is withdrawn. */
+  Map<String, String> listWithdrawnForms() throws IOException, InterruptedException {
+    Map<String, String> keysByHash = new HashMap<>();
+    List<JsonNode> files = readArray("/v1/files?q=xml", "files");
+    for (JsonNode file : files) {
+      keysByHash.merge(
+          file.path("sha256").asText(),
+          file.path("content_key").asText(),
+          (key, otherKey) -> key.isEmpty() ? otherKey : key);
+    }
+    files.stream()
+        .filter(file -> !file.has("withdrawal"))
+        .forEach(file -> keysByHash.remove(file.path("sha256").asText()));
+    return keysByHash;
   }
 
   /** If a damaged file keeps the device from answering, a later review checks the entry again. */

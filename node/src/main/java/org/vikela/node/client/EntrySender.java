@@ -1,6 +1,7 @@
 package org.vikela.node.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.NoRouteToHostException;
@@ -11,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
 import org.apache.commons.io.function.IORunnable;
 import org.apache.hc.client5.http.ConnectTimeoutException;
@@ -31,6 +33,9 @@ final class EntrySender {
   private static final int ATTEMPTS_AFTER_PROBE = 3;
   private static final int PROBE_PAGE_SIZE = 64;
 
+  /** A server may fail every HEAD request, so one of this many attempts probes regardless. */
+  private static final int FORCED_PROBE_INTERVAL = 20;
+
   /** The outcome of a request. If it is neither accepted nor refused, its entry is obsolete. */
   record Result(boolean accepted, Optional<String> refusal) {
     static final Result ACCEPTED = new Result(true, Optional.empty());
@@ -50,12 +55,22 @@ final class EntrySender {
   private final RecordsSystem system;
   private final InboxCursor cursor;
   private final Retrier retrier;
+  private final InboxReader.Handler failureListener;
   private final Set<Position> sentAhead = new HashSet<>();
   private final Deque<JsonNode> acceptedProbes = new ArrayDeque<>();
   private long lastProbedIndex;
   private long lastReprobedIndex;
 
-  EntrySender(DeviceInbox inbox, RecordsSystem system, InboxCursor cursor, Retrier retrier) {
+  /**
+   * Passes an entry to {@code failureListener} before the retry of a failure that may be its own.
+   */
+  EntrySender(
+      DeviceInbox inbox,
+      RecordsSystem system,
+      InboxCursor cursor,
+      Retrier retrier,
+      InboxReader.Handler failureListener) {
+    this.failureListener = failureListener;
     this.inbox = inbox;
     this.system = system;
     this.cursor = cursor;
@@ -70,9 +85,48 @@ final class EntrySender {
         && system.supportsEntry(entry);
   }
 
-  /** Makes one attempt of {@link RecordsSystem#sendEntry}. */
+  /**
+   * Makes one attempt of {@link RecordsSystem#sendEntry}. The cursor is saved first, since the
+   * process may end before the answer.
+   */
   boolean sendEntry(JsonNode entry, List<RecordsSystem.AttachedFile> files) throws IOException {
-    return system.sendEntry(system instanceof Webhook ? cursor.pinFields(entry) : entry, files);
+    if (system instanceof Webhook) {
+      JsonNode pinned = cursor.pinFields(entry, entry);
+      cursor.savePosition();
+      return system.sendEntry(pinned, files);
+    }
+    ForwardingHistory history = cursor.getHistory();
+    Position position = Position.of(entry);
+    boolean attemptedEarlier = history.wasAttempted(position);
+    history.setAttempted(position, true);
+    cursor.savePosition();
+    try {
+      return system.sendEntry(entry, files);
+    } catch (IOException e) {
+      history.setAttempted(position, attemptedEarlier || mayHaveSucceeded(e));
+      throw e;
+    }
+  }
+
+  /** Gives a retry the fields of the entry that it repeats, if the cursor has no others. */
+  void pinOriginalFields(JsonNode entry) throws IOException, InterruptedException {
+    JsonNode original = null;
+    long index = system instanceof Webhook ? entry.path("accepted_from").asLong() : 0;
+    while (index > 0) {
+      List<JsonNode> page = inbox.listEntries(index - 1, 1);
+      // A quarantined or damaged note was not posted under the key of its successor.
+      if (page.isEmpty()
+          || Position.of(page.get(0)).index() != index
+          || !page.get(0).path("kind").equals(entry.path("kind"))) {
+        break;
+      }
+      original = page.get(0);
+      index = original.path("accepted_from").asLong();
+    }
+    if (original instanceof ObjectNode fields) {
+      // A fence sets recovered on the entries that were posted before it.
+      cursor.pinFields(entry, fields.put("recovered", fields.path("out_of_order").asBoolean()));
+    }
   }
 
   /** Repeats {@code request} until it is accepted or refused, or {@code entry} is obsolete. */
@@ -127,6 +181,7 @@ final class EntrySender {
     if (isObsolete(entry)) {
       return false;
     }
+    pinOriginalFields(entry);
     try {
       sendEntry(entry, List.of());
     } catch (IOException e) {
@@ -171,6 +226,26 @@ final class EntrySender {
             || failure instanceof SSLHandshakeException;
   }
 
+  /** Returns whether the server may have saved a request despite {@code failure}. */
+  private static boolean mayHaveSucceeded(Throwable failure) {
+    boolean uncertain =
+        failure instanceof ApiException answer
+            ? answer.getStatus() >= HttpStatus.SC_SERVER_ERROR
+                && answer.getStatus() != HttpStatus.SC_SERVICE_UNAVAILABLE
+                && answer.getStatus() != HttpStatus.SC_NETWORK_AUTHENTICATION_REQUIRED
+            : failure instanceof IOException networkError && !isOutage(networkError);
+    return uncertain || Stream.of(failure.getSuppressed()).anyMatch(EntrySender::mayHaveSucceeded);
+  }
+
+  private boolean isServerResponding() {
+    try {
+      int status = system.readHeadStatus();
+      return status == HttpStatus.SC_NOT_IMPLEMENTED || !ApiException.isTransientStatus(status);
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   private static boolean isGatewayFailure(IOException failure) {
     return failure instanceof ApiException answer
         && (answer.getStatus() == HttpStatus.SC_BAD_GATEWAY
@@ -191,6 +266,10 @@ final class EntrySender {
 
     @Override
     public Result run() throws IOException, InterruptedException {
+      // The check precedes the attempt, so an outage that has ended by then causes no probe.
+      boolean mayProbe =
+          failureCount + 1 >= ATTEMPTS_BEFORE_PROBE
+              && ((failureCount + 1) % FORCED_PROBE_INTERVAL == 0 || isServerResponding());
       for (int repeatCount = 0; !isObsolete(entry); repeatCount++) {
         try {
           request.run();
@@ -199,11 +278,13 @@ final class EntrySender {
           if (e instanceof ApiException answer && !answer.isTransient()) {
             return classifyRefusal(answer);
           }
-          // The pinned fields must survive a restart during the outage.
           cursor.savePosition();
           failureCount = isOutage(e) ? 0 : failureCount + 1;
           if (failureCount < ATTEMPTS_BEFORE_PROBE
-              || (repeatCount == 0 && !probeLaterEntries(Position.of(entry)))) {
+              || (repeatCount == 0 && !(mayProbe && probeLaterEntries(Position.of(entry))))) {
+            if (failureCount > 0) {
+              failureListener.handleEntry(entry);
+            }
             throw e;
           } else if (repeatCount == ATTEMPTS_AFTER_PROBE) {
             // An outage may have resumed since the probe was accepted.

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,9 +21,17 @@ import org.vikela.runtime.http.Json;
  */
 public final class Forwarder implements InboxReader.Handler {
   private static final Pattern STATUS_TEXT = Pattern.compile("HTTP \\d{3}");
+  private static final String FILE_REFUSAL_PREFIX = "Attachment '";
+
+  private interface RequestRunner {
+    EntrySender.Result runRequest(JsonNode entry, IORunnable request)
+        throws IOException, InterruptedException;
+  }
 
   private final DeviceInbox inbox;
   private final EntrySender sender;
+  private final NoticeSender notices;
+  private final ForwardingHistory history;
   private final RecordsSystem system;
   private final InboxCursor cursor;
   private final Retrier retrier;
@@ -32,6 +39,7 @@ public final class Forwarder implements InboxReader.Handler {
   private @Nullable InboxReview review;
   private boolean lateFilesFound;
   private long nextCheckNanos = System.nanoTime();
+  private long nextLateFilesNanos = System.nanoTime();
 
   /** A failed commit is costly for the device, so a review repeats no mark after one. */
   private boolean markFailed;
@@ -48,7 +56,9 @@ public final class Forwarder implements InboxReader.Handler {
     this.retrier = retrier;
     this.listener = listener;
     inbox = new DeviceInbox(device, cursor, retrier);
-    sender = new EntrySender(inbox, system, cursor, retrier);
+    sender = new EntrySender(inbox, system, cursor, retrier, this::sendLateFilesOfOthers);
+    history = cursor.getHistory();
+    notices = new NoticeSender(inbox, sender, system, history, retrier);
   }
 
   @Override
@@ -56,13 +66,17 @@ public final class Forwarder implements InboxReader.Handler {
     // Until the first page, the cursor's index may be from before a wipe of the device.
     inbox.reportPosition(0, system);
     if (cursor.getPosition().index() == 0) {
-      cursor.setWithdrawnForms(listWithdrawnForms());
+      cursor.setWithdrawnForms(notices.refreshWithdrawnForms());
     }
   }
 
   @Override
   public void handleEntry(JsonNode entry) throws IOException, InterruptedException {
-    boolean due = !sender.removeSentAhead(Position.of(entry)) && sender.isForwardable(entry);
+    boolean sentAhead = sender.removeSentAhead(Position.of(entry));
+    if (!sentAhead) {
+      history.clearIndex(Position.of(entry));
+    }
+    boolean due = !sentAhead && sender.isForwardable(entry);
     cursor.setDeleted(Position.of(entry), false);
     if (!due) {
       handleIfDeleted(entry);
@@ -85,14 +99,16 @@ public final class Forwarder implements InboxReader.Handler {
       }
       markFailed = false;
       lateFilesFound = false;
+      notices.retryRefusedIfDue();
       review =
           new InboxReview(
               inbox,
               cursor,
-              listWithdrawnForms(),
+              notices.refreshWithdrawnForms(),
               inbox.readIncarnation(),
               this::reviewEntry,
-              this::sendWithdrawalIfKnown);
+              notices::sendWithdrawalIfKnown,
+              this::reviewMark);
     }
     boolean finished;
     do {
@@ -108,8 +124,72 @@ public final class Forwarder implements InboxReader.Handler {
     return !finished || !cursor.listIncomplete().isEmpty();
   }
 
-  private Set<String> listWithdrawnForms() throws IOException, InterruptedException {
-    return system instanceof Webhook ? inbox.listWithdrawnForms() : Set.of();
+  /**
+   * Makes one attempt for each late file of the other entries, while {@code failing} is retried.
+   */
+  private void sendLateFilesOfOthers(JsonNode failing) throws IOException, InterruptedException {
+    if (System.nanoTime() - nextLateFilesNanos < 0) {
+      return;
+    }
+    InboxReview fileReview =
+        new InboxReview(
+            inbox,
+            cursor,
+            cursor.getWithdrawnForms(),
+            cursor.getReviewedIncarnation(),
+            entry -> {
+              if (!Position.of(entry).equals(Position.of(failing)) && sender.isForwardable(entry)) {
+                sendLateFiles(entry, this::attemptRequest);
+              }
+            },
+            entry -> {},
+            entry -> {});
+    boolean finished;
+    do {
+      finished = fileReview.runSlice();
+      cursor.savePosition();
+    } while (!finished);
+    nextLateFilesNanos = System.nanoTime() + fileReview.getPauseNanos();
+  }
+
+  /** Leaves a request that fails in any way to the next review. */
+  private EntrySender.Result attemptRequest(JsonNode entry, IORunnable request) {
+    try {
+      request.run();
+      return EntrySender.Result.ACCEPTED;
+    } catch (IOException e) {
+      retrier
+          .log()
+          .accept(
+              "forwarding a file of inbox entry "
+                  + entry.path("index")
+                  + " failed: "
+                  + e.getMessage());
+      return EntrySender.Result.OBSOLETE;
+    }
+  }
+
+  /**
+   * Records the {@code forwarded} mark of a handled entry, or sets one that a restore has erased.
+   */
+  private void reviewMark(JsonNode entry) throws IOException, InterruptedException {
+    Position position = Position.of(entry);
+    boolean marked = entry.path("forwarded").asBoolean();
+    if (marked && !history.wasForwarded(position)) {
+      history.addForwarded(position);
+      notices.recordForm(entry);
+    } else if (!marked && history.wasForwarded(position) && !markFailed && canBeMarked(entry)) {
+      markFailed = inbox.markEntry(entry, Json.createObject().put("forwarded", true)).isEmpty();
+    }
+  }
+
+  /** A retry removes the mark until it succeeds, which that of a retracted form never does. */
+  private static boolean canBeMarked(JsonNode entry) {
+    return !entry.path("kind").asText().equals("deleted")
+        && !entry.path("reason").asText().equals("damaged")
+        && !entry.has("deleted")
+        && !entry.has("replaced_by")
+        && (!entry.has("accepted_as") || entry.has("retracted_by"));
   }
 
   /**
@@ -126,6 +206,7 @@ public final class Forwarder implements InboxReader.Handler {
 
   private JsonNode forwardEntry(JsonNode entry) throws IOException, InterruptedException {
     List<AttachedFile> files = inbox.downloadFiles(listUnsent(entry, List.of()));
+    sender.pinOriginalFields(entry);
     AtomicBoolean filesSent = new AtomicBoolean();
     EntrySender.Result result =
         sender.sendWithRetries(entry, () -> filesSent.set(sender.sendEntry(entry, files)));
@@ -136,10 +217,15 @@ public final class Forwarder implements InboxReader.Handler {
       handleIfDeleted(current);
       return current;
     }
-    sendNotices(entry);
+    notices.sendNotices(entry);
     return filesSent.get()
-        ? sendFiles(entry, List.of(), files.stream().map(AttachedFile::name).toList(), false)
-        : sendFiles(entry, files, List.of(), false);
+        ? sendFiles(
+            entry,
+            List.of(),
+            files.stream().map(AttachedFile::name).toList(),
+            false,
+            sender::sendWithRetries)
+        : sendFiles(entry, files, List.of(), false, sender::sendWithRetries);
   }
 
   /** A restore can bring a deleted note back, and a deleted retraction still applies. */
@@ -147,8 +233,8 @@ public final class Forwarder implements InboxReader.Handler {
     if (entry.path("kind").asText().equals("deleted")) {
       cursor.setDeleted(Position.of(entry), true);
       cursor.unpinFields(entry);
-      if (system instanceof Webhook webhook && entry.has("retracts")) {
-        sendNotice(entry, "retraction", () -> webhook.sendDeletedRetraction(entry));
+      if (entry.has("retracts")) {
+        notices.sendDeletedRetraction(entry);
       }
     }
   }
@@ -157,33 +243,13 @@ public final class Forwarder implements InboxReader.Handler {
     for (JsonNode entry = sender.pollAcceptedProbe();
         entry != null;
         entry = sender.pollAcceptedProbe()) {
-      sendNotices(entry);
-      sendFiles(entry, inbox.downloadFiles(listUnsent(entry, List.of())), List.of(), false);
-    }
-  }
-
-  /** Posts what members may know differently about {@code entry}, and so is not in its payload. */
-  private void sendNotices(JsonNode entry) throws IOException, InterruptedException {
-    if (system instanceof Webhook webhook && entry.has("repeat_of")) {
-      sendNotice(entry, "repeat", () -> webhook.sendRepeat(entry));
-    }
-    sendWithdrawalIfKnown(entry);
-  }
-
-  private void sendWithdrawalIfKnown(JsonNode entry) throws IOException, InterruptedException {
-    if (system instanceof Webhook webhook
-        && OpenRosaServer.isSubmission(entry)
-        && inbox.isFormWithdrawn(entry)) {
-      sendNotice(entry, "form_withdrawal", () -> webhook.sendFormWithdrawal(entry));
-    }
-  }
-
-  private void sendNotice(JsonNode entry, String kind, IORunnable request)
-      throws IOException, InterruptedException {
-    if (sender.sendWithRetries(entry, request).refusal().isPresent()) {
-      retrier
-          .log()
-          .accept("the " + kind + " of inbox entry " + entry.path("index") + " was refused");
+      notices.sendNotices(entry);
+      sendFiles(
+          entry,
+          inbox.downloadFiles(listUnsent(entry, List.of())),
+          List.of(),
+          false,
+          sender::sendWithRetries);
     }
   }
 
@@ -192,15 +258,24 @@ public final class Forwarder implements InboxReader.Handler {
     InboxCursor.Outcome outcome = cursor.findOutcome(position);
     InboxCursor.Incomplete incomplete = cursor.findIncomplete(position);
     if (!sender.isForwardable(entry)) {
-      // The mark makes the app say that the records system has the retracted note.
+      // The mark makes the app say that the records system may have the retracted note.
       if (entry.has("retracted_by")
-          && (incomplete != null || (outcome != null && outcome.refusal().isEmpty()))) {
+          && (incomplete != null
+              || history.wasAttempted(position)
+              || (outcome != null && outcome.refusal().isEmpty()))) {
         markEntry(entry, "");
       } else if (cursor.isSettled(entry.path("accepted_as").asLong())) {
         // A restore can undo a retry, so the refusal stays until the retry has succeeded.
         cursor.removeOutcome(position);
       }
       cursor.removeIncomplete(position);
+      if (!entry.has("accepted_as") || entry.path("forwarded").asBoolean()) {
+        history.setAttempted(position, false);
+      }
+      return;
+    } else if (entry.has("deleted")) {
+      cursor.removeOutcome(position);
+      cursor.unpinFields(entry);
       return;
     } else if (cursor.wasDeleted(position)
         || (outcome != null && outcome.marked() && !entry.has("set_aside"))) {
@@ -210,15 +285,22 @@ public final class Forwarder implements InboxReader.Handler {
     } else if (outcome != null && !outcome.marked() && !markFailed) {
       markEntry(entry, outcome.refusal());
     }
+    sendLateFiles(entry, sender::sendWithRetries);
+  }
+
+  private void sendLateFiles(JsonNode entry, RequestRunner runner)
+      throws IOException, InterruptedException {
+    InboxCursor.Outcome outcome = cursor.findOutcome(Position.of(entry));
+    InboxCursor.Incomplete incomplete = cursor.findIncomplete(Position.of(entry));
     boolean refused = outcome != null && !outcome.refusal().isEmpty();
     List<String> sentNames = incomplete == null ? listInitialNames(entry) : incomplete.sentNames();
     List<JsonNode> unsent = listUnsent(entry, sentNames);
     if (incomplete == null
-        ? !refused && !unsent.isEmpty()
+        ? !refused && !unsent.isEmpty() && !cursor.wasDeleted(Position.of(entry))
         : !incomplete.expired() || !unsent.isEmpty()) {
       List<AttachedFile> files = inbox.downloadFiles(unsent);
       lateFilesFound |= !files.isEmpty();
-      sendFiles(entry, files, sentNames, refused);
+      sendFiles(entry, files, sentNames, refused, runner);
     }
   }
 
@@ -228,16 +310,21 @@ public final class Forwarder implements InboxReader.Handler {
    * @param refusedEarlier whether the system has refused one of {@code earlierNames}
    */
   private JsonNode sendFiles(
-      JsonNode entry, List<AttachedFile> files, List<String> earlierNames, boolean refusedEarlier)
+      JsonNode entry,
+      List<AttachedFile> files,
+      List<String> earlierNames,
+      boolean refusedEarlier,
+      RequestRunner runner)
       throws IOException, InterruptedException {
     JsonNode marked = entry;
     boolean refused = refusedEarlier;
     List<String> sentNames = new ArrayList<>(earlierNames);
     for (AttachedFile file : files) {
       EntrySender.Result result =
-          sender.sendWithRetries(entry, () -> system.sendAttachment(entry, file));
+          runner.runRequest(entry, () -> system.sendAttachment(entry, file));
       if (result.refusal().isPresent()) {
-        marked = setAside(entry, "Attachment '" + file.name() + "': " + result.refusal().get());
+        marked =
+            setAside(entry, FILE_REFUSAL_PREFIX + file.name() + "': " + result.refusal().get());
         refused = true;
       } else if (!result.accepted()) {
         break;
@@ -252,7 +339,11 @@ public final class Forwarder implements InboxReader.Handler {
       cursor.putIncomplete(new InboxCursor.Incomplete(position, sentNames, false));
       return marked;
     }
-    if (!refused && !entry.has("set_aside")) {
+    // A cursor of release 0.4.0 does not record that an earlier file was refused.
+    refused |=
+        cursor.findIncomplete(position) != null
+            && entry.at("/set_aside/reason").asText().startsWith(FILE_REFUSAL_PREFIX);
+    if (!refused) {
       marked = markEntry(entry, "");
     }
     List<String> missing = describeMissingFiles(entry, sentNames);
@@ -306,6 +397,9 @@ public final class Forwarder implements InboxReader.Handler {
     }
     Optional<JsonNode> marked = inbox.markEntry(entry, marks);
     markFailed |= marked.isEmpty();
+    if (marked.filter(stored -> stored.path("forwarded").asBoolean()).isPresent()) {
+      history.addForwarded(Position.of(entry));
+    }
     if (refusal.isEmpty() && marked.isPresent()) {
       cursor.removeOutcome(Position.of(entry));
     } else {

@@ -81,7 +81,8 @@ public final class InboxCursor {
       Set<String> withdrawnForms,
       byte[] deletedIndexes,
       long reviewedIncarnation,
-      Map<String, ObjectNode> postedFields) {}
+      Map<String, ObjectNode> postedFields,
+      ForwardingHistory.Stored history) {}
 
   private final @Nullable Path file;
   private final Map<Long, Long> indexesByEpoch = new LinkedHashMap<>();
@@ -99,6 +100,7 @@ public final class InboxCursor {
   private boolean unsaved;
   private boolean deferred;
   private long savedNanos;
+  private final ForwardingHistory history = new ForwardingHistory(() -> unsaved = true);
 
   /** Resumes from {@code file} if it exists, and otherwise starts after {@code initialIndex}. */
   public InboxCursor(@Nullable Path file, long initialIndex) throws IOException {
@@ -111,6 +113,7 @@ public final class InboxCursor {
       stored.incomplete.forEach(entry -> incomplete.put(entry.position, entry));
       stored.outcomes.forEach(outcome -> outcomes.put(outcome.position, outcome));
       postedFields.putAll(stored.postedFields);
+      history.loadStored(stored.history);
       window = stored.window;
       deletedIndexes.or(BitSet.valueOf(stored.deletedIndexes));
       reviewedIncarnation = stored.reviewedIncarnation;
@@ -174,9 +177,15 @@ public final class InboxCursor {
     unsaved |= outcomes.remove(entry) != null;
   }
 
-  /** Returns the positions of the incomplete entries and the outcomes. */
+  ForwardingHistory getHistory() {
+    return history;
+  }
+
+  /** Returns the positions of the incomplete entries, the outcomes and the finished attempts. */
   List<Position> listTrackedPositions() {
-    return Stream.concat(incomplete.keySet().stream(), outcomes.keySet().stream())
+    return Stream.concat(
+            Stream.concat(incomplete.keySet().stream(), outcomes.keySet().stream()),
+            history.listAttempted().stream().filter(this::isHandled))
         .distinct()
         .toList();
   }
@@ -201,9 +210,8 @@ public final class InboxCursor {
     deletedIndexes.set(Math.toIntExact(entry.index), deleted);
   }
 
-  /** Returns whether a restore since the last review may have undone a skipped entry's deletion. */
-  boolean mayHaveRestoredEntries(long deviceIncarnation) {
-    return deviceIncarnation != reviewedIncarnation && !deletedIndexes.isEmpty();
+  long getReviewedIncarnation() {
+    return reviewedIncarnation;
   }
 
   void setReviewedIncarnation(long deviceIncarnation) {
@@ -211,12 +219,12 @@ public final class InboxCursor {
     reviewedIncarnation = deviceIncarnation;
   }
 
-  /** Returns {@code entry} with the mutable fields of the first call, until they are unpinned. */
-  JsonNode pinFields(JsonNode entry) {
+  /** Returns {@code entry} with the mutable fields of the first call's {@code source}. */
+  JsonNode pinFields(JsonNode entry, JsonNode source) {
     unsaved = true;
     return PostedFields.applySnapshot(
         postedFields.computeIfAbsent(
-            PostedFields.createKey(entry), key -> PostedFields.createSnapshot(entry)),
+            PostedFields.createKey(entry), key -> PostedFields.createSnapshot(source)),
         entry);
   }
 
@@ -323,13 +331,14 @@ public final class InboxCursor {
                   withdrawnForms,
                   deletedIndexes.toByteArray(),
                   reviewedIncarnation,
-                  postedFields)));
+                  postedFields,
+                  history.toStored())));
     }
     unsaved = false;
     savedNanos = System.nanoTime();
   }
 
-  private static Stored readFile(Path file) throws IOException {
+  private Stored readFile(Path file) throws IOException {
     String text = new String(Files.readAllBytes(file), UTF_8).strip();
     Matcher format1 = FORMAT_1.matcher(text);
     if (format1.matches()) {
@@ -348,7 +357,8 @@ public final class InboxCursor {
           Set.of(),
           new byte[0],
           0,
-          Map.of());
+          Map.of(),
+          history.toStored());
     }
     String problem =
         file
@@ -365,6 +375,7 @@ public final class InboxCursor {
       fields.putIfAbsent("deleted_indexes", fields.textNode(""));
       fields.putIfAbsent("reviewed_incarnation", fields.numberNode(0));
       fields.putIfAbsent("posted_fields", MAPPER.createObjectNode());
+      fields.putIfAbsent("history", MAPPER.valueToTree(history.toStored()));
       return MAPPER.treeToValue(fields, Stored.class);
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException(problem, e);

@@ -34,6 +34,7 @@ final class InboxReview {
   private final InboxCursor cursor;
   private final Reviewer reviewer;
   private final Reviewer withdrawalReviewer;
+  private final Reviewer markReviewer;
   private final Deque<Position> trackedPositions;
   private final Deque<JsonNode> page = new ArrayDeque<>();
   private final Set<String> withdrawnForms;
@@ -50,17 +51,19 @@ final class InboxReview {
       Set<String> withdrawnForms,
       long incarnation,
       Reviewer reviewer,
-      Reviewer withdrawalReviewer) {
+      Reviewer withdrawalReviewer,
+      Reviewer markReviewer) {
     this.inbox = inbox;
     this.cursor = cursor;
     this.withdrawnForms = withdrawnForms;
     this.reviewer = reviewer;
     this.withdrawalReviewer = withdrawalReviewer;
+    this.markReviewer = markReviewer;
     trackedPositions = new ArrayDeque<>(cursor.listTrackedPositions());
     hasNewWithdrawal = !cursor.getWithdrawnForms().containsAll(withdrawnForms);
     this.incarnation = incarnation;
     afterIndex =
-        hasNewWithdrawal || cursor.mayHaveRestoredEntries(incarnation)
+        hasNewWithdrawal || incarnation != cursor.getReviewedIncarnation()
             ? 0
             : cursor.getWindow().startIndex();
     failedCheckCount = inbox.getFailedCheckCount();
@@ -105,6 +108,7 @@ final class InboxReview {
       } else {
         cursor.removeIncomplete(position);
         cursor.removeOutcome(position);
+        cursor.getHistory().setAttempted(position, false);
       }
     } else if (!page.isEmpty()) {
       reviewListed(page.remove());
@@ -119,10 +123,15 @@ final class InboxReview {
 
   private void reviewListed(JsonNode entry) throws IOException, InterruptedException {
     Position position = Position.of(entry);
+    if (cursor.isHandled(position)) {
+      markReviewer.reviewEntry(entry);
+    }
     // An entry before the cursor's initial index has no mark, and a restore may have removed one.
     boolean posted =
         cursor.isTracked(position)
             || entry.path("forwarded").asBoolean()
+            || cursor.getHistory().wasForwarded(position)
+            || entry.path("kind").asText().equals("deleted")
             || entry.has("set_aside")
             || entry.path("recovered").asBoolean();
     if (cursor.isHandled(position) && cursor.wasDeleted(position)) {

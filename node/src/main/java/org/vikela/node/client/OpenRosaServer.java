@@ -67,7 +67,12 @@ public final class OpenRosaServer implements RecordsSystem {
         throw e;
       }
       // A file that the server refuses must not keep the form from it.
-      postSubmission(entry, List.of());
+      try {
+        postSubmission(entry, List.of());
+      } catch (IOException secondFailure) {
+        secondFailure.addSuppressed(e);
+        throw secondFailure;
+      }
       return false;
     }
   }
@@ -75,6 +80,11 @@ public final class OpenRosaServer implements RecordsSystem {
   @Override
   public void sendAttachment(JsonNode entry, AttachedFile file) throws IOException {
     postSubmission(entry, List.of(file));
+  }
+
+  @Override
+  public int readHeadStatus() throws IOException {
+    return client.executeRequest(createRequest("HEAD", SUBMISSION_PATH).build()).getStatus();
   }
 
   /**

@@ -22,6 +22,9 @@ public interface RecordsSystem extends Closeable {
   /** Sends an attachment of {@code entry}, which has been sent. */
   void sendAttachment(JsonNode entry, AttachedFile file) throws IOException;
 
+  /** Returns the status of a HEAD request, which saves nothing. */
+  int readHeadStatus() throws IOException;
+
   /**
    * Returns whether a {@code refusal} that is not transient concerns {@code entry} alone, and not
    * the URL or the credentials.

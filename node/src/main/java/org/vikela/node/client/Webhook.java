@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.hc.client5.http.classic.methods.HttpHead;
 import org.vikela.core.identity.Hashes;
 import org.vikela.node.client.RecordsSystem.AttachedFile;
 import org.vikela.runtime.http.Json;
@@ -113,6 +114,11 @@ public record Webhook(RecordsClient client) implements RecordsSystem {
         selectFields(entry, POSITION_FIELDS)
             .put("kind", "repeat")
             .setAll(selectFields(entry, List.of("message_id", "repeat_of"))));
+  }
+
+  @Override
+  public int readHeadStatus() throws IOException {
+    return client.executeRequest(new HttpHead(client.getUri())).getStatus();
   }
 
   @Override

@@ -9,16 +9,19 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteRequest;
@@ -41,6 +44,7 @@ class ForwarderFailureTest {
   @RegisterExtension final MockServer server = new MockServer();
   @RegisterExtension final MockServer deviceProxy = new MockServer();
   private final List<Integer> acceptedSequences = new CopyOnWriteArrayList<>();
+  private volatile Supplier<Answer> headAnswer = () -> new Answer(405);
   private TestNode amina;
   private TestNode clinic;
 
@@ -69,7 +73,7 @@ class ForwarderFailureTest {
   @ParameterizedTest
   @ValueSource(ints = {4, 5, 6, 7, 8, 9, 10})
   void outageWithStatus500SetsNothingAside(int failureCount) throws Exception {
-    setAnswers(sequence -> new Answer(server.calls.size() <= failureCount ? 500 : 204));
+    setAnswers(sequence -> new Answer(countPosts() <= failureCount ? 500 : 204));
 
     forwardInbox(clinic);
 
@@ -79,8 +83,7 @@ class ForwarderFailureTest {
 
   @Test
   void outageThatIsInterruptedForOneProbeSetsNothingAside() throws Exception {
-    setAnswers(
-        sequence -> new Answer(server.calls.size() == 6 || server.calls.size() > 10 ? 204 : 502));
+    setAnswers(sequence -> new Answer(countPosts() == 6 || countPosts() > 10 ? 204 : 502));
 
     forwardInbox(clinic);
 
@@ -90,7 +93,20 @@ class ForwarderFailureTest {
   @ParameterizedTest
   @ValueSource(ints = {502, 504})
   void gatewayOutageThatEndsAfterAProbeKeepsTheOrder(int status) throws Exception {
-    setAnswers(sequence -> new Answer(server.calls.size() <= 6 ? status : 204));
+    setAnswers(sequence -> new Answer(countPosts() <= 6 ? status : 204));
+
+    forwardInbox(clinic);
+
+    assertThat(acceptedSequences).containsExactly(1, 2, 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"504, 4", "504, 5", "504, 6", "504, 7", "502, 8", "500, 9", "500, 10"})
+  void gatewayOutageThatEndsJustBeforeAProbeKeepsTheOrder(int status, int failureCount)
+      throws Exception {
+    Supplier<Answer> answer = () -> new Answer(server.calls.size() <= failureCount ? status : 204);
+    headAnswer = answer;
+    setAnswers(sequence -> answer.get());
 
     forwardInbox(clinic);
 
@@ -98,9 +114,30 @@ class ForwarderFailureTest {
   }
 
   @Test
+  void entryThatAloneFailsIsSetAsideIfEveryHeadRequestFails() throws Exception {
+    server.responder =
+        call -> {
+          int status = Json.MAPPER.readTree(call.body()).path("sequence").asInt() > 1 ? 204 : 500;
+          return new Answer(server.calls.size() > 50 ? 401 : status);
+        };
+
+    try (Webhook webhook = new Webhook(server.createClient("", "/"))) {
+      InboxCursor cursor = new InboxCursor(null, 0);
+      Retrier retrier = new Retrier(Duration.ZERO, line -> {});
+      new InboxReader(
+              clinic.client(),
+              cursor,
+              new Forwarder(clinic.client(), webhook, cursor, retrier, entry -> {}))
+          .readAvailable();
+    }
+
+    assertThat(listValues("forwarded")).containsExactly("false", "true", "true");
+  }
+
+  @Test
   @ExpectedToFail(message = "order of accepted entries")
-  void gatewayOutageThatEndsJustBeforeAProbeKeepsTheOrder() throws Exception {
-    setAnswers(sequence -> new Answer(server.calls.size() <= 5 ? 504 : 204));
+  void outageOfOnlyPostsThatEndsJustBeforeAProbeKeepsTheOrder() throws Exception {
+    setAnswers(sequence -> new Answer(countPosts() <= 5 ? 504 : 204));
 
     forwardInbox(clinic);
 
@@ -121,7 +158,7 @@ class ForwarderFailureTest {
 
   @Test
   void outageWithStatus503KeepsTheOrder() throws Exception {
-    setAnswers(sequence -> new Answer(server.calls.size() <= 8 ? 503 : 204));
+    setAnswers(sequence -> new Answer(countPosts() <= 8 ? 503 : 204));
 
     forwardInbox(clinic);
 
@@ -200,14 +237,19 @@ class ForwarderFailureTest {
     }
   }
 
+  private long countPosts() {
+    return server.calls.stream().filter(call -> call.method().equals("POST")).count();
+  }
+
   private void setAnswers(IntFunction<Answer> answerBySequence) {
     server.responder =
         call -> {
+          if (call.method().equals("HEAD")) {
+            return headAnswer.get();
+          }
           int sequence = Json.MAPPER.readTree(call.body()).path("sequence").asInt();
           Answer answer =
-              server.calls.size() > MAX_REQUEST_COUNT
-                  ? new Answer(401)
-                  : answerBySequence.apply(sequence);
+              countPosts() > MAX_REQUEST_COUNT ? new Answer(401) : answerBySequence.apply(sequence);
           if (answer.status() < 300) {
             acceptedSequences.add(sequence);
           }

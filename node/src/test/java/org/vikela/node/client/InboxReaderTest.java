@@ -22,7 +22,6 @@ import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 import org.vikela.runtime.driver.DaemonThreads;
@@ -203,7 +202,6 @@ class InboxReaderTest {
   }
 
   @Test
-  @ExpectedToFail(message = "forwarded marks after a restore")
   void forwardedMarksThatARestoreErasedAreSetAgain() throws Exception {
     backUpClinic();
     createReader(clinic).readAvailable();
@@ -216,6 +214,22 @@ class InboxReaderTest {
     assertThat(clinic.client().getJson("/v1/inbox").findValuesAsText("forwarded"))
         .as("forwarded marks after a restore")
         .containsExactly("true", "true");
+  }
+
+  @Test
+  void restoreMarksNoEntryThatWasSkipped() throws Exception {
+    backUpClinic();
+    InboxCursor cursor = new InboxCursor(program.getDirectory().resolve("cursor"), 1);
+    Webhook webhook = new Webhook(receiver.createClient("", "/"));
+    Forwarder forwarder = new Forwarder(clinic.client(), webhook, cursor, retrier, entry -> {});
+    new InboxReader(clinic.client(), cursor, forwarder).readAvailable();
+    restoreClinic();
+
+    createReader(clinic).readAvailable();
+
+    assertThat(acceptedTexts).containsExactly("two");
+    assertThat(clinic.client().getJson("/v1/inbox").findValuesAsText("forwarded"))
+        .containsExactly("false", "true");
   }
 
   private void backUpClinic() throws IOException {

@@ -50,6 +50,7 @@ class InboxReviewTest {
             hasNewWithdrawal ? Set.of("form") : Set.of(),
             1,
             entry -> reviewedIndexes.add(Position.of(entry).index()),
+            entry -> {},
             entry -> {});
 
     boolean finished = false;

@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -22,7 +25,6 @@ import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.client.MockServer.Answer;
 import org.vikela.node.client.MockServer.Call;
 import org.vikela.node.testing.Reply;
@@ -300,7 +302,29 @@ class OpenRosaServerTest {
   }
 
   @Test
-  @ExpectedToFail(message = "mark after a lost answer")
+  void retractedFormThatWasPostedJustBeforeACrashIsMarkedAsForwarded() throws Exception {
+    sendForm("referral");
+    Path cursorFile = program.getDirectory().resolve("cursor");
+    AtomicReference<byte[]> cursorAtCrash = new AtomicReference<>();
+    server.responder =
+        call -> {
+          cursorAtCrash.set(Files.readAllBytes(cursorFile));
+          return new Answer(call.method().equals("POST") ? 301 : 204);
+        };
+    assertThatThrownBy(() -> forwardInbox(CREDENTIALS, PROJECT_PATH)).hasMessageContaining("301");
+    String messageId = listValues("message_id").get(0);
+    amina.client().postAction("/v1/messages/" + messageId + "/retract");
+    clinic.waitForValue("/v1/inbox/2", "/retracts", messageId);
+    forwardInbox(CREDENTIALS, PROJECT_PATH);
+    assertThat(listValues("forwarded")).as("marks after a known refusal").containsOnly("false");
+
+    Files.write(cursorFile, cursorAtCrash.get());
+    forwardInbox(CREDENTIALS, PROJECT_PATH);
+
+    assertThat(listValues("forwarded")).containsExactly("true", "false");
+  }
+
+  @Test
   void retractedFormWhoseAcceptanceWasLostIsMarkedAsForwarded() throws Exception {
     sendForm("referral");
     String messageId = listValues("message_id").get(0);
@@ -325,7 +349,6 @@ class OpenRosaServerTest {
   }
 
   @Test
-  @ExpectedToFail(message = "late attachment behind a failing entry")
   void lateAttachmentFollowsWhileTheLastEntryKeepsFailing() throws Exception {
     submitToAmina("name=\"*isIncomplete*\"", "yes");
     clinic.waitForValue("/v1/inbox/1", "/attachments/0/state", "complete");

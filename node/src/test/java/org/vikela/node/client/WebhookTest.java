@@ -249,8 +249,17 @@ class WebhookTest {
   }
 
   @Test
-  @ExpectedToFail(message = "payload of the retry")
   void retryWithoutStoredFieldsHasTheFirstPayload() throws Exception {
+    verifyRetryWithoutStoredFields(/* senderRenamed= */ false);
+  }
+
+  @Test
+  @ExpectedToFail(message = "payload of the retry")
+  void retryWithoutStoredFieldsHasTheFirstPayloadAfterARenaming() throws Exception {
+    verifyRetryWithoutStoredFields(/* senderRenamed= */ true);
+  }
+
+  private void verifyRetryWithoutStoredFields(boolean senderRenamed) throws Exception {
     TestNode clinic = program.startNode("clinic");
     program.startNode("amina", clinic).deliverNote("clinic", "refused");
     server.responder = call -> new Answer(422);
@@ -259,6 +268,11 @@ class WebhookTest {
     ObjectNode stored = (ObjectNode) Json.MAPPER.readTree(cursorFile.toFile());
     stored.remove("posted_fields");
     Json.MAPPER.writeValue(cursorFile.toFile(), stored);
+    if (senderRenamed) {
+      program.changeRoster(
+          authority -> authority.editMember(new Enrolment("amina", "Amina Oduya", "Maseno", false)),
+          clinic);
+    }
     clinic.client().postAction("/v1/inbox/1/accept");
 
     forwardInbox(clinic, "cursor");

@@ -55,6 +55,12 @@ public final class AnswerReader {
     return parseSubmission(content).map(Element::getTextContent);
   }
 
+  /** Returns the content key of the form of {@code document}, if that is a submission. */
+  public static Optional<String> findContentKey(byte[] document) {
+    return parseSubmission(new NoteContent("text/xml", document))
+        .map(FormCatalog::computeContentKey);
+  }
+
   /** Returns every text that a form on the device may show in place of a choice's value. */
   public Stream<String> listChoiceTexts() {
     List<NamedFile> files = NamedFile.listFiles(device);

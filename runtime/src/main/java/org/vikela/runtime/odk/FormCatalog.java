@@ -234,7 +234,7 @@ final class FormCatalog {
         .anyMatch(file -> file.isLive() && file.listing().contentKey().equals(contentKey));
   }
 
-  private static String computeContentKey(Element submission) {
+  static String computeContentKey(Element submission) {
     return FormNames.computeContentKey(
         Submission.getFormId(submission), submission.getAttribute("version"));
   }

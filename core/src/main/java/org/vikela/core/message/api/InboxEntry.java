@@ -24,6 +24,8 @@ import org.vikela.core.kernel.Age;
  * @param acceptedFromIndex the quarantined, set-aside or damaged entry that this one repeats, or 0
  * @param successorIndex the entry that was appended when this one was accepted, or when its missing
  *     note arrived; otherwise 0
+ * @param accepted whether the successor repeats this entry
+ * @param deleted whether the entry is deleted. A gap then keeps its kind, and takes no marks.
  * @param messageId null for a gap or an {@code ELSEWHERE} entry
  * @param message null unless the kind is {@code MESSAGE} or {@code QUARANTINED}
  * @param retractedId set only in the tombstone of a retraction: the note that it retracts
@@ -45,6 +47,8 @@ public record InboxEntry(
     long appendedWallMillis,
     long acceptedFromIndex,
     long successorIndex,
+    boolean accepted,
+    boolean deleted,
     InboxMarks marks,
     @Nullable Long messageId,
     @Nullable Message message,

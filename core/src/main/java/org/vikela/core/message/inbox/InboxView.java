@@ -141,6 +141,7 @@ public final class InboxView {
     InboxEntry.Message message =
         entry.isNote() && !row.isReplacedByRepair() ? readMessage(row) : null;
     InboxRow.Origin origin = row.origin();
+    InboxRow successor = row.successorIndex() == 0 ? null : rows.findRow(row.successorIndex());
     return new InboxEntry(
         row.index(),
         getKind(entry, message != null),
@@ -158,6 +159,8 @@ public final class InboxView {
         origin.wallMillis(),
         origin.acceptedFromIndex(),
         row.successorIndex(),
+        successor != null && successor.origin().acceptedFromIndex() == row.index(),
+        entry.erased(),
         rows.findLatest(row).entry().marks().toMarks(),
         entry.note() == null ? null : entry.messageId(),
         message,

@@ -78,6 +78,9 @@ final class FileJson {
         .put("course", listing.course())
         .put("language", listing.language())
         .put("assigned", listing.assigned());
+    if (!listing.contentKey().isEmpty()) {
+      json.put("content_key", listing.contentKey());
+    }
     AudienceJson.putAudience(json, listing.assignedTo());
     FileType.findByName(listing.name())
         .ifPresent(type -> json.put("content_type", type.getMediaType()));

@@ -69,6 +69,9 @@ final class InboxJson {
       if (damaged || entry.kind() == InboxEntry.Kind.GAP) {
         json.put("reason", damaged ? "damaged" : "expired");
       }
+      if (entry.kind() == InboxEntry.Kind.GAP && entry.deleted()) {
+        json.put("deleted", true);
+      }
       return json.put("last_sequence", entry.lastSequence()).putNull("body_base64");
     }
     putMessage(json, message);
@@ -99,7 +102,9 @@ final class InboxJson {
       json.put("accepted_from", entry.acceptedFromIndex());
     }
     if (entry.successorIndex() != 0) {
-      json.put(entry.messageId() == null ? "replaced_by" : "accepted_as", entry.successorIndex());
+      json.put(
+          entry.messageId() == null && !entry.accepted() ? "replaced_by" : "accepted_as",
+          entry.successorIndex());
     }
   }
 

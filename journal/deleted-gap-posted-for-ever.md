@@ -1,0 +1,13 @@
+# A deleted gap was posted at every review
+
+**Found by** a tester.
+
+**Symptom.** A refused gap that was then deleted was posted again without end.
+
+**Cause.** A deleted gap keeps its kind and has no marks, which the forwarder took for a restore.
+
+**Fix.** The API shows it with `deleted`, and the forwarder drops its refusal.
+
+**Cost.** One optional field.
+
+**Test.** `ForwarderFollowUpTest.deletedGapIsNotPostedAgain`

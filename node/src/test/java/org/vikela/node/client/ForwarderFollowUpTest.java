@@ -1,0 +1,143 @@
+package org.vikela.node.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.Priority;
+import org.vikela.node.client.MockServer.Answer;
+import org.vikela.node.testing.TestNode;
+import org.vikela.node.testing.TestProgram;
+import org.vikela.runtime.http.Json;
+
+/** Changes entries and forms after the forwarder has handled them. */
+class ForwarderFollowUpTest {
+  private static final String INSTANCE =
+      "<data id='referral' version='1'><meta><instanceID/></meta></data>";
+  private static final String FORM =
+      "<h:html xmlns='http://www.w3.org/2002/xforms' xmlns:h='http://www.w3.org/1999/xhtml'>"
+          + "<h:head><h:title>Referral</h:title><model><instance>"
+          + INSTANCE
+          + "</instance></model></h:head><h:body/></h:html>";
+
+  @RegisterExtension final TestProgram program = new TestProgram();
+  @RegisterExtension final MockServer server = new MockServer();
+  private TestNode amina;
+  private TestNode clinic;
+
+  @BeforeEach
+  void startClinic() throws IOException {
+    clinic = program.startNode("clinic");
+  }
+
+  @Test
+  void refusedWithdrawalIsPostedAgainUntilItIsAccepted() throws Exception {
+    String formPath = deliverSubmission();
+    forwardInbox("cursor", 204);
+    clinic.client().deleteResource(formPath);
+    forwardInbox("cursor", 400);
+
+    assertThat(forwardInbox("cursor", 204)).containsExactly("form_withdrawal");
+    assertThat(forwardInbox("cursor", 204)).isEmpty();
+  }
+
+  @Test
+  void deletedSubmissionGetsItsWithdrawal() throws Exception {
+    String formPath = deliverSubmission();
+    amina.deliverNote("clinic", "no submission");
+    forwardInbox("cursor", 204);
+    clinic.client().deleteResource("/v1/inbox/1");
+    clinic.client().deleteResource("/v1/inbox/2");
+
+    clinic.client().deleteResource(formPath);
+
+    assertThat(forwardInbox("cursor", 204)).containsExactly("form_withdrawal");
+  }
+
+  @Test
+  void withdrawalOfAFormsLastNameIsPosted() throws Exception {
+    String formPath = deliverSubmission();
+    clinic.publishFile("copy.xml", FORM.getBytes(UTF_8));
+    clinic.client().deleteResource(formPath + "?name=copy.xml");
+    assertThat(forwardInbox("cursor", 204)).containsExactly("message");
+
+    clinic.client().deleteResource(formPath);
+
+    assertThat(forwardInbox("cursor", 204)).containsExactly("form_withdrawal");
+  }
+
+  @Test
+  void entryThatAnotherSystemRefusedIsMarkedAndRepeatedUnchanged() throws Exception {
+    deliverSubmission();
+    forwardInbox("refusing.cursor", 422);
+
+    forwardInbox("cursor", 204);
+    assertThat(clinic.client().getJson("/v1/inbox/1").path("forwarded").asBoolean()).isTrue();
+    clinic.client().postAction("/v1/inbox/1/accept");
+    forwardInbox("cursor", 204);
+
+    assertThat(server.calls.get(2).body()).isEqualTo(server.calls.get(1).body());
+  }
+
+  @Test
+  void deletedGapIsNotPostedAgain() throws Exception {
+    setGapAside();
+
+    clinic.client().deleteResource("/v1/inbox/1");
+
+    assertThat(forwardInbox("cursor", 422)).isEmpty();
+  }
+
+  @Test
+  void retriedGapIsNotReplaced() throws Exception {
+    setGapAside();
+
+    clinic.client().postAction("/v1/inbox/1/accept");
+
+    JsonNode gap = clinic.client().getJson("/v1/inbox/1");
+    assertThat(gap.has("replaced_by")).isFalse();
+    assertThat(gap.path("accepted_as").asInt()).isEqualTo(3);
+  }
+
+  private void setGapAside() throws Exception {
+    clinic.stopNode();
+    amina = program.startNode("amina");
+    amina.sendExpiringNote("clinic", "expired");
+    clinic = program.startNode("clinic", amina);
+    amina.deliverNote("clinic", "next");
+    assertThat(forwardInbox("cursor", 422)).containsExactly("gap", "message");
+  }
+
+  /** Returns the path of the submission's form. */
+  private String deliverSubmission() throws Exception {
+    amina = program.startNode("amina", clinic);
+    amina.sendNote(
+        new NoteRequest(
+            "clinic", INSTANCE.getBytes(UTF_8), Priority.URGENT, Micros.DAY, "text/xml", null));
+    clinic.waitForValue("/v1/status", "/queues/inbox_count", "1");
+    return clinic.publishFile("referral.xml", FORM.getBytes(UTF_8));
+  }
+
+  /** Returns the kinds of the posts, each of which gets {@code status}. */
+  private List<String> forwardInbox(String cursorName, int status) throws Exception {
+    List<String> kinds = new CopyOnWriteArrayList<>();
+    server.responder =
+        call -> {
+          kinds.add(Json.MAPPER.readTree(call.body()).path("kind").asText());
+          return new Answer(status);
+        };
+    try (Webhook webhook = new Webhook(server.createClient("", "/"))) {
+      MockServer.createForwarder(clinic, program.getDirectory().resolve(cursorName), webhook)
+          .readAvailable();
+    }
+    return kinds;
+  }
+}

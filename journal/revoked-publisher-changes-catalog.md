@@ -15,7 +15,7 @@ not heard reported a title as saved, and its copies were silently discarded. So 
 still shows, deliberately.
 
 **Cost.** 10 bytes for each page sent, and a table with 83 bytes for each part received. A carrier that discards
-entries reloads, which closes its links. The rule compares wall clocks; [the limits](../docs/files.md#limits) say
-what a wrong one does.
+entries reloads, which closes its links. The rule compared only wall clocks,
+[until ages were added](wrong-date-defeats-publisher-revocation.md).
 
 **Test.** `RevokedPublisherTest`

@@ -8,7 +8,7 @@ note. It stayed a message after the revocation arrived again.
 **Cause.** The counter proves a forgotten revocation, and it was lost too. Quarantine was decided only on arrival.
 
 **Fix.** In part. A revocation states its date. When it arrives, the handset's unread, unforwarded notes that came after
-that date are quarantined, except retractions. Doing that only on fenced devices failed: with no store and no counter, a
+that date are quarantined. Doing that only on fenced devices failed: with no store and no counter, a
 node starts as new. Doing it with no date hid genuine referrals from before the revocation. The time before the
 revocation arrives stays open. The clinic's disk, counter and every frame that it receives are then the same as in a
 programme that revoked nobody, so any rule treats both alike. Quarantining or not forwarding `unverified` notes does not

@@ -33,7 +33,7 @@ record Features(
   /** Loads every feature's state from the store. */
   static Features load(
       Kernel kernel, Identity identity, PolicySet policies, CommitBackoff commitBackoff) {
-    Membership membership = new Membership(identity, kernel.getTransaction());
+    Membership membership = new Membership(identity, kernel);
     kernel.recordRevocation(membership.getStoredRevocationVersion());
     membership.setRevocationVersion(kernel.getRevocationVersion());
     if (kernel.isFencedAtBoot()) {

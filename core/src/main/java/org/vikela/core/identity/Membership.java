@@ -10,10 +10,13 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.kernel.RequestRejectedException.Reason;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.MalformedDataException;
 
 /** A device's view of the programme: who it is, who else is enrolled, and their group key. */
@@ -23,7 +26,10 @@ public final class Membership {
   private final StoredRosterLog log;
   private final Roster roster;
   private final RosterRecovery recovery;
+  private final WithdrawalTimes withdrawalTimes;
   private final List<Consumer<Member>> listeners = new ArrayList<>();
+  private final List<Consumer<Member>> revocationListeners = new ArrayList<>();
+  private final List<Consumer<Member>> cutoffListeners = new ArrayList<>();
   private final List<Runnable> groupKeyListeners = new ArrayList<>();
   private final List<Runnable> settingsListeners = new ArrayList<>();
   private final List<Runnable> moveListeners = new ArrayList<>();
@@ -32,7 +38,9 @@ public final class Membership {
   private GroupCipher groupCipher;
   private int revocationVersion;
 
-  public Membership(Identity identity, Transaction transaction) {
+  public Membership(Identity identity, Kernel kernel) {
+    Transaction transaction = kernel.getTransaction();
+    withdrawalTimes = new WithdrawalTimes(kernel);
     this.identity = identity;
     self = identity.getMember();
     log = new StoredRosterLog(identity.roster(), transaction);
@@ -66,6 +74,19 @@ public final class Membership {
     return latest != null && latest.withdrawsHandset(handset)
         ? roster.getSignedEntry(latest)
         : null;
+  }
+
+  /** Returns when the publisher's handset that had {@code incarnation} was withdrawn, if it was. */
+  public WithdrawalTimes.@Nullable Cutoff findCutoff(int index, long incarnation) {
+    RosterEntry withdrawal = roster.findFirstWithdrawal(index, Member.getGenerationOf(incarnation));
+    return withdrawal == null ? null : getCutoff(withdrawal);
+  }
+
+  /** Writes the fields that follow {@code entry} in a {@code message} to a peer. */
+  public void writeSenderFields(RosterEntry entry, ByteWriter message) {
+    if (mayWithdrawPublisher(entry.getMember())) {
+      WithdrawalTimes.writeFields(getCutoff(entry), message);
+    }
   }
 
   /** Returns 16 hexadecimal digits that tell this programme from any other. */
@@ -210,6 +231,18 @@ public final class Membership {
     listeners.add(listener);
   }
 
+  /**
+   * Calls {@code listener} with each new revocation, even if its device's replacement came first.
+   */
+  public void addRevocationListener(Consumer<Member> listener) {
+    revocationListeners.add(listener);
+  }
+
+  /** Calls {@code listener} with each entry whose {@link #findCutoff cutoff} is new or earlier. */
+  public void addCutoffListener(Consumer<Member> listener) {
+    cutoffListeners.add(listener);
+  }
+
   /** Calls {@code listener} in the transaction that moves this handset to another village. */
   public void addMoveListener(Runnable listener) {
     moveListeners.add(listener);
@@ -232,13 +265,21 @@ public final class Membership {
 
   /** Verifies and stores {@code entry} if its version is new, or if it revokes another handset. */
   public void acceptEntry(RosterEntry entry) {
+    acceptEntry(entry, new FieldReader(new byte[0]));
+  }
+
+  /** Accepts {@code entry} with the fields of its sender's {@link #writeSenderFields}. */
+  public void acceptEntry(RosterEntry entry, FieldReader senderFields) {
     int version = entry.getMember().version();
     if (!log.hasEntry(version)) {
       requireSignature(entry.isSignedBy(log.getProgramKeys()), "roster entry " + version);
-      saveEntry(entry);
+      saveEntry(entry, senderFields);
     } else if (log.isNewForkedRevocation(entry)) {
       requireSignature(entry.isSignedBy(log.getProgramKeys()), "roster entry " + version);
+      recordArrival(entry, senderFields);
       saveForkedRevocation(entry);
+    } else if (isStoredWithdrawal(entry) && withdrawalTimes.recordArrival(entry, senderFields)) {
+      cutoffListeners.forEach(listener -> listener.accept(entry.getMember()));
     }
   }
 
@@ -286,7 +327,7 @@ public final class Membership {
     int lastVersion = Math.min(newer.getVersion(), getVersion() + maxEntryCount);
     for (int version = getVersion() + 1; version <= lastVersion; version++) {
       if (!log.hasEntry(version)) {
-        saveEntry(newer.getEntry(version));
+        saveEntry(newer.getEntry(version), new FieldReader(new byte[0]));
       }
     }
     GroupKey key = newer.findGroupKey();
@@ -359,9 +400,53 @@ public final class Membership {
     }
   }
 
-  private void saveEntry(RosterEntry entry) {
+  private WithdrawalTimes.Cutoff getCutoff(RosterEntry withdrawal) {
+    return withdrawalTimes.getCutoff(
+        withdrawal, withdrawal.getMember().version() <= identity.roster().getVersion());
+  }
+
+  /** Returns -1 for an entry of a device's first handset that is no revocation. */
+  private static int getWithdrawnGeneration(Member entry) {
+    return entry.revoked() ? entry.generation() : entry.generation() - 1;
+  }
+
+  private boolean mayWithdrawPublisher(Member entry) {
+    int generation = getWithdrawnGeneration(entry);
+    return generation >= 0
+        && findPublisherEntry(entry.index(), Member.getFirstIncarnationOf(generation)) != null;
+  }
+
+  private boolean isStoredWithdrawal(RosterEntry entry) {
+    Member member = entry.getMember();
+    RosterEntry stored =
+        mayWithdrawPublisher(member)
+            ? roster.findFirstWithdrawal(member.index(), getWithdrawnGeneration(member))
+            : null;
+    return stored != null && Arrays.equals(stored.getEncoded(), entry.getEncoded());
+  }
+
+  private void notifyWithdrawal(Member entry) {
+    if (mayWithdrawPublisher(entry)) {
+      cutoffListeners.forEach(listener -> listener.accept(entry));
+    }
+    Member handset =
+        entry.revoked() ? findHandset(entry.index(), entry.getFirstIncarnation()) : null;
+    if (handset != null && handset.revoked()) {
+      revocationListeners.forEach(listener -> listener.accept(handset));
+    }
+  }
+
+  private void recordArrival(RosterEntry entry, FieldReader senderFields) {
+    if (mayWithdrawPublisher(entry.getMember())) {
+      withdrawalTimes.recordArrival(entry, senderFields);
+    }
+  }
+
+  private void saveEntry(RosterEntry entry, FieldReader senderFields) {
+    recordArrival(entry, senderFields);
     log.saveEntry(entry);
     Member member = entry.getMember();
+    notifyWithdrawal(member);
     if (member.equals(findMember(member.index()))) {
       int previousVillageIndex = self.villageIndex();
       if (member.index() == self.index()) {
@@ -379,6 +464,7 @@ public final class Membership {
   private void saveForkedRevocation(RosterEntry entry) {
     Member previous = findMember(entry.getMember().index());
     log.saveForkedRevocation(entry);
+    notifyWithdrawal(entry.getMember());
     Member latest = findMember(entry.getMember().index());
     if (latest != null && !latest.equals(previous)) {
       listeners.forEach(listener -> listener.accept(latest));

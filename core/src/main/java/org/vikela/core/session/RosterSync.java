@@ -10,6 +10,7 @@ import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.identity.RosterLog;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldReader;
 
 /** Sends a peer the roster entries and the group key that it lacks, and stores what it sends. */
 final class RosterSync implements Conversation {
@@ -66,12 +67,12 @@ final class RosterSync implements Conversation {
     long code = message.readVarint();
     if (code == ENTRY) {
       RosterEntry entry = RosterEntry.decode(message.readBytes());
-      membership.acceptEntry(entry);
+      acceptEntry(entry, message);
       peerVersion = Math.max(peerVersion, entry.getMember().version());
       compareWithHello();
     } else if (code == DETACHED_ENTRY) {
       RosterEntry entry = RosterEntry.decode(message.readBytes());
-      membership.acceptEntry(entry);
+      acceptEntry(entry, message);
       sharedDetachedVersions.add(entry.getMember().version());
       compareWithHello();
     } else if (code == REVOCATION_REQUEST && unsentRevocations == null) {
@@ -129,10 +130,20 @@ final class RosterSync implements Conversation {
     }
   }
 
-  private void sendDetachedEntry(RosterEntry entry) {
-    session.send(
-        Channel.ROSTER,
-        new ByteWriter().writeVarint(DETACHED_ENTRY).writeBytes(entry.getEncoded()));
+  /** A withdrawn handset is not trusted about the time of its withdrawal. */
+  private void acceptEntry(RosterEntry entry, ByteReader senderFields) {
+    if (entry.getMember().withdrawsHandset(session.getPeer())) {
+      membership.acceptEntry(entry);
+    } else {
+      membership.acceptEntry(entry, new FieldReader(senderFields));
+    }
+  }
+
+  void sendDetachedEntry(RosterEntry entry) {
+    ByteWriter message =
+        new ByteWriter().writeVarint(DETACHED_ENTRY).writeBytes(entry.getEncoded());
+    membership.writeSenderFields(entry, message);
+    session.send(Channel.ROSTER, message);
   }
 
   private void startRevocations() {
@@ -153,7 +164,9 @@ final class RosterSync implements Conversation {
 
   /** Returns the size of the message. */
   private int sendNextEntry() {
-    ByteWriter message = encodeEntry(log.getEntry(++peerVersion));
+    RosterEntry entry = log.getEntry(++peerVersion);
+    ByteWriter message = encodeEntry(entry);
+    membership.writeSenderFields(entry, message);
     int sizeBytes = message.size();
     session.send(Channel.ROSTER, message);
     return sizeBytes;

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
+import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.platform.Frame;
 import org.vikela.core.wire.ByteReader;
@@ -77,6 +78,13 @@ public final class Session {
   public void sendDetachedRosterEntries() {
     if (conversations.get(Channel.ROSTER) instanceof RosterSync sync) {
       sync.sendDetachedEntries();
+    }
+  }
+
+  /** Sends {@code withdrawal} with its age, to a peer that may have heard of it only later. */
+  public void sendWithdrawal(RosterEntry withdrawal) {
+    if (conversations.get(Channel.ROSTER) instanceof RosterSync sync) {
+      sync.sendDetachedEntry(withdrawal);
     }
   }
 

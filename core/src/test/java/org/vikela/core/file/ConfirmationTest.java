@@ -11,7 +11,6 @@ import org.vikela.core.file.model.FileState;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.platform.MemoryStore;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
@@ -113,18 +112,52 @@ class ConfirmationTest {
   }
 
   @Test
-  @ExpectedToFail(message = "confirmation with a forgotten withdrawal")
-  void timeoutDoesNotConfirmWhileAWithdrawalIsForgotten() {
-    forgetWithdrawal();
-    network.runSessions(restored, lagging, restored);
+  void timeoutDoesNotConfirmATitleWhoseWithdrawalIsForgotten() {
+    TestFile other = fixture.publishFile(publisher, 100);
+    TestFile form = forgetWithdrawal();
 
-    network.runFor(25 * Micros.HOUR);
-    network.runSessions(restored, lagging);
+    waitForTimeout();
+    restored.boot();
 
-    assertThat(isConfirmed()).as("confirmation with a forgotten withdrawal").isFalse();
+    assertThat(FileFixture.getInfo(restored, form).unconfirmed()).as("the withdrawn form").isTrue();
+    assertThat(FileFixture.getInfo(restored, other).unconfirmed()).isFalse();
+
+    fixture.reinstateFile(publisher, form, form.id() + ".mp4", null);
+    network.runSessions(publisher, restored);
+    assertThat(FileFixture.getInfo(restored, form).unconfirmed()).isFalse();
   }
 
-  private void forgetWithdrawal() {
+  @Test
+  void fullCounterRecordKeepsTheLatestWithdrawal() {
+    for (int index = 0; index < 100; index++) {
+      TestFile old = fixture.publishFile(publisher, 100);
+      FileFixture.callFiles(publisher, files -> files.withdrawFile(old.id()));
+    }
+    TestFile form = forgetWithdrawal();
+
+    waitForTimeout();
+    restored.boot();
+
+    assertThat(FileFixture.getInfo(restored, form).unconfirmed()).isTrue();
+  }
+
+  @Test
+  void forgottenWithdrawalOfARevokedPublisherHidesNoTitle() {
+    TestFile form = forgetWithdrawal();
+    new TestAuthority(network).revokeDevice(publisher, lagging);
+
+    waitForTimeout();
+
+    assertThat(FileFixture.getInfo(restored, form).unconfirmed()).isFalse();
+  }
+
+  private void waitForTimeout() {
+    network.runSessions(restored, lagging, restored);
+    network.runFor(25 * Micros.HOUR);
+    network.runSessions(restored, lagging);
+  }
+
+  private TestFile forgetWithdrawal() {
     TestFile form = fixture.publishFile(publisher, 100);
     network.runSessions(restored, publisher, lagging);
     MemoryStore snapshot = restored.getStore().takeSnapshot();
@@ -132,6 +165,7 @@ class ConfirmationTest {
     network.runSessions(publisher, restored);
     restored.restoreDisk(snapshot);
     restored.boot();
+    return form;
   }
 
   private boolean isConfirmed() {

@@ -8,11 +8,15 @@ import static org.vikela.core.file.FileFixture.getState;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.file.FileFixture.TestFile;
 import org.vikela.core.file.model.FileInfo;
 import org.vikela.core.file.model.FileState;
 import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.platform.Table;
 import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
@@ -20,12 +24,13 @@ import org.vikela.core.testing.TestNetwork;
 
 /** A publisher's revocation when its date is missing, or the first receiver's clock is wrong. */
 class RevocationDateTest {
-  private final FileFixture fixture = new FileFixture(3);
+  private final FileFixture fixture = new FileFixture(4);
   private final TestNetwork network = fixture.network;
   private final TestAuthority authority = new TestAuthority(network);
   private final TestDevice publisher = fixture.getDevice(0);
   private final TestDevice stolen = fixture.getDevice(1);
   private final TestDevice carrier = fixture.getDevice(2);
+  private final TestDevice worker = fixture.getDevice(3);
   private final TestFile chart = fixture.publishFile(publisher, 100);
 
   @BeforeEach
@@ -49,7 +54,6 @@ class RevocationDateTest {
   }
 
   @Test
-  @ExpectedToFail(message = "chart after a later withdrawal")
   void laterEntryIsRefusedAfterARevocationWithoutADate() {
     ProgramAuthority signer = network.getProgram().createAuthority();
     signer.revoke(stolen.getDeviceId());
@@ -59,11 +63,146 @@ class RevocationDateTest {
   }
 
   @Test
-  @ExpectedToFail(message = "titles after the revocation")
   void earlierTitleSpreadsFromACarrierWhoseClockIsAhead() {
     stepCarrierClock(Micros.DAY);
 
     assertEarlierTitleSpreadsAfterRevocation();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-3650, true",
+    "-1, true",
+    "1, true",
+    "3650, true",
+    "-1, false",
+    "0, false",
+    "1, false"
+  })
+  void sessionsSeparateEntriesWhateverTheCarriersDate(int offsetDays, boolean dated) {
+    stepCarrierClock(offsetDays * Micros.DAY);
+    TestFile genuine = fixture.publishFile(stolen, 100);
+    network.runSessions(stolen, carrier);
+    network.runFor(Micros.MINUTE);
+    ProgramAuthority signer =
+        dated ? authority.getAuthority() : network.getProgram().createAuthority();
+    signer.revoke(stolen.getDeviceId());
+    publisher.call(services -> TestAuthority.importRoster(services, signer.getRoster()));
+    network.runFor(Micros.MINUTE);
+    callFiles(stolen, files -> files.withdrawFile(chart.id()));
+    network.runSessions(stolen, carrier);
+    network.runFor(Micros.MINUTE);
+
+    network.runSessions(publisher, worker, carrier, worker, publisher);
+
+    for (TestDevice device : List.of(publisher, worker, carrier)) {
+      device.boot();
+      assertThat(getState(device, chart).isLive()).as("chart on %s", device).isTrue();
+      FileFixture.assertContent(device, genuine);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void earlierTitleSurvivesTimeThatItsCarrierDidNotCount(boolean checkpointLost) {
+    network.runFor(Micros.HOUR);
+    TestFile genuine = fixture.publishFile(stolen, 100);
+    network.runSessions(stolen, carrier);
+    long stopMillis = carrier.getWallMillis();
+    carrier.crash();
+    network.runFor(Micros.MINUTE);
+    authority.revokeDevice(stolen, publisher);
+    network.runFor(Micros.HOUR);
+    carrier.setWallMillis(stopMillis);
+    if (checkpointLost) {
+      Table headers = new Table(1, "commit_header");
+      FileFixture.listRows(carrier, headers)
+          .forEach(row -> carrier.getStore().loseRow(headers, row.key()));
+    }
+    carrier.boot();
+
+    network.runSessions(publisher, carrier, publisher);
+
+    FileFixture.assertContent(publisher, genuine);
+  }
+
+  @Test
+  void titleFromACarrierWhoseClockIsAheadStillSpreadsAfterWeeks() {
+    stepCarrierClock(Micros.DAY);
+    TestFile genuine = fixture.publishFile(stolen, 100);
+    network.runSessions(stolen, carrier);
+    network.runFor(Micros.MINUTE);
+    authority.revokeDevice(stolen, publisher);
+    network.runSessions(publisher, carrier);
+    network.runFor(14 * Micros.DAY);
+    publisher.boot();
+    authority.pushRoster(worker);
+
+    network.runSessions(publisher, worker);
+
+    FileFixture.assertContent(worker, genuine);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "3650, false", "3650, true"})
+  void earlyDateOfTheAuthorityDeletesNoTitle(int lagDays, boolean firstReceiverLagsToo) {
+    TestFile genuine = fixture.publishFile(stolen, 100);
+    network.runSessions(stolen, carrier, publisher);
+    network.runFor(Micros.MINUTE);
+    long laptopMillis = publisher.getWallMillis() - lagDays * Micros.DAY / Micros.MILLISECOND;
+    if (firstReceiverLagsToo) {
+      publisher.setWallMillis(laptopMillis);
+    }
+    authority.getAuthority().setWallClock(() -> laptopMillis);
+
+    authority.revokeDevice(stolen, publisher);
+    network.runSessions(publisher, carrier, worker);
+
+    for (TestDevice device : List.of(publisher, carrier, worker)) {
+      device.boot();
+      FileFixture.assertContent(device, genuine);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(message = "titles after the revocation")
+  void authorityThatIsMinutesBehindDeletesNoTitle() {
+    authority
+        .getAuthority()
+        .setWallClock(() -> publisher.getWallMillis() - 3 * Micros.MINUTE / Micros.MILLISECOND);
+
+    assertEarlierTitleSpreadsAfterRevocation();
+  }
+
+  @Test
+  void carrierThatGetsALaterPushLearnsOfTheFirstOne() {
+    authority.revokeDevice(stolen, publisher);
+    network.runFor(Micros.HOUR);
+    callFiles(stolen, files -> files.withdrawFile(chart.id()));
+    network.runSessions(stolen, carrier, worker);
+    network.runFor(Micros.DAY);
+    carrier.boot();
+    authority.pushRoster(carrier, worker);
+
+    network.runSessions(publisher, carrier, worker);
+
+    for (TestDevice device : List.of(publisher, carrier, worker)) {
+      assertThat(getState(device, chart).isLive()).as("chart on %s", device).isTrue();
+    }
+  }
+
+  @Test
+  void revocationThatFollowsItsReplacementsEntryDiscardsLaterEntries() {
+    authority.revokeDevice(stolen);
+    network.runFor(Micros.MINUTE);
+    callFiles(stolen, files -> files.withdrawFile(chart.id()));
+    network.runSessions(stolen, carrier);
+    network.runFor(Micros.MINUTE);
+    authority.replaceHandset(stolen);
+
+    network.runSessions(stolen, carrier);
+
+    assertThat(getState(carrier, chart).isLive()).isTrue();
   }
 
   private void stepCarrierClock(long stepMicros) {

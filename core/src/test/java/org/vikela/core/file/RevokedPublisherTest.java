@@ -183,7 +183,7 @@ class RevokedPublisherTest {
 
   /** Imports the carrier's catalog in the format of release 0.4.0. */
   private void importWithoutReleaseTimes(TestDevice target) {
-    int fieldBytes = new FieldWriter().writeLong(1, 0).toByteArray().length;
+    int fieldBytes = new FieldWriter().writeLong(1, 0).writeLong(2, 0).toByteArray().length;
     for (byte[] record : FileFixture.exportCatalog(carrier)) {
       FieldReader fields = new FieldReader(record);
       byte[] datedPage = fields.getBytes(TitleExporter.PAGE_TAG);

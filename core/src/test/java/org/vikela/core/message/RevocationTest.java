@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.Services;
 import org.vikela.core.identity.ProgramSettings;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.api.SenderStatus;
@@ -144,6 +145,38 @@ class RevocationTest extends NoteFixture {
     assertThat(new TestInbox(destination).listKinds())
         .as("the inbox before the revocation arrives again")
         .containsExactly(InboxEntry.Kind.QUARANTINED);
+  }
+
+  @Test
+  void revocationThatFollowsItsReplacementsEntryQuarantinesAndEntersTheCounter() {
+    int version = authority.revokeDevice(sender).getVersion();
+    network.runFor(Micros.MINUTE);
+    sendNote("forged");
+    network.runSessions(sender, destination);
+    authority.replaceHandset(sender);
+
+    network.runSessions(sender, destination);
+
+    assertThat(new TestInbox(destination).listKinds()).containsExactly(InboxEntry.Kind.QUARANTINED);
+    assertThat(destination.getCounter().readRevocationVersion()).isEqualTo(version);
+  }
+
+  @Test
+  void retractionBetweenARevocationsDateAndItsArrivalNeedsAcceptance() {
+    long messageId = TestApp.sendNote(sender, destination, "referral");
+    network.runSessions(sender, destination);
+    authority.revokeDevice(sender);
+    network.runFor(Micros.MINUTE);
+    long retractionId = TestApp.retractNote(sender, messageId, "");
+    network.runSessions(sender, destination);
+
+    authority.pushRoster(destination);
+
+    assertThat(new TestInbox(destination).listKinds())
+        .containsExactly(InboxEntry.Kind.MESSAGE, InboxEntry.Kind.QUARANTINED);
+    assertThat(TestApp.getMessage(destination, messageId).retractionId()).isNull();
+    acceptEntry(2);
+    assertThat(TestApp.getMessage(destination, messageId).retractionId()).isEqualTo(retractionId);
   }
 
   @Test

@@ -56,7 +56,7 @@ class GoldenVectorTest {
 
   @Test
   void advertMatches() {
-    Membership membership = new Membership(program.getIdentity(1), createKernel().getTransaction());
+    Membership membership = new Membership(program.getIdentity(1), createKernel());
 
     assertMatches(
         "advert", new AdvertCodec(membership, this::fillEntropy).sealAdvert(0x01020304050607L));
@@ -111,9 +111,7 @@ class GoldenVectorTest {
     Endpoint(int index, Kernel kernel) {
       this.kernel = kernel;
       link = new Link(new RadioEvent.LinkOpened(0, 0, index == 0));
-      handshake =
-          new Handshake(
-              kernel, new Membership(program.getIdentity(index), kernel.getTransaction()), link);
+      handshake = new Handshake(kernel, new Membership(program.getIdentity(index), kernel), link);
     }
 
     byte[] takeFrame(String vectorName) {

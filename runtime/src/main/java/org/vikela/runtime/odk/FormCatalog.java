@@ -140,6 +140,8 @@ final class FormCatalog {
               + " they are listed again after a contact with another device");
     }
     List<NamedFile> files = NamedFile.listFiles(device);
+    // In a confirmed catalog, these are the files whose withdrawal a restore has erased.
+    files.removeIf(file -> file.info().unconfirmed());
     List<Form> forms = new ArrayList<>();
     Set<FileId> usedIds = new HashSet<>();
     for (NamedFile file : files) {

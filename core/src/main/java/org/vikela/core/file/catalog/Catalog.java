@@ -29,6 +29,7 @@ public final class Catalog {
   private final int ownIndex;
   private final PublisherLogs logs;
   private final RetractionCounts retractionCounts;
+  private final WithdrawnTitles withdrawnTitles;
   private final Confirmation confirmation;
   private final Timers.Timer expiryTimer;
   private final List<Title> titles = new ArrayList<>();
@@ -44,13 +45,20 @@ public final class Catalog {
   public Catalog(Kernel kernel, Membership membership) {
     this.kernel = kernel;
     retractionCounts = new RetractionCounts(kernel);
+    withdrawnTitles = new WithdrawnTitles(kernel, membership.getRoster(), this::findWithdrawal);
     expiryTimer = kernel.getTimers().createTimer(this::expireTitles);
     logs = new PublisherLogs(kernel, membership, page -> applyPages(List.of(page)));
     kernel.addAgeListener(this::onDowntimeProved);
     ownIndex = membership.getSelf().index();
     boolean entriesLost = !logs.loadPages() || kernel.isFencedAtBoot();
+    withdrawnTitles.finishLoad();
     confirmation =
-        new Confirmation(kernel, retractionCounts, entriesLost, !logs.getDiscardedIds().isEmpty());
+        new Confirmation(
+            kernel,
+            retractionCounts,
+            withdrawnTitles,
+            entriesLost,
+            !logs.getDiscardedIds().isEmpty());
   }
 
   /** Sets what is called when a title is added, in slot order, or one of its listings changes. */
@@ -349,6 +357,7 @@ public final class Catalog {
       int previousCount = title.getRetractionCount();
       title.addListing(listing.applyExpiry(kernel.getClock().getAgeMicros()));
       retractionCounts.addRetractions(title, title.getRetractionCount() - previousCount);
+      withdrawnTitles.onTitleChanged(title);
       scheduleExpiry(title);
       changed.add(title);
       if (listing.replacedBy() != null) {

@@ -25,6 +25,7 @@ public final class Confirmation {
 
   private final Kernel kernel;
   private final RetractionCounts retractionCounts;
+  private final WithdrawnTitles withdrawnTitles;
 
   /**
    * The peers that got entries from this catalog, so that their agreement with it proves nothing.
@@ -36,9 +37,11 @@ public final class Confirmation {
   Confirmation(
       Kernel kernel,
       RetractionCounts retractionCounts,
+      WithdrawnTitles withdrawnTitles,
       boolean entriesLost,
       boolean entriesDiscarded) {
     this.retractionCounts = retractionCounts;
+    this.withdrawnTitles = withdrawnTitles;
     this.kernel = kernel;
     kernel.addCommitListener(this::saveRetractionCounts);
     byte[] row = kernel.getTransaction().get(TABLE, KEY);
@@ -54,6 +57,11 @@ public final class Confirmation {
 
   public boolean isConfirmed() {
     return startMicros == CONFIRMED;
+  }
+
+  /** Returns whether this handset once knew {@code title} as withdrawn. No timeout ends that. */
+  public boolean isWithdrawalForgotten(Title title) {
+    return withdrawnTitles.isWithdrawalForgotten(title);
   }
 
   /**
@@ -104,6 +112,7 @@ public final class Confirmation {
   }
 
   private void saveRetractionCounts() {
+    withdrawnTitles.saveRecord();
     if (isConfirmed() || !retractionCounts.isAnyForgotten()) {
       retractionCounts.saveCounts();
     }

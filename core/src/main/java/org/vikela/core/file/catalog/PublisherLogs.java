@@ -16,6 +16,8 @@ import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.RosterEntry;
+import org.vikela.core.identity.WithdrawalTimes;
+import org.vikela.core.kernel.Age;
 import org.vikela.core.kernel.DamagedItem;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
@@ -46,8 +48,8 @@ public final class PublisherLogs {
   /** Absent from a page with no expiry, and from a migrated row, which precedes every outage. */
   private static final int SAVED_AGE_TAG = 1;
 
-  /** Follows a page that is sent, unless release 0.4.0 sends it. See {@link ReleaseTimes}. */
-  private static final int RELEASE_TIME_TAG = 1;
+  /** No clock has measured the time since a title file's export. */
+  private static final Age FILE_AGE = new Age(0, 0, true);
 
   private static final String PURPOSE = "vikela catalog log";
 
@@ -66,7 +68,7 @@ public final class PublisherLogs {
     this.membership = membership;
     this.listener = listener;
     releaseTimes = new ReleaseTimes(kernel);
-    membership.addListener(this::onMemberChanged);
+    membership.addCutoffListener(this::onMemberChanged);
   }
 
   /** Returns a value that is equal on two devices if they have the same entries. */
@@ -110,11 +112,11 @@ public final class PublisherLogs {
     return page.getEndSequence();
   }
 
-  /** Writes the fields that follow the exported page that has {@code sequence}. */
+  /** Writes the fields that follow the exported page that has {@code sequence}, unlike in 0.4.0. */
   public void writeReleaseTime(LogId log, int sequence, ByteWriter writer) {
     ReleaseTimes.Part part = releaseTimes.findPart(createKey(log, sequence), sequence);
-    new FieldWriter(writer)
-        .writeLong(RELEASE_TIME_TAG, part == null ? ReleaseTimes.UNKNOWN : part.getReleaseMillis());
+    ReleaseTime time = part == null ? ReleaseTime.UNKNOWN : part.getReleaseTime(kernel.getClock());
+    time.write(new FieldWriter(writer));
   }
 
   /** Returns the titles of the entries that this load discarded for their signer's lost right. */
@@ -127,14 +129,25 @@ public final class PublisherLogs {
    * the stored prefix, or that left its signer while that had no right to publish. Earlier titles
    * thus outlive that right, a revocation and a replacement.
    *
+   * @param refusalListener gets the withdrawal for which the page is refused
    * @return false if the page may verify once more roster entries have arrived
    */
-  public boolean importPage(ByteReader encoded, Member sender) {
-    return importPage(encoded, sender, getWallMillis());
+  public boolean importPage(
+      ByteReader encoded, Member sender, Consumer<RosterEntry> refusalListener) {
+    return importPage(encoded, sender, getWallMillis(), Age.ZERO, refusalListener);
   }
 
-  /** Imports a page that left {@code sender} at {@code sentWallMillis}. */
+  /** Imports a page of a title file that {@code sender} exported at {@code sentWallMillis}. */
   public boolean importPage(ByteReader encoded, Member sender, long sentWallMillis) {
+    return importPage(encoded, sender, sentWallMillis, FILE_AGE, withdrawal -> {});
+  }
+
+  private boolean importPage(
+      ByteReader encoded,
+      Member sender,
+      long sentWallMillis,
+      Age transitAge,
+      Consumer<RosterEntry> refusalListener) {
     LogPage received = LogPage.read(encoded, kernel.getClock().getAgeMicros(), statements);
     LogId log = received.log();
     if (membership.findPublisherEntry(log.publisherIndex(), log.incarnation()) == null) {
@@ -146,15 +159,25 @@ public final class PublisherLogs {
     }
     LogPage page = received.sliceFrom(knownCount);
     LogHead head = computeHead(log, page.entries());
-    long releaseMillis = readReleaseMillis(new FieldReader(encoded), log, sender, sentWallMillis);
-    if (releaseMillis < getCutoffMillis(log) && isSigned(page, head)) {
+    ReleaseTime releaseTime =
+        (log.isSignedBy(sender)
+                ? new ReleaseTime(sentWallMillis, 0, true)
+                : ReleaseTime.read(new FieldReader(encoded)))
+            .addAge(transitAge);
+    WithdrawalTimes.Cutoff cutoff = findCutoff(log);
+    if (cutoff != null && releaseTime.isAfter(cutoff)) {
+      long generation = Member.getGenerationOf(log.incarnation());
+      refusalListener.accept(
+          Objects.requireNonNull(
+              membership.getRoster().findFirstWithdrawal(log.publisherIndex(), generation)));
+    } else if (membership.findWithdrawal(sender) == null && isSigned(page, head)) {
       byte[] key = createKey(log, knownCount);
       if (knownCount % LogPage.MAX_ENTRIES == 0) {
         releaseTimes.deleteParts(key);
       } else if (!releaseTimes.hasParts(key)) {
-        releaseTimes.addPart(key, loadPage(log, knownCount), ReleaseTimes.UNKNOWN);
+        releaseTimes.addPart(key, loadPage(log, knownCount), ReleaseTime.UNKNOWN);
       }
-      releaseTimes.addPart(key, page, releaseMillis);
+      releaseTimes.addPart(key, page, releaseTime);
       savePage(page, head);
       if (kernel.hasSpareSpace()) {
         // The app may report the entries after this step, so a crash must not undo them.
@@ -236,25 +259,8 @@ public final class PublisherLogs {
     kernel.getTransaction().getLostRows().reportItem(DamagedItem.Kind.CATALOG, deviceId, true);
   }
 
-  private long readReleaseMillis(
-      FieldReader fields, LogId log, Member sender, long sentWallMillis) {
-    if (membership.findWithdrawal(sender) != null) {
-      return Long.MAX_VALUE;
-    }
-    return log.isSignedBy(sender)
-        ? sentWallMillis
-        : fields.getLong(RELEASE_TIME_TAG, ReleaseTimes.UNKNOWN);
-  }
-
-  /** Returns the earliest release time that is refused. */
-  private long getCutoffMillis(LogId log) {
-    RosterEntry end =
-        membership
-            .getRoster()
-            .findFirstWithdrawal(log.publisherIndex(), Member.getGenerationOf(log.incarnation()));
-    return end == null
-        ? Long.MAX_VALUE
-        : Math.min(end.getSigningWallMillis(), Long.MAX_VALUE - 1) + 1;
+  private WithdrawalTimes.@Nullable Cutoff findCutoff(LogId log) {
+    return membership.findCutoff(log.publisherIndex(), log.incarnation());
   }
 
   private long getWallMillis() {
@@ -276,15 +282,22 @@ public final class PublisherLogs {
   }
 
   private boolean isReleasedAfterCutoff(LogId log, int sequence) {
-    long cutoffMillis = getCutoffMillis(log);
-    return cutoffMillis != Long.MAX_VALUE
-        && releaseTimes.hasLatePart(createKey(log, sequence), cutoffMillis);
+    WithdrawalTimes.Cutoff cutoff = findCutoff(log);
+    return cutoff != null && releaseTimes.hasLatePart(createKey(log, sequence), cutoff);
   }
 
-  /** Deletes the entries that were released from {@code cutoffMillis} on, and returns the rest. */
-  private @Nullable LogPage truncatePage(LogPage page, long cutoffMillis) {
+  /**
+   * Deletes the entries that were released after {@code cutoff}, or all if it is null, and returns
+   * the rest.
+   */
+  private @Nullable LogPage truncatePage(LogPage page, WithdrawalTimes.@Nullable Cutoff cutoff) {
     byte[] key = createKey(page.log(), page.firstSequence());
-    LogPage rest = releaseTimes.truncatePage(key, page, cutoffMillis);
+    LogPage rest = null;
+    if (cutoff == null) {
+      releaseTimes.deleteParts(key);
+    } else {
+      rest = releaseTimes.truncatePage(key, page, cutoff);
+    }
     writeRow(page.log(), key, rest == null ? null : encodeRow(rest));
     for (LogEntry entry : (rest == null ? page : page.sliceFrom(rest.getEndSequence())).entries()) {
       if (entry.statement() instanceof TitleStatement statement) {
@@ -308,7 +321,7 @@ public final class PublisherLogs {
       return false;
     }
     if (truncatedLogs.contains(log) || isReleasedAfterCutoff(log, page.firstSequence())) {
-      page = truncatePage(page, truncatedLogs.add(log) ? getCutoffMillis(log) : Long.MIN_VALUE);
+      page = truncatePage(page, truncatedLogs.add(log) ? findCutoff(log) : null);
       if (page == null) {
         return true;
       }

@@ -4,42 +4,50 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.PublicKeys;
+import org.vikela.core.identity.WithdrawalTimes;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.platform.Table;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldReader;
+import org.vikela.core.wire.FieldWriter;
 
 /**
- * When the entries of each received page left their signer, by the wall clock of their first
- * receiver, or by the export time of the signer's title file. In a session, a stolen publisher
- * cannot make the release time earlier.
+ * The {@link ReleaseTime} of the entries of each received page. In a session, a stolen publisher
+ * cannot make it earlier.
  */
 final class ReleaseTimes {
-  /** The time of this handset's own entries, and of those that release 0.4.0 stored or relayed. */
-  static final long UNKNOWN = Long.MIN_VALUE;
-
   /**
-   * By page key: for each received part, its end sequence, release and arrival times (8 each) and
-   * signature.
+   * By page key: for each received part, its end sequence, the age clock and the date at its
+   * arrival (8 each), and a length before its signature and the fields of its release time.
    */
   private static final Table TABLE = new Table(48, "catalog_release_time");
 
-  /** {@code signature} covers the log up to {@code endSequence}, so the page can end there. */
-  record Part(int endSequence, long wallMillis, long arrivalMillis, byte[] signature) {
-    /** Both clocks must agree, so that one that is ahead cannot delete a title on every device. */
-    long getReleaseMillis() {
-      return Math.min(wallMillis, arrivalMillis);
+  /**
+   * {@code signature} covers the log up to {@code endSequence}, so the page can end there.
+   *
+   * @param received the release time when the age clock read {@code arrivalMicros}
+   */
+  record Part(
+      int endSequence,
+      long arrivalMicros,
+      long arrivalMillis,
+      byte[] signature,
+      ReleaseTime received) {
+    /** Both dates must agree, so that one that is ahead cannot delete a title on every device. */
+    ReleaseTime getReleaseTime(DeviceClock clock) {
+      return received
+          .limitDate(arrivalMillis - received.ageMicros() / Micros.MILLISECOND)
+          .addAge(clock.getAgeSince(arrivalMicros));
     }
 
     LogPage truncatePage(LogPage page) {
       List<LogEntry> entries = page.entries().subList(0, endSequence - page.firstSequence());
       return new LogPage(page.log(), page.firstSequence(), entries, signature);
-    }
-
-    boolean isLate(long cutoffMillis) {
-      return getReleaseMillis() >= cutoffMillis;
     }
   }
 
@@ -49,6 +57,14 @@ final class ReleaseTimes {
   ReleaseTimes(Kernel kernel) {
     transaction = kernel.getTransaction();
     clock = kernel.getClock();
+    if (kernel.isCheckpointLost()) {
+      transaction
+          .getCommitted()
+          .scan(
+              TABLE,
+              (key, row) ->
+                  decodeParts(row).forEach(part -> clock.observeStamp(part.arrivalMicros())));
+    }
   }
 
   /** Returns the received part of the page under {@code key} that contains {@code sequence}. */
@@ -65,30 +81,35 @@ final class ReleaseTimes {
         .anyMatch(lostKey -> Arrays.equals(lostKey, key));
   }
 
-  boolean hasLatePart(byte[] key, long cutoffMillis) {
-    return listParts(key).stream().anyMatch(part -> part.isLate(cutoffMillis));
+  boolean hasLatePart(byte[] key, WithdrawalTimes.Cutoff cutoff) {
+    return listParts(key).stream().anyMatch(part -> part.getReleaseTime(clock).isAfter(cutoff));
   }
 
   boolean hasParts(byte[] key) {
     return transaction.get(TABLE, key) != null;
   }
 
-  void addPart(byte[] key, LogPage part, long wallMillis) {
+  void addPart(byte[] key, LogPage part, ReleaseTime releaseTime) {
     List<Part> parts = listParts(key);
     parts.add(
         new Part(
-            part.getEndSequence(), wallMillis, clock.getReading().wallMillis(), part.signature()));
+            part.getEndSequence(),
+            clock.getAgeMicros(),
+            clock.getReading().wallMillis(),
+            part.signature(),
+            releaseTime));
     saveParts(key, parts);
   }
 
   /**
-   * Deletes the parts from the first that was released at {@code cutoffMillis} or later, and
-   * returns what remains of {@code page}, if anything does.
+   * Deletes the parts from the first that was released after {@code cutoff}, and returns what
+   * remains of {@code page}, if anything does.
    */
-  @Nullable LogPage truncatePage(byte[] key, LogPage page, long cutoffMillis) {
+  @Nullable LogPage truncatePage(byte[] key, LogPage page, WithdrawalTimes.Cutoff cutoff) {
     List<Part> parts = listParts(key);
     int partCount = 0;
-    while (partCount < parts.size() && !parts.get(partCount).isLate(cutoffMillis)) {
+    while (partCount < parts.size()
+        && !parts.get(partCount).getReleaseTime(clock).isAfter(cutoff)) {
       partCount++;
     }
     saveParts(key, parts.subList(0, partCount));
@@ -103,16 +124,26 @@ final class ReleaseTimes {
   }
 
   private List<Part> listParts(byte[] key) {
-    List<Part> parts = new ArrayList<>();
     byte[] row = transaction.get(TABLE, key);
-    ByteReader reader = new ByteReader(row != null ? row : new byte[0]);
+    return decodeParts(row != null ? row : new byte[0]);
+  }
+
+  private static List<Part> decodeParts(byte[] row) {
+    List<Part> parts = new ArrayList<>();
+    ByteReader reader = new ByteReader(row);
     while (reader.hasRemaining()) {
+      int endSequence = reader.readBounded(Integer.MAX_VALUE);
+      long arrivalMicros = reader.readLong();
+      long arrivalMillis = reader.readLong();
+      ByteReader section = reader.readSection();
+      byte[] signature = section.readRaw(PublicKeys.SIGNATURE_BYTES);
       parts.add(
           new Part(
-              reader.readBounded(Integer.MAX_VALUE),
-              reader.readLong(),
-              reader.readLong(),
-              reader.readBytes()));
+              endSequence,
+              arrivalMicros,
+              arrivalMillis,
+              signature,
+              ReleaseTime.read(new FieldReader(section))));
     }
     return parts;
   }
@@ -120,10 +151,12 @@ final class ReleaseTimes {
   private void saveParts(byte[] key, List<Part> parts) {
     ByteWriter row = new ByteWriter();
     for (Part part : parts) {
+      ByteWriter section = new ByteWriter().writeRaw(part.signature());
+      part.received().write(new FieldWriter(section));
       row.writeVarint(part.endSequence())
-          .writeLong(part.wallMillis())
+          .writeLong(part.arrivalMicros())
           .writeLong(part.arrivalMillis())
-          .writeBytes(part.signature());
+          .writeSection(section);
     }
     transaction.writeDeferred(TABLE, key, parts.isEmpty() ? null : row.toByteArray());
   }

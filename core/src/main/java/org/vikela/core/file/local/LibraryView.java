@@ -181,8 +181,9 @@ public final class LibraryView {
         copy == null ? 0 : copy.getHeldBytes(),
         copy != null && copy.isInCustody(),
         copy != null && copy.hasFlag(Copy.Flag.KEPT),
-        !catalog.getConfirmation().isConfirmed()
-            && !catalog.getLogs().isSignedSinceLoad(listing.signer()),
+        catalog.getConfirmation().isWithdrawalForgotten(title)
+            || (!catalog.getConfirmation().isConfirmed()
+                && !catalog.getLogs().isSignedSinceLoad(listing.signer())),
         requests.getState(title.getId()),
         space.findObstacle(title));
   }

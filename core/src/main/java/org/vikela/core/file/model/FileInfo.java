@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param custody whether other devices rely on this copy
  * @param kept whether the app has exempted the title from eviction
  * @param unconfirmed whether the catalog comes from an old or damaged disk and has not been
- *     compared with a peer's since, so that the title may have ended
+ *     compared with a peer's since, or has forgotten this title's withdrawal, so that the title may
+ *     have ended
  * @param obstacle null if nothing on this device prevents the fetch of a live title
  */
 public record FileInfo(

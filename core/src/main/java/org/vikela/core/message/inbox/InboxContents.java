@@ -111,6 +111,19 @@ final class InboxContents {
     }
   }
 
+  /** Removes the mark of {@code retractedId}, and returns true, if it names {@code retraction}. */
+  boolean deleteRetraction(InboxReplica retraction, long retractedId) {
+    byte[] key = encodeSenderKey(retraction, retractedId);
+    boolean named =
+        Arrays.equals(
+            transaction.get(MessageTables.RETRACTION, key),
+            MessageTables.encodeKey(retraction.messageId()));
+    if (named) {
+      transaction.delete(MessageTables.RETRACTION, key);
+    }
+    return named;
+  }
+
   void markRetracted(InboxReplica note, long retractionId) {
     transaction.put(
         MessageTables.RETRACTION,

@@ -2,6 +2,7 @@ package org.vikela.core.message.inbox;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
@@ -107,7 +108,7 @@ public final class InboxEditor {
 
   /**
    * Quarantines the unread and unforwarded notes that arrived after {@code revocation} was signed.
-   * A retraction that applies stays, as its note must not look valid again.
+   * A retraction among them ceases to apply until it is accepted.
    */
   void quarantineUnhandledNotes(Member revocation) {
     long revokedMillis = membership.getRoster().getSignedEntry(revocation).getSigningWallMillis();
@@ -123,9 +124,27 @@ public final class InboxEditor {
           && row.entry().isNote()
           && row.entry().marks().acceptCount() == 0
           && row.origin().wallMillis() > revokedMillis
-          && contents.findRetractedId(row.entry()) == null
           && view.getSenderStatus(row.source().stream()) == SenderStatus.REVOKED) {
+        Long retractedId = contents.findRetractedId(row.entry());
         rows.updateRow(row, row.entry().withQuarantine(true), 0);
+        if (retractedId != null && contents.deleteRetraction(row.entry(), retractedId)) {
+          recordOtherRetractions(revocation.index(), retractedId);
+        }
+      }
+    }
+  }
+
+  /** The index names only the latest retraction of a note. */
+  private void recordOtherRetractions(int senderIndex, long retractedId) {
+    for (long index = 1; index <= rows.getCount(); index++) {
+      InboxRow row =
+          InboxSummaries.getSender(rows.getSummaries().getSummary(index)) == senderIndex
+              ? rows.findRow(index)
+              : null;
+      if (row != null
+          && !row.entry().isGap()
+          && Objects.equals(contents.findRetractedId(row.entry()), retractedId)) {
+        contents.recordRetraction(row.entry());
       }
     }
   }

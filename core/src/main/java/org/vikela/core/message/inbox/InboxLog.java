@@ -65,12 +65,10 @@ public final class InboxLog {
     cancelledNotes = new CancelledNotes(transaction, rows);
     editor.addDeletionListener(
         entry -> facilityNotes.packNote(Objects.requireNonNull(entry.messageId())));
-    membership.addListener(
+    membership.addRevocationListener(
         member -> {
-          if (member.revoked()) {
-            kernel.recordRevocation(member.version());
-            editor.quarantineUnhandledNotes(member);
-          }
+          kernel.recordRevocation(member.version());
+          editor.quarantineUnhandledNotes(member);
         });
     InboxRepair.repairDamage(transaction, rows, contents);
   }

@@ -42,8 +42,7 @@ class PublisherLogsTest {
         new Platform(new MemoryStore(), new MemoryCounter(), new SplittableRandom(1)::nextBytes);
     DeviceClock clock = Kernel.resumeClock(platform.store(), new Reading(0, 0, 0, 0));
     Kernel kernel = new Kernel(platform, DeviceSettings.DEFAULT, clock, 1);
-    return new Catalog(
-        kernel, new Membership(program.getIdentity(memberIndex), kernel.getTransaction()));
+    return new Catalog(kernel, new Membership(program.getIdentity(memberIndex), kernel));
   }
 
   private byte[] signPage(int memberIndex, int firstSequence) {
@@ -74,7 +73,10 @@ class PublisherLogsTest {
   }
 
   private void importPage(Catalog catalog, byte[] page) {
-    catalog.getLogs().importPage(new ByteReader(page), program.getIdentity(PUBLISHER).getMember());
+    catalog
+        .getLogs()
+        .importPage(
+            new ByteReader(page), program.getIdentity(PUBLISHER).getMember(), withdrawal -> {});
   }
 
   private int countImportedTitles(byte[] page) {

@@ -1,0 +1,137 @@
+package org.vikela.core.file.catalog;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Roster;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.platform.CounterRecord;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+
+/**
+ * Names the latest withdrawn titles in the commit counter, so that a restored device knows which
+ * withdrawals it has forgotten. For each title, oldest first, the record has 4 bytes of its key and
+ * the varints of an {@link Entry}.
+ */
+final class WithdrawnTitles {
+  private static final int MAX_RECORD_BYTES = 512;
+
+  /** The title's count of retractions, and the handset that withdrew it. */
+  private record Entry(long retractionCount, int signerIndex, long signerGeneration) {}
+
+  private final Kernel kernel;
+  private final Roster roster;
+  private final Function<Title, @Nullable Listing> withdrawalFinder;
+  private final Map<Integer, Entry> entriesByKey = new LinkedHashMap<>();
+  private final Set<Title> retractedTitles = new LinkedHashSet<>();
+
+  /** Includes the titles that have left the record for lack of space. */
+  private final Set<Title> recordedTitles = new HashSet<>();
+
+  private boolean saved = true;
+
+  WithdrawnTitles(
+      Kernel kernel, Roster roster, Function<Title, @Nullable Listing> withdrawalFinder) {
+    this.kernel = kernel;
+    this.roster = roster;
+    this.withdrawalFinder = withdrawalFinder;
+    ByteReader record = new ByteReader(kernel.readCounterRecord(CounterRecord.WITHDRAWN_TITLES));
+    while (record.hasRemaining()) {
+      entriesByKey.put(
+          record.readInt(),
+          new Entry(
+              record.readVarint(), record.readBounded(Member.MAX_VERSION), record.readVarint()));
+    }
+  }
+
+  /** A revoked or replaced signer's withdrawal does not count, as peers may have discarded it. */
+  boolean isWithdrawalForgotten(Title title) {
+    Entry entry = entriesByKey.get((int) title.getKey());
+    return entry != null
+        && entry.retractionCount() > title.getRetractionCount()
+        && withdrawalFinder.apply(title) == null
+        && roster.findFirstWithdrawal(entry.signerIndex(), entry.signerGeneration()) == null;
+  }
+
+  void onTitleChanged(Title title) {
+    if (title.hasRetractions()) {
+      retractedTitles.add(title);
+      saved = false;
+    }
+  }
+
+  /** The stored withdrawals that the record lacks count as older than those in it. */
+  void finishLoad() {
+    Set<Integer> recordedKeys = new LinkedHashSet<>(entriesByKey.keySet());
+    retractedTitles.forEach(this::updateEntry);
+    for (int key : recordedKeys) {
+      Entry entry = entriesByKey.remove(key);
+      if (entry != null) {
+        entriesByKey.put(key, entry);
+      }
+    }
+  }
+
+  /** Replaces the record. Every applied entry must be committed, or exist on a peer. */
+  void saveRecord() {
+    if (saved) {
+      return;
+    }
+    retractedTitles.forEach(this::updateEntry);
+    int excessBytes = -MAX_RECORD_BYTES;
+    for (int key : entriesByKey.keySet()) {
+      excessBytes += writeEntry(key, new ByteWriter()).size();
+    }
+    ByteWriter record = new ByteWriter();
+    for (int key : new ArrayList<>(entriesByKey.keySet())) {
+      if (excessBytes > 0) {
+        excessBytes -= writeEntry(key, new ByteWriter()).size();
+        entriesByKey.remove(key);
+      } else {
+        writeEntry(key, record);
+      }
+    }
+    if (!Arrays.equals(
+        record.toByteArray(), kernel.readCounterRecord(CounterRecord.WITHDRAWN_TITLES))) {
+      kernel.writeCounterRecord(CounterRecord.WITHDRAWN_TITLES, record.toByteArray());
+    }
+    saved = true;
+  }
+
+  private void updateEntry(Title title) {
+    int key = (int) title.getKey();
+    Listing withdrawal = withdrawalFinder.apply(title);
+    if (withdrawal == null) {
+      recordedTitles.remove(title);
+      if (!isWithdrawalForgotten(title)) {
+        entriesByKey.remove(key);
+      }
+    } else if (recordedTitles.add(title) || entriesByKey.containsKey(key)) {
+      LogId signer = withdrawal.signer();
+      entriesByKey.put(
+          key,
+          new Entry(
+              title.getRetractionCount(),
+              signer.publisherIndex(),
+              Member.getGenerationOf(signer.incarnation())));
+    }
+  }
+
+  private ByteWriter writeEntry(int key, ByteWriter record) {
+    Entry entry = Objects.requireNonNull(entriesByKey.get(key));
+    return record
+        .writeInt(key)
+        .writeVarint(entry.retractionCount())
+        .writeVarint(entry.signerIndex())
+        .writeVarint(entry.signerGeneration());
+  }
+}

@@ -1,5 +1,6 @@
 package org.vikela.core.message;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -9,6 +10,9 @@ import org.vikela.core.identity.ProgramSettings;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.InboxCounts;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.Priority;
+import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestInbox;
 
 class FacilityRetentionTest extends FacilityFixture {
@@ -94,6 +98,33 @@ class FacilityRetentionTest extends FacilityFixture {
     network.runFor(Micros.DAY);
 
     assertThat(readEntries(dayNurse)).containsExactly("DELETED 1-1");
+  }
+
+  @Test
+  void forwarderOfSubmissionsKeepsNoSkippedXmlOnAnotherMember() {
+    authority.getAuthority().setSettings(new ProgramSettings(3_600));
+    authority.pushRoster(dayNurse);
+    nightInbox.runAction(notes -> notes.registerForwarder("openrosa", 0, true));
+    String submission = "<data><meta><instanceID>1</instanceID></meta></data>";
+    sendXml(submission);
+    sendXml("<Patient/>");
+    long retractedId = sendXml(submission.replace('1', '2'));
+    network.runSessions(worker, dayNurse, nightNurse);
+    TestApp.retractNote(worker, retractedId, "");
+    network.runSessions(worker, dayNurse, nightNurse);
+    dayInbox.markEntries(TestInbox.READ, 1, 2, 3, 4);
+
+    network.runFor(Micros.DAY);
+
+    assertThat(readEntries(dayNurse))
+        .containsExactly(submission, "DELETED 2-2", "DELETED 3-3", "DELETED 4-4");
+  }
+
+  private long sendXml(String document) {
+    NoteRequest request =
+        new NoteRequest(
+            CLINIC, document.getBytes(UTF_8), Priority.URGENT, Micros.DAY, "text/xml", null);
+    return worker.call(services -> services.messages().send(request)).messageId();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.vikela.core.message.inbox;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -7,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
@@ -188,9 +190,13 @@ public final class Forwarders implements SharedItems {
       return false;
     }
     boolean forwarded = entry.marks().toMarks().forwarded();
-
-    return (!forwarded && remoteScopes.stream().anyMatch(scope -> isInScope(scope, entry)))
-        || listForwardingMembers(entry)
+    long submissionScope = encodeScope(entry.source().stream().destination(), true);
+    LongPredicate awaitsEntry =
+        scope -> isInScope(scope, entry) && !(scope == submissionScope && isSkippedXml(entry));
+    return (!forwarded && remoteScopes.stream().anyMatch(awaitsEntry::test))
+        || memberScopes.stream()
+            .filter(stated -> awaitsEntry.test(stated.scope))
+            .mapToInt(MemberScope::memberIndex)
             .filter(index -> isColleague(index, entry.source().stream().destination()))
             .anyMatch(index -> !entry.marks().isForwardedBy(index));
   }
@@ -241,9 +247,24 @@ public final class Forwarders implements SharedItems {
   }
 
   private boolean mayBeSubmission(InboxReplica entry) {
-    NoteEnvelope envelope = entry.isNote() ? contents.findEnvelope(entry.encodeContentKey()) : null;
-    NoteContent content = envelope == null ? null : envelope.content();
+    NoteContent content = findNoteContent(entry);
     return content == null ? !entry.isGap() : NoteContent.isSubmissionType(content.contentType());
+  }
+
+  /** An OpenRosa forwarder skips a retracted form and XML with no instanceID, and sets no mark. */
+  private boolean isSkippedXml(InboxReplica entry) {
+    NoteContent content = findNoteContent(entry);
+    // Removing the zero bytes makes the ASCII of UTF-16 and UTF-32 searchable.
+    return content != null
+        && (contents.findRetractionId(entry) != null
+            || !new String(content.body(), StandardCharsets.ISO_8859_1)
+                .replace("\0", "")
+                .contains("instanceID"));
+  }
+
+  private @Nullable NoteContent findNoteContent(InboxReplica entry) {
+    NoteEnvelope envelope = entry.isNote() ? contents.findEnvelope(entry.encodeContentKey()) : null;
+    return envelope == null ? null : envelope.content();
   }
 
   private void saveRow() {

@@ -186,6 +186,24 @@ class FormVersionsTest {
   }
 
   @Test
+  void withdrawalMarksOnlyTheSubmissionsOfItsOwnVersion() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    String firstPath = clinic.publishFile("referral.xml", createForm("Right", 1, ""));
+    clinic.client().deleteResource(clinic.publishFile("referral.xml", createForm("Wrong", 2, "")));
+    clinic.publishFile("referral.xml", createForm("Corrected", 3, ""));
+    TestNode amina = program.startNode("amina", clinic);
+    await().until(() -> listForms(amina).contains("Corrected"));
+
+    String confirmation = submitForm(amina, 1);
+    clinic.waitForValue("/v1/status", "/queues/inbox_count", "1");
+
+    assertThat(clinic.client().getJson("/v1/inbox/1/answers").has("form_withdrawal")).isFalse();
+    assertThat(confirmation).contains("A later version of this form was WITHDRAWN");
+    clinic.client().deleteResource(firstPath);
+    assertThat(clinic.client().getJson("/v1/inbox/1/answers").has("form_withdrawal")).isTrue();
+  }
+
+  @Test
   void submissionOfAReinstatedFormIsNotMarked() throws Exception {
     TestNode clinic = program.startNode("clinic");
     clinic.client().deleteResource(clinic.publishFile("referral.xml", createForm("Right", 1, "")));

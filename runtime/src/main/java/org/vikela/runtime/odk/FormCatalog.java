@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -227,6 +228,19 @@ final class FormCatalog {
     String contentKey = computeContentKey(submission);
     return device.query(
         services -> Optional.ofNullable(services.files().findWithdrawal(contentKey)));
+  }
+
+  /** Returns the withdrawal of the latest version of the form of {@code submission}. */
+  Optional<FileInfo.Withdrawal> findLatestWithdrawal(Element submission) {
+    String contentKey = computeContentKey(submission);
+    return NamedFile.listFiles(device).stream()
+        .filter(
+            file ->
+                file.listing().contentKey().equals(contentKey)
+                    && file.listing().replacedBy() != null)
+        .map(file -> file.listing().withdrawal())
+        .filter(Objects::nonNull)
+        .findFirst();
   }
 
   /** Returns whether a live title has the id and version of the form of {@code submission}. */

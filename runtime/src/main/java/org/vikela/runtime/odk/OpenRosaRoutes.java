@@ -151,15 +151,10 @@ public final class OpenRosaRoutes {
     // Earlier submissions go first.
     QueuedSubmissionSender.drainQueue(device, destination);
     OutboxEntry note = device.call(services -> submission.sendTo(services, destination));
-    Element root = submission.parseRoot();
     return createEnvelope(
         Status.CREATED,
         "submit_success",
-        describeOutcome(note)
-            + catalog
-                .findWithdrawal(root)
-                .map(withdrawal -> describeWithdrawal(withdrawal, catalog.hasLiveForm(root)))
-                .orElse(""));
+        describeOutcome(note) + describeWithdrawal(submission.parseRoot()));
   }
 
   private static String describeOutcome(OutboxEntry note) {
@@ -171,11 +166,20 @@ public final class OpenRosaRoutes {
         + ". The Vikela outbox shows when it is delivered.";
   }
 
-  private static String describeWithdrawal(FileInfo.Withdrawal withdrawal, boolean versionReused) {
-    return (versionReused
-            ? " One of two forms with this version was WITHDRAWN: get the blank form again."
-            : " This form was WITHDRAWN: stop using it.")
-        + (withdrawal.reason().isEmpty() ? "" : " Reason: " + withdrawal.reason());
+  private String describeWithdrawal(Element root) {
+    Optional<FileInfo.Withdrawal> withdrawal = catalog.findWithdrawal(root);
+    String warning;
+    if (!withdrawal.isPresent()) {
+      withdrawal = catalog.findLatestWithdrawal(root);
+      warning = " A later version of this form was WITHDRAWN: stop using this one too.";
+    } else if (catalog.hasLiveForm(root)) {
+      warning = " One of two forms with this version was WITHDRAWN: get the blank form again.";
+    } else {
+      warning = " This form was WITHDRAWN: stop using it.";
+    }
+    return withdrawal
+        .map(found -> warning + (found.reason().isEmpty() ? "" : " Reason: " + found.reason()))
+        .orElse("");
   }
 
   /**

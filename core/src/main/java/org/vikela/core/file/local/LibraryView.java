@@ -119,6 +119,7 @@ public final class LibraryView {
             title ->
                 title.getListings().stream()
                     .filter(hasKey)
+                    .filter(listing -> title.getEffectiveListing(listing).isWithdrawn())
                     .map(listing -> describeWithdrawal(title, listing)))
         .filter(Objects::nonNull)
         .findFirst()

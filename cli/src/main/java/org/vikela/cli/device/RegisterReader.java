@@ -149,8 +149,9 @@ final class RegisterReader {
 
   /** A change of a cell's number format must not revoke its device and invite another. */
   private void rejectReformattedId(String number) {
+    String digits = number.replaceFirst("^0+(?=.)", "");
     Pattern formatted =
-        Pattern.compile("(.*\\D)?0*" + String.join("\\D*", number.split("", number.length())));
+        Pattern.compile("(.*\\D)?0*" + String.join("\\D*", digits.split("", digits.length())));
     deviceIds.stream()
         .filter(id -> findPrevious(id).isEmpty() && formatted.matcher(id).matches())
         .findFirst()

@@ -315,15 +315,23 @@ class SyncCommandTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"enroll, 007", "enroll, CHW24-007", "invite, 007"})
-  void formattedIdDoesNotReplaceItsPlainNumber(String command, String id) throws IOException {
-    assertThat(runProgram(command, "7", "--village", "Kisian")).isZero();
+  @CsvSource({
+    "enroll, 7, 007",
+    "enroll, 7, CHW24-007",
+    "invite, 7, 007",
+    "enroll, 007, 7",
+    "invite, 000, 0",
+    "enroll, 0012, 012"
+  })
+  void formattedIdDoesNotReplaceItsPlainNumber(String command, String knownId, String id)
+      throws IOException {
+    assertThat(runProgram(command, knownId, "--village", "Kisian")).isZero();
     String register = REGISTER + id + ",,Kisian,,\n";
 
     assertThat(runWithRegister("sync", register, "--apply", "--revoke-missing")).isEqualTo(2);
 
-    assertThat(output).contains(id, "as '7'");
-    assertThat(runWithRegister("sync", register + "7,,,,\n")).isZero();
+    assertThat(output).contains(id, "as '" + knownId + "'");
+    assertThat(runWithRegister("sync", register + knownId + ",,,,\n")).isZero();
   }
 
   @ParameterizedTest

@@ -1,0 +1,11 @@
+# `sync --revoke-missing` revoked ids that lost their leading zeros
+
+A tester gave the devices `007` and `012` the ids `7` and `12`, as a spreadsheet does. Both were revoked.
+
+**Cause.** The check for a reformatted id required each zero of the known id.
+
+**Fix.** It ignores the known id's leading zeros.
+
+**Cost.** To replace `007` by a new device `7`, revoke it first.
+
+**Test.** `SyncCommandTest.formattedIdDoesNotReplaceItsPlainNumber`.

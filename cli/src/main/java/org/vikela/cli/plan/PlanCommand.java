@@ -44,7 +44,7 @@ import picocli.CommandLine.Spec;
       "  vikela plan district.xlsx --output runs/links --kinds relay,uplink --changes 3"
     })
 public final class PlanCommand implements Callable<Integer> {
-  private static final int MAX_COUNT = 30;
+  static final int MAX_COUNT = 30;
   private static final int LARGE_WORKER_COUNT = 1_500;
   private static final double MIN_EFFORT = 0.001;
   private static final double MAX_EFFORT = 16;
@@ -137,6 +137,7 @@ public final class PlanCommand implements Callable<Integer> {
               programme, new SearchOptions(changeCount, Set.copyOf(kinds), effort, seed), progress);
     }
     PlanSimulator simulator = new PlanSimulator(plan, settings, outputDirectory);
+    simulator.deleteEarlierRuns();
     simulator.writeScenarios();
     // An interrupted or failed simulation leaves this report, which says that it is unconfirmed.
     Simulations simulations = new Simulations(Map.of());

@@ -26,6 +26,7 @@ import org.vikela.plan.report.Simulations;
 import org.vikela.plan.search.Plan;
 import org.vikela.replay.settings.RunSettings;
 import org.vikela.replay.simulation.Simulator;
+import org.vikela.runtime.store.DurableFiles;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.ScenarioSource;
 import org.vikela.scenario.io.ScenarioWriter;
@@ -36,6 +37,14 @@ import org.vikela.scenario.oracle.OracleTimes;
 record PlanSimulator(Plan plan, RunSettings settings, Path outputDirectory) {
   /** An upper estimate, which limits the number of concurrent runs. */
   private static final long HEAP_BYTES_PER_WORKER = 1_000_000;
+
+  void deleteEarlierRuns() throws IOException {
+    for (Plan.Variant variant : plan.listVariants()) {
+      for (int seedIndex = 0; seedIndex < PlanCommand.MAX_COUNT; seedIndex++) {
+        DurableFiles.deleteRecursively(resolveRunDirectory(variant, seedIndex));
+      }
+    }
+  }
 
   /** Writes the first seed's scenario of each variant, for {@code simulate} and {@code replay}. */
   void writeScenarios() throws IOException {
@@ -92,6 +101,10 @@ record PlanSimulator(Plan plan, RunSettings settings, Path outputDirectory) {
     }
   }
 
+  private Path resolveRunDirectory(Plan.Variant variant, int seedIndex) {
+    return outputDirectory.resolve("runs").resolve(variant.key() + "-" + (seedIndex + 1));
+  }
+
   private ScenarioSource sampleScenario(Plan.Variant variant, int seedIndex) {
     return ProgrammeScenario.sampleScenario(
         plan.programme(), variant.network(), plan.options().seed(), seedIndex);
@@ -101,7 +114,7 @@ record PlanSimulator(Plan plan, RunSettings settings, Path outputDirectory) {
   private Simulations.Run runSimulation(
       Plan.Variant variant, int seedIndex, int threadCount, DoubleConsumer progress)
       throws IOException, InterruptedException, ExecutionException {
-    Path directory = outputDirectory.resolve("runs").resolve(variant.key() + "-" + (seedIndex + 1));
+    Path directory = resolveRunDirectory(variant, seedIndex);
     RunOutput output = new RunOutput(directory);
     Scenario scenario = sampleScenario(variant, seedIndex).load();
     Path historyDirectory =

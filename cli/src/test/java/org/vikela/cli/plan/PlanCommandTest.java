@@ -38,6 +38,17 @@ class PlanCommandTest {
   }
 
   @Test
+  void planDeletesOnlyTheRunsOfAnEarlierPlan() throws IOException {
+    Path runs = directory.resolve("output/runs");
+    Files.createFile(Files.createDirectories(runs.resolve("present-2")).resolve("summary.json"));
+    Path otherRun = Files.createDirectories(runs.resolve("present-slow"));
+
+    assertThat(runPlan(directory, "--simulations=0")).isZero();
+
+    assertThat(runs.toFile().listFiles()).containsExactly(otherRun.toFile());
+  }
+
+  @Test
   void simulationsConfirmThePlan() {
     assertThat(runPlan(directory, "--changes=2", "--simulations=2", "--set=warmup_week_count=0"))
         .as("%s", errors)

@@ -15,6 +15,7 @@ import org.vikela.scenario.io.CsvRow;
 /** Parses times and weekdays. Each method throws {@link ScenarioException} for an invalid cell. */
 final class Cells {
   private static final int MINUTES_PER_DAY = 24 * 60;
+  private static final int MIN_DAYTIME_SLOT = 6 * Slots.PER_HOUR;
   private static final Pattern TIME =
       Pattern.compile("(\\d{1,2})(?:h|[:h.]([0-5]\\d)(?::[0-5]\\d)?)?(?:([ap])\\.?m\\.?)?");
 
@@ -61,6 +62,19 @@ final class Cells {
           column,
           "is before the previous stop at %s; write %s for the afternoon, or list the stops in order"
               .formatted(Slots.formatTime(previousSlot), Slots.formatTime(afternoonSlot)));
+    }
+  }
+
+  /** Throws if the time in {@code column} is before 06:00, and it and {@code endSlot} may be PM. */
+  static void rejectAmbiguousStart(CsvRow row, String column, int endSlot) {
+    int slot = parseSlot(row, column);
+    if (slot < MIN_DAYTIME_SLOT
+        && endSlot < Slots.PER_DAY / 2
+        && !normalizeTime(row, column).contains("a")) {
+      throw row.createFieldError(
+          column,
+          "is at night; write %s for the afternoon, or the text AM after it"
+              .formatted(Slots.formatTime(slot + Slots.PER_DAY / 2)));
     }
   }
 
@@ -124,7 +138,7 @@ final class Cells {
         DAY_FRACTION.matcher(text).matches()
             ? previousSlot >= 13 * Slots.PER_HOUR
             : text.matches("\\d\\d.*");
-    return text.contains("a") || (uses24HourClock && slot >= 6 * Slots.PER_HOUR);
+    return text.contains("a") || (uses24HourClock && slot >= MIN_DAYTIME_SLOT);
   }
 
   private static String normalizeTime(CsvRow row, String column) {

@@ -41,6 +41,17 @@ class ProgrammeReaderTest {
         "village,workers,clinic,km\nMto Mdogo,4,Mto Mdogo,\nKilima,6,Mto Mdogo,7.5\nBonde,3,Mto Mdogo,20\n");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"markets", "meetings"})
+  void eventBeforeSixIsRefusedUnlessItSaysAm(String sheet) throws IOException {
+    writeSheet(sheet, "village,days,start,end\nKilima,Mon,2:00,4:00");
+    assertThatThrownBy(() -> readProgramme(directory))
+        .hasMessageContainingAll(sheet + ".csv:2: start '2:00'", "write 14:00");
+
+    writeSheet(sheet, "village,days,start,end\nKilima,Mon,2:00 AM,4:00\nBonde,Mon,5:00,13:00");
+    assertThat(readProgramme(directory).events()).hasSize(2);
+  }
+
   @Test
   void exampleWorkbookEqualsTheExampleDirectory() throws IOException {
     Programme expected = readProgramme(Path.of("../examples/programme"));

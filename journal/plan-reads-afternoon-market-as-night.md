@@ -1,0 +1,11 @@
+# `plan` held a market from 2:00 to 4:00 at night
+
+A tester wrote those times, and workers arrived at 02:00.
+
+**Cause.** Only couriers' stops were checked for an ambiguous time.
+
+**Fix.** A market or meeting that starts before 06:00 and ends before noon is refused unless its start says AM.
+
+**Cost.** Such an event needs its start as text with AM.
+
+**Test.** `ProgrammeReaderTest.eventBeforeSixIsRefusedUnlessItSaysAm`.

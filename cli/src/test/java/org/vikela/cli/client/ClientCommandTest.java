@@ -55,6 +55,17 @@ class ClientCommandTest {
   }
 
   @Test
+  void waitingForAnAttachmentFailsIfItExpires() throws Exception {
+    program.startNode("amina");
+    Path photo = Files.write(program.getDirectory().resolve("photo.jpg"), new byte[1]);
+    runCommand("amina", "send", "--to=clinic", "--ttl=1", "--attach=" + photo, "Fever");
+    String id = output.toString().split(" ", -1)[1];
+
+    assertThat(runCommand("amina", "attachments", id, "--wait")).isOne();
+    assertThat(output.toString()).contains("expired");
+  }
+
+  @Test
   void inboxReportsWaitingUrgentNotesOnceOnStandardError() throws Exception {
     program.startClinicWithHeldBackNotes();
 

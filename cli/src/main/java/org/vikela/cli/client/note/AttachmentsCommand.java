@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.vikela.cli.client.ClientCommand;
 import org.vikela.cli.client.Deadline;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Parameters;
     })
 public final class AttachmentsCommand extends ClientCommand {
   private static final long POLL_MILLIS = 250;
+  private static final Set<String> ARRIVED_STATES = Set.of("delivered", "complete");
 
   @Parameters(paramLabel = "MESSAGE_ID", description = "The note's id.")
   private String messageId;
@@ -37,7 +39,9 @@ public final class AttachmentsCommand extends ClientCommand {
       description = "Save them in DIR; exit status 1 if this device lacks any.")
   private @Nullable Path outputDirectory;
 
-  @Option(names = "--wait", description = "Wait while any is on its way.")
+  @Option(
+      names = "--wait",
+      description = "Wait while any is on its way; exit status 1 unless all arrive.")
   private boolean wait;
 
   @Mixin private Deadline deadline;
@@ -65,6 +69,9 @@ public final class AttachmentsCommand extends ClientCommand {
       if (wait || !note.path("direction").asText().equals("out")) {
         return 1;
       }
+    }
+    if (wait && !ARRIVED_STATES.containsAll(attachments.findValuesAsText("state"))) {
+      return 1;
     }
     return outputDirectory == null
             || attachments.valueStream().allMatch(saved -> saved.has("output"))

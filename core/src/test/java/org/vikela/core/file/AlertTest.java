@@ -1,6 +1,7 @@
 package org.vikela.core.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.vikela.core.file.FileFixture.CHUNK_BYTES;
 import static org.vikela.core.file.FileFixture.callFiles;
@@ -11,10 +12,12 @@ import org.junit.jupiter.api.Test;
 import org.vikela.core.file.FileFixture.TestFile;
 import org.vikela.core.file.model.Alert;
 import org.vikela.core.file.model.Audience;
+import org.vikela.core.identity.Enrolment;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.testing.ExpectedToFail;
+import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
 
@@ -27,6 +30,17 @@ class AlertTest {
   private final TestDevice otherPublisher = fixture.getDevice(1);
   private final TestDevice worker = fixture.getDevice(2);
   private final TestDevice outsider = fixture.getDevice(3);
+
+  @Test
+  void villageThatHasLeftTheRosterIsRefused() {
+    Audience audience = Audience.ofVillages(List.of("Kisian"));
+    sendAlert(audience);
+    TestAuthority authority = new TestAuthority(network);
+    authority.getAuthority().editMember(new Enrolment("amina", "Amina", "Luanda", false));
+    authority.pushRoster(publisher);
+
+    assertThatThrownBy(() -> sendAlert(audience)).hasMessageContaining("is not in the roster");
+  }
 
   @Test
   void importedAlertRingsOnlyIfItsLifetimeExceedsTheAgeOfTheFile() {

@@ -63,6 +63,7 @@ final class Audiences {
   private Map<Integer, String> getNamesByIndex() {
     if (rosterVersion != membership.getVersion()) {
       rosterVersion = membership.getVersion();
+      namesByIndex.clear();
       for (Member member : membership.listMembers()) {
         namesByIndex.putIfAbsent(member.villageIndex(), member.enrolment().village());
       }

@@ -66,6 +66,21 @@ class StoreEncryptionTest {
   }
 
   @Test
+  void linkedStoreIsMigratedAtItsTarget() throws IOException {
+    TestFiles.extractArchive("/org/vikela/node/release-0.3.0.zip", parent.resolve("program"));
+    Path link = parent.resolve("program/devices/amina/store");
+    Path target = Files.move(link, Files.createDirectory(parent.resolve("disk")).resolve("store"));
+    Files.createSymbolicLink(link, link.getParent().relativize(target));
+    assertThat(TestFiles.listFilesWithText(target, "pending 1")).isNotEmpty();
+
+    disk.openEncryptedStore(link).close();
+
+    assertThat(TestFiles.listFilesWithText(target.getParent(), "pending 1")).isEmpty();
+    assertThat(link.toRealPath()).isEqualTo(target.toRealPath());
+    assertThat(target.resolve(Database.FILE_NAME)).isNotEmptyFile();
+  }
+
+  @Test
   void damagedFilesOfAFormat1StoreAreKeptEncrypted() throws IOException {
     TestFiles.extractArchive("/org/vikela/node/release-0.3.0.zip", parent.resolve("program"));
     Path directory = parent.resolve("program/devices/amina/store");

@@ -45,9 +45,11 @@ final class StoreMigrator {
   private final Path newDirectory;
   private final Path oldDirectory;
 
-  StoreMigrator(StorePorts ports, Path directory) {
+  /** If {@code path} is a symbolic link, its target is swapped, and is absent meanwhile. */
+  StoreMigrator(StorePorts ports, Path path) throws IOException {
     this.ports = ports;
-    this.directory = directory;
+    directory =
+        Files.isSymbolicLink(path) ? path.resolveSibling(Files.readSymbolicLink(path)) : path;
     newDirectory = directory.resolveSibling(directory.getFileName() + ".format2");
     oldDirectory = directory.resolveSibling(directory.getFileName() + ".format1");
   }

@@ -2,15 +2,17 @@ package org.vikela.core;
 
 import java.util.BitSet;
 import java.util.stream.Stream;
+import org.vikela.core.identity.StoredRosterLog;
 import org.vikela.core.message.note.MessageTables;
 
 /** Which values a host stores redundantly at any size, because nothing else can rebuild them. */
 public final class StoreRedundancy {
-  /** The state of notes, without their bodies. */
+  /** The state of notes, without their bodies, and the roster that names their parties. */
   private static final BitSet MIRRORED_TABLE_IDS = new BitSet();
 
   static {
     Stream.of(
+            StoredRosterLog.ENTRIES,
             MessageTables.COPY,
             MessageTables.OUTBOX,
             MessageTables.OUTBOUND_STREAM,

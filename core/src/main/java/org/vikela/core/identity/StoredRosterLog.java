@@ -13,8 +13,8 @@ import org.vikela.core.wire.ByteWriter;
  * The roster that a device started with, and the later entries and group key in its store. Entries
  * stay on flash; the heap holds a bit for each, and the most recently used members.
  */
-final class StoredRosterLog implements RosterLog {
-  static final Table ENTRIES = new Table(2, "roster_update");
+public final class StoredRosterLog implements RosterLog {
+  public static final Table ENTRIES = new Table(2, "roster_update");
   static final Table STATE = new Table(8, "roster_state");
 
   private static final byte[] GROUP_KEY_ROW = {1};

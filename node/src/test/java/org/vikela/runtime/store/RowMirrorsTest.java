@@ -109,7 +109,8 @@ class RowMirrorsTest {
         MessageTables.OUTBOX_TOMBSTONE,
         MessageTables.PACKED_IDEMPOTENCY_KEY,
         MessageTables.PACKED_INBOUND_STREAM,
-        MessageTables.ATTACHMENT_SET);
+        MessageTables.ATTACHMENT_SET,
+        new Table(2, "roster_update"));
   }
 
   /** Writes the row as release 0.4.0 does. */

@@ -12,3 +12,7 @@
   a second receipt is routed again.
 - **Test:** `OverdueSecondReceiptTest.wipeOfAMemberInAnotherVillageEndsTheSuspension` and
   `removalOfAMemberEndsTheSuspensionOfEarlierNotesOnly`.
+- **The script's exit status 2** hides no loss. The script cuts the path as soon as the second member shows the note,
+  and then waits for the sender to show `unconfirmed`. If the second receipt wins that race, the note is `confirmed`, and
+  the wait times out. In six runs that printed the state at the cut, both members had the note every time. The sender
+  had `confirmed` in the one run that timed out, and `pending` in the other five.

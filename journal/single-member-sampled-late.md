@@ -6,4 +6,5 @@
 - **Fix:** The checker also reads the authority's present member count. The rule is the same: the facility has had fewer
   than two members, and the sender knew it.
 - **Cost:** None.
-- **Test:** `BurnTest.soleReceiptInTheStepOfARemovalIsTruthful`.
+- **Test:** `BurnTest.soleReceiptInTheStepOfARemovalIsTruthful`. Since [copies have a grace period](facility-wipes.md#the-grace-period),
+  seed 556 passes without reaching this case, and seed 558 reaches it.

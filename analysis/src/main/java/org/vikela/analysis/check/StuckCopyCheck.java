@@ -22,6 +22,9 @@ final class StuckCopyCheck {
   /** No promise says when a carrier frees an expired copy; one this old counts as leaked. */
   private static final long CARRIER_CLEANUP_MICROS = Micros.PER_DAY;
 
+  /** A facility's note has a grace period of one more lifetime, up to this limit. */
+  private static final long MAX_GRACE_MICROS = 3 * Micros.PER_DAY;
+
   private final CheckedHistory checked;
 
   StuckCopyCheck(CheckedHistory checked) {
@@ -79,11 +82,14 @@ final class StuckCopyCheck {
         arrivalMicros = holding.startMicros();
         receiver = holding.device();
       }
+      long graceMicros = computeGraceMicros(note, holding.device(), shownMicros);
       // A facility's member may hold a note back, or carry it to another member.
       long limitMicros =
           Math.max(
               recipient ? streamDeadlineMicros : 0,
-              holding.device() == destination ? 0 : deadlineMicros + CARRIER_CLEANUP_MICROS);
+              holding.device() == destination
+                  ? 0
+                  : deadlineMicros + graceMicros + CARRIER_CLEANUP_MICROS);
       if (holding.endMicros() == NEVER && extend.applyAsLong(limitMicros) < endMicros) {
         report(holding.device(), endMicros, "still holds ", note);
       }
@@ -97,6 +103,14 @@ final class StuckCopyCheck {
                     .computeLostMicros(arrivalMicros - Micros.PER_HOUR)) {
       report(receiver, arrivalMicros, "received ", note);
     }
+  }
+
+  /** Only the sender keeps an expired note for a facility that no member has shown. */
+  private long computeGraceMicros(OutboxNote note, int holder, long shownMicros) {
+    return checked.getHistory().findFacility(note.getSaved().destination()) != null
+            && (holder == note.getSender() || shownMicros != NEVER)
+        ? Math.min(note.getSaved().ttlMicros(), MAX_GRACE_MICROS)
+        : 0;
   }
 
   private void report(int device, long timeMicros, String action, OutboxNote note) {

@@ -14,6 +14,7 @@ import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
+import org.vikela.core.message.outbox.FacilityOutbox;
 import org.vikela.core.message.outbox.NoteCanceller;
 import org.vikela.core.message.outbox.Outbox;
 import org.vikela.core.message.outbox.OutboxLog;
@@ -26,6 +27,7 @@ public final class NoteRecalls {
   private static final int SCAN_PAGE_SIZE = 256;
 
   private final OutboxLog log;
+  private final FacilityOutbox facilities;
   private final NoteCanceller canceller;
   private final SharedReplies sharedReplies;
   private final CancellationRecord cancellations;
@@ -39,6 +41,7 @@ public final class NoteRecalls {
       CancellationRecord cancellations,
       Function<NoteRequest, OutboxEntry> noteSender) {
     log = outbox.getLog();
+    facilities = outbox.getFacilities();
     canceller = outbox.getCanceller();
     this.sharedReplies = sharedReplies;
     this.cancellations = cancellations;
@@ -107,6 +110,7 @@ public final class NoteRecalls {
     log.markRetracted(
         entry,
         noteSender.apply(request.withAuthor(author).toRetraction(entry.messageId())).messageId());
+    facilities.discardRetractedCopies(entry.destination().index());
   }
 
   /** Returns {@code entry} with the notes that it resends and that resend it, oldest first. */

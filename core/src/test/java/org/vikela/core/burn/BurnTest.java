@@ -112,7 +112,7 @@ class BurnTest {
   /** A roster import leaves one member, who issues a sole receipt in the same step. */
   @Test
   void soleReceiptInTheStepOfARemovalIsTruthful() {
-    assertThat(FacilityRun.runSeed(556)).containsKey("replication SINGLE_MEMBER");
+    assertThat(FacilityRun.runSeed(558)).containsKey("replication SINGLE_MEMBER");
   }
 
   /** In each seed a sender once named a placeholder's successor as its oldest pending note. */

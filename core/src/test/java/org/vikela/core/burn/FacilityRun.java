@@ -85,6 +85,7 @@ final class FacilityRun {
       run.cancelsNotes = cancelsNotes;
       run.runActions();
       run.verifyProgress();
+      run.verifyGracePeriodEnds();
       return run.world.eventCounts;
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError("rerun with -Dburn.facility_seeds=" + seed + ": " + e, e);
@@ -265,10 +266,7 @@ final class FacilityRun {
     live.forEach(this::verifyConfirmed);
 
     network.runFor(NoteWorkload.MAX_TTL_MICROS + Micros.DAY);
-    for (TestDevice device : network.getDevices()) {
-      List<StoredCopy> copies = MessageInspector.listCopies(device.getStore());
-      world.assertTrue(copies.isEmpty(), "copies outlived every expiry", device, copies);
-    }
+    verifyNoCopies(world.listEnrolled());
     List<FacilityNote> probes =
         world.listEnrolled().stream().map(sender -> sendNote(sender, Micros.DAY)).toList();
     meetMembers();
@@ -316,6 +314,21 @@ final class FacilityRun {
         && note.cancellation == null
         && note.expiryMicros > network.getNowMicros() + Micros.HOUR
         && TestApp.getTokenCount(note.sender, note.messageId) > 0;
+  }
+
+  /** A revoked device gets no second receipts, so only time ends its copies of delivered notes. */
+  private void verifyGracePeriodEnds() {
+    if (!world.revoked.isEmpty()) {
+      network.runFor(3 * Micros.DAY);
+      verifyNoCopies(world.revoked);
+    }
+  }
+
+  private void verifyNoCopies(Collection<TestDevice> devices) {
+    for (TestDevice device : devices) {
+      List<StoredCopy> copies = MessageInspector.listCopies(device.getStore());
+      world.assertTrue(copies.isEmpty(), "copies outlived every expiry", device, copies);
+    }
   }
 
   private boolean isLiveAtSender(FacilityNote note) {

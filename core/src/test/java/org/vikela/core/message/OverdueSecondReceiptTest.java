@@ -2,10 +2,12 @@ package org.vikela.core.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestDevice;
 
 class OverdueSecondReceiptTest extends FacilityFixture {
   @Test
@@ -21,6 +23,50 @@ class OverdueSecondReceiptTest extends FacilityFixture {
     network.runSessions(worker, carrier, secondCarrier, nightNurse);
 
     assertThat(readEntries(nightNurse)).containsExactly("referral");
+  }
+
+  @Test
+  void suspendedNoteFollowsALivePathAfterItsMemberFailsSilently() {
+    sendNote("referral");
+    network.runSessions(dayNurse, worker, carrier);
+    dayNurse.crash();
+    network.runFor(Micros.HOUR);
+
+    connectWorkerThroughCarrier(nightNurse);
+
+    assertThat(readEntries(nightNurse)).containsExactly("referral");
+  }
+
+  @Test
+  void overdueNoteWithNoSpareTokenFollowsALivePath() {
+    sendNote("referral");
+    network.runSessions(worker, dayNurse);
+    discardSpareTokens(copy -> true);
+    wipeDevice(dayNurse);
+
+    connectWorkerThroughCarrier(dayNurse);
+
+    assertThat(readEntries(dayNurse)).containsExactly("referral");
+  }
+
+  @Test
+  void holdersOfAnOverdueNoteDoNotExchangeItsBodyAgain() {
+    String text = "x".repeat(20_000);
+    sendNote(text);
+    network.runSessions(worker, carrier, dayNurse, worker);
+    network.runFor(3 * Micros.DAY);
+    AtomicLong sentBytes = new AtomicLong();
+    network
+        .getRadio()
+        .setFrameFilter(
+            (sender, frame) -> {
+              sentBytes.addAndGet(frame.length);
+              return frame;
+            });
+
+    network.runSessions(worker, carrier);
+
+    assertThat(sentBytes.get()).isBetween(1L, (long) text.length());
   }
 
   @Test
@@ -62,5 +108,11 @@ class OverdueSecondReceiptTest extends FacilityFixture {
     long laterId = sendNote("later");
     network.runSessions(nightNurse, worker, carrier);
     assertThat(TestApp.getTokenCount(carrier, laterId)).isZero();
+  }
+
+  private void connectWorkerThroughCarrier(TestDevice member) {
+    network.getRadio().startContact(carrier, member);
+    network.getRadio().startContact(worker, carrier);
+    network.runFor(10 * Micros.MINUTE);
   }
 }

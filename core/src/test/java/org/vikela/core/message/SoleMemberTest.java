@@ -47,6 +47,19 @@ class SoleMemberTest extends FacilityFixture {
   }
 
   @Test
+  void carrierTakesANoteAgainWhoseReceiptPrecedesAKnownWipe() {
+    leaveOneMember();
+    sendNote("referral");
+    network.runSessions(worker, carrier, dayNurse);
+    wipeDevice(dayNurse);
+    network.runSessions(dayNurse, secondCarrier, worker, carrier);
+
+    network.runSessions(worker, carrier, dayNurse);
+
+    assertThat(readEntries(dayNurse)).containsExactly("referral");
+  }
+
+  @Test
   void replacementHandsetConfirmsANoteForTheEarlierKeyThroughACarrier() {
     leaveOneMember();
     long messageId = TestAttachments.sendReferral(worker, CLINIC);

@@ -50,6 +50,8 @@ class FacilityNotesTest {
         "#overdue-list", "To Ward Dispensary", "Delivered", "Only one phone at Ward Dispensary");
     browser.saveScreenshot("one-member");
     clinic.stopNode();
+    // Until its grace period ends, the sender would deliver the note itself.
+    amina.waitForValue("/v1/status", "/queues/stored_bytes", "0");
 
     TestNode juma = startNode("juma", amina);
     amina.deliverNote("ward", "She has left with her mother.");

@@ -5,6 +5,7 @@ import org.vikela.core.kernel.Age;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.message.facility.SecondReceipt;
 import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.ReceiptHash;
 import org.vikela.core.message.note.SealedNote;
@@ -35,6 +36,7 @@ public final class Copy implements RoutedNote {
   private static final int EXPORTED_TAG = 10;
   private static final int PLACEHOLDER_TAG = 11;
   private static final int SPARE_KEPT_TAG = 12;
+  private static final int RETAINED_TAG = 13;
 
   private final long messageId;
   private final long hashSuffix;
@@ -71,6 +73,7 @@ public final class Copy implements RoutedNote {
   private boolean exported;
   private boolean placeholder;
   private boolean spareKept;
+  private boolean retained;
 
   /**
    * Describes {@code note}, which had {@code age} at {@code stampMicros}. It has no token until a
@@ -122,6 +125,7 @@ public final class Copy implements RoutedNote {
     exported = fields.getBoolean(EXPORTED_TAG);
     placeholder = fields.getBoolean(PLACEHOLDER_TAG);
     spareKept = fields.getBoolean(SPARE_KEPT_TAG);
+    retained = fields.getBoolean(RETAINED_TAG);
     fragment = fields.getBoolean(FRAGMENT_TAG);
     mayHaveLeft = true;
   }
@@ -140,6 +144,7 @@ public final class Copy implements RoutedNote {
             .writeBoolean(EXPORTED_TAG, exported)
             .writeBoolean(PLACEHOLDER_TAG, placeholder)
             .writeBoolean(SPARE_KEPT_TAG, spareKept)
+            .writeBoolean(RETAINED_TAG, retained)
             .writeBoolean(FRAGMENT_TAG, fragment);
     return (excessCode == 0 ? fields : fields.writeVarint(EXCESS_TAG, excessCode)).toByteArray();
   }
@@ -206,6 +211,23 @@ public final class Copy implements RoutedNote {
   @Override
   public long getExpiryMicros() {
     return createdMicros + lifetimeSeconds * Micros.SECOND;
+  }
+
+  /** Returns when the copy ends if its facility has issued a first receipt but no second. */
+  public long getGraceEndMicros() {
+    return getExpiryMicros() + SecondReceipt.computeGraceMicros(lifetimeSeconds * Micros.SECOND);
+  }
+
+  /**
+   * Returns whether the expiry of this own copy is reported, and it stays until {@link
+   * #getGraceEndMicros} in case its facility loses the note.
+   */
+  public boolean isRetained() {
+    return retained;
+  }
+
+  void markRetained() {
+    retained = true;
   }
 
   /** Returns whether this is a part of an attachment, which is in no stream and never urgent. */

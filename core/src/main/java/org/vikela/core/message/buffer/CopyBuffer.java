@@ -6,18 +6,13 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.kernel.DamagedItem;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
-import org.vikela.core.kernel.LostRows;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Timers;
 import org.vikela.core.kernel.Transaction;
-import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.NoteEvent.CopyHeld;
 import org.vikela.core.message.api.NoteEvent.CopyHeld.Cause;
 import org.vikela.core.message.note.IdIndex;
@@ -26,9 +21,7 @@ import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.message.note.StreamId;
 import org.vikela.core.platform.StoreReader;
-import org.vikela.core.platform.Table;
 import org.vikela.core.platform.TableMigration;
-import org.vikela.core.wire.ByteReader;
 
 /**
  * The device's own and relayed copies. Each has at least one token. A sealed note is written once
@@ -74,6 +67,7 @@ public final class CopyBuffer {
   private int placeholderCount;
   private int ownFragmentCount;
   private int relayedFragmentCount;
+  private int retainedCount;
   private int urgentCount;
   private long storedBytes;
 
@@ -92,7 +86,7 @@ public final class CopyBuffer {
     takers = new TakerLog(kernel);
     spareTokens = new SpareTokenRecord(kernel);
     List<Copy> stored = readCopies(transaction.getCommitted());
-    dropIncompleteCopies(stored);
+    CopyRepair.dropIncompleteCopies(transaction, stored, this::isOwn);
     clock = kernel.getClock();
     stored.forEach(copy -> copy.applyProvenOutages(clock));
     kernel.addAgeListener(() -> sorted.getAll().forEach(copy -> copy.applyProvenOutages(clock)));
@@ -152,44 +146,6 @@ public final class CopyBuffer {
     if (!fencedCopies.isEmpty()) {
       rewriteTimer.scheduleAfter(Micros.MILLISECOND);
     }
-  }
-
-  /**
-   * Destroys what is left of each copy that lost its row or its body; no token is revived. An own
-   * copy keeps its row, as the outbox replaces its body.
-   */
-  private void dropIncompleteCopies(List<Copy> stored) {
-    LostRows lostRows = transaction.getLostRows();
-    if (!lostRows.affectsAny(MessageTables.COPY, MessageTables.SEALED_NOTE)) {
-      return;
-    }
-    Set<Long> incompleteIds = new TreeSet<>();
-    if (lostRows.hasUnknownRows()) {
-      transaction
-          .getCommitted()
-          .scan(MessageTables.SEALED_NOTE, (key, row) -> incompleteIds.add(decodeKey(key)));
-      for (Copy copy : stored) {
-        if (!incompleteIds.remove(copy.getMessageId())) {
-          incompleteIds.add(copy.getMessageId());
-        }
-      }
-    }
-    for (Table table : List.of(MessageTables.COPY, MessageTables.SEALED_NOTE)) {
-      lostRows.listKeys(table).forEach(key -> incompleteIds.add(decodeKey(key)));
-    }
-    stored.stream().filter(this::isOwn).forEach(copy -> incompleteIds.remove(copy.getMessageId()));
-    for (long messageId : incompleteIds) {
-      transaction.delete(MessageTables.COPY, MessageTables.encodeKey(messageId));
-      transaction.delete(MessageTables.SEALED_NOTE, MessageTables.encodeKey(messageId));
-      transaction.audit(new CopyHeld(messageId, 0, Cause.DROPPED, CopyHeld.NO_PEER));
-    }
-    for (Copy copy : stored) {
-      if (incompleteIds.contains(copy.getMessageId())) {
-        lostRows.reportItem(
-            DamagedItem.Kind.RELAYED_NOTE, MessageIds.format(copy.getMessageId()), true);
-      }
-    }
-    stored.removeIf(copy -> incompleteIds.contains(copy.getMessageId()));
   }
 
   public static List<Copy> readCopies(StoreReader store) {
@@ -253,8 +209,9 @@ public final class CopyBuffer {
   }
 
   /**
-   * Returns a new list of the copies that expire after {@code nowMicros}. The loop is short, so its
-   * cache misses overlap; a caller's longer loop over the result then has none.
+   * Returns a new list of the copies whose grace period, if they have one, ends after {@code
+   * nowMicros}. The loop is short, so its cache misses overlap; a caller's longer loop over the
+   * result then has none.
    */
   public List<Copy> listUnexpiredCopies(long nowMicros) {
     return sorted.listUnexpired(nowMicros);
@@ -390,6 +347,14 @@ public final class CopyBuffer {
     saveDeferred(ownCopy);
   }
 
+  /** Marks {@code ownCopy} as {@link Copy#isRetained retained} in this step. */
+  public void retainCopy(Copy ownCopy) {
+    updateTotals(ownCopy, -1);
+    ownCopy.markRetained();
+    updateTotals(ownCopy, 1);
+    transaction.put(MessageTables.COPY, encodeKey(ownCopy), ownCopy.encodeRow());
+  }
+
   public int getPlaceholderCount() {
     return placeholderCount;
   }
@@ -429,7 +394,7 @@ public final class CopyBuffer {
    */
   void markUrgent(List<Copy> copies, long startMicros, int sourceIndex) {
     for (Copy copy : copies) {
-      urgentCount += copy.isUrgent() ? 0 : 1;
+      urgentCount += copy.isUrgent() || copy.isRetained() ? 0 : 1;
       copy.markUrgent(startMicros);
       changes.addCopy(copy, sourceIndex);
     }
@@ -449,13 +414,13 @@ public final class CopyBuffer {
     return ownFragmentCount;
   }
 
-  /** Counts notes, not fragments, as does {@link #getRelayedCount}. */
+  /** Counts notes, not fragments or retained copies, as does {@link #getRelayedCount}. */
   public int getOwnCount() {
     return ownCount;
   }
 
   public int getRelayedCount() {
-    return copiesById.size() - ownCount - ownFragmentCount - relayedFragmentCount;
+    return copiesById.size() - ownCount - ownFragmentCount - relayedFragmentCount - retainedCount;
   }
 
   public int getUrgentCount() {
@@ -474,6 +439,10 @@ public final class CopyBuffer {
 
   private void updateTotals(Copy copy, int sign) {
     storedBytes += (long) sign * copy.getSizeBytes();
+    if (copy.isRetained()) {
+      retainedCount += sign;
+      return;
+    }
     urgentCount += copy.isUrgent() ? sign : 0;
     if (copy.isFragment() && isOwn(copy)) {
       ownFragmentCount += sign;
@@ -486,10 +455,6 @@ public final class CopyBuffer {
     } else {
       quota.updateUsage(copy, sign);
     }
-  }
-
-  private static long decodeKey(byte[] key) {
-    return new ByteReader(key).readLong();
   }
 
   private static byte[] encodeKey(Copy copy) {

@@ -59,7 +59,7 @@ final class SortedCopies {
     int count = 0;
     for (int index = 0; index < unexpired.length; index++) {
       Copy copy = copies.get(index);
-      if (copy.getExpiryMicros() > nowMicros) {
+      if (copy.getGraceEndMicros() > nowMicros) {
         unexpired[count++] = copy;
       }
     }

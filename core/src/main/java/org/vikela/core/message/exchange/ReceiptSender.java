@@ -2,10 +2,13 @@ package org.vikela.core.message.exchange;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.message.buffer.Copy;
+import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.buffer.PlaceholderStore;
 import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.gossip.Topic;
@@ -26,6 +29,7 @@ import org.vikela.core.wire.MalformedDataException;
 final class ReceiptSender {
   private final Session session;
   private final Membership membership;
+  private final CopyBuffer buffer;
   private final Receipts receipts;
   private final SecondReceipts secondReceipts;
   private final PlaceholderStore placeholders;
@@ -35,7 +39,8 @@ final class ReceiptSender {
   ReceiptSender(Session session, Membership membership, Relay relay) {
     this.session = session;
     this.membership = membership;
-    placeholders = relay.buffer().getPlaceholders();
+    buffer = relay.buffer();
+    placeholders = buffer.getPlaceholders();
     receipts = relay.receipts();
     secondReceipts = relay.secondReceipts();
   }
@@ -57,6 +62,14 @@ final class ReceiptSender {
             : findProof(note);
     if (receipt != null) {
       sendRumor(receipts, receipt, 0);
+    }
+  }
+
+  /** Sends any first receipt of an offered note whose {@code reply} states only a token count. */
+  void sendReceiptOfHeldNote(int idPrefix, Reply reply) {
+    Copy held = reply.tokenCount() > 0 ? buffer.findCopyByPrefix(idPrefix) : null;
+    if (held != null && !held.isFragment() && receipts.isDelivered(held)) {
+      sendRumor(receipts, Objects.requireNonNull(receipts.getLog().find(held.getMessageId())), 0);
     }
   }
 

@@ -2,11 +2,9 @@ package org.vikela.core.message.exchange;
 
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Membership;
-import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
-import org.vikela.core.message.incarnation.Incarnations;
 import org.vikela.core.message.relay.Receipts;
 import org.vikela.core.message.relay.Relay;
 import org.vikela.core.routing.PeerRoute;
@@ -18,9 +16,6 @@ import org.vikela.core.routing.PeerRoute;
  * destination and never leaves it.
  */
 final class TokenPolicy {
-  /** A delivered note waits for its second receipt during the first third of its lifetime. */
-  private static final int LIFETIME_PER_SUSPENSION = 3;
-
   private final int peerIndex;
   private final PeerRoute route;
   private final boolean directOnly;
@@ -28,8 +23,7 @@ final class TokenPolicy {
   private final Membership membership;
   private final CopyBuffer buffer;
   private final Receipts receipts;
-  private final Incarnations incarnations;
-  private final DeviceClock clock;
+  private final ReroutingPolicy rerouting;
   private final int senderTokenCount;
   private final @Nullable Handover handover;
 
@@ -49,8 +43,7 @@ final class TokenPolicy {
     this.membership = membership;
     buffer = relay.buffer();
     receipts = relay.receipts();
-    incarnations = relay.incarnations();
-    clock = kernel.getClock();
+    rerouting = new ReroutingPolicy(kernel.getClock(), relay);
     senderTokenCount = 1 + kernel.getSettings().getManualTokenCount();
     this.handover = handover;
   }
@@ -70,14 +63,14 @@ final class TokenPolicy {
 
   /** Returns whether {@code copy} is still held and has not expired. */
   boolean isLive(Copy copy) {
-    return copy.getTokenCount() > 0 && copy.getExpiryMicros() > clock.getAgeMicros();
+    return copy.getTokenCount() > 0 && !receipts.hasExpired(copy);
   }
 
   /** A sender with no token to give still asks the next hop, which may have the receipt. */
   boolean shouldRelay(Copy copy) {
-    if (buffer.isOwn(copy) && isSuspended(copy)) {
+    if (buffer.isOwn(copy) && rerouting.isSuspended(copy)) {
       // A peer that has the second receipt offers it to the sender unasked.
-      return false;
+      return isNextHop(copy.getDestination());
     }
     return (countRoutableTokens(copy) > 0 && route.shouldOffer(copy))
         || isHandedOver(copy)
@@ -85,18 +78,12 @@ final class TokenPolicy {
         || isNextHop(copy.getDestination());
   }
 
-  /**
-   * Returns whether a delivered note must be routed again: its facility has lost a member's disk,
-   * or its second receipt is late, which suggests that (journal/facility-wipes.md).
-   */
-  boolean isSecondReceiptOverdue(Copy copy) {
-    long createdMicros = copy.getCreatedMicros();
-    boolean late =
-        LIFETIME_PER_SUSPENSION * (clock.getAgeMicros() - createdMicros)
-            >= copy.getExpiryMicros() - createdMicros;
+  /** Returns whether the peer may carry {@code copy} although it knows the first receipt. */
+  boolean canRelayAfterReceipt(Copy copy) {
     return isLive(copy)
+        && !isDirect(copy)
         && receipts.isDelivered(copy)
-        && (late || incarnations.mayHaveLostMemberSince(copy.getDestination(), createdMicros));
+        && (!rerouting.isSuspended(copy) || isNextHop(copy.getDestination()));
   }
 
   boolean isNextHop(int deviceIndex) {
@@ -105,16 +92,18 @@ final class TokenPolicy {
 
   /**
    * Returns the tokens to give now. A destination that asks for any gets one. A note that one
-   * member of a facility has gets no more carriers until its second receipt is overdue.
+   * member of a facility has follows only live paths until its second receipt is overdue.
    */
   int chooseTokenCount(Copy copy, int peerTokenCount) {
     int spareCount = isLive(copy) ? countSpareTokens(copy) : 0;
     if (spareCount == 0 || isDirect(copy)) {
       return Math.min(1, spareCount);
-    } else if (isSuspended(copy)) {
+    }
+    boolean suspended = rerouting.isSuspended(copy);
+    if (suspended && !isNextHop(copy.getDestination())) {
       return 0;
     }
-    int routableCount = countRoutableTokens(copy);
+    int routableCount = suspended ? 0 : countRoutableTokens(copy);
     int tokenCount =
         routableCount > 0
             ? Math.min(routableCount, route.chooseTokenCount(copy, peerTokenCount))
@@ -131,10 +120,6 @@ final class TokenPolicy {
     }
     return Math.max(
         0, nextHop == LivePaths.NO_PATH ? tokenCount : Math.min(tokenCount, spareCount - 1));
-  }
-
-  private boolean isSuspended(Copy copy) {
-    return receipts.isDelivered(copy) && !isSecondReceiptOverdue(copy);
   }
 
   private boolean canRefillSender(Copy copy) {

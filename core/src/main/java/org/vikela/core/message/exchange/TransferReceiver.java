@@ -144,7 +144,10 @@ final class TransferReceiver {
       Rumor renewed = new Rumor(receipt.getContent(), stream.sender(), receipt.isUrgent());
       renewed.addTokens(receipt.getPeerTokenCount());
       receipts.sendRumors(List.of(renewed));
-    } else if (reply.kind() != Reply.Kind.REFUSED && !intake.isForThisDevice(stream)) {
+    }
+    if (reply.secret().length == 0
+        && reply.kind() != Reply.Kind.REFUSED
+        && !intake.isForThisDevice(stream)) {
       transit.forwardBody(body);
     }
   }
@@ -208,6 +211,7 @@ final class TransferReceiver {
 
   /** A receipt is preferred to a report, as it is smaller and may reach the sender. */
   private Reply declineIfCovered(Reply reply, int prefix) {
+    receiptSender.sendReceiptOfHeldNote(prefix, reply);
     receiptSender.sendKnownSecondReceipt(prefix, reply);
     return reply.isAcceptance() && cursors.sendCoveringReport(prefix) ? Reply.COVERED : reply;
   }

@@ -138,9 +138,7 @@ final class TransferSender {
     }
     if (!reply.isAcceptance()) {
       if (!intake.applyReply(copy, reply, peerIndex)
-          || (reply.secret().length > 0
-              && !policy.isDirect(copy)
-              && policy.isSecondReceiptOverdue(copy))) {
+          || (reply.secret().length > 0 && policy.canRelayAfterReceipt(copy))) {
         enqueueBody(copy);
       }
       recordIfHeldBack(copy, reply);

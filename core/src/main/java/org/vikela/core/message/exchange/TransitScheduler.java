@@ -42,6 +42,7 @@ final class TransitScheduler {
   private final Membership membership;
   private final CopyBuffer copies;
   private final Receipts receipts;
+  private final ReroutingPolicy rerouting;
   private final TransitBuffer transit;
   private final LivePaths paths;
   private final IntConsumer pollRequester;
@@ -63,6 +64,7 @@ final class TransitScheduler {
     this.membership = membership;
     copies = relay.buffer();
     receipts = relay.receipts();
+    rerouting = new ReroutingPolicy(clock, relay);
     this.transit = transit;
     this.paths = paths;
     this.pollRequester = pollRequester;
@@ -183,19 +185,31 @@ final class TransitScheduler {
       return true;
     }
 
-    /** Returns the pending notes, then the pinned copies and fragments that have no receipt. */
+    /**
+     * Returns the pending notes, then the pinned copies and fragments that have no receipt, then
+     * the delivered copies that are routed again.
+     */
     private Stream<Copy> streamPendingCopies() {
       return Stream.concat(
-          getPendingNotes().stream(),
-          Stream.concat(pinnedCopies.stream(), copies.getOwnFragments(destination).stream())
-              .filter(copy -> copy.getTokenCount() > 0 && !receipts.isDelivered(copy)));
+              Stream.concat(
+                  getPendingNotes().stream(),
+                  streamPinnedAndFragments().filter(copy -> !receipts.isDelivered(copy))),
+              Stream.concat(copies.getOwnCopies(destination).stream(), streamPinnedAndFragments())
+                  .filter(copy -> receipts.isDelivered(copy) && !rerouting.isSuspended(copy)))
+          .filter(copy -> copy.getTokenCount() > 0 && !receipts.hasExpired(copy))
+          .distinct();
     }
 
-    /** Returns the own notes after those that only await a second receipt. */
+    private Stream<Copy> streamPinnedAndFragments() {
+      return Stream.concat(pinnedCopies.stream(), copies.getOwnFragments(destination).stream());
+    }
+
+    /** Returns the own notes after those that have expired or only await a second receipt. */
     private List<Copy> getPendingNotes() {
       List<Copy> ownCopies = copies.getOwnCopies(destination);
       int start = 0;
-      while (start < ownCopies.size() && receipts.isDelivered(ownCopies.get(start))) {
+      while (start < ownCopies.size()
+          && (ownCopies.get(start).isRetained() || receipts.isDelivered(ownCopies.get(start)))) {
         start++;
       }
       return ownCopies.subList(start, ownCopies.size());
@@ -211,7 +225,7 @@ final class TransitScheduler {
       Iterator<Copy> ownCopies = streamPendingCopies().iterator();
       for (int remainingBytes = ATTEMPT_BYTES; remainingBytes > 0 && ownCopies.hasNext(); ) {
         Copy copy = ownCopies.next();
-        if (copy.getTokenCount() == 1 && copy.getExpiryMicros() > clock.getAgeMicros()) {
+        if (copy.getTokenCount() == 1) {
           selected.add(copy);
           remainingBytes -= TransitBuffer.computeReservationBytes(copy.getSizeBytes());
         }

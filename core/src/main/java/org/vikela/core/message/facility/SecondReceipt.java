@@ -23,6 +23,11 @@ public record SecondReceipt(byte[] receipt, int facility, int signer, byte[] sig
   private static final String PURPOSE = "vikela second receipt";
   private static final String SOLE_PURPOSE = "vikela sole receipt";
 
+  /** Returns how long after its expiry the copies of a note with {@code lifetimeMicros} stay. */
+  public static long computeGraceMicros(long lifetimeMicros) {
+    return Math.min(lifetimeMicros, GRACE_MICROS);
+  }
+
   public static SecondReceipt sign(Membership membership, int facility, byte[] receipt) {
     return signFor(PURPOSE, membership, facility, receipt);
   }

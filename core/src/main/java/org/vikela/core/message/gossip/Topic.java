@@ -30,6 +30,10 @@ public interface Topic {
   /** Verifies {@code rumor}, acts on it and adds it to the log, unless it is known or invalid. */
   void accept(Rumor rumor, int ageSeconds);
 
+  default void dropExpired() {
+    getLog().dropExpired();
+  }
+
   /** Writes the age of the fact that {@code rumor} states, if the topic has ages. */
   default void writeAge(Rumor rumor, ByteWriter writer) {}
 

@@ -47,9 +47,7 @@ final class ExpiryNotices {
     this.cipher = cipher;
   }
 
-  /**
-   * Seals at most one notice for each destination of the discarded own copies in {@code expired}.
-   */
+  /** Seals at most one notice for each destination of the own copies in {@code expired}. */
   void announceExpiries(List<Copy> expired) {
     Set<Integer> destinations = new TreeSet<>();
     for (Copy copy : expired) {
@@ -65,8 +63,11 @@ final class ExpiryNotices {
 
   private boolean isAwaitedBySuccessor(Copy expired) {
     List<Copy> copies = buffer.getOwnCopies(expired.getDestination());
-    int index = -Collections.binarySearch(copies, expired, Copy.SEND_ORDER) - 1;
-    if (index < 0 || index == copies.size()) {
+    int index = Math.abs(Collections.binarySearch(copies, expired, Copy.SEND_ORDER) + 1);
+    while (index < copies.size() && copies.get(index).isRetained()) {
+      index++;
+    }
+    if (index == copies.size()) {
       return false;
     }
     Copy successor = copies.get(index);
@@ -86,6 +87,7 @@ final class ExpiryNotices {
         stream.listFinished(
             facilities.findReceipted(destinationIndex),
             buffer.getOwnCopies(destinationIndex).stream()
+                .filter(copy -> !copy.isRetained())
                 .map(copy -> SendOrder.of(copy.getStream(), copy.getSequence()))
                 .collect(Collectors.toCollection(TreeSet::new)));
     if (finished.ranges().isEmpty()) {

@@ -66,6 +66,7 @@ public final class FacilityOutbox {
     replications =
         TieredTable.forLog(
             transaction, MessageTables.REPLICATION, MessageTables.PACKED_REPLICATION);
+    pending.setRetentionFilter(this::isRetainable);
   }
 
   /**
@@ -74,7 +75,12 @@ public final class FacilityOutbox {
    * a member that was fenced since.
    */
   public boolean needsSecondReceipt(Copy copy) {
-    return needsSecondReceipt(copy.getDestination(), () -> buffer.readHeader(copy))
+    return needsSecondReceipt(copy, () -> buffer.readHeader(copy));
+  }
+
+  /** The same for a {@code copy} that the buffer need not hold. */
+  public boolean needsSecondReceipt(Copy copy, Supplier<NoteHeader> headerReader) {
+    return needsSecondReceipt(copy.getDestination(), headerReader)
         || (membership.findFacility(copy.getDestination()) != null
             && incarnations.mayHaveFencedMemberSince(
                 copy.getDestination(), copy.getCreatedMicros()));
@@ -109,9 +115,8 @@ public final class FacilityOutbox {
           : Replication.UNCONFIRMED;
     }
     SentNote note = log.findByIndex(entry.index());
-    return note != null && buffer.findCopy(note.hash().messageId()) != null
-        ? Replication.PENDING
-        : Replication.UNCONFIRMED;
+    Copy copy = note == null ? null : buffer.findCopy(note.hash().messageId());
+    return copy != null && !copy.isRetained() ? Replication.PENDING : Replication.UNCONFIRMED;
   }
 
   /**
@@ -122,8 +127,7 @@ public final class FacilityOutbox {
   public boolean isLossSuspected(OutboxEntry entry) {
     SentNote note =
         findReplication(entry) == Replication.UNCONFIRMED ? log.findByIndex(entry.index()) : null;
-    long timeoutMicros =
-        entry.ttlMicros() + Math.min(entry.ttlMicros(), SecondReceipt.GRACE_MICROS);
+    long timeoutMicros = entry.ttlMicros() + SecondReceipt.computeGraceMicros(entry.ttlMicros());
     return note != null
         && entry.retractionId() == null
         && (entry.age().estimateMicros() >= timeoutMicros
@@ -131,6 +135,27 @@ public final class FacilityOutbox {
             || !hasSeveralMembers(entry.destination().index())
             || incarnations.mayHaveLostMemberSince(
                 entry.destination().index(), note.getSavedMicros()));
+  }
+
+  /** Discards the retained copies for {@code destination} whose notes are retracted. */
+  public void discardRetractedCopies(int destination) {
+    for (Copy copy : new ArrayList<>(buffer.getCopies(destination))) {
+      if (copy.isRetained() && !isRetainable(copy)) {
+        pending.discardCopy(copy.getHash());
+      }
+    }
+  }
+
+  /** A retracted note must not arrive after its retraction has expired. */
+  private boolean isRetainable(Copy copy) {
+    if (membership.findFacility(copy.getDestination()) == null
+        || !copy.mayHaveLeft()
+        || copy.isPlaceholder()) {
+      return false;
+    }
+    SentFragment form = copy.isFragment() ? sentAttachments.findSealedForm(copy.getHash()) : null;
+    SentNote note = form == null ? log.findByHash(copy.getHash()) : log.findById(form.messageId());
+    return note != null && note.marks().retractionId() == null;
   }
 
   /** Packs the row of the erased note with {@code index}. */
@@ -145,10 +170,11 @@ public final class FacilityOutbox {
     return row == null ? SendOrder.NONE : SendOrder.read(new ByteReader(row));
   }
 
-  /** Returns the first own copy for any {@code destination} that no receipt covers. */
+  /** Returns the first unexpired own copy for any {@code destination} that no receipt covers. */
   public @Nullable Copy findOldestPending(int destination) {
     SendOrder receipted = findReceipted(destination);
     return buffer.getOwnCopies(destination).stream()
+        .filter(copy -> !copy.isRetained())
         .filter(copy -> SendOrder.of(copy.getStream(), copy.getSequence()).isAfter(receipted))
         .findFirst()
         .orElse(null);

@@ -151,7 +151,7 @@ public final class Outbox {
   public void discardCopies(long messageId) {
     SentNote note = requireNote("message_id", messageId);
     attachmentSender.discardFragments(note);
-    if (note.state() == OutboxState.DELIVERED) {
+    if (note.state() == OutboxState.DELIVERED || note.state() == OutboxState.EXPIRED_UNCONFIRMED) {
       pending.discardCopy(note.hash());
     }
   }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Age;
 import org.vikela.core.kernel.Kernel;
@@ -28,8 +29,8 @@ import org.vikela.core.message.note.SendOrder;
 
 /**
  * The sender's own copies. A note is {@code SAVED} exactly while the buffer holds its copy: the
- * commit that deletes the copy reports the outcome, so that happens once. A placeholder is no copy
- * of its note.
+ * commit that deletes or {@link Copy#isRetained retains} the copy reports the outcome, so that
+ * happens once. A placeholder is no copy of its note.
  */
 final class PendingNotes {
   private final Kernel kernel;
@@ -38,10 +39,12 @@ final class PendingNotes {
   private final Timers.Timer expiryTimer;
   private final NavigableSet<Copy> copiesByExpiry =
       new TreeSet<>(
-          Comparator.comparingLong(Copy::getExpiryMicros).thenComparingLong(Copy::getMessageId));
+          Comparator.comparingLong(PendingNotes::getDeadlineMicros)
+              .thenComparingLong(Copy::getMessageId));
   private Consumer<ReceiptHash> discardListener = hash -> {};
 
   private Consumer<List<Copy>> expiryListener = copies -> {};
+  private Predicate<Copy> retentionFilter = copy -> false;
 
   PendingNotes(Kernel kernel, CopyBuffer buffer, OutboxLog log) {
     this.kernel = kernel;
@@ -55,9 +58,14 @@ final class PendingNotes {
     }
   }
 
-  /** Passes the copies that expire in one commit to {@code listener}, once they are discarded. */
+  /** Passes the copies that expire in one commit to {@code listener}, once they are reported. */
   void setExpiryListener(Consumer<List<Copy>> listener) {
     expiryListener = listener;
+  }
+
+  /** Sets the test for the copies that may be retained at their expiry. */
+  void setRetentionFilter(Predicate<Copy> filter) {
+    retentionFilter = filter;
   }
 
   /** Holds a sealed form of a note that was saved when the age clock read {@code savedMicros}. */
@@ -121,13 +129,36 @@ final class PendingNotes {
 
   /** Discards {@code copy}, and reports its note unless damage has destroyed that. */
   void reportFailure(Copy copy, OutboxState state, @Nullable UndeliverableReason reason) {
+    reportOutcome(copy, state, reason);
+    discardCopy(copy.getHash());
+  }
+
+  private void reportOutcome(Copy copy, OutboxState state, @Nullable UndeliverableReason reason) {
     SentNote note = log.findByHash(copy.getHash());
     if (note != null && note.state() == OutboxState.SAVED && note.hash().equals(copy.getHash())) {
       log.setState(note, state, reason);
     }
-    // The absence of the copy also reports that a second receipt did not arrive.
+    // An absent or retained copy also reports that a second receipt did not arrive.
     kernel.getTransaction().requireCommit();
-    discardCopy(copy.getHash());
+  }
+
+  /** A copy with no receipt is also retained, as its first receipt may still be on its way. */
+  private void expireCopy(Copy copy) {
+    reportOutcome(copy, OutboxState.EXPIRED_UNCONFIRMED, null);
+    if (retentionFilter.test(copy)
+        && copy.getGraceEndMicros() > kernel.getClock().getAgeMicros()
+        && kernel.hasSpareSpace()) {
+      copiesByExpiry.remove(copy);
+      buffer.retainCopy(copy);
+      copiesByExpiry.add(copy);
+      scheduleExpiry();
+    } else {
+      discardCopy(copy.getHash());
+    }
+  }
+
+  private static long getDeadlineMicros(Copy copy) {
+    return copy.isRetained() ? copy.getGraceEndMicros() : copy.getExpiryMicros();
   }
 
   private void indexCopies() {
@@ -145,13 +176,13 @@ final class PendingNotes {
         break;
       }
       expired.add(copiesByExpiry.first());
-      reportFailure(copiesByExpiry.first(), OutboxState.EXPIRED_UNCONFIRMED, null);
+      expireCopy(copiesByExpiry.first());
     }
     expiryListener.accept(expired);
   }
 
   private long getNextExpiryMicros() {
-    return copiesByExpiry.isEmpty() ? Long.MAX_VALUE : copiesByExpiry.first().getExpiryMicros();
+    return copiesByExpiry.isEmpty() ? Long.MAX_VALUE : getDeadlineMicros(copiesByExpiry.first());
   }
 
   private void scheduleExpiry() {

@@ -141,8 +141,8 @@ public final class NoteIntake {
   }
 
   private Reply createRelayReply(@Nullable Copy copy, @Nullable Rumor receipt) {
-    // After a receipt, a giver whose second receipt is overdue would send a held fragment again.
-    if (copy != null && (copy.isFragment() || !relay.receipts().isDelivered(copy))) {
+    // After a receipt, a giver whose second receipt is overdue would send a held body again.
+    if (copy != null) {
       return Reply.ofCopy(copy);
     } else if (receipt != null) {
       return Reply.ofReceipt(receipt);
@@ -159,12 +159,12 @@ public final class NoteIntake {
     StreamId stream = note.header().stream();
     Rumor receipt = relay.receipts().findReceipt(note.hash());
     boolean forOwnFacility = stream.destination() != selfIndex && isForThisDevice(stream);
-    if (receipt != null && !forOwnFacility && !isResentForSecondMember(note, receipt)) {
+    Copy copy = new Copy(note, age, stampMicros);
+    if (receipt != null && !forOwnFacility && !isResentForSecondMember(copy, note, receipt)) {
       return Reply.ofReceipt(receipt);
     } else if (!isDeliverable(stream)) {
       return Reply.REFUSED;
     }
-    Copy copy = new Copy(note, age, stampMicros);
     Copy held = buffer.findCopy(note.getMessageId());
     if (isExpired(copy)) {
       return Reply.REFUSED;
@@ -250,12 +250,13 @@ public final class NoteIntake {
    */
   public void refundTokens(Copy debited, @Nullable SealedNote note, int tokenCount, int peerIndex) {
     Copy held = buffer.findCopy(debited.getMessageId());
+    Rumor receipt = relay.receipts().findReceipt(debited.getHash());
     if (held != null) {
       creditTokens(held, tokenCount, Cause.REFUNDED, peerIndex);
     } else if (note != null
         && !isExpired(debited)
         && !relay.inbox().isHeldBack(debited.getMessageId())
-        && relay.receipts().findReceipt(note.hash()) == null
+        && (receipt == null || isResentForSecondMember(debited, note, receipt))
         && isDeliverable(debited.getStream())) {
       buffer.addCopy(debited, note, tokenCount, Cause.REFUNDED, peerIndex);
     }
@@ -282,12 +283,8 @@ public final class NoteIntake {
   }
 
   /** A holder seeks new carriers for a note whose second receipt is overdue. */
-  private boolean isResentForSecondMember(SealedNote note, Rumor receipt) {
-    return relay
-            .outbox()
-            .getFacilities()
-            .needsSecondReceipt(note.header().stream().destination(), note::header)
-        && buffer.findCopy(note.getMessageId()) == null
+  private boolean isResentForSecondMember(Copy copy, SealedNote note, Rumor receipt) {
+    return relay.outbox().getFacilities().needsSecondReceipt(copy, note::header)
         && relay.secondReceipts().findRumor(receipt.getContent()) == null
         && !(note.header().isFragment()
             && relay
@@ -377,7 +374,7 @@ public final class NoteIntake {
   }
 
   private boolean isExpired(Copy copy) {
-    return copy.getExpiryMicros() <= kernel.getClock().getAgeMicros();
+    return relay.receipts().hasExpired(copy);
   }
 
   /** Returns whether an incoming note fits. If not, files give way at the end of this step. */

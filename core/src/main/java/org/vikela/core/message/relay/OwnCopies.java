@@ -41,12 +41,13 @@ public final class OwnCopies {
 
   /** Returns the copies of the notes that were sent as urgent. */
   public List<Copy> listUrgentNotes() {
-    return buffer.listCopies(copy -> buffer.isOwn(copy) && copy.wasSentUrgent());
+    return buffer.listCopies(
+        copy -> buffer.isOwn(copy) && copy.wasSentUrgent() && !copy.isRetained());
   }
 
-  /** Returns whether {@code copy} was discarded or has a receipt. */
+  /** Returns whether {@code copy} was discarded, has expired or has a receipt. */
   public boolean hasEnded(Copy copy) {
-    return copy.getTokenCount() == 0 || receipts.isDelivered(copy);
+    return copy.getTokenCount() == 0 || copy.isRetained() || receipts.isDelivered(copy);
   }
 
   public boolean isDelivered(Copy note) {

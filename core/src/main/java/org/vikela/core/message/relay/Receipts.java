@@ -1,9 +1,13 @@
 package org.vikela.core.message.relay;
 
+import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Priority;
@@ -40,6 +44,7 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
   private static final int MAX_RECEIPTS = 65_536;
 
   private final RumorLog log;
+  private final DeviceClock clock;
   private final Membership membership;
   private final int selfIndex;
   private final CopyBuffer buffer;
@@ -51,6 +56,7 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
   Receipts(
       Kernel kernel, Membership membership, CopyBuffer buffer, Outbox outbox, ChangeQueue changes) {
     log = new RumorLog(kernel, MessageTables.RECEIPT, MAX_RECEIPTS);
+    clock = kernel.getClock();
     this.membership = membership;
     selfIndex = membership.getSelf().index();
     this.buffer = buffer;
@@ -96,6 +102,23 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
     arrivalListener.accept(receipt.getTarget());
   }
 
+  /** Keeps the receipts of the held copies, which {@link #hasExpired} and their takers need. */
+  @Override
+  public void dropExpired() {
+    List<Rumor> neededReceipts =
+        buffer.listCopies(this::isDelivered).stream()
+            .map(copy -> Objects.requireNonNull(findReceipt(copy.getHash())))
+            .collect(Collectors.toList());
+    log.dropExpired();
+    for (Rumor needed : neededReceipts) {
+      Rumor renewed = new Rumor(needed.getContent(), needed.getTarget(), needed.isUrgent());
+      if (needed.hasArrived()) {
+        renewed.markArrived();
+      }
+      log.add(renewed);
+    }
+  }
+
   /** Passes the note's sender to {@code listener} for each receipt from another device. */
   void setArrivalListener(IntConsumer listener) {
     arrivalListener = listener;
@@ -107,6 +130,16 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
   public boolean isDelivered(Copy copy) {
     return membership.findFacility(copy.getDestination()) != null
         && findReceipt(copy.getHash()) != null;
+  }
+
+  /**
+   * Returns whether {@code copy} may no longer travel. A delivered one has a grace period: it can
+   * arrive just before its expiry, and the only member that has it can be lost later.
+   */
+  public boolean hasExpired(Copy copy) {
+    long nowMicros = clock.getAgeMicros();
+    return copy.getExpiryMicros() <= nowMicros
+        && (copy.getGraceEndMicros() <= nowMicros || !isDelivered(copy));
   }
 
   /** Returns the tokens that take a receipt from its origin to the sender. */
@@ -129,6 +162,9 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
     }
     if (log.add(receipt)) {
       changes.addRumor(receipt);
+      if (copy != null && copy.isRetained() && copy.getTokenCount() > 0) {
+        buffer.requeueCopy(copy);
+      }
       if (receipt.getInformedPeer() != Rumor.NO_PEER) {
         observer.onReceipt(receipt.getId(), receipt.getInformedPeer());
       }

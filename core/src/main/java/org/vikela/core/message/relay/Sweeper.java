@@ -6,6 +6,7 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Timers;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
+import org.vikela.core.message.gossip.Topic;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.NoteCipher;
 
@@ -56,14 +57,14 @@ final class Sweeper {
   private void dropExpired(long nowMicros) {
     CopyBuffer buffer = relay.buffer();
     List<Copy> expired =
-        buffer.listCopies(copy -> copy.getExpiryMicros() <= nowMicros && !buffer.isOwn(copy));
+        buffer.listCopies(copy -> relay.receipts().hasExpired(copy) && !buffer.isOwn(copy));
     expired.stream().limit(MessageTables.MAX_NOTES_PER_COMMIT).forEach(buffer::discardCopy);
     nextSweepMicros = nowMicros + SWEEP_INTERVAL_MICROS;
     if (expired.size() > MessageTables.MAX_NOTES_PER_COMMIT) {
       kernel.getTransaction().requireCommit();
       nextSweepMicros = nowMicros + Micros.MILLISECOND;
     }
-    relay.listTopics().forEach(topic -> topic.getLog().dropExpired());
+    relay.listTopics().forEach(Topic::dropExpired);
     relay.cursorCache().dropExpired();
     relay.fragments().dropOrphans(relay.inbox().listHeldBack());
     relay.shared().fragments().dropExpiredReceipts();

@@ -1,0 +1,69 @@
+package org.vikela.analysis;
+
+import static org.vikela.analysis.HistoryBuilder.BODY_DIGEST;
+import static org.vikela.analysis.HistoryBuilder.SENDER;
+import static org.vikela.analysis.HistoryBuilder.createTokenChange;
+import static org.vikela.analysis.HistoryBuilder.toMicros;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.vikela.analysis.finding.Rule;
+import org.vikela.history.CommitEvent;
+import org.vikela.history.CommitEvent.OutboxState;
+import org.vikela.history.CommitEvent.TokenCause;
+import org.vikela.history.RunManifest.FacilityInfo;
+
+/** Who may still hold a facility's expired note when the run ends, after 240 hours. */
+class GracePeriodCheckTest extends CheckFixture {
+  private static final int MEMBER = 1;
+  private static final int FACILITY = HistoryBuilder.DEVICE_COUNT;
+  private static final long MESSAGE_ID = 3;
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, false, 1, 168, true", "3, true, 1, 168, true", "3, false, 1, 168, false",
+    "0, true, 1, 139, false", "3, true, 1, 139, false", "3, true, 188, 12, false"
+  })
+  void onlyTheSenderOrACarrierOfAShownNoteHasAGracePeriod(
+      int holder, boolean shown, double savedHours, double ttlHours, boolean valid) {
+    history.facilities.add(new FacilityInfo("clinic", List.of(MEMBER, 2), 2));
+    history.addCommit(
+        SENDER,
+        savedHours,
+        new CommitEvent.NoteSaved(
+            MESSAGE_ID, FACILITY, 1, 1, 1, true, toMicros(ttlHours), 4, BODY_DIGEST),
+        createTokenChange(MESSAGE_ID, 4, TokenCause.CREATED));
+    if (shown) {
+      CommitEvent.NoteShown entry =
+          new CommitEvent.NoteShown(
+              1, MESSAGE_ID, SENDER, 1, 1, BODY_DIGEST, CommitEvent.StatedAge.UNKNOWN);
+      history.addCommit(
+          MEMBER, savedHours + 1, new CommitEvent.FacilityNoteShown(FACILITY, entry, false));
+    }
+    CommitEvent expiry = new CommitEvent.OutboxChanged(MESSAGE_ID, OutboxState.EXPIRED_UNCONFIRMED);
+    if (holder == SENDER) {
+      history.addCommit(SENDER, savedHours + ttlHours, expiry);
+    } else {
+      history.addCommit(
+          SENDER,
+          savedHours + 1,
+          new CommitEvent.TokensChanged(MESSAGE_ID, 3, TokenCause.GIVEN, holder));
+      history.addCommit(
+          holder,
+          savedHours + 1.1,
+          new CommitEvent.TokensChanged(MESSAGE_ID, 1, TokenCause.RECEIVED, SENDER));
+      history.addCommit(
+          SENDER,
+          savedHours + ttlHours,
+          expiry,
+          createTokenChange(MESSAGE_ID, 0, TokenCause.DROPPED));
+    }
+
+    if (valid) {
+      assertNoViolation();
+    } else {
+      assertViolation(history.checkRun(directory), Rule.REPORTING, "still holds");
+    }
+  }
+}

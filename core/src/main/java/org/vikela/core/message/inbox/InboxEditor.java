@@ -76,7 +76,7 @@ public final class InboxEditor {
             RequestRejectedException.Reason.CONFLICT,
             "inbox entry " + index + " is not quarantined or set aside");
       }
-      latest = mergeMarks(row, row.entry().marks().withAcceptance());
+      latest = mergeMarks(row, row.entry().marks().withAcceptance(row.entry().isQuarantined()));
     }
     return view.createEntry(latest);
   }
@@ -122,16 +122,30 @@ public final class InboxEditor {
               : null;
       if (row != null
           && row.entry().isNote()
-          && row.entry().marks().acceptCount() == 0
+          && row.successorIndex() == 0
+          && row.entry().marks().countQuarantineAcceptances() == 0
           && row.origin().wallMillis() > revokedMillis
           && view.getSenderStatus(row.source().stream()) == SenderStatus.REVOKED) {
         Long retractedId = contents.findRetractedId(row.entry());
-        rows.updateRow(row, row.entry().withQuarantine(true), 0);
+        quarantineRows(row);
         if (retractedId != null && contents.deleteRetraction(row.entry(), retractedId)) {
           recordOtherRetractions(revocation.index(), retractedId);
         }
       }
     }
+  }
+
+  private void quarantineRows(InboxRow latest) {
+    for (InboxRow row = latest; row != null; row = rows.findRow(row.origin().acceptedFromIndex())) {
+      rows.updateRow(row, row.entry().withQuarantine(true), row.successorIndex());
+    }
+  }
+
+  /** A colleague's retry for a records system lifts no quarantine. */
+  private static boolean isAcceptedBy(InboxReplica entry, MarkState merged) {
+    return entry.isQuarantined()
+        ? merged.countQuarantineAcceptances() > entry.marks().countQuarantineAcceptances()
+        : entry.needsAcceptance() && merged.acceptCount() > entry.marks().acceptCount();
   }
 
   /** The index names only the latest retraction of a note. */
@@ -175,7 +189,7 @@ public final class InboxEditor {
     } else if (merged.deleted()) {
       kernel.getTransaction().requireErasure();
       return eraseRow(row, merged);
-    } else if (merged.acceptCount() > previous.acceptCount() && row.entry().needsAcceptance()) {
+    } else if (isAcceptedBy(row.entry(), merged)) {
       return appendSuccessor(row, row.entry().withMarks(merged));
     }
     return merged.equals(previous)

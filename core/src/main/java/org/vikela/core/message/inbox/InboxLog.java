@@ -276,7 +276,7 @@ public final class InboxLog {
     forwarders.observeMarks(replica, MarkState.NONE);
     // The other member may not have heard of a revocation, or may have accepted the note.
     boolean quarantined =
-        replica.marks().acceptCount() == 0
+        replica.marks().countQuarantineAcceptances() == 0
             && (replica.isQuarantined()
                 || (view.getSenderStatus(replica.source().stream()) == SenderStatus.REVOKED
                     && !replica.isBeforeRevocation()));

@@ -13,6 +13,7 @@ import org.vikela.core.wire.FieldWriter;
  * version counts the changes of one mark, so an odd version means that the mark is set.
  *
  * @param acceptCount how often the entry was accepted from quarantine or after being set aside
+ * @param retryCount how many of those acceptances lifted no quarantine; 0 from release 0.4.0
  * @param deleted whether a person deleted the entry; retention acts on each member separately
  * @param forwarderIndexes the members that marked the entry while they had a registered forwarder
  * @param deletedByFormerMember whether this device deleted the entry while it was no member; this
@@ -25,14 +26,15 @@ record MarkState(
     long setAsideVersion,
     String setAsideReason,
     long acceptCount,
+    long retryCount,
     boolean deleted,
     Set<Long> forwarderIndexes,
     boolean deletedByFormerMember) {
-  static final MarkState NONE = new MarkState(0, 0, 0, 0, "", 0, false, Set.of(), false);
-  static final MarkState READ = new MarkState(1, 0, 0, 0, "", 0, false, Set.of(), false);
-  static final MarkState DELETED = new MarkState(0, 0, 0, 0, "", 0, true, Set.of(), false);
+  static final MarkState NONE = new MarkState(0, 0, 0, 0, "", 0, 0, false, Set.of(), false);
+  static final MarkState READ = new MarkState(1, 0, 0, 0, "", 0, 0, false, Set.of(), false);
+  static final MarkState DELETED = new MarkState(0, 0, 0, 0, "", 0, 0, true, Set.of(), false);
   static final MarkState DELETED_BY_FORMER_MEMBER =
-      new MarkState(0, 0, 0, 0, "", 0, false, Set.of(), true);
+      new MarkState(0, 0, 0, 0, "", 0, 0, false, Set.of(), true);
 
   /** Even, and larger than the number of times that anyone changes a mark by hand. */
   private static final long REPLY_VERSION_INCREMENT = 1_000;
@@ -46,6 +48,7 @@ record MarkState(
   private static final int DELETED_TAG = 7;
   private static final int FORWARDER_TAG = 8;
   private static final int FORMER_MEMBER_TAG = 9;
+  private static final int RETRY_COUNT_TAG = 10;
 
   MarkState {
     // A reason may quote the note.
@@ -54,7 +57,7 @@ record MarkState(
   }
 
   static MarkState ofForwarder(long memberIndex) {
-    return new MarkState(0, 0, 0, 0, "", 0, false, Set.of(memberIndex), false);
+    return new MarkState(0, 0, 0, 0, "", 0, 0, false, Set.of(memberIndex), false);
   }
 
   static MarkState decode(FieldReader fields) {
@@ -65,6 +68,7 @@ record MarkState(
         fields.getVarint(SET_ASIDE_TAG, 0),
         fields.getString(REASON_TAG, ""),
         fields.getVarint(ACCEPT_COUNT_TAG, 0),
+        fields.getVarint(RETRY_COUNT_TAG, 0),
         fields.getBoolean(DELETED_TAG),
         new TreeSet<>(fields.listLongs(FORWARDER_TAG)),
         fields.getBoolean(FORMER_MEMBER_TAG));
@@ -78,6 +82,7 @@ record MarkState(
             .writeNonZero(FORWARDED_TAG, forwardedVersion)
             .writeNonZero(SET_ASIDE_TAG, setAsideVersion)
             .writeNonZero(ACCEPT_COUNT_TAG, acceptCount)
+            .writeNonZero(RETRY_COUNT_TAG, retryCount)
             .writeBoolean(DELETED_TAG, deleted)
             .writeBoolean(FORMER_MEMBER_TAG, deletedByFormerMember);
     forwarderIndexes.forEach(index -> fields.writeLong(FORWARDER_TAG, index));
@@ -102,6 +107,10 @@ record MarkState(
     return !deleted && isSet(setAsideVersion);
   }
 
+  long countQuarantineAcceptances() {
+    return acceptCount - retryCount;
+  }
+
   MarkState mergeWith(MarkState other) {
     Set<Long> mergedIndexes = new TreeSet<>(forwarderIndexes);
     mergedIndexes.addAll(other.forwarderIndexes);
@@ -116,6 +125,7 @@ record MarkState(
         Math.max(setAsideVersion, other.setAsideVersion),
         reasonOrder >= 0 ? setAsideReason : other.setAsideReason,
         Math.max(acceptCount, other.acceptCount),
+        Math.max(retryCount, other.retryCount),
         deleted || other.deleted,
         mergedIndexes,
         deletedByFormerMember);
@@ -132,6 +142,7 @@ record MarkState(
             : advanceVersion(advanceVersion(setAsideVersion, false), !reason.isEmpty()),
         reason,
         acceptCount,
+        retryCount,
         deleted,
         forwarderIndexes,
         deletedByFormerMember);
@@ -146,13 +157,14 @@ record MarkState(
         setAsideVersion,
         setAsideReason,
         acceptCount,
+        retryCount,
         deleted,
         forwarderIndexes,
         deletedByFormerMember);
   }
 
   /** Returns the marks of the entry that accepting this one appends. */
-  MarkState withAcceptance() {
+  MarkState withAcceptance(boolean quarantined) {
     return new MarkState(
         readVersion,
         answeredVersion,
@@ -160,6 +172,7 @@ record MarkState(
         advanceVersion(setAsideVersion, false),
         "",
         acceptCount + 1,
+        quarantined ? retryCount : retryCount + 1,
         deleted,
         forwarderIndexes,
         deletedByFormerMember);

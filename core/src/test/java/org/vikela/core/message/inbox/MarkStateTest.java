@@ -46,7 +46,7 @@ class MarkStateTest {
   private MarkState changeState(MarkState state) {
     return switch (random.nextInt(12)) {
       case 0 -> state.mergeWith(MarkState.DELETED);
-      case 1 -> state.withAcceptance();
+      case 1 -> state.withAcceptance(!state.isSetAside());
       default ->
           state.applyUpdate(
               new InboxMarks.Update(

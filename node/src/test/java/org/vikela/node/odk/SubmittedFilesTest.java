@@ -12,7 +12,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Attachment;
+import org.vikela.core.message.api.MessageIds;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.Priority;
 import org.vikela.node.testing.Reply;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
@@ -64,6 +68,27 @@ class SubmittedFilesTest {
     assertThat(clinic.client().getJson("/v1/inbox/1").path("attachments")).hasSize(fileCount);
     assertThat(amina.client().getJson("/v1/messages").at("/messages/0/attachments"))
         .hasSize(fileCount);
+  }
+
+  @Test
+  void resendBetweenTwoRequestsHasTheFilesOfBoth() throws Exception {
+    clinic.stopNode();
+    submitParts(
+        createPart("a.jpg", "image/jpeg", "A") + createPart("*isIncomplete*", "text/plain", "yes"));
+    String firstId = amina.client().getJson("/v1/messages").at("/messages/0/message_id").asText();
+    byte[] document =
+        amina.client().getJson("/v1/messages/" + firstId).path("body_base64").binaryValue();
+    amina.client().postAction("/v1/messages/" + firstId + "/cancel");
+    String expiringId =
+        amina.sendNote(
+            new NoteRequest("clinic", document, Priority.URGENT, Micros.SECOND, "text/xml", null)
+                .withReferences(null, MessageIds.parse(firstId)));
+    amina.waitForState("/v1/messages/" + expiringId, "expired_unconfirmed");
+
+    submitParts(createPart("b.jpg", "image/jpeg", "B"));
+
+    JsonNode files = amina.client().getJson("/v1/messages").at("/messages/2/attachments");
+    assertThat(files.findValuesAsText("name")).containsExactly("a.jpg", "b.jpg");
   }
 
   @Test

@@ -1,10 +1,12 @@
 package org.vikela.runtime.odk;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import org.bouncycastle.util.encoders.Hex;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.Services;
@@ -101,7 +103,36 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
     OutboxEntry last = findLastSentTo(services, firstId, destination);
     return last != null && last.isRecalled()
         ? last
-        : messages.send(request.withReferences(null, latest.messageId()));
+        : messages.send(
+            request
+                .withAttachments(listResentFiles(messages, latest))
+                .withReferences(null, latest.messageId()));
+  }
+
+  /**
+   * Returns this request's files, after those that earlier requests gave the {@code failed} note.
+   */
+  private List<Attachment> listResentFiles(Messages messages, OutboxEntry failed) {
+    NoteContent content = messages.findOutboxContent(failed.messageId());
+    Set<String> names =
+        parts.listFiles().stream()
+            .map(file -> file.getDescriptor().name())
+            .collect(Collectors.toSet());
+    List<Attachment> files = new ArrayList<>();
+    if (content != null && Arrays.equals(content.body(), parts.getDocument())) {
+      for (AttachmentList.Item item : listAttachments(messages, failed)) {
+        AttachmentDescriptor saved = item.descriptor();
+        Attachment file =
+            names.contains(saved.name())
+                ? null
+                : messages.getAttachments().readAttachment(item.id());
+        if (file != null && !saved.isOmitted()) {
+          files.add(Attachment.of(saved.name(), saved.contentType(), file.getContent()));
+        }
+      }
+    }
+    files.addAll(parts.listFiles());
+    return markSuccessor(files, 0);
   }
 
   private static @Nullable OutboxEntry findLatestResend(Messages messages, long messageId) {

@@ -6,7 +6,7 @@
 
 **Cause.** A deleted gap keeps its kind and has no marks, which the forwarder took for a restore.
 
-**Fix.** The API shows it with `deleted`, and the forwarder drops its refusal.
+**Fix.** The API shows it with `deleted`, and the forwarder skips it like a deleted note.
 
 **Cost.** One optional field.
 

@@ -80,6 +80,7 @@ final class EntrySender {
   /** Accepting a quarantined or set-aside entry appends the one that is forwarded. */
   boolean isForwardable(JsonNode entry) {
     return Set.of("message", "gap").contains(entry.path("kind").asText())
+        && !entry.has("deleted")
         && !entry.has("accepted_as")
         && !entry.has("replaced_by")
         && system.supportsEntry(entry);

@@ -185,9 +185,8 @@ public final class Forwarder implements InboxReader.Handler {
 
   /** A retry removes the mark until it succeeds, which that of a retracted form never does. */
   private static boolean canBeMarked(JsonNode entry) {
-    return !entry.path("kind").asText().equals("deleted")
+    return !isDeleted(entry)
         && !entry.path("reason").asText().equals("damaged")
-        && !entry.has("deleted")
         && !entry.has("replaced_by")
         && (!entry.has("accepted_as") || entry.has("retracted_by"));
   }
@@ -230,13 +229,17 @@ public final class Forwarder implements InboxReader.Handler {
 
   /** A restore can bring a deleted note back, and a deleted retraction still applies. */
   private void handleIfDeleted(JsonNode entry) throws IOException, InterruptedException {
-    if (entry.path("kind").asText().equals("deleted")) {
+    if (isDeleted(entry)) {
       cursor.setDeleted(Position.of(entry), true);
       cursor.unpinFields(entry);
       if (entry.has("retracts")) {
         notices.sendDeletedRetraction(entry);
       }
     }
+  }
+
+  private static boolean isDeleted(JsonNode entry) {
+    return entry.path("kind").asText().equals("deleted") || entry.has("deleted");
   }
 
   private void completeProbes() throws IOException, InterruptedException {
@@ -272,10 +275,6 @@ public final class Forwarder implements InboxReader.Handler {
       if (!entry.has("accepted_as") || entry.path("forwarded").asBoolean()) {
         history.setAttempted(position, false);
       }
-      return;
-    } else if (entry.has("deleted")) {
-      cursor.removeOutcome(position);
-      cursor.unpinFields(entry);
       return;
     } else if (cursor.wasDeleted(position)
         || (outcome != null && outcome.marked() && !entry.has("set_aside"))) {

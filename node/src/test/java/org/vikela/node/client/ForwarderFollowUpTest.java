@@ -94,6 +94,7 @@ class ForwarderFollowUpTest {
     clinic.client().deleteResource("/v1/inbox/1");
 
     assertThat(forwardInbox("cursor", 422)).isEmpty();
+    assertThat(forwardInbox("new.cursor", 204)).containsExactly("message");
   }
 
   @Test

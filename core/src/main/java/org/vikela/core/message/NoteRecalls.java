@@ -4,13 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.kernel.RequestRejectedException.Reason;
 import org.vikela.core.message.api.MessageIds;
-import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
@@ -24,7 +21,6 @@ import org.vikela.core.message.relay.SharedReplies;
  * The app's interface for cancelling and retracting sent notes. A repeated call changes nothing.
  */
 public final class NoteRecalls {
-  private static final int SCAN_PAGE_SIZE = 256;
 
   private final OutboxLog log;
   private final FacilityOutbox facilities;
@@ -121,31 +117,19 @@ public final class NoteRecalls {
       chain.addLast(next);
       next = next.resentAs() == null ? null : log.findEntry(next.resentAs());
     }
-    // Only the earlier note of a resend stores the link.
-    for (long endIndex = entry.index() - 1; endIndex > 0; endIndex -= SCAN_PAGE_SIZE) {
-      List<OutboxEntry> page =
-          log.listEntries(Math.max(0, endIndex - SCAN_PAGE_SIZE), SCAN_PAGE_SIZE);
-      for (int index = page.size() - 1; index >= 0; index--) {
-        if (Objects.equals(page.get(index).resentAs(), chain.getFirst().messageId())) {
-          chain.addFirst(page.get(index));
-        }
-      }
+    for (OutboxEntry earlier = log.findResentEntry(entry);
+        earlier != null;
+        earlier = log.findResentEntry(earlier)) {
+      chain.addFirst(earlier);
     }
     return chain;
   }
 
-  /**
-   * Returns whether two notes of a resend chain have one destination and, if stored, one content.
-   */
+  /** Returns whether two notes of a resend chain have one destination and one content. */
   private boolean isSameNote(OutboxEntry first, OutboxEntry second) {
-    NoteContent firstContent = log.findContent(first.messageId());
-    NoteContent secondContent = log.findContent(second.messageId());
     return first.destination().index() == second.destination().index()
-        && (firstContent == null
-            || secondContent == null
-            || (first.index() < second.index()
-                ? secondContent.isRepeatOf(firstContent)
-                : firstContent.isRepeatOf(secondContent)));
+        && log.isRepeat(
+            Math.min(first.index(), second.index()), Math.max(first.index(), second.index()));
   }
 
   private OutboxEntry requireOrdinaryNote(long messageId) {

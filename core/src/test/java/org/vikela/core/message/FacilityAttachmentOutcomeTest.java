@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.Replication;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
@@ -49,6 +50,19 @@ class FacilityAttachmentOutcomeTest extends FacilityFixture {
 
     assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
     assertThat(TestApp.getStatistics(worker).storedBytes()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(message = "but was: PENDING")
+  void refusedAttachmentDoesNotDelayTheConfirmationOfARetractedNote() {
+    long messageId = sendReferral();
+    copyTextOnly(worker, dayNurse);
+    new TestInbox(dayNurse).deleteEntry(1);
+    TestApp.retractNote(worker, messageId, "wrong patient");
+
+    network.runSessions(worker, dayNurse, nightNurse, worker);
+
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.vikela.core.Internals;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.AttachmentId;
@@ -13,6 +14,9 @@ import org.vikela.core.message.api.AttachmentList;
 import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.message.facility.ChangeLog;
+import org.vikela.core.message.facility.Feed;
+import org.vikela.core.message.facility.SharedItems;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
@@ -89,6 +93,34 @@ class FacilityReferralTest extends FacilityFixture {
     network.runSessions(newNurse, dayNurse, newNurse);
     wipeDevice(dayNurse);
 
+    network.runSessions(newNurse, dayNurse, newNurse);
+
+    assertPhotoState(dayNurse, AttachmentState.COMPLETE);
+  }
+
+  @Test
+  void senderSharesAnOwnAttachmentThatIsNotInHerFeed() {
+    TestAttachments.sendReferral(
+        newNurse, CLINIC, TestAttachments.createPhoto("wound.jpg", 20_000));
+    network.runSessions(newNurse, dayNurse, nightNurse, newNurse);
+    addMember(newNurse);
+    // Release 0.4.0 advanced her checkpoint past the fragments without adding them to her feed.
+    Feed feed = new Feed(clinic.index(), SharedItems.FRAGMENT_CODE);
+    byte[] checkpoint =
+        nightNurse.read(
+            services ->
+                new ChangeLog(Internals.getKernel(services))
+                    .readCheckpoint(feed, dayNurse.getIndex()));
+    newNurse.call(
+        services -> {
+          new ChangeLog(Internals.getKernel(services))
+              .saveCheckpoint(feed, dayNurse.getIndex(), checkpoint);
+          return services;
+        });
+    network.runSessions(newNurse, dayNurse, newNurse);
+    wipeDevice(dayNurse);
+
+    newNurse.boot();
     network.runSessions(newNurse, dayNurse, newNurse);
 
     assertPhotoState(dayNurse, AttachmentState.COMPLETE);

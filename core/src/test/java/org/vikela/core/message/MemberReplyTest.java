@@ -190,6 +190,40 @@ class MemberReplyTest extends FacilityFixture {
     assertAnswered(false);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletedReplyKeepsTheMarkUntilItIsRetracted(boolean sameMember) {
+    TestDevice member = sameMember ? dayNurse : nightNurse;
+    long validId = sendReply(referralId);
+    long wrongId = sendReply(member, referralId);
+    network.runSessions(worker, dayNurse);
+    deleteSentNote(validId);
+    network.runSessions(dayNurse, nightNurse);
+
+    TestApp.retractNote(member, wrongId, "mistake");
+    network.runSessions(dayNurse, nightNurse);
+    assertAnswered(true);
+
+    TestApp.retractNote(dayNurse, validId, "mistake");
+    network.runSessions(dayNurse, nightNurse);
+    assertAnswered(false);
+  }
+
+  @Test
+  void replyStaysRetractedAfterItsRetractionIsDeleted() {
+    long retractionId = TestApp.retractNote(dayNurse, sendReply(referralId), "wrong dose");
+    network.runSessions(worker, dayNurse, nightNurse);
+    deleteSentNote(retractionId);
+    addMember(newNurse);
+
+    network.runSessions(dayNurse, nightNurse, newNurse, nightNurse);
+
+    assertThat(List.of(nightNurse, newNurse))
+        .flatMap(this::listReplies)
+        .map(MemberReply::retractionId)
+        .containsExactly(retractionId, retractionId);
+  }
+
   @Test
   void replyStoredWithoutATimestampDoesNotExpireEarly() {
     network.runFor(4 * Micros.DAY);

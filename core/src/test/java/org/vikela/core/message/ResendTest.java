@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 
@@ -90,6 +93,44 @@ class ResendTest extends NoteFixture {
     TestApp.retractNote(sender, firstId, "wrong photo");
 
     assertThat(TestApp.getOutboxEntry(sender, secondId).retractionId()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void retractionCoversOnlyTheRepeatsAmongDeletedNotes(int retractedIndex) {
+    long firstId = deliverNote(createRequest("first").withAttachments(photos));
+    long repeatId = deliverNote(createRequest("second").withReferences(null, firstId));
+    long otherPhotoId =
+        deliverNote(
+            createRequest("third").withReferences(null, repeatId).withAttachments(otherPhotos));
+    long otherTextId =
+        deliverNote(
+            NoteRequest.of(destination.getDeviceId(), new byte[2], Priority.URGENT)
+                .withReferences(null, otherPhotoId)
+                .withAttachments(photos));
+    List<Long> messageIds = List.of(firstId, repeatId, otherPhotoId, otherTextId);
+    messageIds.forEach(this::deleteNote);
+    sender.boot();
+
+    TestApp.retractNote(sender, messageIds.get(retractedIndex), "wrong dose");
+
+    assertThat(messageIds)
+        .filteredOn(messageId -> TestApp.getOutboxEntry(sender, messageId).isRecalled())
+        .containsExactly(firstId, repeatId);
+  }
+
+  @Test
+  @ExpectedToFail(message = "expected: null")
+  void resendOfACancelledResendOfARetractedNoteIsNoRepeat() {
+    long firstId = deliverNote(createRequest("first"));
+    NoteRequest resend = createRequest("second").withReferences(null, firstId);
+    long cancelledId = sender.call(services -> services.messages().send(resend)).messageId();
+    TestApp.cancelNote(sender, cancelledId);
+    TestApp.retractNote(sender, firstId, "reason");
+
+    long thirdId = deliverNote(createRequest("third").withReferences(null, cancelledId));
+
+    assertThat(TestApp.getMessage(destination, thirdId).repeatedMessageId()).isNull();
   }
 
   private NoteRequest createRequest(String idempotencyKey) {

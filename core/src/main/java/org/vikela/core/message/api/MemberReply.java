@@ -1,5 +1,6 @@
 package org.vikela.core.message.api;
 
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 
 /**
@@ -7,6 +8,7 @@ import org.vikela.core.identity.Member;
  *
  * @param sentWallMillis the sender's wall clock, for display only
  * @param state the last state that its sender has reported, or expired after its time to live
+ * @param retractionId the id of the reply that retracts this one, which may be erased
  */
 public record MemberReply(
     long messageId,
@@ -15,4 +17,5 @@ public record MemberReply(
     Priority priority,
     long sentWallMillis,
     OutboxState state,
-    NoteContent content) {}
+    NoteContent content,
+    @Nullable Long retractionId) {}

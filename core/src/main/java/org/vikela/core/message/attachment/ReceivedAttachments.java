@@ -158,6 +158,22 @@ public final class ReceivedAttachments {
     return keys;
   }
 
+  /** Returns the keys of the fragments of this device's own inbox notes to {@code facility}. */
+  public List<byte[]> listOwnKeys(int facility) {
+    int selfIndex = membership.getSelf().index();
+    List<byte[]> keys = new ArrayList<>();
+    for (AttachmentSet set :
+        store.listSets(stored -> stored.sender == selfIndex && stored.destination == facility)) {
+      if (isInInbox.test(selfIndex, set.messageId)) {
+        for (Slot slot : set.slots.values()) {
+          slot.stored.stream()
+              .forEach(index -> keys.add(set.encodeFragmentKey(slot.position, index)));
+        }
+      }
+    }
+    return keys;
+  }
+
   /** Returns whether the fragment with {@code key} is absent, and its note was not deleted. */
   public boolean isNeeded(byte[] key) {
     AttachmentSet set = store.findSet(key);

@@ -166,7 +166,8 @@ public final class OutboxLog {
     NoteContent content = readContent(note);
     PartDigests digests = content == null ? PartDigests.NONE : PartDigests.compute(content, files);
     notes.putPacked(
-        note.encodeKey(), note.toTombstone(false, readFieldMask(note), digests).encode());
+        note.encodeKey(),
+        note.toTombstone(false, readFieldMask(note), digests, readSummary(note)).encode());
     transaction.delete(MessageTables.OUTBOX_CONTENT, note.encodeKey());
     indexesByKey.packRow(note.submission().idempotencyKey().getBytes(StandardCharsets.UTF_8));
     // Every receipt in the network is looked up, so that reads only live rows.
@@ -181,7 +182,9 @@ public final class OutboxLog {
     SentNote note = Objects.requireNonNull(findById(messageId));
     notes.putPacked(
         note.encodeKey(),
-        note.toTombstone(true, readFieldMask(note), note.submission().partDigests()).encode());
+        note.toTombstone(
+                true, readFieldMask(note), note.submission().partDigests(), readSummary(note))
+            .encode());
   }
 
   /** Returns whether the note with {@code messageId}, which may be erased, is a retraction. */
@@ -220,6 +223,36 @@ public final class OutboxLog {
                 deviceIndex,
                 note.header().stream().destination(),
                 note.submission().destinationVersion());
+  }
+
+  /** Returns the id that the note with {@code messageId}, which may be erased, answers. */
+  public @Nullable Long findInReplyTo(long messageId) {
+    SentNote note = findById(messageId);
+    ContentSummary summary = note == null ? null : readSummary(note);
+    return summary == null ? null : summary.inReplyTo();
+  }
+
+  /** Returns the entry, even if erased, that was sent again as {@code resend}. Scans backwards. */
+  public @Nullable OutboxEntry findResentEntry(OutboxEntry resend) {
+    for (long index = resend.index() - 1; index > 0; index--) {
+      SentNote note = findByIndex(index);
+      if (note != null && Objects.equals(note.marks().resentAs(), resend.messageId())) {
+        return toEntry(note);
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether one note is known to repeat another's content. Either may be erased. */
+  public boolean isRepeat(long earlierIndex, long laterIndex) {
+    SentNote earlier = Objects.requireNonNull(findByIndex(earlierIndex));
+    SentNote later = Objects.requireNonNull(findByIndex(laterIndex));
+    ContentSummary earlierSummary = readSummary(earlier);
+    ContentSummary laterSummary = readSummary(later);
+    if (earlierSummary == null || laterSummary == null) {
+      return earlierIndex == laterIndex || later.hasSameDigest(earlier);
+    }
+    return laterSummary.isRepeatOf(earlierSummary);
   }
 
   public boolean isIncomplete(long messageId) {
@@ -306,7 +339,8 @@ public final class OutboxLog {
             0,
             header.priority().getCopyLimit(kernel.getSettings()),
             Correspondents.describeMember(membership, header.stream().destination()).version(),
-            PartDigests.NONE);
+            PartDigests.NONE,
+            null);
     SentNote note =
         new SentNote(
             ++entryCount,
@@ -374,6 +408,13 @@ public final class OutboxLog {
   /** Returns the note with the state and sequence that it was saved with. */
   OutboxEntry toFirstAnswer(SentNote note) {
     return createEntry(note.withState(OutboxState.SAVED, null), note.submission().sequence());
+  }
+
+  private @Nullable ContentSummary readSummary(SentNote note) {
+    NoteContent content = readContent(note);
+    return content == null
+        ? note.submission().erasedSummary()
+        : ContentSummary.summarizeContent(content);
   }
 
   private int readFieldMask(SentNote note) {

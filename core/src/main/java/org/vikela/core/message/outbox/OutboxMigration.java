@@ -65,7 +65,8 @@ public final class OutboxMigration implements TableMigration {
             0,
             0,
             0,
-            PartDigests.NONE);
+            PartDigests.NONE,
+            null);
     return new SentNote(index, submission, hash, header, state, reason);
   }
 }

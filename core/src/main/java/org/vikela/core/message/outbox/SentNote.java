@@ -68,6 +68,7 @@ record SentNote(
   private static final int COPY_LIMIT_TAG = 24;
   private static final int DESTINATION_VERSION_TAG = 25;
   private static final int PART_DIGESTS_TAG = 26;
+  private static final int ERASED_SUMMARY_TAG = 27;
 
   private static final long TOMBSTONE_DIGEST_MASK = 0xffff_ffffL;
 
@@ -91,7 +92,8 @@ record SentNote(
       int erasedFieldMask,
       int copyLimit,
       int destinationVersion,
-      PartDigests partDigests) {}
+      PartDigests partDigests,
+      @Nullable ContentSummary erasedSummary) {}
 
   /**
    * What the app has recorded about a note. See {@link org.vikela.core.message.api.OutboxEntry}.
@@ -126,7 +128,10 @@ record SentNote(
             (int) fields.getVarint(ERASED_FIELDS_TAG, 0),
             (int) fields.getVarint(COPY_LIMIT_TAG, 0),
             (int) fields.getVarint(DESTINATION_VERSION_TAG, 0),
-            PartDigests.readField(fields, PART_DIGESTS_TAG)),
+            PartDigests.readField(fields, PART_DIGESTS_TAG),
+            fields.hasField(ERASED_SUMMARY_TAG)
+                ? ContentSummary.decode(fields.getSection(ERASED_SUMMARY_TAG))
+                : null),
         ReceiptHash.read(fields.getSection(HASH_TAG)),
         NoteHeader.read(fields.getSection(HEADER_TAG)),
         STATES.get(fields.getBounded(STATE_TAG, STATES.size() - 1)),
@@ -161,6 +166,9 @@ record SentNote(
     fields.writeOptionalLong(RESENT_AS_TAG, marks.resentAs);
     fields.writeOptionalLong(RETRACTION_ID_TAG, marks.retractionId);
     submission.partDigests.writeField(fields, PART_DIGESTS_TAG);
+    if (submission.erasedSummary != null) {
+      fields.writeBytes(ERASED_SUMMARY_TAG, submission.erasedSummary.encode());
+    }
     if (reason != null) {
       fields.writeVarint(REASON_TAG, REASONS.indexOf(reason));
     }
@@ -202,8 +210,19 @@ record SentNote(
         : ContentMatch.DIFFERENT;
   }
 
+  /** Returns whether both notes have the digest of one request, which outlives damaged content. */
+  boolean hasSameDigest(SentNote other) {
+    return submission.contentDigest != 0
+        && ((submission.contentDigest ^ other.submission.contentDigest) & TOMBSTONE_DIGEST_MASK)
+            == 0;
+  }
+
   /** Keeps 32 bits of the content's digest, which tell a retry from a reuse of the note's key. */
-  SentNote toTombstone(boolean incomplete, int erasedFieldMask, PartDigests partDigests) {
+  SentNote toTombstone(
+      boolean incomplete,
+      int erasedFieldMask,
+      PartDigests partDigests,
+      @Nullable ContentSummary summary) {
     Submission erased =
         new Submission(
             submission.messageId,
@@ -218,7 +237,8 @@ record SentNote(
             erasedFieldMask,
             submission.copyLimit,
             submission.destinationVersion,
-            partDigests);
+            partDigests,
+            summary);
     return new SentNote(index, erased, hash, header, state, reason, marks);
   }
 

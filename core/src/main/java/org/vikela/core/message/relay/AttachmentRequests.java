@@ -26,7 +26,7 @@ import org.vikela.core.wire.ByteWriter;
  * in 8 bytes, the mask in 4, and a MAC of those three under a key of sender and destination. It
  * starts like the content of {@link ResetNotices}, and has the same age.
  */
-public final class AttachmentRequests implements Topic {
+final class AttachmentRequests implements Topic {
   private static final Table TABLE = new Table(49, "attachment_request");
   private static final int MAX_REQUESTS = 4_096;
   private static final int MAC_BYTES = 16;

@@ -29,6 +29,7 @@ import org.vikela.core.wire.MalformedDataException;
  * @param body the signed fields; empty in a summary and once the reply or its note is erased
  * @param storedMicros the age clock when this device first stored the body, or 0 if release 0.4.0
  *     did; a peer ignores it
+ * @param reference what the reply answers; null in a summary or tombstone of release 0.4.0
  */
 record ReplyCopy(
     long messageId,
@@ -40,7 +41,17 @@ record ReplyCopy(
     boolean deleted,
     byte[] body,
     byte[] signature,
-    long storedMicros) {
+    long storedMicros,
+    @Nullable Reference reference) {
+  /** The part of a reply's content that outlives its erasure. */
+  record Reference(long inReplyTo, boolean retraction) {
+    static @Nullable Reference readFrom(@Nullable NoteContent content) {
+      return content == null || content.inReplyTo() == null
+          ? null
+          : new Reference(content.inReplyTo(), content.retraction());
+    }
+  }
+
   /** The index is the stored code. A merge keeps the later state. */
   private static final List<OutboxState> STATES =
       List.of(
@@ -61,6 +72,8 @@ record ReplyCopy(
   private static final int BODY_TAG = 8;
   private static final int SIGNATURE_TAG = 9;
   private static final int STORED_TAG = 10;
+  private static final int IN_REPLY_TO_TAG = 11;
+  private static final int RETRACTION_TAG = 12;
 
   // The fields of the body.
   private static final int INCARNATION_TAG = 1;
@@ -94,7 +107,8 @@ record ReplyCopy(
         membership
             .getPrivateKeys()
             .sign(SIGNATURE_PURPOSE, computeDigest(reply.messageId(), noteId, body)),
-        0);
+        0,
+        Reference.readFrom(content));
   }
 
   static ReplyCopy decode(byte[] encoded) {
@@ -109,7 +123,18 @@ record ReplyCopy(
         fields.getBoolean(DELETED_TAG),
         fields.getBytes(BODY_TAG),
         fields.getBytes(SIGNATURE_TAG),
-        fields.getVarint(STORED_TAG, 0));
+        fields.getVarint(STORED_TAG, 0),
+        decodeReference(fields));
+  }
+
+  private static @Nullable Reference decodeReference(FieldReader fields) {
+    byte[] body = fields.getBytes(BODY_TAG);
+    if (body.length > 0) {
+      return Reference.readFrom(
+          NoteEnvelope.decode(new FieldReader(body).getSection(ENVELOPE_TAG)).content());
+    }
+    Long inReplyTo = fields.findLong(IN_REPLY_TO_TAG);
+    return inReplyTo == null ? null : new Reference(inReplyTo, fields.getBoolean(RETRACTION_TAG));
   }
 
   byte[] encode() {
@@ -124,6 +149,8 @@ record ReplyCopy(
         .writeBytes(BODY_TAG, body)
         .writeBytes(SIGNATURE_TAG, signature)
         .writeVarint(STORED_TAG, storedMicros)
+        .writeOptionalLong(IN_REPLY_TO_TAG, reference == null ? null : reference.inReplyTo)
+        .writeBoolean(RETRACTION_TAG, reference != null && reference.retraction)
         .toByteArray();
   }
 
@@ -151,7 +178,8 @@ record ReplyCopy(
         deleted,
         body,
         signature,
-        storedMicros);
+        storedMicros,
+        reference);
   }
 
   ReplyCopy withStoredMicros(long ageMicros) {
@@ -165,7 +193,8 @@ record ReplyCopy(
         deleted,
         body,
         signature,
-        ageMicros);
+        ageMicros,
+        reference);
   }
 
   /** Ends a saved reply after its time to live, as its sender may have lost it with its disk. */
@@ -184,7 +213,7 @@ record ReplyCopy(
     return keys.verify(SIGNATURE_PURPOSE, computeDigest(messageId, noteId, body), signature);
   }
 
-  MemberReply decodeBody(Membership membership) {
+  MemberReply decodeBody(Membership membership, @Nullable Long retractionId) {
     FieldReader fields = new FieldReader(body);
     NoteEnvelope envelope = NoteEnvelope.decode(fields.getSection(ENVELOPE_TAG));
     if (envelope.content() == null) {
@@ -198,12 +227,23 @@ record ReplyCopy(
         fields.getBoolean(URGENT_TAG) ? Priority.URGENT : Priority.ROUTINE,
         envelope.sentWallMillis(),
         state,
-        envelope.content());
+        envelope.content(),
+        retractionId);
   }
 
   private ReplyCopy withoutBody(boolean nextDeleted) {
     return new ReplyCopy(
-        messageId, noteId, facility, sender, hasAttachments, state, nextDeleted, ABSENT, ABSENT, 0);
+        messageId,
+        noteId,
+        facility,
+        sender,
+        hasAttachments,
+        state,
+        nextDeleted,
+        ABSENT,
+        ABSENT,
+        0,
+        reference);
   }
 
   private static byte[] computeDigest(long messageId, long noteId, byte[] body) {

@@ -81,6 +81,23 @@ final class SharedFragments implements SharedItems {
     this.secondReceipts = secondReceipts;
     transaction = kernel.getTransaction();
     storedReceipts = new RumorLog(kernel, MessageTables.STORED_FRAGMENT_RECEIPT, MAX_RECEIPTS);
+    membership
+        .listFacilities(membership.getSelf().index())
+        .forEach(facility -> shareOwnFragments(facility.index()));
+  }
+
+  /**
+   * Release 0.4.0 left out of the feed what a member had sent before she joined. A checkpoint under
+   * her own index records that this has been added.
+   */
+  private void shareOwnFragments(int facility) {
+    int selfIndex = membership.getSelf().index();
+    Feed feed = new Feed(facility, FRAGMENT_CODE);
+    if (changeLog.readCheckpoint(feed, selfIndex).length == 0
+        && transaction.getFreeBytes() >= CopyBuffer.FRAGMENT_RESERVE_BYTES) {
+      fragments.listOwnKeys(facility).forEach(key -> changeLog.appendChange(feed, key));
+      changeLog.saveCheckpoint(feed, selfIndex, new byte[1]);
+    }
   }
 
   /**

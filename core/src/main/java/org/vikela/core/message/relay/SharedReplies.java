@@ -3,6 +3,7 @@ package org.vikela.core.message.relay;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
@@ -123,7 +124,36 @@ public final class SharedReplies implements SharedItems {
     ReplyCopy reply = rows.findReply(messageId);
     return reply == null || !reply.hasBody() || outbox.findEntry(messageId) != null
         ? null
-        : reply.applyExpiry(clock).decodeBody(membership);
+        : reply.applyExpiry(clock).decodeBody(membership, findRetractionId(reply));
+  }
+
+  /**
+   * Returns whether another member has an unretracted reply to the note with {@code noteId}. A
+   * deleted one counts if it was delivered.
+   */
+  public boolean hasValidReply(long noteId) {
+    return listReplies(noteId, new ReplyCopy.Reference(noteId, false)).stream()
+        .anyMatch(
+            reply ->
+                outbox.findEntry(reply.messageId()) == null
+                    && (reply.hasBody() || reply.state() == OutboxState.DELIVERED)
+                    && findRetractionId(reply) == null);
+  }
+
+  private @Nullable Long findRetractionId(ReplyCopy reply) {
+    return listReplies(reply.noteId(), new ReplyCopy.Reference(reply.messageId(), true)).stream()
+        .filter(retraction -> retraction.sender() == reply.sender())
+        .map(ReplyCopy::messageId)
+        .reduce((earlier, later) -> later)
+        .orElse(null);
+  }
+
+  private List<ReplyCopy> listReplies(long noteId, ReplyCopy.Reference reference) {
+    return rows.listReplyIds(noteId).stream()
+        .map(rows::findReply)
+        .filter(Objects::nonNull)
+        .filter(reply -> reference.equals(reply.reference()))
+        .collect(Collectors.toList());
   }
 
   @Override
@@ -156,7 +186,7 @@ public final class SharedReplies implements SharedItems {
     }
     Member signer = reply.findSigner(membership);
     if (signer != null && reply.isSignedBy(membership.getKeys(signer))) {
-      NoteContent content = reply.decodeBody(membership).content();
+      NoteContent content = reply.decodeBody(membership, null).content();
       fragments.linkNote(
           new StreamId(reply.sender(), 0, facility, 0),
           reply.messageId(),
@@ -184,6 +214,7 @@ public final class SharedReplies implements SharedItems {
       eraseAttachments(received);
       if (!noteErased) {
         saveReply(received.toTombstone());
+        importListener.accept(received.noteId());
       }
     } else if (stored.facility() == facility && !stored.deleted()) {
       mergeState(received.messageId(), received.state());

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.message.Messages;
 import org.vikela.core.message.api.MemberReply;
@@ -23,13 +22,11 @@ import org.vikela.runtime.http.Request;
  * note that answers it, and otherwise by their senders' clocks.
  */
 final class MemberReplyWriter {
-  private record PendingReply(
-      long messageId, long sentWallMillis, int sender, @Nullable Long retractedId) {}
+  private record PendingReply(long messageId, long sentWallMillis) {}
 
   private final JsonGenerator json;
   private final Request request;
   private final List<PendingReply> pending = new ArrayList<>();
-  private final List<PendingReply> retractions = new ArrayList<>();
 
   MemberReplyWriter(JsonGenerator json, Request request) {
     this.json = json;
@@ -54,7 +51,6 @@ final class MemberReplyWriter {
       List<PendingReply> replies =
           request.getDevice().query(services -> listReplies(services.messages(), messageId));
       pending.addAll(replies);
-      replies.stream().filter(reply -> reply.retractedId != null).forEach(retractions::add);
       pending.sort(Comparator.comparingLong(PendingReply::sentWallMillis));
     }
   }
@@ -85,13 +81,7 @@ final class MemberReplyWriter {
         .filter(replyId -> !messages.getConversations().isInSameConversation(replyId, noteId))
         .map(messages::findMemberReply)
         .filter(Objects::nonNull)
-        .map(
-            reply ->
-                new PendingReply(
-                    reply.messageId(),
-                    reply.sentWallMillis(),
-                    reply.sender().index(),
-                    reply.content().getRetractedId()))
+        .map(reply -> new PendingReply(reply.messageId(), reply.sentWallMillis()))
         .collect(Collectors.toList());
   }
 
@@ -110,11 +100,8 @@ final class MemberReplyWriter {
             .put("sent_at", Instant.ofEpochMilli(reply.sentWallMillis()).toString())
             .put("state", Json.formatEnum(reply.state()));
     MessageJson.putContent(encoded, reply.content());
-    for (PendingReply retraction : retractions) {
-      if (retraction.sender == reply.sender().index()
-          && Objects.equals(retraction.retractedId, reply.messageId())) {
-        encoded.put("retracted_by", MessageIds.format(retraction.messageId));
-      }
+    if (reply.retractionId() != null) {
+      encoded.put("retracted_by", MessageIds.format(reply.retractionId()));
     }
     return AttachmentHandlers.putAttachments(
         encoded, messages.getAttachments().listCopied(reply), request);

@@ -21,8 +21,11 @@ recorded commit.
 
 The first version applied the same allowance to carriers' expired copies, and reported 48 violations
 on the first `tiny` run. The checker was wrong: carriers sweep every four hours, and no promise says
-when they free flash. A carrier now gets a day, which still catches a leak; reports and held-back notes
-keep the strict limit.
+when they free flash. A carrier gets twelve hours: four until its sweep, and eight until an empty device commits. Four
+alone failed a correct run, whose carrier made no commit after it held its last copy. Reports and held-back notes keep
+the strict limit.
+
+An inexact age estimate goes unchecked only if a device that held the note had its clock stepped.
 
 ## Evidence that it finds faults
 

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.analysis.finding.Rule;
 import org.vikela.history.CommitEvent;
 import org.vikela.history.HistoryRecord;
@@ -83,6 +84,32 @@ class AgeCheckTest extends CheckFixture {
     history.addCommit(
         CARRIER, 150, HistoryBuilder.createTokenChange(1, 0, CommitEvent.TokenCause.DROPPED));
     assertViolation(history.checkRun(directory), Rule.REPORTING, "destination: received");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {SENDER, CARRIER})
+  void onlyAClockStepOnTheNotesPathExcusesItsEstimate(int steppedDevice) {
+    history.addFault(steppedDevice, 0.5, FaultKind.CLOCK_STEP, 0);
+    showNoteAfterTwoDaysOff(new CommitEvent.StatedAge(7, 60, false));
+    if (steppedDevice == SENDER) {
+      assertNoViolation();
+    } else {
+      assertViolation(history.checkRun(directory), Rule.REPORTING, "was shown as 60 s old");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"153, true", "155, false"})
+  void carrierMustFreeAnExpiredCopyWithinTwelveHours(double savedHours, boolean leaked) {
+    history.reportOutcome(1, 73, CommitEvent.OutboxState.EXPIRED_UNCONFIRMED);
+    history.saveNote(2, savedHours);
+    history.giveTokens(2, savedHours + 1, 1);
+    history.reportOutcome(2, savedHours + 72, CommitEvent.OutboxState.EXPIRED_UNCONFIRMED);
+    if (leaked) {
+      assertViolation(history.checkRun(directory), Rule.REPORTING, "still holds");
+    } else {
+      assertNoViolation();
+    }
   }
 
   private void showNoteAfterTwoDaysOff(CommitEvent.StatedAge age) {

@@ -31,9 +31,7 @@ final class AgeCheck {
   private static final long UNCUT_MARGIN_MICROS = 5 * Micros.PER_SECOND;
 
   private final CheckedHistory checked;
-
-  /** Whether every device's wall clock is known to have measured its outages. */
-  private final boolean wallClocksSteady;
+  private final Set<Integer> steppedDevices;
 
   /** The uncut sessions of each crashing device with each peer that has no fault, in time order. */
   private final Map<Integer, Map<Integer, List<SessionEnded>>> meetings = new HashMap<>();
@@ -41,11 +39,12 @@ final class AgeCheck {
   AgeCheck(CheckedHistory checked) {
     this.checked = checked;
     RunHistory history = checked.getHistory();
-    wallClocksSteady =
-        history.isWholeRun()
-            && history
-                .streamDeviceRecords(HistoryRecord.FaultInjected.class)
-                .noneMatch(fault -> Downtime.hasKind(fault, FaultKind.CLOCK_STEP));
+    steppedDevices =
+        history
+            .streamDeviceRecords(HistoryRecord.FaultInjected.class)
+            .filter(fault -> Downtime.hasKind(fault, FaultKind.CLOCK_STEP))
+            .map(HistoryRecord.FaultInjected::device)
+            .collect(Collectors.toSet());
     indexMeetings(history);
   }
 
@@ -108,11 +107,18 @@ final class AgeCheck {
           note,
           problem + "at least " + age.minimumSeconds() + " s old");
     } else if (!age.unmeasured()
-        && (exact || wallClocksSteady)
         && trueMicros
-            > Downtime.computeFaultFreeDeadline(0, age.estimateSeconds() * Micros.PER_SECOND)) {
+            > Downtime.computeFaultFreeDeadline(0, age.estimateSeconds() * Micros.PER_SECOND)
+        && (exact || hasSteadyClocks(note))) {
       report(trace.getShownDevice(), shownMicros, note, problem + age.estimateSeconds() + " s old");
     }
+  }
+
+  /** Returns whether each holder's wall clock is known to have measured its outages. */
+  private boolean hasSteadyClocks(OutboxNote note) {
+    return checked.getHistory().isWholeRun()
+        && checked.listHoldings(note).stream()
+            .noneMatch(holding -> steppedDevices.contains(holding.device()));
   }
 
   private void indexMeetings(RunHistory history) {

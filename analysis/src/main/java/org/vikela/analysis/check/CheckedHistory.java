@@ -84,6 +84,12 @@ public final class CheckedHistory {
     return traces.getTrace(messageId);
   }
 
+  List<NoteTrace.Holding> listHoldings(OutboxNote note) {
+    return note.getSealedIds().stream()
+        .flatMap(sealedId -> getTrace(sealedId).listHoldings().stream())
+        .toList();
+  }
+
   /** Returns every stream with a local end. One with a remote end has only its local half. */
   public Collection<NoteStream> getStreams() {
     return streams.values();

@@ -19,8 +19,8 @@ import org.vikela.scenario.Micros;
  * note's age.
  */
 final class StuckCopyCheck {
-  /** No promise says when a carrier frees an expired copy; one this old counts as leaked. */
-  private static final long CARRIER_CLEANUP_MICROS = Micros.PER_DAY;
+  /** A carrier sweeps every 4 hours, and commits the result within 8 more if it is then empty. */
+  private static final long CARRIER_CLEANUP_MICROS = 12 * Micros.PER_HOUR;
 
   /** A facility's note has a grace period of one more lifetime, up to this limit. */
   private static final long MAX_GRACE_MICROS = 3 * Micros.PER_DAY;
@@ -61,10 +61,7 @@ final class StuckCopyCheck {
     int destination = note.getSaved().destination();
     List<Integer> recipients = checked.getHistory().listRecipients(destination);
     long endMicros = checked.getRun().durationMicros();
-    List<NoteTrace.Holding> holdings =
-        note.getSealedIds().stream()
-            .flatMap(sealedId -> checked.getTrace(sealedId).listHoldings().stream())
-            .toList();
+    List<NoteTrace.Holding> holdings = checked.listHoldings(note);
     Downtime downtime =
         Downtime.combine(
             holdings.stream()

@@ -127,7 +127,8 @@ final class SentNoteEraser implements RetainedLog {
     Replication replication = relay.outbox().getFacilities().findReplication(entry);
     if (entry.state() != OutboxState.DELIVERED
         || replication == Replication.PENDING
-        || replication == Replication.UNCONFIRMED) {
+        || replication == Replication.UNCONFIRMED
+        || relay.outbox().getFacilities().isLossSuspected(entry)) {
       return false;
     }
     return relay.attachments().listSent(entry.messageId(), List.of()).items().stream()

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.AttachmentList;
@@ -88,6 +90,79 @@ class SoleMemberTest extends FacilityFixture {
     assertThat(TestAttachments.listReceived(dayNurse))
         .map(AttachmentList.Item::state)
         .containsExactly(AttachmentState.COMPLETE);
+  }
+
+  @Test
+  void soleReceiptWaitsForThePhotoThatALostMemberConfirmed() {
+    long messageId = TestAttachments.sendReferral(worker, CLINIC, PHOTO);
+    network.runSessions(worker, dayNurse);
+    removeMember(dayNurse, worker, nightNurse);
+
+    nightNurse.getStore().setMaxFreeBytes(8 << 20);
+    network.runSessions(worker, nightNurse, worker);
+    assertThat(readEntries(nightNurse)).hasSize(1);
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.PENDING);
+
+    nightNurse.getStore().setMaxFreeBytes(Long.MAX_VALUE);
+    network.runSessions(worker, nightNurse);
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.SINGLE_MEMBER);
+  }
+
+  @Test
+  void newsOfAWipePrecedesTheReceiptThatTheSameCarrierBrings() {
+    leaveOneMember();
+    sendNote("referral");
+    network.runSessions(worker, carrier, dayNurse);
+    wipeDevice(dayNurse);
+
+    network.runSessions(dayNurse, carrier, worker, dayNurse);
+
+    assertThat(readEntries(dayNurse)).containsExactly("referral");
+    assertThat(listWarnedIds()).isEmpty();
+  }
+
+  @Test
+  void soleReceiptFromBeforeAKnownWipeEndsNoCopy() {
+    long messageId = sendNote("referral");
+    leaveOneMember();
+    network.runSessions(worker, carrier, dayNurse);
+    wipeDevice(dayNurse);
+    network.runSessions(dayNurse, secondCarrier, worker, carrier);
+
+    network.runSessions(worker, carrier, dayNurse, carrier, worker);
+
+    assertThat(readEntries(dayNurse)).containsExactly("referral");
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.SINGLE_MEMBER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterNewsOfALostDiskWarnsOfRecentNotesOnly(boolean replaced) {
+    leaveOneMember();
+    TestAttachments.sendReferral(worker, CLINIC);
+    network.runSessions(worker, dayNurse);
+    network.runFor(7 * Micros.DAY);
+    long recentId = TestAttachments.sendReferral(worker, CLINIC, PHOTO);
+    network.runSessions(worker, dayNurse);
+    assertThat(listWarnedIds()).isEmpty();
+    if (replaced) {
+      authority.replaceHandset(dayNurse);
+    } else {
+      wipeDevice(dayNurse);
+    }
+
+    sendNote("later");
+    network.runSessions(worker, dayNurse, worker);
+
+    assertThat(listWarnedIds()).containsExactly(recentId);
+    worker.boot();
+    assertThat(listWarnedIds()).containsExactly(recentId);
+  }
+
+  private List<Long> listWarnedIds() {
+    return worker.read(services -> services.messages().listOverdue(0, Integer.MAX_VALUE)).stream()
+        .map(OutboxEntry::messageId)
+        .toList();
   }
 
   private void leaveOneMember() {

@@ -27,7 +27,10 @@ final class OutboxFormat {
           note.path("loss_suspected").asBoolean()
               ? " to one member, WARNING: no second member has confirmed it, and it may be lost"
               : " to one member, no second member has confirmed it yet";
-      default -> "";
+      default ->
+          note.path("loss_suspected").asBoolean()
+              ? " to the only member, WARNING: the facility has since lost a disk, and it may be lost"
+              : "";
     };
   }
 

@@ -190,6 +190,16 @@ public final class Attachments {
     return new AttachmentList(items, pending);
   }
 
+  /** Returns whether a part of an attachment of an undeleted note is not on this device. */
+  public boolean lacksFragments(int sender, long messageId) {
+    AttachmentSet set = store.findSet(sender, messageId);
+    return set != null
+        && !set.erased
+        && (set.expectsMoreSlots()
+            || set.slots.values().stream()
+                .anyMatch(slot -> !slot.descriptor.isOmitted() && !slot.isStored()));
+  }
+
   private static AttachmentState getSentState(AttachmentSet set, Slot slot, boolean live) {
     if (slot.descriptor.isOmitted()) {
       return AttachmentState.TOO_LARGE;

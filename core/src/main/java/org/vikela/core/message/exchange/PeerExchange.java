@@ -212,6 +212,10 @@ final class PeerExchange implements Conversation {
     senders = protocol.createSenders(session, directOnly, wholeIds, handover, this::hasEnergyFor);
     announcements.sendAnnouncement(peerIndex, session.getPeerIncarnation());
     protocol.announceOwnIncarnation(announcements, start.knownIncarnation());
+    relay
+        .notices()
+        .listFencedSoleMembers()
+        .forEach(member -> announcements.sendAnnouncement(member, 0));
     sendOffers(senders);
   }
 

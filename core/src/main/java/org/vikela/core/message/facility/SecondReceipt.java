@@ -21,7 +21,7 @@ public record SecondReceipt(byte[] receipt, int facility, int signer, byte[] sig
   public static final long GRACE_MICROS = 3 * Micros.DAY;
 
   private static final String PURPOSE = "vikela second receipt";
-  private static final String SOLE_PURPOSE = "vikela sole receipt";
+  private static final String SOLE_PURPOSE = "vikela sole receipt of incarnation ";
 
   /** Returns how long after its expiry the copies of a note with {@code lifetimeMicros} stay. */
   public static long computeGraceMicros(long lifetimeMicros) {
@@ -32,8 +32,10 @@ public record SecondReceipt(byte[] receipt, int facility, int signer, byte[] sig
     return signFor(PURPOSE, membership, facility, receipt);
   }
 
-  public static SecondReceipt signAsSole(Membership membership, int facility, byte[] receipt) {
-    return signFor(SOLE_PURPOSE, membership, facility, receipt);
+  /** The signature covers this device's {@code incarnation}, so a fence invalidates it. */
+  public static SecondReceipt signAsSole(
+      Membership membership, long incarnation, int facility, byte[] receipt) {
+    return signFor(SOLE_PURPOSE + incarnation, membership, facility, receipt);
   }
 
   private static SecondReceipt signFor(
@@ -63,9 +65,13 @@ public record SecondReceipt(byte[] receipt, int facility, int signer, byte[] sig
     return isSignedFor(PURPOSE, membership);
   }
 
-  /** Returns whether it is a sole receipt of the facility's only present member. */
-  public boolean isValidAsSole(Membership membership) {
-    return membership.listRecipients(facility).size() == 1 && isSignedFor(SOLE_PURPOSE, membership);
+  /**
+   * Returns whether it is a sole receipt of the facility's only present member, in {@code
+   * signerIncarnation}.
+   */
+  public boolean isValidAsSole(Membership membership, long signerIncarnation) {
+    return membership.listRecipients(facility).size() == 1
+        && isSignedFor(SOLE_PURPOSE + signerIncarnation, membership);
   }
 
   private boolean isSignedFor(String purpose, Membership membership) {

@@ -7,10 +7,12 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Facility;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.FacilityEvent;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
+import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.attachment.SentAttachments;
 import org.vikela.core.message.attachment.SentFragment;
@@ -38,6 +40,7 @@ public final class FacilityOutbox {
   private static final int LAST_NOTE_ROW = 1;
   private static final byte[] CONFIRMED = {1};
   private static final byte[] SINGLE_MEMBER = {2};
+  private static final byte[] SINGLE_MEMBER_LOST = {3};
 
   private final Transaction transaction;
   private final Membership membership;
@@ -105,7 +108,7 @@ public final class FacilityOutbox {
       return null;
     }
     byte[] row = replications.findRow(MessageTables.encodeKey(entry.index()));
-    if (Arrays.equals(row, SINGLE_MEMBER)) {
+    if (Arrays.equals(row, SINGLE_MEMBER) || Arrays.equals(row, SINGLE_MEMBER_LOST)) {
       return Replication.SINGLE_MEMBER;
     } else if (row != null && !sentAttachments.lacksSecondReceipt(entry.messageId())) {
       return Replication.CONFIRMED;
@@ -122,9 +125,14 @@ public final class FacilityOutbox {
   /**
    * Returns whether a missing second receipt is more than late: the facility has lost a disk since
    * the note was saved, no second member is left, or the receipt has had the note's lifetime once
-   * more (journal/facility-receipts.md).
+   * more (journal/facility-receipts.md). It is also true after {@link #recordMemberLoss}.
    */
   public boolean isLossSuspected(OutboxEntry entry) {
+    if (entry.destination().isFacility()
+        && Arrays.equals(
+            replications.findRow(MessageTables.encodeKey(entry.index())), SINGLE_MEMBER_LOST)) {
+      return entry.retractionId() == null;
+    }
     SentNote note =
         findReplication(entry) == Replication.UNCONFIRMED ? log.findByIndex(entry.index()) : null;
     long timeoutMicros = entry.ttlMicros() + SecondReceipt.computeGraceMicros(entry.ttlMicros());
@@ -135,6 +143,32 @@ public final class FacilityOutbox {
             || !hasSeveralMembers(entry.destination().index())
             || incarnations.mayHaveLostMemberSince(
                 entry.destination().index(), note.getSavedMicros()));
+  }
+
+  /**
+   * Warns of the {@code single_member} notes for {@code facility} that were within their lifetime
+   * or grace period when it lost a disk at {@code lossMicros}. Notes with a longer lifetime count
+   * as routine ones.
+   */
+  public void recordMemberLoss(int facility, long lossMicros) {
+    long maxAgeMicros = Priority.ROUTINE.getDefaultTtlMicros() + SecondReceipt.GRACE_MICROS;
+    for (long index = log.getEntryCount(); index > 0; index--) {
+      SentNote note = log.findByIndex(index);
+      if (note == null || note.submission().erased()) {
+        continue;
+      }
+      long ageMicros = lossMicros - note.getSavedMicros();
+      long ttlMicros = note.header().ttlSeconds() * Micros.SECOND;
+      if (ageMicros > maxAgeMicros) {
+        return;
+      } else if (note.header().stream().destination() == facility
+          && ageMicros >= 0
+          && ageMicros <= ttlMicros + SecondReceipt.computeGraceMicros(ttlMicros)
+          && Arrays.equals(replications.findRow(note.encodeKey()), SINGLE_MEMBER)) {
+        transaction.put(MessageTables.REPLICATION, note.encodeKey(), SINGLE_MEMBER_LOST);
+        log.markUnsettled(index);
+      }
+    }
   }
 
   /** Discards the retained copies for {@code destination} whose notes are retracted. */

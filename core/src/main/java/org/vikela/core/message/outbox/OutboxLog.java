@@ -272,6 +272,11 @@ public final class OutboxLog {
     return note != null && note.submission().partDigests().coversContent(content);
   }
 
+  /** Makes {@link #listOverdue} examine the note with {@code index} again. */
+  void markUnsettled(long index) {
+    settledIndexes.clear((int) index);
+  }
+
   @Nullable SentNote findByIndex(long index) {
     byte[] row = notes.findRow(MessageTables.encodeKey(index));
     return row == null ? null : SentNote.decode(index, row);

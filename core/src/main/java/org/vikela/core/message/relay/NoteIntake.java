@@ -88,7 +88,7 @@ public final class NoteIntake {
     if (delivery.replicated()) {
       secondReceiptConsumer.accept(
           relay.secondReceipts().issueReceipt(delivery.header(), delivery.receipt()));
-    } else if (needsSoleReceipt(delivery.header())) {
+    } else if (isSoleReceiptDue(delivery.header(), messageId)) {
       secondReceiptConsumer.accept(
           relay.secondReceipts().issueSoleReceipt(delivery.header(), delivery.receipt()));
     }
@@ -319,14 +319,25 @@ public final class NoteIntake {
     if (!relay.inbox().accept(note, sender, age, tokenGiver)) {
       return tokenCount > 0 || carried ? Reply.REFUSED : Reply.TOKEN_NEEDED;
     }
+    issueSoleReceiptIfDue(stream, note.getMessageId());
+    return answerDelivery(note, sourceIndex);
+  }
+
+  private void issueSoleReceiptIfDue(StreamId stream, long messageId) {
     SharedEntries.Delivery delivery =
-        needsSoleReceipt(note.header())
-            ? relay.shared().entries().findDelivery(note.getMessageId())
+        stream.destination() != selfIndex
+                && membership.listRecipients(stream.destination()).size() == 1
+            ? relay.shared().entries().findDelivery(messageId)
             : null;
-    if (delivery != null) {
+    if (delivery != null && isSoleReceiptDue(delivery.header(), messageId)) {
       relay.secondReceipts().issueSoleReceipt(delivery.header(), delivery.receipt());
     }
-    return answerDelivery(note, sourceIndex);
+  }
+
+  /** A sole receipt also covers the attachments, whose own receipts may be from a lost disk. */
+  private boolean isSoleReceiptDue(NoteHeader header, long messageId) {
+    return needsSoleReceipt(header)
+        && !relay.attachments().lacksFragments(header.stream().sender(), messageId);
   }
 
   private boolean canAppendFrom(StreamId stream) {
@@ -359,6 +370,7 @@ public final class NoteIntake {
       return Reply.NOT_NEEDED;
     }
     relay.receipts().issueReceipt(note.header(), plaintext.receipt());
+    issueSoleReceiptIfDue(note.header().stream(), fragment.messageId());
     return answerDelivery(note, sourceIndex);
   }
 

@@ -55,7 +55,8 @@ public record Relay(
     Inbox inbox = new Inbox(kernel, membership, cipher, publisher, changeLog, receipts);
     receipts.setArrivalListener(inbox::onReceiptLearned);
     SecondReceipts secondReceipts =
-        new SecondReceipts(kernel, membership, receipts, buffer, outbox.getFacilities(), changes);
+        new SecondReceipts(
+            kernel, membership, incarnations, receipts, buffer, outbox.getFacilities(), changes);
     ReceivedAttachments fragments =
         new ReceivedAttachments(kernel, membership, attachments, inbox.getLog()::hasNote);
     inbox

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
@@ -125,8 +126,27 @@ public final class ResetNotices implements Topic {
       outbox.readdressNotes(
           Objects.requireNonNull(membership.findMember(announcement.deviceIndex())));
       purgeUndeliverable();
-      membership.listFacilities(announcement.deviceIndex()).forEach(this::rerouteCopies);
+      for (Member facility : membership.listFacilities(announcement.deviceIndex())) {
+        rerouteCopies(facility);
+        outbox
+            .getFacilities()
+            .recordMemberLoss(facility.index(), clock.getAgeMicros() - ageSeconds * Micros.SECOND);
+      }
     }
+  }
+
+  /**
+   * Returns the recently fenced devices that are a facility's only member. A peer must hear of that
+   * before it gets one of their receipts, which would delete its copy.
+   */
+  public List<Integer> listFencedSoleMembers() {
+    return log.listLearnedWithin(Long.MAX_VALUE).stream()
+        .map(Rumor::getTarget)
+        .filter(
+            target ->
+                membership.listFacilities(target).stream()
+                    .anyMatch(facility -> membership.listRecipients(facility.index()).size() == 1))
+        .collect(Collectors.toList());
   }
 
   /**
@@ -187,6 +207,10 @@ public final class ResetNotices implements Topic {
     }
     if (member.isFacility()) {
       rerouteCopies(member);
+      // Only a change that has rotated the key in this step has removed a member.
+      if (incarnations.mayHaveLostMemberSince(member.index(), clock.getAgeMicros() - 1)) {
+        outbox.getFacilities().recordMemberLoss(member.index(), clock.getAgeMicros());
+      }
     }
   }
 

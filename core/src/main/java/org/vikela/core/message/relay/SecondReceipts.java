@@ -16,6 +16,7 @@ import org.vikela.core.message.facility.SecondReceipt;
 import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.gossip.RumorLog;
 import org.vikela.core.message.gossip.Topic;
+import org.vikela.core.message.incarnation.Incarnations;
 import org.vikela.core.message.note.IdIndex;
 import org.vikela.core.message.note.IdPrefix;
 import org.vikela.core.message.note.MessageTables;
@@ -32,6 +33,7 @@ public final class SecondReceipts implements Topic {
 
   private final RumorLog log;
   private final Membership membership;
+  private final Incarnations incarnations;
   private final Receipts receipts;
   private final CopyBuffer buffer;
   private final FacilityOutbox outbox;
@@ -40,12 +42,14 @@ public final class SecondReceipts implements Topic {
   SecondReceipts(
       Kernel kernel,
       Membership membership,
+      Incarnations incarnations,
       Receipts receipts,
       CopyBuffer buffer,
       FacilityOutbox outbox,
       ChangeQueue changes) {
     log = new RumorLog(kernel, MessageTables.SECOND_RECEIPT, MAX_RECEIPTS);
     this.membership = membership;
+    this.incarnations = incarnations;
     this.receipts = receipts;
     this.buffer = buffer;
     this.outbox = outbox;
@@ -75,7 +79,7 @@ public final class SecondReceipts implements Topic {
   @Override
   public void accept(Rumor rumor, int ageSeconds) {
     SecondReceipt second = SecondReceipt.decode(rumor.getContent());
-    if (second.isValid(membership) || second.isValidAsSole(membership)) {
+    if (second.isValid(membership) || isValidAsSole(second)) {
       applyReceipt(second, rumor);
     }
   }
@@ -83,7 +87,19 @@ public final class SecondReceipts implements Topic {
   /** Returns the second receipt that contains the first {@code receipt}. */
   public @Nullable Rumor findRumor(byte[] receipt) {
     List<Rumor> rumors = listRumors(receipt);
+    rumors.removeIf(rumor -> isOfLostDisk(SecondReceipt.decode(rumor.getContent())));
     return rumors.isEmpty() ? null : rumors.get(0);
+  }
+
+  private boolean isOfLostDisk(SecondReceipt second) {
+    return membership.listRecipients(second.facility()).size() == 1
+        && !isValidAsSole(second)
+        && !second.isValid(membership);
+  }
+
+  private boolean isValidAsSole(SecondReceipt second) {
+    Member signer = membership.findMember(second.signer());
+    return signer != null && second.isValidAsSole(membership, incarnations.getIncarnation(signer));
   }
 
   /**
@@ -159,7 +175,11 @@ public final class SecondReceipts implements Topic {
   /** Returns a sole receipt for a note that this device has as its facility's only member. */
   Rumor issueSoleReceipt(NoteHeader header, byte[] receipt) {
     return startRumor(
-        SecondReceipt.signAsSole(membership, header.stream().destination(), receipt),
+        SecondReceipt.signAsSole(
+            membership,
+            incarnations.getIncarnation(membership.getSelf()),
+            header.stream().destination(),
+            receipt),
         header.stream().sender(),
         header.priority() == Priority.URGENT);
   }
@@ -198,7 +218,7 @@ public final class SecondReceipts implements Topic {
     receipts.accept(first, 0);
     Copy copy = buffer.findCopy(first.getId());
     if (copy == null ? rumor.getTarget() == membership.getSelf().index() : buffer.isOwn(copy)) {
-      outbox.reportReplicated(first.getHash(), second.facility(), second.isValidAsSole(membership));
+      outbox.reportReplicated(first.getHash(), second.facility(), isValidAsSole(second));
       rumor.markArrived();
     } else if (copy != null
         && copy.getDestination() == second.facility()

@@ -10,6 +10,9 @@ only the commits that it erased. The workloads, faults and seeds are unchanged.
 | A saved note, reported state or own publication vanished after any later disk fault | Its commit is not on the present disk |
 | A member's inbox lost a note | The same |
 | `confirmed`, if two members had ever had the note | Two disks had it, or its tombstone, at the same time |
+| The same for an attachment, and `delivered` for one that no member had | Two disks had it at the same time; members have had each fragment |
+| A `delivered` attachment was missing after any later disk fault of its destination | Each fragment was stored, and that commit is not on the present disk |
+| A live attachment had any outcome | It arrives, if both ends still have its note |
 | `single_member`, if the sender had known one member at any time since saving | One member in a roster of the step that reports it |
 | `elsewhere` for an expired note, after a gap for any note of that incarnation | A gap for that note |
 | A copied tombstone counted for every note with its sequence | It counts for its id |
@@ -30,6 +33,9 @@ only the commits that it erased. The workloads, faults and seeds are unchanged.
 
 **Test.** `PromiseMonitorTest`, `FacilityCheckerTest` and `CloneCheckerTest` inject a real fault, and then a doctored
 result that it does not explain.
+
+**Finds.** [A start on a full disk](full-disk-blocks-fence.md), and [a repeat after a clone](copy-of-destination-repeats-note.md).
+The first carrier check was itself wrong in seed 1593: it allowed no second session after a reload had ended the first.
 
 ## What remains, and why
 

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.vikela.core.identity.Member;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.Messages;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.AttachmentId;
@@ -15,6 +17,7 @@ import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.note.Fragment;
 import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.wire.ByteWriter;
@@ -47,6 +50,52 @@ record AttachmentChecker(World world, List<Submission> submissions) {
     return device.getStore().get(MessageTables.ATTACHMENT_FRAGMENT, key) != null;
   }
 
+  void recordCommit(TestDevice device) {
+    for (Submission note : submissions) {
+      if (!note.destination.equals(device) || note.forms.isEmpty()) {
+        continue;
+      }
+      for (int position = 0; position < note.request.attachments().size(); position++) {
+        AttachmentId id =
+            new AttachmentId(note.sender.getIndex(), note.forms.get(0).sealedId(), position);
+        int count =
+            Fragment.countFragments(note.request.attachments().get(position).getDescriptor());
+        for (int index = 0; index < count; index++) {
+          if (isFragmentStored(device, id, index)) {
+            note.fragmentCommits.merge(
+                List.of(position, index),
+                world.disks.getHead(device),
+                (earlier, head) -> head.includesCommit(earlier) ? earlier : head);
+          }
+        }
+      }
+    }
+  }
+
+  /** Checks that a live note which both its sender and its destination have is complete. */
+  void verifyArrival(Submission note) {
+    if (note.entry == null
+        || note.erased
+        || world.isWithdrawn(note.sender, Member.getGenerationOf(note.entry.incarnation()))
+        || note.getExpiryMicros() <= world.network.getNowMicros() + Micros.HOUR) {
+      return;
+    }
+    for (InboxEntry entry : TestApp.readInbox(note.destination)) {
+      if (Objects.equals(entry.messageId(), note.entry.messageId())) {
+        for (AttachmentList.Item item :
+            note.destination.read(
+                services -> services.messages().getAttachments().listReceived(entry).items())) {
+          world.countEvent("attachment verified");
+          world.assertTrue(
+              item.state() == AttachmentState.COMPLETE,
+              "a live attachment has not arrived",
+              item,
+              note);
+        }
+      }
+    }
+  }
+
   void checkDevice(TestDevice device, Messages messages) {
     for (Submission note : submissions) {
       if (note.sender.equals(device)) {
@@ -77,14 +126,15 @@ record AttachmentChecker(World world, List<Submission> submissions) {
     }
   }
 
-  private void checkSent(Submission note, AttachmentList.Item item) {
+  void checkSent(Submission note, AttachmentList.Item item) {
     checkState(note, item);
     world.assertTrue(item.readable(), "a saved note lacks its attachment", note, item);
-    if (item.state() == AttachmentState.DELIVERED
-        && !world.hasLostDiskSince(note.destination, note.submittedMicros)) {
+    if (item.state() == AttachmentState.DELIVERED) {
       for (int index = 0; index < Fragment.countFragments(item.descriptor()); index++) {
+        Commit commit = note.fragmentCommits.get(List.of(item.id().position(), index));
         world.assertTrue(
-            isFragmentStored(note.destination, item.id(), index),
+            isFragmentStored(note.destination, item.id(), index)
+                || (commit != null && !world.disks.hasCommit(note.destination, commit)),
             "a delivered attachment is not on its destination's flash",
             note,
             item);

@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.vikela.core.message.Messages;
 import org.vikela.core.message.api.Attachment;
-import org.vikela.core.message.api.AttachmentDescriptor;
 import org.vikela.core.message.api.AttachmentId;
 import org.vikela.core.message.api.AttachmentList;
 import org.vikela.core.message.api.AttachmentState;
@@ -25,19 +24,28 @@ import org.vikela.core.testing.TestDevice;
 final class FacilityAttachmentChecker {
   private final World world;
 
-  /** The devices whose flash has ever had each whole attachment. */
-  private final Map<AttachmentId, Set<TestDevice>> holdersById = new HashMap<>();
+  /** The indexes of the fragments that any member has had. */
+  private final Map<AttachmentId, Set<Integer>> storedIndexes = new HashMap<>();
+
+  /** The attachments that two disks have had at the same time, whole or as a tombstone. */
+  private final Set<AttachmentId> replicatedIds = new HashSet<>();
 
   FacilityAttachmentChecker(World world) {
     this.world = world;
   }
 
-  void recordHolder(TestDevice member, FacilityNote note) {
+  void recordHolders(Set<TestDevice> members, FacilityNote note) {
     for (AttachmentId id : listIds(note)) {
-      AttachmentDescriptor descriptor =
-          note.request.attachments().get(id.position()).getDescriptor();
-      if (countStoredFragments(member, note, id) == Fragment.countFragments(descriptor)) {
-        holdersById.computeIfAbsent(id, key -> new HashSet<>()).add(member);
+      int holderCount = 0;
+      for (TestDevice member : members) {
+        List<Integer> indexes = listStoredIndexes(member, note, id);
+        storedIndexes.computeIfAbsent(id, key -> new HashSet<>()).addAll(indexes);
+        if (indexes.size() == countFragments(note, id) || note.tombstoneHolders.contains(member)) {
+          holderCount++;
+        }
+      }
+      if (holderCount >= 2) {
+        replicatedIds.add(id);
       }
     }
   }
@@ -72,21 +80,34 @@ final class FacilityAttachmentChecker {
   }
 
   /**
-   * Checks that two members had each attachment of a confirmed {@code note}, unless its sender
-   * reports a failure.
+   * Checks that members have had each delivered attachment of {@code note}. If it is {@code
+   * confirmed}, two must have had each one that did not fail.
    */
-  void checkConfirmed(FacilityNote note, Messages messages) {
+  void checkSent(FacilityNote note, boolean confirmed, Messages messages) {
     NoteContent content = messages.findOutboxContent(note.messageId);
     if (content == null) {
       return;
     }
     for (AttachmentList.Item item :
         messages.getAttachments().listSent(note.messageId, content).items()) {
+      checkSentItem(note, confirmed, item);
+    }
+  }
+
+  void checkSentItem(FacilityNote note, boolean confirmed, AttachmentList.Item item) {
+    world.assertTrue(
+        item.state() != AttachmentState.DELIVERED
+            || storedIndexes.getOrDefault(item.id(), Set.of()).size()
+                == countFragments(note, item.id()),
+        "no member has had a fragment of a delivered attachment",
+        note,
+        item);
+    if (confirmed) {
       world.countEvent("confirmed with attachment " + item.state());
       world.assertTrue(
           item.state() == AttachmentState.EXPIRED_UNCONFIRMED
               || item.state() == AttachmentState.UNDELIVERABLE
-              || listHolders(note, item.id()).size() >= 2,
+              || replicatedIds.contains(item.id()),
           "a note is confirmed, but two members never had its attachment",
           note,
           item);
@@ -107,12 +128,6 @@ final class FacilityAttachmentChecker {
     }
   }
 
-  private Set<TestDevice> listHolders(FacilityNote note, AttachmentId id) {
-    Set<TestDevice> holders = new HashSet<>(note.tombstoneHolders);
-    holders.addAll(holdersById.getOrDefault(id, Set.of()));
-    return holders;
-  }
-
   private static List<AttachmentId> listIds(FacilityNote note) {
     return IntStream.range(0, note.request.attachments().size())
         .mapToObj(position -> new AttachmentId(note.sender.getIndex(), note.messageId, position))
@@ -120,10 +135,18 @@ final class FacilityAttachmentChecker {
   }
 
   private static long countStoredFragments(TestDevice device, FacilityNote note, AttachmentId id) {
-    return IntStream.range(
-            0,
-            Fragment.countFragments(note.request.attachments().get(id.position()).getDescriptor()))
+    return listStoredIndexes(device, note, id).size();
+  }
+
+  private static List<Integer> listStoredIndexes(
+      TestDevice device, FacilityNote note, AttachmentId id) {
+    return IntStream.range(0, countFragments(note, id))
         .filter(index -> AttachmentChecker.isFragmentStored(device, id, index))
-        .count();
+        .boxed()
+        .toList();
+  }
+
+  private static int countFragments(FacilityNote note, AttachmentId id) {
+    return Fragment.countFragments(note.request.attachments().get(id.position()).getDescriptor());
   }
 }

@@ -28,12 +28,12 @@ import org.vikela.core.testing.TestDevice;
 
 /** Checks the promises about a facility's notes after every commit. */
 final class FacilityChecker implements NetworkObserver {
+  final FacilityAttachmentChecker attachments;
   private final World world;
   private final List<FacilityNote> notes;
   private final Set<TestDevice> pastMembers;
   private final ProgramAuthority authority;
   private final CopyChecker copies;
-  private final FacilityAttachmentChecker attachments;
   private final Map<Long, FacilityNote> notesById = new HashMap<>();
   private final Set<TestDevice> changed = new HashSet<>();
 
@@ -81,7 +81,7 @@ final class FacilityChecker implements NetworkObserver {
       }
     }
     if (pastMembers.contains(device)) {
-      notes.forEach(note -> attachments.recordHolder(device, note));
+      notes.forEach(note -> attachments.recordHolders(pastMembers, note));
     }
   }
 
@@ -92,6 +92,7 @@ final class FacilityChecker implements NetworkObserver {
     }
     if (world.unloaded.remove(device)) {
       copies.checkSwappedStore(device);
+      notes.forEach(note -> attachments.recordHolders(pastMembers, note));
       changed.add(device);
     }
     if (changed.remove(device)) {
@@ -188,7 +189,9 @@ final class FacilityChecker implements NetworkObserver {
       if (entry.message() == null) {
         // The event of a copied tombstone has no id, and a restored sender repeats sequences.
         world.assertTrue(!note.holders.isEmpty(), "a note that no member showed is deleted", note);
-        note.tombstoneHolders.add(device);
+        if (note.tombstoneHolders.add(device)) {
+          attachments.recordHolders(pastMembers, note);
+        }
         if (!hasAppendCommit(device, note)) {
           recordHolder(device, note);
         }
@@ -266,8 +269,8 @@ final class FacilityChecker implements NetworkObserver {
         };
     world.assertTrue(
         truthful, "the outbox state is wrong", note, entry.state(), String.valueOf(replication));
-    if (replication == Replication.CONFIRMED && !note.request.attachments().isEmpty()) {
-      attachments.checkConfirmed(note, services.messages());
+    if (!note.request.attachments().isEmpty()) {
+      attachments.checkSent(note, replication == Replication.CONFIRMED, services.messages());
     }
     world.countEvent("replication " + replication);
   }

@@ -10,6 +10,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.Services;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.AttachmentList;
+import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.FacilityEvent;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.NoteEvent;
@@ -19,6 +21,7 @@ import org.vikela.core.message.inbox.Inbox;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
@@ -123,6 +126,25 @@ class FacilityCheckerTest {
             });
 
     assertViolation("a member lacks a confirmed or deliverable note", run::verifyProgress);
+  }
+
+  @Test
+  void attachmentNeedsOneHolderForDeliveryAndTwoAtOnceForConfirmation() {
+    run.sendNote(sender, Micros.DAY);
+    FacilityNote note = run.sendNote(sender, Micros.DAY);
+    AttachmentList.Item saved = TestAttachments.listSent(sender, note.messageId).items().get(0);
+    AttachmentList.Item item =
+        replaceComponent(AttachmentList.Item.class, saved, "state", AttachmentState.DELIVERED);
+    FacilityAttachmentChecker checker = run.checker.attachments;
+    assertViolation("no member has had a fragment", () -> checker.checkSentItem(note, false, item));
+
+    network.runSessions(sender, member);
+    world.restoreDisk(member, new MemoryStore());
+    network.runSessions(sender, colleague);
+
+    assertThat(TestAttachments.readContent(colleague, item.id())).isNotNull();
+    assertViolation(
+        "two members never had its attachment", () -> checker.checkSentItem(note, true, item));
   }
 
   private void appendRange(FacilityNote note, FacilityEvent.RangeAppended.Kind kind) {

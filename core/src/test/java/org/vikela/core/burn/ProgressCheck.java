@@ -57,7 +57,12 @@ record ProgressCheck(World world, NoteWorkload notes, FileWorkload files, FileCh
         continue;
       }
       long carrierIncarnation = getIncarnation(carrier);
+      List<Long> epochs = List.of(getEpoch(carrier), getEpoch(note.destination));
       world.network.runSessions(carrier, note.destination);
+      // News of a withdrawn publisher can make a device reload, which ends its session.
+      if (!epochs.equals(List.of(getEpoch(carrier), getEpoch(note.destination)))) {
+        world.network.runSessions(carrier, note.destination);
+      }
       world.countEvent("carrier verified");
       world.assertTrue(
           note.shown
@@ -68,6 +73,10 @@ record ProgressCheck(World world, NoteWorkload notes, FileWorkload files, FileCh
           carrier,
           note);
     }
+  }
+
+  private static long getEpoch(TestDevice device) {
+    return device.read(services -> services.status().getEpoch());
   }
 
   private static long getIncarnation(TestDevice device) {
@@ -114,6 +123,9 @@ record ProgressCheck(World world, NoteWorkload notes, FileWorkload files, FileCh
     secondRound.run();
     AttachmentChecker attachments = new AttachmentChecker(world, notes.getSubmissions());
     attachments.verifyOutcomes(live);
+    notes.getSubmissions().stream()
+        .filter(this::isBetweenEnrolled)
+        .forEach(attachments::verifyArrival);
     world.network.runFor(SETTLE_MICROS);
     world.network.getDevices().forEach(this::verifyNothingPending);
     meetAllPairs();

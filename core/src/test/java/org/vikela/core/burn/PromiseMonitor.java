@@ -41,6 +41,7 @@ final class PromiseMonitor implements NetworkObserver {
     copies.checkCommit(device, batch, markLoaded(device));
     outboxes.recordCommit(device, batch);
     inboxes.recordCommit(device, batch);
+    attachments.recordCommit(device);
     files.checkCommit(device, batch);
     changed.add(device);
     world.countEvent("commit");

@@ -14,13 +14,17 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.vikela.core.file.model.FileEvent;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.AttachmentList;
+import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.UndeliverableReason;
+import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
@@ -205,6 +209,37 @@ class PromiseMonitorTest {
     network.runFor(Micros.DAY);
     assertViolation(
         "headquarters has no new report", () -> FleetCheck.verifyReportsArrive(world, authority));
+  }
+
+  @Test
+  void wipeExplainsNoDeliveredAttachmentThatNeverArrived() {
+    Submission note = sendNoteWithAttachment();
+    wipeDisk(destination);
+    AttachmentList.Item saved =
+        TestAttachments.listSent(sender, note.forms.get(0).sealedId()).items().get(0);
+    AttachmentList.Item item =
+        replaceComponent(AttachmentList.Item.class, saved, "state", AttachmentState.DELIVERED);
+
+    assertViolation(
+        "a delivered attachment is not on its destination's flash",
+        () -> new AttachmentChecker(world, notes.getSubmissions()).checkSent(note, item));
+  }
+
+  @Test
+  void shownNoteNeedsItsLiveAttachment() {
+    Submission note = sendNoteWithAttachment();
+    destination.getStore().setMaxFreeBytes(CopyBuffer.FRAGMENT_RESERVE_BYTES - 1);
+    network.runSessions(sender, destination);
+
+    assertViolation(
+        "a live attachment has not arrived",
+        () -> new AttachmentChecker(world, notes.getSubmissions()).verifyArrival(note));
+  }
+
+  /** The second note of a run has attachments. */
+  private Submission sendNoteWithAttachment() {
+    sendNote();
+    return sendNote();
   }
 
   private Submission sendNote() {

@@ -1,7 +1,9 @@
 package org.vikela.core.burn;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Age;
 import org.vikela.core.kernel.Micros;
@@ -36,6 +38,9 @@ final class Submission {
   @Nullable Submission parent;
 
   long epoch;
+
+  /** By position and index, the last commit that stored each fragment at the destination. */
+  final Map<List<Integer>, Commit> fragmentCommits = new HashMap<>();
 
   /** Each sealed form of the note, oldest first. */
   final List<SealedForm> forms = new ArrayList<>();

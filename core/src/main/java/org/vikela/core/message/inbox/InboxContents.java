@@ -79,6 +79,10 @@ final class InboxContents {
     if (findRetractionId(note) != null) {
       transaction.delete(MessageTables.RETRACTION, encodeSenderKey(note, note.messageId()));
     }
+    keepOnlyReceipt(key);
+  }
+
+  void keepOnlyReceipt(byte[] key) {
     erasedReceipts.putRow(key, Objects.requireNonNullElse(findReceipt(key), LOST_CONTENT));
     transaction.delete(MessageTables.INBOX_CONTENT, key);
   }

@@ -1,10 +1,12 @@
 package org.vikela.core.message.inbox;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Epochs;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Transaction;
@@ -38,6 +40,11 @@ final class StreamAppender {
   private final FacilityNotes facilityNotes;
   private final FacilityGaps facilityGaps;
   private final Consumer<ArrivedNote> appendListener;
+
+  /**
+   * The sorted ids of the notes that earlier incarnations appended; null until one is looked up.
+   */
+  private long @Nullable [] earlierIds;
 
   StreamAppender(
       Kernel kernel,
@@ -120,10 +127,14 @@ final class StreamAppender {
     }
   }
 
-  /** Appends a note whose content is saved. */
+  /** Appends a note whose content is saved, unless this inbox has had another form of it. */
   void appendNote(ArrivedNote note) {
     NoteHeader header = note.header();
-    log.appendMessage(note, isOvertaken(header));
+    if (isReaddressedRepeat(note)) {
+      discardRepeat(note);
+    } else {
+      log.appendMessage(note, isOvertaken(header));
+    }
     advanceCursor(header.getSource(), header.sequence() + 1);
     if (isForFacility(header.stream())) {
       facilityNotes.addNote(
@@ -155,6 +166,36 @@ final class StreamAppender {
   /** Appends another member's {@code gap}, once this member has passed its positions. */
   void mergeGap(InboxReplica gap) {
     facilityGaps.mergeGap(gap);
+  }
+
+  /**
+   * A sender readdresses a note that was saved after a fence. If that fence was of a copy or a lost
+   * branch of this store, the first form may be in this inbox, or deleted from it.
+   */
+  private boolean isReaddressedRepeat(ArrivedNote note) {
+    if (note.messageId() == note.sealedId() || isForFacility(note.header().stream())) {
+      return false;
+    }
+    if (earlierIds == null) {
+      LongStream.Builder ids = LongStream.builder();
+      log.scanRows(
+          row -> {
+            if (row.entry().note() != null
+                && row.source().stream().destinationIncarnation() != kernel.getIncarnation()) {
+              ids.add(row.entry().messageId());
+            }
+          });
+      earlierIds = ids.build().sorted().toArray();
+    }
+    return Arrays.binarySearch(earlierIds, note.messageId()) >= 0;
+  }
+
+  private void discardRepeat(ArrivedNote repeat) {
+    log.getContents().keepOnlyReceipt(repeat.encodeKey());
+    if (!log.hasNote(repeat.header().stream().sender(), repeat.messageId())) {
+      // The text of a deleted note is on flash again if its repeat was held back.
+      transaction.requireErasure();
+    }
   }
 
   private boolean isPassed(InboxReplica entry) {

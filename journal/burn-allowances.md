@@ -48,6 +48,7 @@ The first carrier check was itself wrong in seed 1593: it allowed no second sess
 | No entry for a note that its sender has lost | No later header can name it. |
 | `undeliverable` with `destination_reset` for a note that was never shown | The sender cannot tell it from one that the lost disk showed. |
 | A tombstone counts as a copy | That is the meaning of a [second receipt](../docs/facilities.md#two-receipts). |
+| A live note has its second receipt, but stays `pending` (facility seeds 1763 and 1919, with cancellations) | Only if every member has its tombstone, and no present member's disk ever had one of its attachments, so that [none may sign for it](deleted-facility-note-confirms-attachment.md). |
 | Two custodian losses of any age | A device's age clock stops in these runs' pauses, so its 7 days of evidence have no bound in true time. |
 | A device with a due fence is not read while its disk is full | The injected fault refuses every commit, and an answer from the unfenced store could be wrong. |
 | A revoked headquarters is the only device that knows of its revocation (seed 706) | It learnt that from a device which then lost its disk. A withdrawn handset opens no session, and a stolen one could not be relied on to, so the operator must push the roster again. |

@@ -30,6 +30,9 @@ final class FacilityAttachmentChecker {
   /** The attachments that two disks have had at the same time, whole or as a tombstone. */
   private final Set<AttachmentId> replicatedIds = new HashSet<>();
 
+  /** The commits after which a member's disk had each whole attachment. */
+  private final Map<AttachmentId, Set<Commit>> wholeCommits = new HashMap<>();
+
   FacilityAttachmentChecker(World world) {
     this.world = world;
   }
@@ -40,7 +43,11 @@ final class FacilityAttachmentChecker {
       for (TestDevice member : members) {
         List<Integer> indexes = listStoredIndexes(member, note, id);
         storedIndexes.computeIfAbsent(id, key -> new HashSet<>()).addAll(indexes);
-        if (indexes.size() == countFragments(note, id) || note.tombstoneHolders.contains(member)) {
+        boolean whole = indexes.size() == countFragments(note, id);
+        if (whole) {
+          wholeCommits.computeIfAbsent(id, key -> new HashSet<>()).add(world.disks.getHead(member));
+        }
+        if (whole || note.tombstoneHolders.contains(member)) {
           holderCount++;
         }
       }
@@ -48,6 +55,18 @@ final class FacilityAttachmentChecker {
         replicatedIds.add(id);
       }
     }
+  }
+
+  /** Returns whether the present disk of none of {@code members} has had some attachment whole. */
+  boolean hasUnreceivedAttachment(FacilityNote note, List<TestDevice> members) {
+    return listIds(note).stream()
+        .anyMatch(
+            id ->
+                wholeCommits.getOrDefault(id, Set.of()).stream()
+                    .noneMatch(
+                        commit ->
+                            members.stream()
+                                .anyMatch(member -> world.disks.hasCommit(member, commit))));
   }
 
   void checkEntry(TestDevice member, FacilityNote note, InboxEntry entry, Messages messages) {

@@ -35,6 +35,7 @@ final class FacilityChecker implements NetworkObserver {
   private final ProgramAuthority authority;
   private final CopyChecker copies;
   private final Map<Long, FacilityNote> notesById = new HashMap<>();
+  private final Set<Long> secondReceiptIds = new HashSet<>();
   private final Set<TestDevice> changed = new HashSet<>();
 
   FacilityChecker(
@@ -78,6 +79,8 @@ final class FacilityChecker implements NetworkObserver {
         world.countEvent(appended.recovered() ? "note recovered" : "note in order");
       } else if (event instanceof FacilityEvent.RangeAppended range) {
         checkRange(device, range);
+      } else if (event instanceof FacilityEvent.Replicated replicated) {
+        secondReceiptIds.add(replicated.messageId());
       }
     }
     if (pastMembers.contains(device)) {
@@ -138,6 +141,17 @@ final class FacilityChecker implements NetworkObserver {
     note.replicated =
         note.replicated
             || note.holders.stream().filter(holder -> hasAppendCommit(holder, note)).count() >= 2;
+  }
+
+  /**
+   * Returns whether {@code note} has its second receipt, and {@code members} have deleted it with
+   * an attachment that none of them had, so that none may sign for that.
+   */
+  boolean awaitsDeletedAttachment(FacilityNote note, List<TestDevice> members) {
+    return secondReceiptIds.contains(note.messageId)
+        && !copies.isHeld(note.sender, note.messageId)
+        && note.tombstoneHolders.containsAll(members)
+        && attachments.hasUnreceivedAttachment(note, members);
   }
 
   boolean hasAppendCommit(TestDevice device, FacilityNote note) {

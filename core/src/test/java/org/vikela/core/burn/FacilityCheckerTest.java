@@ -147,6 +147,18 @@ class FacilityCheckerTest {
         "two members never had its attachment", () -> checker.checkSentItem(note, true, item));
   }
 
+  @Test
+  void deletionExplainsNoMissingReceiptForAnAttachmentThatAMemberHad() {
+    run.sendNote(sender, Micros.DAY);
+    FacilityNote note = run.sendNote(sender, Micros.DAY);
+    network.runSessions(sender, member);
+    member.call(services -> services.messages().getInbox().deleteEntry(2));
+    network.runSessions(member, colleague, sender, member);
+
+    assertThat(run.checker.awaitsDeletedAttachment(note, List.of(colleague))).isTrue();
+    assertThat(run.checker.awaitsDeletedAttachment(note, List.of(member, colleague))).isFalse();
+  }
+
   private void appendRange(FacilityNote note, FacilityEvent.RangeAppended.Kind kind) {
     NoteEvent.GapAppended entry =
         new NoteEvent.GapAppended(

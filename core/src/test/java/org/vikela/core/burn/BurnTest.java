@@ -208,6 +208,26 @@ class BurnTest {
     assertThat(runSeed(706)).isNotEmpty();
   }
 
+  /** In each seed the original of a cloned destination once showed both forms of a note. */
+  @ParameterizedTest
+  @ValueSource(longs = {2_092, 2_995, 3_198})
+  void clonedDestinationShowsAReaddressedNoteOnce(long seed) {
+    new CloneRun(seed, CloneRun.Role.DESTINATION).runAndVerify();
+  }
+
+  /** In this seed a reload ends a carrier's first session with the destination. */
+  @Test
+  void carrierDeliversAfterItsDestinationReloads() {
+    assertThat(runSeedWithoutReboot(1_593)).containsKey("carrier verified");
+  }
+
+  /** In each seed the members have only the tombstone of a note with a delivered attachment. */
+  @ParameterizedTest
+  @ValueSource(longs = {1_763, 1_919})
+  void deletedNoteGetsASecondReceiptWithoutItsAttachment(long seed) {
+    assertThat(FacilityRun.runSeed(seed, true)).containsKey("attachment deleted");
+  }
+
   private static void runSeeds(
       String property,
       int defaultCount,

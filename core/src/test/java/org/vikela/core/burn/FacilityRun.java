@@ -343,7 +343,8 @@ final class FacilityRun {
     OutboxEntry entry = TestApp.getOutboxEntry(note.sender, note.messageId);
     world.assertTrue(
         note.sender.read(
-            services -> services.messages().findReplication(entry) == Replication.CONFIRMED),
+                services -> services.messages().findReplication(entry) == Replication.CONFIRMED)
+            || checker.awaitsDeletedAttachment(note, listMembers()),
         "a live note got no second receipt",
         note,
         entry);

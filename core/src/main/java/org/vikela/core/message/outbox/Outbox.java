@@ -32,6 +32,7 @@ import org.vikela.core.message.note.NoteEnvelope;
 import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.ReceiptHash;
 import org.vikela.core.message.note.SealedNote;
+import org.vikela.core.message.note.StreamId;
 import org.vikela.core.wire.ByteWriter;
 
 /** Saves notes, seals them again where that is needed and safe, and reports their outcomes. */
@@ -287,16 +288,32 @@ public final class Outbox {
         && note.state() != OutboxState.DELIVERED
         && (note.state() != OutboxState.CANCELLED || hash.messageId() == note.getMessageId())) {
       log.setState(note, OutboxState.DELIVERED, null);
-      facilities.recordDelivery(note);
-      OutboundStream stream =
-          OutboundStream.load(transaction, note.header().stream().destination());
-      if (stream.confirmNote(note.header())) {
-        stream.save(transaction::put);
+      if (!mayBeOfEarlierAddress(hash, note)) {
+        facilities.recordDelivery(note);
+        OutboundStream stream =
+            OutboundStream.load(transaction, note.header().stream().destination());
+        if (stream.confirmNote(note.header())) {
+          stream.save(transaction::put);
+        }
       }
     }
     if (!facilities.isCopyKept(hash)) {
       pending.discardCopy(hash);
     }
+  }
+
+  /**
+   * The receipt of the form before a readdressing proves nothing about the new position. The
+   * present form must still fill that, or its successors would release a gap for it.
+   */
+  private boolean mayBeOfEarlierAddress(ReceiptHash hash, SentNote note) {
+    StreamId stream = note.header().stream();
+    Member destination =
+        membership.findHandset(stream.destination(), stream.destinationIncarnation());
+    return !hash.equals(note.hash())
+        && note.state() == OutboxState.SAVED
+        && destination != null
+        && stream.destinationIncarnation() > destination.getFirstIncarnation();
   }
 
   /** Returns whether {@code copy} is an own one that a later commit replaces. */

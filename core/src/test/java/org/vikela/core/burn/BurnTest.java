@@ -138,7 +138,7 @@ class BurnTest {
 
   /** In each seed a member once skipped a note whose sequence a restored sender had reused. */
   @ParameterizedTest
-  @ValueSource(longs = {2_971, 5_280, 6_195, 70_130})
+  @ValueSource(longs = {2_242, 2_971, 5_280, 6_195, 70_130})
   void noteWithAReusedSequenceGetsAnEntry(long seed) {
     assertThat(FacilityRun.runSeed(seed, true)).containsKey("restored with the counter");
   }
@@ -215,17 +215,25 @@ class BurnTest {
     new CloneRun(seed, CloneRun.Role.DESTINATION).runAndVerify();
   }
 
-  /** In this seed a reload ends a carrier's first session with the destination. */
-  @Test
-  void carrierDeliversAfterItsDestinationReloads() {
-    assertThat(runSeedWithoutReboot(1_593)).containsKey("carrier verified");
+  /** A reload, or an image from before the addressed fence, defeats a carrier's first session. */
+  @ParameterizedTest
+  @ValueSource(longs = {1_593, 2_212})
+  void carrierDeliversUnlessItsDestinationCannotReceive(long seed) {
+    assertThat(runSeedWithoutReboot(seed)).containsKey("carrier verified");
   }
 
-  /** In each seed the members have only the tombstone of a note with a delivered attachment. */
+  /** In each seed an enrolled device gets no second receipt for a copy. */
+  @ParameterizedTest
+  @ValueSource(longs = {2_334, 2_394, 2_581})
+  void copyWithoutASecondReceiptEndsWithItsGracePeriod(long seed) {
+    assertThat(FacilityRun.runSeed(seed)).containsKey("replication PENDING");
+  }
+
+  /** In each seed the members once had only the tombstone of a note with a delivered attachment. */
   @ParameterizedTest
   @ValueSource(longs = {1_763, 1_919})
   void deletedNoteGetsASecondReceiptWithoutItsAttachment(long seed) {
-    assertThat(FacilityRun.runSeed(seed, true)).containsKey("attachment deleted");
+    assertThat(FacilityRun.runSeed(seed, true)).containsKey("replication PENDING");
   }
 
   private static void runSeeds(

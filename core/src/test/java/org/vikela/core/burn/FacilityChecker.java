@@ -20,6 +20,7 @@ import org.vikela.core.message.api.NoteEvent;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Replication;
+import org.vikela.core.message.api.StoredCopy;
 import org.vikela.core.message.api.UndeliverableReason;
 import org.vikela.core.platform.AuditEvent;
 import org.vikela.core.platform.WriteBatch;
@@ -35,6 +36,7 @@ final class FacilityChecker implements NetworkObserver {
   private final ProgramAuthority authority;
   private final CopyChecker copies;
   private final Map<Long, FacilityNote> notesById = new HashMap<>();
+  private final Map<Long, FacilityNote> notesByCopyId = new HashMap<>();
   private final Set<Long> secondReceiptIds = new HashSet<>();
   private final Set<TestDevice> changed = new HashSet<>();
 
@@ -65,6 +67,7 @@ final class FacilityChecker implements NetworkObserver {
         device,
         batch,
         (messageId, cancellation) -> getNote(messageId).cancellation = cancellation);
+    FacilityNote savedNote = null;
     for (AuditEvent event : batch.events()) {
       if (event instanceof NoteEvent.NoteSaved saved) {
         FacilityNote note = notes.get(notes.size() - 1);
@@ -73,6 +76,11 @@ final class FacilityChecker implements NetworkObserver {
         note.sequence = saved.sequence();
         note.saveCommit = world.disks.getHead(device);
         notesById.put(saved.messageId(), note);
+        savedNote = note;
+      } else if (savedNote != null
+          && event instanceof NoteEvent.CopyHeld held
+          && held.cause() == NoteEvent.CopyHeld.Cause.CREATED) {
+        notesByCopyId.put(held.messageId(), savedNote);
       } else if (event instanceof FacilityEvent.NoteAppended appended) {
         checkShowing(device, getNote(appended.entry().messageId()));
         world.countEvent(appended.copied() ? "note copied" : "note received");
@@ -152,6 +160,12 @@ final class FacilityChecker implements NetworkObserver {
         && !copies.isHeld(note.sender, note.messageId)
         && note.tombstoneHolders.containsAll(members)
         && attachments.hasUnreceivedAttachment(note, members);
+  }
+
+  /** Returns whether {@code copy} is, or is a fragment of, a note that a member has shown. */
+  boolean isOfShownNote(StoredCopy copy) {
+    FacilityNote note = notesByCopyId.get(copy.messageId());
+    return note != null && !note.holders.isEmpty();
   }
 
   boolean hasAppendCommit(TestDevice device, FacilityNote note) {

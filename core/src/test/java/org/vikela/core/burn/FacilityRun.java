@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.vikela.core.Services;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.ProgramAuthority;
@@ -266,7 +267,7 @@ final class FacilityRun {
     live.forEach(this::verifyConfirmed);
 
     network.runFor(NoteWorkload.MAX_TTL_MICROS + Micros.DAY);
-    verifyNoCopies(world.listEnrolled());
+    verifyNoCopies(world.listEnrolled(), checker::isOfShownNote);
     List<FacilityNote> probes =
         world.listEnrolled().stream().map(sender -> sendNote(sender, Micros.DAY)).toList();
     meetMembers();
@@ -316,18 +317,18 @@ final class FacilityRun {
         && TestApp.getTokenCount(note.sender, note.messageId) > 0;
   }
 
-  /** A revoked device gets no second receipts, so only time ends its copies of delivered notes. */
+  /** Only time ends the copies of a delivered note whose second receipt a device never gets. */
   private void verifyGracePeriodEnds() {
-    if (!world.revoked.isEmpty()) {
-      network.runFor(3 * Micros.DAY);
-      verifyNoCopies(world.revoked);
-    }
+    network.runFor(3 * Micros.DAY);
+    verifyNoCopies(network.getDevices(), copy -> false);
   }
 
-  private void verifyNoCopies(Collection<TestDevice> devices) {
+  private void verifyNoCopies(
+      Collection<TestDevice> devices, Predicate<StoredCopy> hasGracePeriod) {
     for (TestDevice device : devices) {
       List<StoredCopy> copies = MessageInspector.listCopies(device.getStore());
-      world.assertTrue(copies.isEmpty(), "copies outlived every expiry", device, copies);
+      world.assertTrue(
+          copies.stream().allMatch(hasGracePeriod), "copies outlived every expiry", device, copies);
     }
   }
 

@@ -68,6 +68,9 @@ record ProgressCheck(World world, NoteWorkload notes, FileWorkload files, FileCh
           note.shown
               || TestApp.getTokenCount(note.destination, form.sealedId()) > 0
               || getIncarnation(note.destination) > form.destinationIncarnation()
+              // A restored image can predate the fence that the note addresses.
+              || (getIncarnation(note.destination) < form.destinationIncarnation()
+                  && world.disks.findStaleImage(note.destination) != null)
               || getIncarnation(carrier) > carrierIncarnation,
           "a carrier did not deliver a live note",
           carrier,

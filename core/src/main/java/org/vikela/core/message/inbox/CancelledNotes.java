@@ -1,5 +1,9 @@
 package org.vikela.core.message.inbox;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.vikela.core.kernel.Epochs;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.note.CancelledRanges;
@@ -21,6 +25,21 @@ final class CancelledNotes {
 
   CancelledRanges findRanges(EpochStream source) {
     return readRow(source.stream()).filterRanges(range -> range.source().equals(source));
+  }
+
+  /**
+   * Returns the disjoint ranges of sequences that any epoch of {@code stream} has cancelled, in
+   * order.
+   */
+  List<Predecessors> listCancelledSequences(StreamId stream) {
+    EpochStream anyEpoch = new EpochStream(stream, Epochs.NONE);
+    CancelledRanges merged = CancelledRanges.NONE;
+    for (Predecessors range : readRow(stream).ranges()) {
+      merged = merged.addRange(anyEpoch, range.firstSequence(), range.lastSequence());
+    }
+    List<Predecessors> ranges = new ArrayList<>(merged.ranges());
+    ranges.sort(Comparator.comparingLong(Predecessors::firstSequence));
+    return ranges;
   }
 
   /** Stores {@code stated}, and returns whether any of it was new. */

@@ -246,8 +246,15 @@ final class StreamAppender {
     long lastResolved = Math.min(lastSequence, resolved.getLastSequenceIn(range));
     EpochStream source = range.source();
     CancelledRanges cancelled = log.getCancelledNotes().findRanges(source);
-    appendElsewhere(
-        source, Math.max(cursor, findLastOmitted(source.stream()) + 1), lastResolved, cancelled);
+    long lastOmitted = findLastOmitted(source.stream());
+    if (cursor <= lastOmitted) {
+      // The entries of omitted epochs skip cancelled sequences, which a restored sender can reuse.
+      for (Predecessors skipped : log.getCancelledNotes().listCancelledSequences(source.stream())) {
+        long last = Math.min(skipped.lastSequence(), Math.min(lastOmitted, lastResolved));
+        appendElsewhere(source, Math.max(cursor, skipped.firstSequence()), last, cancelled);
+      }
+    }
+    appendElsewhere(source, Math.max(cursor, lastOmitted + 1), lastResolved, cancelled);
     cancelled.visitUncancelledRuns(
         Math.max(cursor, lastResolved + 1),
         lastSequence,

@@ -1,7 +1,8 @@
+import { listEntryWarnings } from '../inbox/entry-text.js';
 import { describeState, listDeliveryBadges } from '../outbox/delivery.js';
 import { formatTime, joinParts } from '../text/format.js';
 import { translate } from '../text/translate.js';
-import { createHint } from '../ui/controls.js';
+import { createHint, createNotice } from '../ui/controls.js';
 import { createContent } from './content.js';
 import { createBadges, createPerson } from './note-row.js';
 
@@ -14,6 +15,6 @@ export function createMemberParts(reply) {
         describeState(reply))),
       createBadges(listDeliveryBadges(reply)),
     ],
-    body: createContent(reply),
+    body: [...listEntryWarnings(reply).map((warning) => createNotice('warning', warning)), ...createContent(reply)],
   };
 }

@@ -1180,6 +1180,7 @@ components:
       required: [direction, message_id, sender, destination, state, body_base64]
       properties:
         direction: {enum: [member]}
+        sender_status: {enum: [enrolled, replaced, revoked, unverified], description: Of the handset that wrote the reply}
         message_id: {type: string}
         sender: {type: string}
         sender_name: {type: string}

@@ -21,6 +21,7 @@ import org.vikela.core.message.api.MemberReply;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.message.api.SenderStatus;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.relay.LegacyReplyRows;
 import org.vikela.core.platform.MemoryStore;
@@ -64,6 +65,21 @@ class MemberReplyTest extends FacilityFixture {
                 assertThat(reply.state()).isEqualTo(OutboxState.DELIVERED);
               });
       assertThat(readPhoto(member, replyId)).isEqualTo(PHOTO.getContent());
+    }
+  }
+
+  @Test
+  void copiedReplyOfARevokedMemberIsMarked() {
+    addMember(newNurse);
+    authority.revokeDevice(dayNurse, newNurse);
+    sendReply(referralId);
+
+    network.runSessions(dayNurse, nightNurse, newNurse);
+
+    for (TestDevice member : List.of(nightNurse, newNurse)) {
+      assertThat(listReplies(member))
+          .map(MemberReply::senderStatus)
+          .containsExactly(SenderStatus.REVOKED);
     }
   }
 

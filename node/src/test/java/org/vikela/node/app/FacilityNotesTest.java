@@ -112,6 +112,9 @@ class FacilityNotesTest {
     browser.clickElement("#inbox-list a");
     browser.waitForText("#conversation .member:nth-child(2)", "Can she drink?", "Delivered");
     browser.saveScreenshot("member-reply");
+
+    program.changeRoster(authority -> authority.revoke("clinic"), juma);
+    browser.waitForText("#conversation .member:nth-child(2)", "may have been stolen");
   }
 
   @Test

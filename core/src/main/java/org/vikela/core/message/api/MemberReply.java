@@ -13,6 +13,7 @@ import org.vikela.core.identity.Member;
 public record MemberReply(
     long messageId,
     Member sender,
+    SenderStatus senderStatus,
     Member destination,
     Priority priority,
     long sentWallMillis,

@@ -167,7 +167,8 @@ public final class InboxView {
         entry.isTombstone() ? contents.findRetractedId(entry) : null);
   }
 
-  SenderStatus getSenderStatus(StreamId stream) {
+  /** Returns the standing of the handset that wrote {@code stream}. */
+  public SenderStatus getSenderStatus(StreamId stream) {
     Member handset = membership.findHandset(stream.sender(), stream.senderIncarnation());
     Member latest = membership.findMember(stream.sender());
     if (handset != null && handset.revoked()) {

@@ -124,7 +124,7 @@ public final class SharedReplies implements SharedItems {
     ReplyCopy reply = rows.findReply(messageId);
     return reply == null || !reply.hasBody() || outbox.findEntry(messageId) != null
         ? null
-        : reply.applyExpiry(clock).decodeBody(membership, findRetractionId(reply));
+        : reply.applyExpiry(clock).decodeBody(membership, inbox.getView(), findRetractionId(reply));
   }
 
   /**
@@ -186,7 +186,7 @@ public final class SharedReplies implements SharedItems {
     }
     Member signer = reply.findSigner(membership);
     if (signer != null && reply.isSignedBy(membership.getKeys(signer))) {
-      NoteContent content = reply.decodeBody(membership, null).content();
+      NoteContent content = reply.decodeBody(membership, inbox.getView(), null).content();
       fragments.linkNote(
           new StreamId(reply.sender(), 0, facility, 0),
           reply.messageId(),

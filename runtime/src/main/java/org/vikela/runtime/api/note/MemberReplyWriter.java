@@ -94,6 +94,7 @@ final class MemberReplyWriter {
             .put("sender", sender.deviceId())
             .put("sender_name", sender.name())
             .put("sender_village", sender.village())
+            .put("sender_status", Json.formatEnum(reply.senderStatus()))
             .put("destination", reply.destination().enrolment().deviceId())
             .put("destination_name", reply.destination().enrolment().name())
             .put("priority", Json.formatEnum(reply.priority()))

@@ -99,6 +99,8 @@ One run each, on seeds 31, 32 and 33, with no violation. The second column also 
 | A session's control bytes, p50 | 9,919, 10,303, 10,175 | 8,767, 9,087, 8,895 |
 | A device's state in MB, p50 | 3.20, 3.11, 3.11 | 3.22, 3.15, 3.13 |
 
+Those seeds prompted the change. The fresh seed 35 also lost no note.
+
 The tests are `ExpiredNoteRecoveryTest` and `OverdueSecondReceiptTest`. `check` allows the period only to a note's sender,
 and to the carriers of a note that was shown (`GracePeriodCheckTest`).
 

@@ -22,8 +22,10 @@ class GracePeriodCheckTest extends CheckFixture {
 
   @ParameterizedTest
   @CsvSource({
-    "0, false, 1, 168, true", "3, true, 1, 168, true", "3, false, 1, 168, false",
-    "0, true, 1, 139, false", "3, true, 1, 139, false", "3, true, 188, 12, false"
+    "0, false, 54.5, 100, true", "0, false, 53.5, 100, false",
+    "3, true, 54.5, 100, true", "3, true, 53.5, 100, false",
+    "3, true, 207.4, 10, true", "3, true, 206.4, 10, false",
+    "3, false, 126.5, 100, true", "3, false, 125.5, 100, false"
   })
   void onlyTheSenderOrACarrierOfAShownNoteHasAGracePeriod(
       int holder, boolean shown, double savedHours, double ttlHours, boolean valid) {

@@ -83,15 +83,28 @@ public final class NoteRecalls {
     OutboxEntry entry = requireOrdinaryNote(messageId);
     if (entry.state() == OutboxState.CANCELLED) {
       throw createConflict(entry, "was cancelled before it left this device");
-    } else if (entry.retractionId() == null) {
+    } else if (needsRetraction(entry)) {
       for (OutboxEntry copy : listResendChain(entry)) {
-        if (!copy.isRecalled() && isSameNote(copy, entry)) {
+        if (needsRetraction(copy) && isSameNote(copy, entry)) {
           saveRetraction(copy, reason, author);
         }
       }
       answeredMarks.onNoteRecalled(messageId);
     }
     return requireOrdinaryNote(messageId);
+  }
+
+  /** A retraction that failed and was deleted cannot be sent again, so a new one replaces it. */
+  private boolean needsRetraction(OutboxEntry entry) {
+    for (Long nextId = entry.retractionId(); nextId != null; ) {
+      OutboxEntry retraction = log.findEntry(nextId);
+      nextId = retraction == null ? null : retraction.resentAs();
+      if (retraction != null
+          && (retraction.state() == OutboxState.DELIVERED || (nextId == null && !retraction.deleted()))) {
+        return false;
+      }
+    }
+    return entry.state() != OutboxState.CANCELLED;
   }
 
   private void saveRetraction(OutboxEntry entry, String reason, String author) {

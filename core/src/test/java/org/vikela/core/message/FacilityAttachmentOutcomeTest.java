@@ -2,10 +2,13 @@ package org.vikela.core.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.Replication;
+import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
@@ -88,6 +91,25 @@ class FacilityAttachmentOutcomeTest extends FacilityFixture {
     network.runFor(34 * Micros.DAY);
 
     assertThat(getReceivedState(nightNurse)).isEqualTo(AttachmentState.EXPIRED);
+  }
+
+  @Test
+  void damagedSealedFormsAreRebuiltForTheSecondMember() {
+    long messageId = sendReferral();
+    network.runSessions(worker, dayNurse);
+    List<byte[]> keys = new ArrayList<>();
+    worker.getStore().scan(MessageTables.SEALED_NOTE, (key, row) -> keys.add(key));
+    keys.forEach(key -> worker.getStore().loseRow(MessageTables.SEALED_NOTE, key));
+    worker.boot();
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.PENDING);
+
+    network.runSessions(dayNurse, worker, nightNurse);
+
+    assertThat(getReceivedState(nightNurse)).isEqualTo(AttachmentState.COMPLETE);
+    network.runSessions(nightNurse, dayNurse, worker);
+    assertThat(readEntries(nightNurse)).hasSize(1).isEqualTo(readEntries(dayNurse));
+    assertThat(getSentState(messageId)).isEqualTo(AttachmentState.DELIVERED);
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
   }
 
   private long sendReferral() {

@@ -3,6 +3,7 @@ package org.vikela.core.message;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -11,6 +12,7 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
@@ -131,6 +133,37 @@ class ResendTest extends NoteFixture {
     long thirdId = deliverNote(createRequest("third").withReferences(null, cancelledId));
 
     assertThat(TestApp.getMessage(destination, thirdId).repeatedMessageId()).isNull();
+  }
+
+  @Test
+  void retractionIsRepeatedOnlyIfItFailedAndIsDeleted() {
+    long messageId = deliverNote(createRequest("first"));
+    long failedId = TestApp.retractNote(sender, messageId, "wrong dose");
+    network.runFor(4 * Micros.DAY);
+    assertThat(TestApp.retractNote(sender, messageId, "wrong dose")).isEqualTo(failedId);
+    deleteNote(failedId);
+
+    long retractionId = TestApp.retractNote(sender, messageId, "wrong dose");
+    network.runSessions(sender, destination);
+
+    assertThat(TestApp.getMessage(destination, messageId).retractionId()).isEqualTo(retractionId);
+    deleteNote(retractionId);
+    assertThat(TestApp.retractNote(sender, messageId, "wrong dose")).isEqualTo(retractionId);
+  }
+
+  @Test
+  void resendMustSupplyADamagedAttachment() {
+    long firstId = deliverNote(createRequest("first").withAttachments(photos));
+    List<byte[]> keys = new ArrayList<>();
+    sender.getStore().scan(MessageTables.ATTACHMENT_FRAGMENT, (key, row) -> keys.add(key));
+    sender.getStore().loseRow(MessageTables.ATTACHMENT_FRAGMENT, keys.get(0));
+    sender.boot();
+    NoteRequest resend = createRequest("second").withReferences(null, firstId);
+
+    assertThatThrownBy(() -> deliverNote(resend)).hasMessageContaining("'a.jpg'");
+
+    long secondId = deliverNote(resend.withAttachments(photos));
+    assertThat(TestApp.getOutboxEntry(sender, firstId).resentAs()).isEqualTo(secondId);
   }
 
   private NoteRequest createRequest(String idempotencyKey) {

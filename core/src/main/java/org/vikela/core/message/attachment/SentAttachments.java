@@ -1,5 +1,7 @@
 package org.vikela.core.message.attachment;
 
+import org.vikela.core.message.api.MessageIds;
+import org.vikela.core.kernel.RequestRejectedException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -87,15 +89,28 @@ public final class SentAttachments {
                 slot -> slot.descriptor.name().equals("submission.xml.enc") && !slot.isConfirmed());
   }
 
-  /** Returns the attachments of a note, except those that flash damage destroyed. */
+  /**
+   * Returns the attachments of a note, for its resend.
+   *
+   * @throws RequestRejectedException if flash damage destroyed one
+   */
   public List<Attachment> readAttachments(long messageId) {
     AttachmentSet set = store.findSet(selfIndex, messageId);
-    return set == null
-        ? Collections.emptyList()
-        : set.slots.values().stream()
-            .map(slot -> store.readAttachment(set, slot))
-            .filter(Objects::nonNull)
-            .collect(Collectors.toList());
+    if (set == null) {
+      return Collections.emptyList();
+    }
+    List<Attachment> attachments = new ArrayList<>();
+    for (Slot slot : set.slots.values()) {
+      Attachment attachment = store.readAttachment(set, slot);
+      if (attachment == null) {
+        throw new RequestRejectedException(
+            RequestRejectedException.Reason.CONFLICT,
+            "attachment '" + slot.descriptor.name() + "' of resend_of " + MessageIds.format(messageId)
+                + " is damaged; attach the files again, or send a new note");
+      }
+      attachments.add(attachment);
+    }
+    return Collections.unmodifiableList(attachments);
   }
 
   /**
@@ -233,7 +248,7 @@ public final class SentAttachments {
 
   /**
    * Passes each live fragment whose sealed form {@code isLost} selects to {@code sealer}, with that
-   * form's hash. Reads the row of every unconfirmed fragment.
+   * form's hash. Reads the row of every fragment that awaits a receipt.
    */
   public void replaceLostForms(
       Predicate<ReceiptHash> isLost, BiConsumer<Fragment, ReceiptHash> sealer) {
@@ -249,10 +264,6 @@ public final class SentAttachments {
               }
             });
     for (SentFragment sent : lostForms) {
-      if (sent.confirmed()) {
-        deleteConfirmedForm(sent.hash());
-        continue;
-      }
       AttachmentSet set = store.findSet(selfIndex, sent.messageId());
       Fragment fragment =
           set == null || set.undeliverable || set.getRemainingMicros(clock) <= 0
@@ -261,6 +272,8 @@ public final class SentAttachments {
       if (fragment != null) {
         transaction.delete(MessageTables.SENT_FRAGMENT, sent.encodeKey());
         sealer.accept(fragment, sent.hash());
+      } else {
+        deleteConfirmedForm(sent.hash());
       }
     }
   }

@@ -90,8 +90,10 @@ final class OutboxRepair {
         note.saveWithIndex(transaction::put);
       }
       boolean saved = note.state() == OutboxState.SAVED;
-      if (saved
-          && (buffer.findCopy(note.hash().messageId()) == null || isBodyLost.test(sealedKey))) {
+      boolean held = buffer.findCopy(note.hash().messageId()) != null;
+      // A delivered note has a copy only while it awaits a facility's second receipt.
+      boolean needed = saved || (note.state() == OutboxState.DELIVERED && !isContentLost.test(note.encodeKey()));
+      if ((saved && !held) || (needed && held && isBodyLost.test(sealedKey))) {
         unsealedNotes.add(note);
       } else if (isContentLost.test(note.encodeKey())
           // Release 0.3.0 deleted the content of a delivered note.
@@ -124,7 +126,7 @@ final class OutboxRepair {
       tokenCount = 1;
     }
     boolean recovered = resealer.resealNote(note, content, tokenCount) && content != null;
-    if (!recovered) {
+    if (!recovered && note.state() == OutboxState.SAVED) {
       log.setState(note, OutboxState.UNDELIVERABLE, UndeliverableReason.DAMAGED);
     }
     reportNote(note, recovered);

@@ -100,7 +100,8 @@ public final class NoteRecalls {
       OutboxEntry retraction = log.findEntry(nextId);
       nextId = retraction == null ? null : retraction.resentAs();
       if (retraction != null
-          && (retraction.state() == OutboxState.DELIVERED || (nextId == null && !retraction.deleted()))) {
+          && (retraction.state() == OutboxState.DELIVERED
+              || (nextId == null && !retraction.deleted()))) {
         return false;
       }
     }

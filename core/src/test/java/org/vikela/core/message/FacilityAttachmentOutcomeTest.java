@@ -9,7 +9,6 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.note.MessageTables;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
@@ -56,7 +55,6 @@ class FacilityAttachmentOutcomeTest extends FacilityFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "but was: PENDING")
   void refusedAttachmentDoesNotDelayTheConfirmationOfARetractedNote() {
     long messageId = sendReferral();
     copyTextOnly(worker, dayNurse);

@@ -1,7 +1,5 @@
 package org.vikela.core.message.attachment;
 
-import org.vikela.core.message.api.MessageIds;
-import org.vikela.core.kernel.RequestRejectedException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,9 +13,11 @@ import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.AttachmentDescriptor;
+import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.note.AttachmentSignature;
 import org.vikela.core.message.note.Fragment;
 import org.vikela.core.message.note.MessageTables;
@@ -105,7 +105,10 @@ public final class SentAttachments {
       if (attachment == null) {
         throw new RequestRejectedException(
             RequestRejectedException.Reason.CONFLICT,
-            "attachment '" + slot.descriptor.name() + "' of resend_of " + MessageIds.format(messageId)
+            "attachment '"
+                + slot.descriptor.name()
+                + "' of resend_of "
+                + MessageIds.format(messageId)
                 + " is damaged; attach the files again, or send a new note");
       }
       attachments.add(attachment);
@@ -225,14 +228,14 @@ public final class SentAttachments {
 
   /**
    * Returns whether an attachment lacks its second receipt, unless its own state already reports a
-   * failure.
+   * failure. Of a {@code recalled} note, only delivered attachments count.
    */
-  public boolean lacksSecondReceipt(long messageId) {
+  public boolean lacksSecondReceipt(long messageId, boolean recalled) {
     AttachmentSet set = store.findSet(selfIndex, messageId);
     if (set == null) {
       return false;
     }
-    boolean live = !set.undeliverable && set.getRemainingMicros(clock) > 0;
+    boolean live = !recalled && !set.undeliverable && set.getRemainingMicros(clock) > 0;
     return set.slots.values().stream()
         .anyMatch(
             slot ->

@@ -110,7 +110,8 @@ public final class FacilityOutbox {
     byte[] row = replications.findRow(MessageTables.encodeKey(entry.index()));
     if (Arrays.equals(row, SINGLE_MEMBER) || Arrays.equals(row, SINGLE_MEMBER_LOST)) {
       return Replication.SINGLE_MEMBER;
-    } else if (row != null && !sentAttachments.lacksSecondReceipt(entry.messageId())) {
+    } else if (row != null
+        && !sentAttachments.lacksSecondReceipt(entry.messageId(), entry.isRecalled())) {
       return Replication.CONFIRMED;
     } else if (row != null) {
       return entry.age().minimumMicros() <= entry.ttlMicros()

@@ -92,7 +92,8 @@ final class OutboxRepair {
       boolean saved = note.state() == OutboxState.SAVED;
       boolean held = buffer.findCopy(note.hash().messageId()) != null;
       // A delivered note has a copy only while it awaits a facility's second receipt.
-      boolean needed = saved || (note.state() == OutboxState.DELIVERED && !isContentLost.test(note.encodeKey()));
+      boolean needed =
+          saved || (note.state() == OutboxState.DELIVERED && !isContentLost.test(note.encodeKey()));
       if ((saved && !held) || (needed && held && isBodyLost.test(sealedKey))) {
         unsealedNotes.add(note);
       } else if (isContentLost.test(note.encodeKey())

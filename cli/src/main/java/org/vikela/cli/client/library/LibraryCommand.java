@@ -73,9 +73,7 @@ public final class LibraryCommand extends ClientCommand {
   protected int runCommand(DeviceClient client) throws IOException {
     ObjectNode filters = createFilters();
     if (!importFiles.isEmpty()) {
-      JsonNode report = TitleFiles.importTitles(client, importFiles);
-      printResult(report, Catalog::formatOutcomes);
-      return report.findValue("problem") == null ? 0 : 1;
+      return importTitles(client);
     } else if (exportFile != null) {
       printResult(
           TitleFiles.exportTitles(client, filters, exportFile, TitleFiles.MAX_PART_BYTES),
@@ -94,6 +92,18 @@ public final class LibraryCommand extends ClientCommand {
           Catalog::formatCatalog);
     }
     return 0;
+  }
+
+  private int importTitles(DeviceClient client) throws IOException {
+    List<String> refusals = new ArrayList<>();
+    JsonNode report = TitleFiles.importTitles(client, importFiles, refusals::add);
+    if (refusals.size() < importFiles.size()) {
+      printResult(report, Catalog::formatOutcomes);
+    }
+    if (!refusals.isEmpty()) {
+      throw new IllegalArgumentException(String.join("\n", refusals));
+    }
+    return report.findValue("problem") == null ? 0 : 1;
   }
 
   private ObjectNode createFilters() {

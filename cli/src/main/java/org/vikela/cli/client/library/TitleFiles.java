@@ -9,10 +9,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.vikela.cli.client.Downloads;
 import org.vikela.cli.client.Queries;
 import org.vikela.core.file.model.PortableNames;
+import org.vikela.node.client.ApiException;
 import org.vikela.node.client.DeviceClient;
 import org.vikela.runtime.http.Json;
 
@@ -56,14 +58,26 @@ final class TitleFiles {
     return result;
   }
 
-  /** Returns the outcome of each title, with a problem if it should be whole and is not. */
-  static JsonNode importTitles(DeviceClient client, List<Path> files) throws IOException {
+  /**
+   * Returns the outcome of each title, with a problem if it should be whole and is not. Passes the
+   * path and cause of each refused file to {@code refusalListener}, and continues with the next.
+   */
+  static JsonNode importTitles(
+      DeviceClient client, List<Path> files, Consumer<String> refusalListener) throws IOException {
     ObjectNode report = Json.createObject();
     ArrayNode titles = report.putArray("titles");
     for (Path file : files) {
-      for (JsonNode title : client.uploadFile("POST", "/v1/library/import", file).path("titles")) {
-        String problem = PROBLEMS_BY_OUTCOME.get(title.path("outcome").asText());
-        titles.add(problem == null ? title : ((ObjectNode) title).put("problem", problem));
+      try {
+        for (JsonNode title :
+            client.uploadFile("POST", "/v1/library/import", file).path("titles")) {
+          String problem = PROBLEMS_BY_OUTCOME.get(title.path("outcome").asText());
+          titles.add(problem == null ? title : ((ObjectNode) title).put("problem", problem));
+        }
+      } catch (ApiException e) {
+        if (e.isTransient()) {
+          throw e;
+        }
+        refusalListener.accept(file + ": " + e.getMessage());
       }
     }
     return report;

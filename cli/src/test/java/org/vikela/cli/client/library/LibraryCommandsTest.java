@@ -164,6 +164,20 @@ class LibraryCommandsTest {
   }
 
   @Test
+  void importContinuesAfterADamagedFileAndNamesIt() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    clinic.publishFile("a.mp4", new byte[400]);
+    Path intact = directory.resolve("intact.titles");
+    TitleFiles.exportTitles(clinic.client(), Json.createObject(), intact, 1_000);
+    Path damaged = Files.write(directory.resolve("damaged.titles"), new byte[100_000]);
+    program.startNode("amina");
+
+    assertThat(runCommand("amina", "library", "--import", damaged, intact)).isEqualTo(2);
+
+    assertThat(output.toString()).contains("Titles: 1 imported.", damaged + ": ");
+  }
+
+  @Test
   void fetchOfAReplacedTitleSavesItsLatestVersion() throws Exception {
     TestNode clinic = program.startNode("clinic");
     String sha256 =

@@ -24,6 +24,8 @@ export function createComposeScreen(parameter) {
   const composer = new Composer(draftName, (messageId) => {
     location.hash = `outbox/${messageId}`;
   });
+  // A new note under the reply's name would appear below the answered note, and be erased with it.
+  composer.onReplyCleared = () => location.hash === `#compose/${parameter}` && location.replace('#compose');
   const replyHeading = Object.assign(createElement('h3.heading'), { hidden: true });
   const replyList = createElement('ul#draft-list.list');
   let listedNames = '';

@@ -23,6 +23,7 @@ export class Composer {
     const draft = openDraft(draftName, defaults);
     this.draft = draft;
     this.onSent = onSent;
+    this.onReplyCleared = null;
     this.summary = summary;
     this.answeredNoteEpoch = null;
     this.roster = null;
@@ -104,7 +105,7 @@ export class Composer {
     const { text, author, urgent, destination, query, reply, attempted, notice } = draft.content;
     const recipient = this.roster?.byId.get(destination);
     const unsaved = draft.record.stalled && !draft.isEmpty();
-    this.fieldset.disabled = !draft.loaded || draft.busy;
+    this.fieldset.disabled = !draft.loaded || draft.busy || draft.isClearedReply();
     this.picker.element.hidden = Boolean(reply);
     this.picker.showSelection(destination, query);
     showText(this.label, reply && recipient
@@ -124,6 +125,16 @@ export class Composer {
       && (draft.problem || (attempted && translate('compose.unconfirmed')) || (unsaved && translate('compose.unsaved')) || notice));
     showText(this.sendButton, translate(draft.busy ? 'compose.busy' : 'compose.send'));
     this.discardButton.disabled = draft.isEmpty();
+    if (!draft.busy && draft.isClearedReply()) {
+      this.onReplyCleared?.();
+    }
+  }
+
+  /** Returns whether the user has changed nothing. While she takes or chooses a photo, its button has the focus. */
+  isUnchanged() {
+    const { draft } = this;
+    return draft.loaded && !draft.busy && draft.isEmpty() && !draft.content.author
+      && draft.content.urgent === draft.defaults.urgent && !this.photoField.element.contains(document.activeElement);
   }
 
   addPhoto(file) {

@@ -3,6 +3,7 @@ import { loadValue, saveValue } from '../platform/storage.js';
 import { DraftRecord } from './draft-record.js';
 
 export const NEW_DRAFT_NAME = 'new';
+const REPLY_PREFIX = 'reply-';
 
 /** The drafts that are on a screen, being sent, or not yet stored. */
 const openDrafts = new Map();
@@ -54,6 +55,11 @@ class Draft {
     return !text && !attempted && this.getPhotos().length === 0 && Boolean(reply || !(destination || query));
   }
 
+  /** Returns whether this has a reply's name, but that reply was discarded, sent or erased. */
+  isClearedReply() {
+    return this.name.startsWith(REPLY_PREFIX) && this.loaded && !this.content.reply && this.isEmpty();
+  }
+
   updateContent(changes) {
     this.content = { ...this.content, ...changes };
     this.record.setValue(this.isEmpty() ? null : this.content);
@@ -99,18 +105,23 @@ export function resolveDraftName(name) {
   return ownName ? resolveDraftName(ownName) : name;
 }
 
-export const getReplyDraftName = (entry) => `reply-${entry.message_id ?? entry.index}`;
+export const getReplyDraftName = (entry) => `${REPLY_PREFIX}${entry.message_id ?? entry.index}`;
 
 /** Returns the draft `name`. If the device has none, its content starts as `defaults`. */
-export function openDraft(name, defaults = {}) {
+export function openDraft(name, defaults) {
   if (!openDrafts.has(name)) {
     openDrafts.set(name, new Draft(name, defaults));
   }
-  return openDrafts.get(name);
+  // A draft that is not yet stored may have been opened by another screen, with other defaults.
+  const draft = Object.assign(openDrafts.get(name), { defaults });
+  if (draft.isClearedReply()) {
+    draft.content = draft.createContent();
+  }
+  return draft;
 }
 
 export async function discardDraft(name) {
-  const draft = openDraft(name);
+  const draft = openDrafts.get(name) ?? openDraft(name);
   await draft.loadContent();
   await draft.clearContent();
 }

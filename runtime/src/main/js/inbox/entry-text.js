@@ -29,9 +29,11 @@ export function listEntryBadges(entry) {
   ].filter(Boolean);
 }
 
+export const describeSetAside = (entry) => entry.set_aside && translate('entry.setAsideWarning', { reason: entry.set_aside.reason });
+
 export function listEntryWarnings(entry) {
   return [
-    entry.set_aside && translate('entry.setAsideWarning', { reason: entry.set_aside.reason }),
+    describeSetAside(entry),
     entry.late && translate('entry.lateWarning'),
     entry.repeat_of && translate('entry.repeatWarning'),
     entry.recovered && translate(entry.out_of_order ? 'entry.outOfOrderWarning' : 'entry.recoveredWarning'),

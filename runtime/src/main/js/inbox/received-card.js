@@ -8,7 +8,7 @@ import { formatDuration, formatTime, joinParts } from '../text/format.js';
 import { translate } from '../text/translate.js';
 import { createActionButton } from '../ui/action.js';
 import { createGroup, createHint, createLink, createNotice } from '../ui/controls.js';
-import { describeAbsence, listEntryBadges, listEntryWarnings } from './entry-text.js';
+import { describeAbsence, describeSetAside, listEntryBadges, listEntryWarnings } from './entry-text.js';
 import { setMarks } from './search.js';
 
 const MIN_SHOWN_DELAY_S = 600;
@@ -47,6 +47,16 @@ function createActions(entry, hasText) {
       { name: entry.sender_name, facility: entry.facilityName })));
 }
 
+function createAbsenceBody(entry, absence) {
+  const missing = !isDeleted(entry) && !entry.replaced_by;
+  return [
+    createNotice(entry.kind === 'gap' ? 'warning' : 'neutral', absence.title),
+    entry.replaced_by ? createLink('a', `#inbox/${entry.replaced_by}`, translate('absence.replaced')) : createHint(absence.explanation),
+    entry.set_aside && createNotice('warning', describeSetAside(entry)),
+    missing && (entry.set_aside || entry.accepted_as) && createAcceptButton(entry, translate('entry.forwardAgain')),
+  ];
+}
+
 /** Returns the parts of a received note's card. */
 export function createReceivedParts(entry) {
   const absence = describeAbsence(entry);
@@ -58,9 +68,7 @@ export function createReceivedParts(entry) {
       createBadges(listEntryBadges(entry)),
     ],
     body: absence
-      ? [createNotice(entry.kind === 'gap' ? 'warning' : 'neutral', absence.title), entry.replaced_by
-        ? createLink('a', `#inbox/${entry.replaced_by}`, translate('absence.replaced'))
-        : createHint(absence.explanation)]
+      ? createAbsenceBody(entry, absence)
       : [
         quarantined && !entry.accepted_as && createNotice('danger', translate('entry.quarantineWarning')),
         ...createRetractionNotices(entry),

@@ -57,11 +57,23 @@ function createCard(note) {
     actions && createElement('div.card-actions', actions));
 }
 
-/** Prefers a note with an unfinished reply, then the `opened` note, then the latest. */
-function selectAnsweredNote(answerable, opened, draftKeys) {
+/**
+ * Returns the note that an empty form for `current` should answer: the latest unanswered one from `current` on, urgent
+ * ones first. While `current` is unanswered, the notes of `initialNames` do not count, since the user opened it instead.
+ */
+function selectFollowUp(answerable, current, initialNames) {
+  const candidates = answerable.slice(answerable.indexOf(current)).filter((note) =>
+    note.kind === 'message' && !note.answered && !note.retracts && !note.retracted_by
+    && (note === current || current.answered || !initialNames.includes(getReplyDraftName(note))));
+  return candidates.filter((note) => note.priority === 'urgent').pop() ?? candidates.pop() ?? current;
+}
+
+/** Prefers a note with an unfinished reply, then the `opened` note or its follow-up, then the latest. */
+function selectAnsweredNote(answerable, opened, draftKeys, initialNames) {
   const drafted = answerable.filter((note) => draftKeys.includes(resolveDraftName(getReplyDraftName(note))));
   const candidates = drafted.length > 0 ? drafted : answerable;
-  return candidates.includes(opened) ? opened : candidates[candidates.length - 1];
+  const selected = candidates.includes(opened) ? opened : candidates[candidates.length - 1];
+  return drafted.length > 0 ? selected : selectFollowUp(answerable, selected, initialNames);
 }
 
 function createReplyComposer(entry) {
@@ -85,6 +97,7 @@ export function createConversationScreen(tabName, id) {
   const retractionBanner = getElement('retraction-banner');
   let composer = null;
   let answeredName = '';
+  let initialNames = null;
   let validIds = [];
   let presentCount = 0;
 
@@ -107,6 +120,21 @@ export function createConversationScreen(tabName, id) {
     composer = null;
   }
 
+  /** Binds the form to one of the `answerable` notes, unless the user has started a reply. */
+  function updateComposer(answerable, opened, draftKeys) {
+    const current = answerable.find((note) => getReplyDraftName(note) === answeredName);
+    const followUp = current && composer?.isUnchanged() && selectFollowUp(answerable, current, initialNames);
+    if (current ? followUp && followUp !== current : composer?.draft.isEmpty()) {
+      removeComposer();
+    }
+    if (answerable.length > 0 && !composer) {
+      const answered = followUp || selectAnsweredNote(answerable, opened, draftKeys, initialNames);
+      answeredName = getReplyDraftName(answered);
+      composer = createReplyComposer(answered);
+      content.append(composer.element);
+    }
+  }
+
   async function refresh(status) {
     const conversation = await loadConversation(address);
     const roster = await loadRoster(status, conversation.map((note) => note.sender));
@@ -122,7 +150,8 @@ export function createConversationScreen(tabName, id) {
       return;
     }
     const openedPosition = notes.findIndex((note) => getFragment(note) === getFragment(address));
-    const firstRendering = list.children.length === 0;
+    const firstRendering = initialNames === null;
+    initialNames ??= notes.map(getReplyDraftName);
     showText(heading, translate(notes.length > 0 ? 'note.heading' : 'note.notFound', { count: notes.length }));
     heading.className = notes.length > 0 ? 'screen-reader-only' : '';
     renderList(list, notes, createCard);
@@ -130,16 +159,10 @@ export function createConversationScreen(tabName, id) {
 
     showRetractions(notes);
     const answerable = notes.filter((note) => note.direction === 'in' && !isDeleted(note)
-      && !status.revoked && isAddressable(roster, note.reply_to ?? note.sender));
-    if (composer?.draft.isEmpty() && !answerable.some((note) => getReplyDraftName(note) === answeredName)) {
-      removeComposer();
-    }
-    if (answerable.length > 0 && !composer) {
-      const answered = selectAnsweredNote(answerable, notes[openedPosition], draftKeys);
-      answeredName = getReplyDraftName(answered);
-      composer = createReplyComposer(answered);
-      content.append(composer.element);
-    }
+      && !status.revoked && isAddressable(roster, note.reply_to ?? note.sender)
+      && roster.byId.get(note.sender)?.device_id !== status.device_id);
+    const focusedComposer = composer?.textArea === document.activeElement && composer;
+    updateComposer(answerable, notes[openedPosition], draftKeys);
     if (firstRendering && notes.length > 0) {
       element.parentElement.scrollTop = list.children[openedPosition].offsetTop - OPENED_CARD_TOP_PX;
       readMarker.markNote(notes[openedPosition]);
@@ -148,6 +171,9 @@ export function createConversationScreen(tabName, id) {
       await readMarker.retryMarks();
     }
     await composer?.refresh(status);
+    if (focusedComposer && focusedComposer !== composer) {
+      composer?.textArea.focus();
+    }
   }
 
   function dispose() {

@@ -199,6 +199,43 @@ class OpenNoteTest {
   }
 
   @Test
+  void noteThatArrivesAtTheOpenIndexStaysUnread() throws Exception {
+    browser.openApp(clinic, "inbox");
+    browser.getDriver().executeScript("location.hash = 'inbox/1'");
+    browser.waitForText("#note-pane", "not on this phone");
+    browser.recordRequests();
+
+    amina.sendNote(createUrgentNote("clinic", REFERRAL));
+
+    browser.waitForText("#conversation", REFERRAL);
+    assertThat(browser.getDriver().executeScript("return requests.join()"))
+        .asString()
+        .doesNotContain("PATCH");
+    browser.clickElement("#conversation .note-body");
+    clinic.waitForValue("/v1/inbox/1", "/read", "true");
+  }
+
+  @Test
+  void setAsideGapShowsItsReasonAndCanBeRetried() throws Exception {
+    TestNode juma = program.startNode("juma");
+    juma.sendExpiringNote("clinic", "We have no malaria tests left.");
+    clinic.stopNode();
+    clinic = program.startNode("clinic", juma);
+    juma.deliverNote("clinic", REFERRAL);
+    clinic.callApi(
+        "PATCH", "/v1/inbox/1", "{\"set_aside\": {\"reason\": \"422: no body\"}}".getBytes(UTF_8));
+    openFirstNote();
+    browser.waitForText("#conversation", "did not arrive", "422: no body");
+
+    browser.clickElement(".accept");
+
+    browser.waitForCondition("body", "location.hash === '#inbox/3'");
+    browser.getDriver().executeScript("location.hash = 'inbox/1'");
+    browser.waitForCount("a.accepted", 1);
+    browser.waitUntilTextIsAbsent("#conversation", "arrived since");
+  }
+
+  @Test
   void rowsOfARetractionAndAReplyNameTheirReferral() throws Exception {
     String messageId = amina.sendNote("clinic", REFERRAL);
     sendFollowUp(messageId);

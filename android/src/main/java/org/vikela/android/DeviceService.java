@@ -27,7 +27,11 @@ public final class DeviceService extends Service {
       // From API 31, a restart in the background may be refused. The next alarm tries again.
       stopSelf();
     }
-    VikelaApplication.fromContext(this).wakeDevice();
+    // VikelaApplication.wakeDevice would start a service that stays demoted again, without end.
+    Handset handset = VikelaApplication.fromContext(this).getHandset();
+    if (handset.getState() != Handset.State.NOT_ENROLLED) {
+      handset.wakeDevice();
+    }
     return START_STICKY;
   }
 

@@ -1,6 +1,8 @@
 package org.vikela.android;
 
+import android.app.ActivityManager;
 import android.app.Application;
+import android.content.ComponentName;
 import android.content.Context;
 import android.content.Intent;
 import android.os.Process;
@@ -55,7 +57,7 @@ public class VikelaApplication extends Application {
       return;
     }
     getHandset().wakeDevice();
-    if (!serviceRunning) {
+    if (!serviceRunning || isServiceDemoted()) {
       try {
         startForegroundService(new Intent(this, DeviceService.class));
       } catch (IllegalStateException e) {
@@ -67,5 +69,16 @@ public class VikelaApplication extends Application {
 
   void setServiceRunning(boolean running) {
     serviceRunning = running;
+  }
+
+  /**
+   * Under a background restriction, Android takes the service out of the foreground with no
+   * callback, and does not return it there when the user lifts the restriction.
+   */
+  @SuppressWarnings("deprecation") // getRunningServices still returns the caller's own services.
+  private boolean isServiceDemoted() {
+    ComponentName component = new ComponentName(this, DeviceService.class);
+    return getSystemService(ActivityManager.class).getRunningServices(Integer.MAX_VALUE).stream()
+        .anyMatch(info -> component.equals(info.service) && !info.foreground);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.robolectric.Shadows.shadowOf;
 import static org.vikela.android.AppRule.waitUntil;
 
+import android.app.ActivityManager;
 import android.app.AlarmManager;
 import android.app.Notification;
 import android.app.NotificationManager;
@@ -12,6 +13,7 @@ import android.app.PendingIntent;
 import android.app.Service;
 import android.bluetooth.BluetoothAdapter;
 import android.bluetooth.BluetoothManager;
+import android.content.ComponentName;
 import android.content.Intent;
 import android.net.ConnectivityManager;
 import android.os.Process;
@@ -19,6 +21,7 @@ import android.provider.Settings;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import org.junit.Rule;
 import org.junit.Test;
@@ -78,6 +81,26 @@ public class DeviceServiceTest {
         .setEnabled(false);
     sendBroadcast(BluetoothAdapter.ACTION_STATE_CHANGED);
     waitForStatus(R.string.bluetooth_warning);
+  }
+
+  @Test
+  public void alarmReturnsADemotedServiceToTheForeground() throws Exception {
+    app.enrolDevice();
+    ActivityManager.RunningServiceInfo info = new ActivityManager.RunningServiceInfo();
+    info.service = new ComponentName(app.application, DeviceService.class);
+    shadowOf(app.application.getSystemService(ActivityManager.class)).setServices(List.of(info));
+    Robolectric.buildService(DeviceService.class).create().startCommand(0, 1);
+    app.waitForState(Handset.State.RUNNING);
+    assertThat(shadowOf(app.application).getNextStartedService()).as("start by itself").isNull();
+
+    new WakeReceiver().onReceive(app.application, new Intent());
+    assertThat(shadowOf(app.application).getNextStartedService())
+        .as("start if demoted")
+        .isNotNull();
+
+    info.foreground = true;
+    new WakeReceiver().onReceive(app.application, new Intent());
+    assertThat(shadowOf(app.application).getNextStartedService()).isNull();
   }
 
   @Test

@@ -1,13 +1,16 @@
-# Some camera apps keep a patient's photo (open)
+# Some camera apps kept a patient's photo
 
-Found by a review that read the app against Android's source and reference. It was not seen on a handset.
+Found by a review that read the app against Android's source and reference. Neither it nor the fix was seen on a handset.
 
-The copy in the gallery is outside the PIN and erasure.
+The copy in the gallery was outside the PIN and erasure.
 
-**Cause.** The app uses `ACTION_IMAGE_CAPTURE`, and some makers' cameras are reported to save to DCIM despite
+**Cause.** The app used `ACTION_IMAGE_CAPTURE`, and some makers' cameras are reported to save to DCIM despite
 `EXTRA_OUTPUT`.
 
-**Not fixed.** The app would need its own camera screen. Its focus, exposure and orientation cannot be checked without a
-handset, and an unreadable photo is worse, so none was built. The checklist now searches the gallery.
+**Fix.** `CameraActivity` takes the photo, with the preview code of the QR scanner. It focuses first, sets the rotation from
+the phone's sensor, and shows the photo for approval before it writes the private file.
 
-**Test.** `WebAppTest.photoIsNotTakenByAnotherApp`, an expected failure, shows only that another app takes the photo.
+**Cost.** No zoom, no manual flash and none of the maker's image processing. Sharpness and exposure cannot be checked
+without a handset, so the checklist has a step for them.
+
+**Test.** `WebAppTest.photoIsNotTakenByAnotherApp`, `CameraActivityTest`.

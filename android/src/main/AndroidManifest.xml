@@ -68,7 +68,13 @@
         android:label="@string/enrolment_title"
         android:screenOrientation="nosensor"
         android:windowSoftInputMode="stateHidden|adjustResize"/>
+    <activity
+        android:name=".ui.CameraActivity"
+        android:configChanges="keyboardHidden|orientation|screenLayout|screenSize|smallestScreenSize"
+        android:label="@string/camera_title"
+        android:screenOrientation="nosensor"/>
     <activity android:name=".ui.OdkActivity" android:label="@string/odk_title"/>
+    <activity android:name=".ui.OfflineWifiActivity" android:label="@string/offline_wifi_title"/>
     <activity android:name=".ui.RecoveryActivity" android:label="@string/recovery_title"/>
     <activity android:name=".ui.SetupActivity" android:label="@string/setup_title"/>
     <activity android:name=".ui.StorageActivity" android:exported="true" android:label="@string/storage_title"/>

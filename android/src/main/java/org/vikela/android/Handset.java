@@ -17,6 +17,7 @@ import org.vikela.android.power.Sensors;
 import org.vikela.android.power.WakeTimer;
 import org.vikela.android.radio.AndroidRadio;
 import org.vikela.android.radio.NetworkRouter;
+import org.vikela.android.radio.OfflineWifi;
 import org.vikela.android.store.AndroidKeystore;
 import org.vikela.android.store.AndroidSqlConnection;
 import org.vikela.android.store.WrappedKeyStorage;
@@ -89,6 +90,7 @@ public final class Handset implements AutoCloseable {
   private final WakeTimer timer;
   private final Sensors sensors;
   private final AndroidHost host;
+  private final @Nullable OfflineWifi offlineWifi;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile @Nullable RunningDevice<AndroidRadio> device;
   private volatile State state = State.STARTING;
@@ -124,6 +126,10 @@ public final class Handset implements AutoCloseable {
                 new AndroidFieldHost(context, sensors, () -> findRadio().get()),
                 this::handleTestStatus),
             new ContactLog(rootDirectory.resolve("contacts")));
+    offlineWifi =
+        Requirement.OFFLINE_WIFI.isApplicable()
+            ? new OfflineWifi(context, this::notifyListeners)
+            : null;
   }
 
   public DataDirectory getDataDirectory() {
@@ -188,6 +194,11 @@ public final class Handset implements AutoCloseable {
     return Optional.ofNullable(device).map(RunningDevice::getRadio);
   }
 
+  /** Returns an empty result below API 29. */
+  public Optional<OfflineWifi> findOfflineWifi() {
+    return Optional.ofNullable(offlineWifi);
+  }
+
   /** Returns whether another app held the API's usual port when the device started. */
   public boolean isApiPortTaken() {
     return ports.apiPort() != 0
@@ -207,6 +218,7 @@ public final class Handset implements AutoCloseable {
     if (closed) {
       return;
     }
+    findOfflineWifi().ifPresent(OfflineWifi::renewSuggestions);
     if (device != null) {
       device.requestStep();
       return;
@@ -240,6 +252,7 @@ public final class Handset implements AutoCloseable {
       closed = true;
       getFieldTester().stopTest();
       Optional.ofNullable(device).ifPresent(RunningDevice::close);
+      findOfflineWifi().ifPresent(OfflineWifi::close);
       sensors.close();
       timer.close();
     }

@@ -14,7 +14,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.vikela.android.radio.OfflineWifi;
 import org.vikela.android.radio.RadioAccess;
+import org.vikela.android.ui.OfflineWifiActivity;
 
 /** A permission or setting that the app needs, and that only the user can change. */
 public enum Requirement {
@@ -28,6 +30,8 @@ public enum Requirement {
       R.string.background_location_warning),
   BLUETOOTH(R.string.bluetooth_title, R.string.bluetooth_reason, R.string.bluetooth_warning),
   WIFI(R.string.wifi_title, R.string.wifi_reason, R.string.wifi_warning),
+  OFFLINE_WIFI(
+      R.string.offline_wifi_title, R.string.offline_wifi_reason, R.string.offline_wifi_warning),
   LOCATION(R.string.location_title, R.string.location_reason, R.string.location_warning),
   BATTERY_EXEMPTION(R.string.battery_title, R.string.battery_reason, R.string.battery_warning),
   BACKGROUND_ACTIVITY(
@@ -69,6 +73,7 @@ public enum Requirement {
       case BACKGROUND_LOCATION ->
           RadioAccess.listRequiredPermissions()
               .contains(Manifest.permission.ACCESS_BACKGROUND_LOCATION);
+      case OFFLINE_WIFI -> Build.VERSION.SDK_INT >= 29;
       case LOCATION -> Build.VERSION.SDK_INT < 31;
       case BACKGROUND_ACTIVITY -> Build.VERSION.SDK_INT >= 28;
       default -> true;
@@ -81,6 +86,7 @@ public enum Requirement {
           Collections.disjoint(listPermissions(), RadioAccess.listMissingPermissions(context));
       case BLUETOOTH -> isEnabled(context, RadioAccess.Adapter.BLUETOOTH);
       case WIFI -> isEnabled(context, RadioAccess.Adapter.WIFI);
+      case OFFLINE_WIFI -> !isApplicable() || !OfflineWifi.needsSetup(context);
       case LOCATION -> isEnabled(context, RadioAccess.Adapter.LOCATION);
       case BATTERY_EXEMPTION ->
           context
@@ -120,7 +126,7 @@ public enum Requirement {
     };
   }
 
-  /** Returns the system screen on which the user can meet the requirement. */
+  /** Returns the screen on which the user can meet the requirement. */
   public Intent createSettingsIntent(Context context) {
     Uri app = Uri.fromParts("package", context.getPackageName(), null);
     return switch (this) {
@@ -128,6 +134,7 @@ public enum Requirement {
           new Intent(Settings.ACTION_APPLICATION_DETAILS_SETTINGS, app);
       case BLUETOOTH -> new Intent(Settings.ACTION_BLUETOOTH_SETTINGS);
       case WIFI -> new Intent(Settings.ACTION_WIFI_SETTINGS);
+      case OFFLINE_WIFI -> new Intent(context, OfflineWifiActivity.class);
       case LOCATION -> new Intent(Settings.ACTION_LOCATION_SOURCE_SETTINGS);
       case BATTERY_EXEMPTION ->
           new Intent(Settings.ACTION_REQUEST_IGNORE_BATTERY_OPTIMIZATIONS, app);

@@ -2,7 +2,6 @@ package org.vikela.android.ui;
 
 import android.Manifest;
 import android.app.Activity;
-import android.content.ClipData;
 import android.content.Intent;
 import android.content.pm.PackageManager;
 import android.net.Uri;
@@ -36,7 +35,6 @@ final class FileChooser {
     } else if (hasCameraPermission()) {
       startCamera();
     } else {
-      // An app that declares this permission needs it even to start the camera app.
       activity.requestPermissions(new String[] {Manifest.permission.CAMERA}, REQUEST_CODE);
     }
   }
@@ -66,13 +64,8 @@ final class FileChooser {
 
   private void startCamera() {
     photo = SharedFiles.createUri(activity, "photo.jpg");
-    Intent intent =
-        new Intent(MediaStore.ACTION_IMAGE_CAPTURE)
-            .putExtra(MediaStore.EXTRA_OUTPUT, photo)
-            .addFlags(
-                Intent.FLAG_GRANT_READ_URI_PERMISSION | Intent.FLAG_GRANT_WRITE_URI_PERMISSION);
-    intent.setClipData(ClipData.newRawUri("", photo));
-    startPicker(intent);
+    startPicker(
+        new Intent(activity, CameraActivity.class).putExtra(MediaStore.EXTRA_OUTPUT, photo));
   }
 
   private void startPicker(Intent intent) {

@@ -56,6 +56,9 @@ public final class MainActivity extends LocalizedActivity {
   public boolean onCreateOptionsMenu(Menu menu) {
     new LanguagePicker(this).addSubMenu(menu);
     menu.add(R.string.setup_title).setIntent(new Intent(this, SetupActivity.class));
+    if (getHandset().findOfflineWifi().isPresent()) {
+      menu.add(R.string.offline_wifi_title).setIntent(new Intent(this, OfflineWifiActivity.class));
+    }
     menu.add(R.string.odk_title).setIntent(new Intent(this, OdkActivity.class));
     menu.add(R.string.update_title).setIntent(new Intent(this, UpdateActivity.class));
     menu.add(R.string.field_title).setIntent(new Intent(this, FieldTestActivity.class));

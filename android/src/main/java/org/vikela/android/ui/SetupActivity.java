@@ -55,11 +55,12 @@ public final class SetupActivity extends LocalizedActivity {
     ViewGroup list = findViewById(R.id.requirements);
     list.removeAllViews();
     for (Requirement requirement : Requirement.values()) {
-      if (requirement.isApplicable()) {
+      boolean met = requirement.isMet(this);
+      // OFFLINE_WIFI is also met while no network is saved, so its row must not say "On".
+      if (requirement.isApplicable() && !(met && requirement == Requirement.OFFLINE_WIFI)) {
         View row = getLayoutInflater().inflate(R.layout.requirement, list, false);
         row.<TextView>findViewById(R.id.requirement_title).setText(requirement.getTitleId());
         row.<TextView>findViewById(R.id.requirement_reason).setText(requirement.getReasonId());
-        boolean met = requirement.isMet(this);
         Button button = row.findViewById(R.id.requirement_action);
         button.setTag(requirement);
         button.setText(met ? R.string.requirement_met : R.string.requirement_unmet);

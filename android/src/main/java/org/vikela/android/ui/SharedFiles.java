@@ -20,8 +20,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Temporary files for an app that was granted their URI, such as the camera or a PDF viewer. They
- * are not encrypted, so each is deleted soon after its use, or when the next process starts.
+ * Temporary files for the WebView, or for an app that was granted their URI, such as a PDF viewer.
+ * They are not encrypted, so each is deleted soon after its use, or when the next process starts.
  */
 public final class SharedFiles extends ContentProvider {
   private static final long DELETION_DELAY_MILLIS = TimeUnit.MINUTES.toMillis(2);

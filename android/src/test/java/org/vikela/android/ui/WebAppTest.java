@@ -8,6 +8,7 @@ import static org.vikela.android.AppRule.waitUntil;
 import android.Manifest;
 import android.app.Activity;
 import android.app.AlarmManager;
+import android.content.ComponentName;
 import android.content.Intent;
 import android.net.Uri;
 import android.os.SystemClock;
@@ -43,7 +44,6 @@ import org.robolectric.shadows.ShadowToast;
 import org.robolectric.shadows.ShadowWebView;
 import org.vikela.android.AppRule;
 import org.vikela.android.R;
-import org.vikela.core.testing.ExpectedFailure;
 
 @RunWith(RobolectricTestRunner.class)
 public class WebAppTest {
@@ -118,7 +118,7 @@ public class WebAppTest {
         .getWebChromeClient()
         .onShowFileChooser(view, answers::add, new CaptureParameters());
     Uri photo =
-        waitForIntent(MediaStore.ACTION_IMAGE_CAPTURE).getParcelableExtra(MediaStore.EXTRA_OUTPUT);
+        shadowOf(activity).getNextStartedActivity().getParcelableExtra(MediaStore.EXTRA_OUTPUT);
     activity.getContentResolver().openFileDescriptor(photo, "w").close();
     activity.onActivityResult(FileChooser.REQUEST_CODE, Activity.RESULT_OK, null);
 
@@ -145,14 +145,12 @@ public class WebAppTest {
 
   /** Some camera apps also save the photo to the gallery, despite {@code EXTRA_OUTPUT}. */
   @Test
-  public void photoIsNotTakenByAnotherApp() throws Throwable {
+  public void photoIsNotTakenByAnotherApp() throws Exception {
     openApp("compose");
 
     Intent intent = requestPhoto();
 
-    ExpectedFailure.verifyFailure(
-        "component that takes the photo",
-        () -> assertThat(intent.getComponent()).as("component that takes the photo").isNotNull());
+    assertThat(intent.getComponent()).isEqualTo(new ComponentName(activity, CameraActivity.class));
   }
 
   @Test

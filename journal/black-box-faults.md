@@ -530,6 +530,7 @@ run_black_box record "$RUN" "$RECORD" --hosts hosts --host-index "$I" --start-ep
   --fault-interval-ms 30000 --snapshot-interval-ms 20000   # both 0 for the fault-free run
 ```
 
+Add `--full-disk` on a machine whose disk you will fill.
 After a power loss, repeat the command. Before replacing a machine, power it off and copy its record
 and `$RUN/run/history`; on the new one, add `--replaced` and start a new record. At the end, pass all
 five records to `run_black_box validate`. Add the lost machine's `*.part` files to its successor's

@@ -50,6 +50,7 @@ class BlackBoxIT {
     ClusterProcess.writeHostsFile(hostsFile);
     long startEpochSeconds = Instant.now().getEpochSecond() + START_DELAY_SECONDS;
     RunPlan surviving = createDeadEndPlan(0, startEpochSeconds);
+    surviving.snapshotIntervalMillis = new RunPlan().snapshotIntervalMillis;
     RunPlan lost = createDeadEndPlan(1, startEpochSeconds);
     lost.lostAfterSeconds = lost.loadSeconds / 4;
     RunPlan replacement = createDeadEndPlan(1, startEpochSeconds);
@@ -64,7 +65,13 @@ class BlackBoxIT {
             survivingRun.get());
 
     assertPromisesHold(
-        recordFiles, List.of("gaps_at_expiry", "notes_undeliverable", "streams_resumed"), 2);
+        recordFiles,
+        List.of(
+            "gaps_at_expiry",
+            "notes_undeliverable",
+            "streams_resumed",
+            "snapshots_of_some_devices"),
+        2);
   }
 
   private static RunPlan createDeadEndPlan(int hostIndex, long startEpochSeconds) {

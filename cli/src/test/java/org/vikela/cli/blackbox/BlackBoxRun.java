@@ -46,11 +46,11 @@ final class BlackBoxRun {
               plan, client, log, tasks, scenario.listDevices(), earlierEvents, startMillis);
       Process launcher = cluster.getProcess();
       startClients(context, launchMillis);
-      tasks.startTask(new FaultInjector(context, launcher.toHandle())::injectFaults);
+      FaultInjector injector = new FaultInjector(context, launcher.toHandle());
+      tasks.startTask(injector::injectFaults);
       if (plan.lostAfterSeconds != null) {
         LoadContext.sleepUntil(startMillis + TimeUnit.SECONDS.toMillis(plan.lostAfterSeconds));
-        launcher.descendants().forEach(ProcessHandle::destroyForcibly);
-        launcher.destroyForcibly();
+        injector.destroyMachine(recordFile);
         return;
       }
 
@@ -72,7 +72,12 @@ final class BlackBoxRun {
             context.devices(),
             context.getLoadEndMillis());
     context.log().appendEvent(started);
-    for (String device : context.listLocalDevices()) {
+    List<String> devices = context.listLocalDevices();
+    context.log().appendEvent(new Event.ProcessDown(devices, launchMillis, launchMillis));
+    if (plan.fullDisk) {
+      context.log().appendEvent(new Event.DiskMayFill(devices));
+    }
+    for (String device : devices) {
       if (plan.replaced && context.earlierEvents().isEmpty()) {
         context.log().appendEvent(new Event.DiskReplaced(device, launchMillis));
       }

@@ -1,18 +1,26 @@
 package org.vikela.cli.blackbox;
 
+import static org.awaitility.Awaitility.await;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.vikela.cli.blackbox.log.Event;
+import org.vikela.cli.blackbox.log.EventLog;
 import org.vikela.cli.run.ClusterProcess;
 
 /** Kills, pauses and freezes processes. It signals only {@code launcher} and its children. */
 final class FaultInjector {
   private static final int TICK_MILLIS = 20;
+  private static final Duration READ_TIMEOUT = Duration.ofMinutes(2);
 
   /** Twice the failure timeout of a paced run, so that about half of the pauses exceed it. */
   private static final int MAX_PAUSE_MILLIS = 6_000;
@@ -82,6 +90,45 @@ final class FaultInjector {
     }
   }
 
+  /**
+   * Kills the replayers, waits until {@code recordFile} has each final inbox, and kills the rest.
+   */
+  void destroyMachine(Path recordFile) throws IOException {
+    waitForInboxReads(recordFile, 0);
+    long startMillis = System.currentTimeMillis();
+    sendSignal("STOP", launcher);
+    for (JsonNode pid :
+        context.client().reloadClusterFile().required("replayers").findValues("pid")) {
+      launcher
+          .children()
+          .filter(child -> child.pid() == pid.asLong())
+          .forEach(ProcessHandle::destroyForcibly);
+    }
+    // A device sends only through its replayer, so no later step can release a receipt.
+    for (Event.Call call : waitForInboxReads(recordFile, System.currentTimeMillis()).values()) {
+      context.log().appendEvent(new Event.LastInboxRead(call));
+    }
+    launcher.descendants().forEach(ProcessHandle::destroyForcibly);
+    launcher.destroyForcibly();
+    context
+        .log()
+        .appendEvent(
+            new Event.ProcessDown(
+                context.listLocalDevices(), startMillis, System.currentTimeMillis()));
+  }
+
+  /** Returns an inbox call of each local device that started after {@code afterMillis}. */
+  private Map<String, Event.Call> waitForInboxReads(Path recordFile, long afterMillis) {
+    Callable<Map<String, Event.Call>> reader =
+        () ->
+            EventLog.selectEvents(EventLog.readEvents(recordFile), Event.InboxRead.class).stream()
+                .map(Event.InboxRead::call)
+                .filter(call -> call.startMillis() > afterMillis)
+                .collect(Collectors.toMap(Event.Call::device, call -> call, (first, last) -> last));
+    int deviceCount = context.listLocalDevices().size();
+    return await().atMost(READ_TIMEOUT).until(reader, calls -> calls.size() == deviceCount);
+  }
+
   private long drawFaultMillis() {
     int interval = context.plan().faultIntervalMillis;
     return interval == 0
@@ -100,8 +147,8 @@ final class FaultInjector {
 
   /** Returns false if the drawn process has already ended. */
   private boolean injectFault(Kind kind) throws IOException {
-    List<JsonNode> pids =
-        context.client().reloadClusterFile().required(kind.clusterField).findValues("pid");
+    JsonNode entries = context.client().reloadClusterFile().required(kind.clusterField);
+    List<JsonNode> pids = entries.findValues("pid");
     long pid = pids.get(random.nextInt(pids.size())).asLong();
     Optional<ProcessHandle> process =
         launcher.children().filter(child -> child.pid() == pid).findAny();
@@ -110,6 +157,15 @@ final class FaultInjector {
     }
     long nowMillis = System.currentTimeMillis();
     sendSignal(kind.signal, process.get());
+    if (kind == Kind.KILL_DEVICE) {
+      List<String> devices =
+          context.listLocalDevices().stream()
+              .filter(device -> entries.required(device).required("pid").asLong() == pid)
+              .toList();
+      context
+          .log()
+          .appendEvent(new Event.ProcessDown(devices, nowMillis, System.currentTimeMillis()));
+    }
     if (kind.signal.equals("STOP")) {
       resumeMillisByProcess.put(process.get(), nowMillis + random.nextInt(MAX_PAUSE_MILLIS));
     }

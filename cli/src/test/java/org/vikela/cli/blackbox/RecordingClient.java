@@ -54,7 +54,7 @@ final class RecordingClient {
         .method(method, HttpRequest.BodyPublishers.ofString(body.toString()));
   }
 
-  JsonNode reloadClusterFile() throws IOException {
+  synchronized JsonNode reloadClusterFile() throws IOException {
     cluster = MAPPER.readTree(clusterFile.toFile());
     return cluster;
   }
@@ -65,13 +65,13 @@ final class RecordingClient {
 
   Reply sendRequest(String device, String path, HttpRequest.Builder builder)
       throws IOException, InterruptedException {
+    long startMillis = System.currentTimeMillis();
     JsonNode entry = cluster.path("devices").required(device);
     HttpRequest request =
         builder
             .uri(URI.create(entry.required("url").asText() + path))
             .setHeader("Authorization", "Bearer " + entry.required("token").asText())
             .build();
-    long startMillis = System.currentTimeMillis();
     int status = 0;
     byte[] body;
     try {

@@ -75,6 +75,9 @@ final class RunPlan {
   @Option(names = "--replaced", description = "This machine replaces one whose disk is lost.")
   boolean replaced;
 
+  @Option(names = "--full-disk", description = "This machine's disk is filled during the run.")
+  boolean fullDisk;
+
   @Option(names = "--lost-after-s", description = "Kill this machine's cluster during the load.")
   @Nullable Integer lostAfterSeconds;
 

@@ -34,6 +34,15 @@ public sealed interface Event {
 
   record FaultInjected(long timeMillis, String kind, long pid) implements Event {}
 
+  /** The process of {@code devices} was launched or killed within the interval. */
+  record ProcessDown(List<String> devices, long startMillis, long endMillis) implements Event {}
+
+  /** The operator may fill the disk of {@code devices} during the run. */
+  record DiskMayFill(List<String> devices) implements Event {}
+
+  /** The inbox {@code call} came after the last step of a device whose disk is about to be lost. */
+  record LastInboxRead(Call call) implements Event {}
+
   /** The operator gave {@code device} an empty disk before {@code timeMillis}. */
   record DiskReplaced(String device, long timeMillis) implements Event {}
 

@@ -1,5 +1,7 @@
 package org.vikela.cli.blackbox.validator;
 
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -7,16 +9,18 @@ import org.vikela.cli.blackbox.log.Event;
 
 /** Calls fail only as documented, and every device answers once the faults have stopped. */
 record AvailabilityRules(ClientRecord record, NoteIndex notes) {
-  /** No response, a device that is not running, and a full disk. */
-  private static final Set<Integer> FAULT_STATUSES = Set.of(0, 503, 507);
+  /** A replayed device refuses a call that has waited four failure timeouts for a step. */
+  private static final long STEP_TIMEOUT_MILLIS = 12_000;
 
   void checkRules() {
+    Map<String, List<Event.InboxRead>> readsByDevice =
+        record.groupEvents(Event.InboxRead.class, read -> read.call().device());
     for (Event.CallFailed failure : record.selectEvents(Event.CallFailed.class)) {
       boolean notWhole =
           failure.request().endsWith("/content")
               && FileRules.NOT_WHOLE_STATUSES.contains(failure.status());
-      record.checkRule(
-          Rule.UNEXPECTED_STATUS, notWhole || FAULT_STATUSES.contains(failure.status()), failure);
+      List<Event.InboxRead> reads = readsByDevice.getOrDefault(failure.call().device(), List.of());
+      record.checkRule(Rule.UNEXPECTED_STATUS, notWhole || hasCause(failure, reads), failure);
     }
     for (Event.NoteSent sent : notes.sentByBody.values()) {
       // A lost machine takes its clients with it, so they cannot retry.
@@ -37,6 +41,50 @@ record AvailabilityRules(ClientRecord record, NoteIndex notes) {
         "outbox", record.selectEvents(Event.OutboxRead.class).stream().map(Event.Listing::call));
     checkFinalReads(
         "catalog", record.selectEvents(Event.CatalogRead.class).stream().map(Event.Listing::call));
+  }
+
+  /**
+   * A slow machine can cause a timeout, and a server may close an idle connection. A refused
+   * connection or a prompt 503 needs a process that is down.
+   */
+  private boolean hasCause(Event.CallFailed failure, List<Event.InboxRead> reads) {
+    Event.Call call = failure.call();
+    long durationMillis = call.endMillis() - call.startMillis();
+    return switch (failure.status()) {
+      case 0 -> !isRefusedRead(failure) || mayBeDown(call, reads);
+      case 503 ->
+          durationMillis + ClientRecord.CLOCK_TOLERANCE_MILLIS >= STEP_TIMEOUT_MILLIS
+              || mayBeDown(call, reads);
+      case 507 ->
+          record.selectEvents(Event.DiskMayFill.class).stream()
+              .anyMatch(disk -> disk.devices().contains(call.device()));
+      default -> false;
+    };
+  }
+
+  /** A note's short timeout can also abort a connection attempt. */
+  private static boolean isRefusedRead(Event.CallFailed failure) {
+    return failure.request().startsWith("GET") && failure.detail().equals("ConnectException");
+  }
+
+  /** A device is down from its launch or kill until it answers again, and after the run's end. */
+  private boolean mayBeDown(Event.Call call, List<Event.InboxRead> reads) {
+    long upMillis =
+        reads.stream()
+            .filter(read -> read.call().endMillis() < call.startMillis())
+            .mapToLong(read -> read.call().startMillis())
+            .max()
+            .orElse(0);
+    boolean ended =
+        call.endMillis() > record.getSettings().loadEndMillis()
+            && reads.stream().noneMatch(read -> read.call().startMillis() > call.endMillis());
+    return ended
+        || record.selectEvents(Event.ProcessDown.class).stream()
+            .filter(down -> down.devices().contains(call.device()))
+            .anyMatch(
+                down ->
+                    down.startMillis() <= call.endMillis()
+                        && upMillis <= down.endMillis() + ClientRecord.CLOCK_TOLERANCE_MILLIS);
   }
 
   private void checkFinalReads(String listingName, Stream<Event.Call> calls) {

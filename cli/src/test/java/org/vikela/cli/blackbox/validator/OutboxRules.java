@@ -57,20 +57,31 @@ record OutboxRules(ClientRecord record, NoteIndex notes) {
         record.checkRule(Rule.EARLY_EXPIRY, expired, note, change);
       }
       case "undeliverable" -> {
+        ClientRecord.Disk disk =
+            record.findDisk(sent.destination(), seenMillis + ClientRecord.CLOCK_TOLERANCE_MILLIS);
         boolean justified =
-            record
-                        .findDisk(
-                            sent.destination(), seenMillis + ClientRecord.CLOCK_TOLERANCE_MILLIS)
-                        .generation()
-                    > 0
-                && change.value().reason().equals("destination_reset");
+            change.value().reason().equals("destination_reset")
+                && disk.generation() > (followsKnownReset(note) ? 1 : 0);
         record.checkRule(Rule.FALSE_UNDELIVERABLE_REPORT, justified, note, change);
       }
       default -> record.checkRule(Rule.UNEXPECTED_STATUS, state.equals("saved"), note, change);
     }
   }
 
-  /** A disk that was lost may have shown a note after its last poll. */
+  /** Whether the sender had listed a reset of the destination before it saved {@code note}. */
+  private boolean followsKnownReset(SavedNote note) {
+    ClientRecord.Disk senderDisk = record.findDisk(note.saved().call());
+    return notes.savedByBody.values().stream()
+        .filter(other -> other.sent().destination().equals(note.sent().destination()))
+        .map(SavedNote::saved)
+        .filter(saved -> record.findDisk(saved.call()).equals(senderDisk))
+        .flatMap(saved -> notes.outboxes.listChanges(saved.call(), saved.messageId()).stream())
+        .filter(change -> change.call().endMillis() < note.sent().timeMillis())
+        .anyMatch(
+            change -> change.value() != null && change.value().state().equals("undeliverable"));
+  }
+
+  /** A disk that was lost without a last read may have shown a note after its last poll. */
   private boolean mayHaveBeenShown(Event.NoteSent sent, long reportedMillis) {
     List<ShownEntry> entries = notes.listShownEntries(sent);
     boolean seen = !entries.isEmpty();
@@ -80,7 +91,11 @@ record OutboxRules(ClientRecord record, NoteIndex notes) {
             : record.findDisk(sent.destination(), sent.timeMillis());
     long index = seen ? entries.get(0).entry().index() : Long.MAX_VALUE;
     long deadlineMillis = reportedMillis + ClientRecord.CLOCK_TOLERANCE_MILLIS;
-    return (seen || !record.isFinal(disk))
+    boolean fullyRead =
+        record.isFinal(disk)
+            || record.selectEvents(Event.LastInboxRead.class).stream()
+                .anyMatch(read -> record.findDisk(read.call()).equals(disk));
+    return (seen || !fullyRead)
         && notes.readsByDisk.getOrDefault(disk, List.of()).stream()
             .noneMatch(
                 read -> read.call().startMillis() > deadlineMillis && read.lastIndex() < index);

@@ -29,6 +29,7 @@ import org.vikela.cli.blackbox.log.EventLog;
 /** Every rule is reported, and no other, for records that break only that rule. */
 class RecordValidatorTest {
   private static final String EXPIRED = "expired_unconfirmed";
+  private static final String REFUSED = "ConnectException";
   private static final InboxEntry FIRST = createMessage(1, 1);
   private static final InboxEntry GAP = createGap(2, 2, 15);
   private static final InboxEntry THIRD = createMessage(3, 3);
@@ -61,11 +62,14 @@ class RecordValidatorTest {
             sample -> sample.addEvent(new Event.OutboxRead(createCall("a", 30), false, Map.of())),
             sample ->
                 sample.setTitleTtl(9).setCatalog("a", 20, "expired", "none").setContent(409, ""),
-            sample ->
-                sample
-                    .replaceDisk("b", 8)
-                    .setInbox(20, 1)
-                    .setOutbox(20, "delivered", EXPIRED, "undeliverable"));
+            RecordValidatorTest::loseUnreadDisk,
+            freezeAfterReset(Map.of("id1", 1, "resealed2", 1, "resealed3", 1)),
+            failCall(9, 0, "HttpTimeoutException"),
+            failCall(21, 0, REFUSED),
+            failCall(9, 0, REFUSED).andThen(killDevice("b", 7)),
+            failCall(9, 503, "").andThen(killDevice("b", 7)),
+            failCall(9, 507, "")
+                .andThen(sample -> sample.addEvent(new Event.DiskMayFill(List.of("b")))));
     assertThat(variations)
         .allSatisfy(variation -> assertThat(findBrokenRules(variation)).isEmpty());
   }
@@ -81,6 +85,40 @@ class RecordValidatorTest {
       Files.writeString(file, "{\"type\":\"Note", StandardOpenOption.APPEND);
     }
     assertThat(EventLog.readEvents(file)).isEqualTo(events);
+  }
+
+  private static SampleRecord loseUnreadDisk(SampleRecord sample) {
+    return sample
+        .replaceDisk("b", 8)
+        .setInbox(20, 1)
+        .setOutbox(20, "delivered", EXPIRED, "undeliverable");
+  }
+
+  private static Consumer<SampleRecord> freezeAfterReset(Map<String, Integer> senderTokens) {
+    return sample ->
+        loseUnreadDisk(sample)
+            .setSnapshot(
+                9,
+                Map.of("a", new Event.Flash(senderTokens, createSenderFlash(true).completeFiles())))
+            .setOutbox(10, "saved", "saved", "saved");
+  }
+
+  private static Consumer<SampleRecord> failCall(int seconds, int status, String detail) {
+    Event failure = new Event.CallFailed(createCall("b", seconds), "GET /v1/inbox", status, detail);
+    return sample -> sample.addEvent(failure);
+  }
+
+  private static Consumer<SampleRecord> killDevice(String device, int seconds) {
+    long timeMillis = createCall(device, seconds).startMillis();
+    return sample ->
+        sample.addEvent(new Event.ProcessDown(List.of(device), timeMillis, timeMillis));
+  }
+
+  private static void failNoteAfterKnownReset(SampleRecord sample) {
+    skipNotesOnNewDisk(sample)
+        .setSend(4, 21, 99, true)
+        .addEvent(new Event.NoteSaved(createCall("a", 21), "key4", "id4", 0, 4))
+        .setOutbox(30, "undeliverable", "undeliverable", "delivered", "undeliverable");
   }
 
   private static SampleRecord skipNotesOnNewDisk(SampleRecord sample) {
@@ -114,6 +152,7 @@ class RecordValidatorTest {
           List.of(
               sample -> sample.setOutbox(6, "saved", "saved"),
               sample -> sample.setOutbox(30, "delivered"),
+              freezeAfterReset(Map.of("id1", 1, "resealed2", 1)),
               sample -> sample.setSnapshot(5, Map.of("a", createCarrierFlash(1))));
       case SAVED_FILE_LOST ->
           List.of(
@@ -214,14 +253,19 @@ class RecordValidatorTest {
   }
 
   private static List<Consumer<SampleRecord>> listReportCorruptions(Rule rule) {
+    InboxEntry understatedDelay =
+        new InboxEntry(3, false, "a", 0, 3, 3, "id3", "body3", 24_000, THIRD.epochs(), THIRD.age());
     return switch (rule) {
       case FALSE_DELIVERY_REPORT ->
           List.of(
               sample -> sample.setOutbox(20, "delivered", "delivered", "delivered"),
+              sample ->
+                  loseUnreadDisk(sample).addEvent(new Event.LastInboxRead(createCall("b", 6))),
               sample -> sample.setOutbox(6, "delivered", "saved", "saved").moveFirstInboxRead(7));
       case FALSE_UNDELIVERABLE_REPORT ->
           List.of(
               sample -> sample.setOutbox(20, "delivered", "undeliverable", "delivered"),
+              RecordValidatorTest::failNoteAfterKnownReset,
               sample -> sample.setCatalog("b", 20, "available", "undeliverable"));
       case EARLY_EXPIRY ->
           List.of(
@@ -231,6 +275,7 @@ class RecordValidatorTest {
       case WRONG_AGE ->
           List.of(
               stateAge(new StatedAge(0, 0, 0, false)),
+              sample -> sample.setInbox(20, 0, FIRST, GAP, understatedDelay),
               stateAge(new StatedAge(1_000, 3, 0, false)),
               stateAge(new StatedAge(1_000, 0, 3, false)),
               stateAge(new StatedAge(1_000, 0, 0, true)));
@@ -243,9 +288,12 @@ class RecordValidatorTest {
               sample -> sample.setRequestTtl(5).setCatalog("b", 30, "complete", "expired"));
       case UNEXPECTED_STATUS ->
           List.of(
-              sample ->
-                  sample.addEvent(
-                      new Event.CallFailed(createCall("a", 9), "POST /v1/messages", 500, "")));
+              failCall(9, 500, ""),
+              failCall(9, 503, ""),
+              failCall(9, 507, "").andThen(killDevice("b", 7)),
+              failCall(9, 0, REFUSED).andThen(killDevice("a", 7)),
+              // The device answered at 6 s.
+              failCall(9, 0, REFUSED).andThen(killDevice("b", 5)));
       case DEVICE_UNRESPONSIVE ->
           List.of(
               sample -> sample.setDevices("a", "b", "c"), sample -> sample.setSend(4, 4, 99, true));

@@ -55,7 +55,8 @@ record SnapshotRules(ClientRecord record, NoteIndex notes, FileRules files) {
   void checkRules() {
     for (Snapshot snapshot : mergeSnapshots(record)) {
       checkCopyLimits(snapshot);
-      notes.savedByBody.values().forEach(note -> checkSenderCopy(snapshot, note));
+      Map<String, Long> unknownCounts = countUnknownCopies(snapshot);
+      notes.savedByBody.values().forEach(note -> checkSenderCopy(snapshot, note, unknownCounts));
       record.selectEvents(Event.FileSaved.class).forEach(saved -> checkFileCopies(snapshot, saved));
     }
   }
@@ -80,14 +81,30 @@ record SnapshotRules(ClientRecord record, NoteIndex notes, FileRules files) {
         });
   }
 
-  /** A note that is still {@code saved} after the freeze was on its sender's flash during it. */
-  private void checkSenderCopy(Snapshot snapshot, SavedNote note) {
+  /** Counts, by device, the copies whose ids no answer has named. */
+  private Map<String, Long> countUnknownCopies(Snapshot snapshot) {
+    Map<String, Map<String, Integer>> holdersById = groupHolders(snapshot);
+    notes.savedByBody.values().forEach(note -> holdersById.remove(note.saved().messageId()));
+    return holdersById.values().stream()
+        .flatMap(holders -> holders.keySet().stream())
+        .collect(Collectors.groupingBy(device -> device, HashMap::new, Collectors.counting()));
+  }
+
+  /**
+   * A note that is still {@code saved} after the freeze was on its sender's flash during it. A
+   * readdressed note is stored under a new id, so it takes one of {@code unknownCounts}.
+   */
+  private void checkSenderCopy(Snapshot snapshot, SavedNote note, Map<String, Long> unknownCounts) {
     String messageId = note.saved().messageId();
     Optional<Flash> flash = findFlashAfter(snapshot, note.saved().call());
-    if (flash.isPresent() && !flash.get().tokensByMessageId().containsKey(messageId)) {
-      boolean pending = notes.isPendingAfter(note, snapshot.endMillis());
+    if (flash.isPresent()
+        && !flash.get().tokensByMessageId().containsKey(messageId)
+        && notes.isPendingAfter(note, snapshot.endMillis())) {
+      boolean readdressed =
+          record.findDisk(note.sent().destination(), snapshot.startMillis()).generation() > 0
+              && unknownCounts.merge(note.sent().sender(), -1L, Long::sum) >= 0;
       record.checkRule(
-          Rule.SAVED_NOTE_LOST, !pending, note, "not on flash", snapshot.startMillis());
+          Rule.SAVED_NOTE_LOST, readdressed, note, "not on flash", snapshot.startMillis());
     }
   }
 

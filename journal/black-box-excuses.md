@@ -1,0 +1,22 @@
+# Excuses in the black box's rules
+
+A review of the validator found records that were wrong and passed. `RecordValidatorTest` now rejects each.
+
+| Passed before | Rule now |
+| --- | --- |
+| `destination_reset` for any note to a device that had ever lost a disk | Not for a note saved after its sender had listed that reset |
+| `delivered` for a note that no poll saw, if the destination lost its disk | The lost machine's replayers are killed first, and its inboxes are read. Only a machine that an operator powers off keeps the excuse. |
+| 507 at any time | Only on a machine that is recorded with `--full-disk` |
+| 503 or a refused connection at any time, and so a process that exited unasked | Only from a launch or kill until the device answers again, and at the run's end. A 503 may also follow the 12 s wait for a step. |
+| `delay_s` 60 s too low | 20 s. The largest error seen is 9 s, and 8 s at a load average of 68. |
+| No copy count in the run with a lost machine | The surviving machine is frozen every 11 s. |
+
+That freeze first reported lost notes. They were readdressed, and `inspect` lists such a copy under its new sealed id.
+Each such note now needs a copy of its own, with an unknown id, on its sender's flash.
+
+## What stays
+
+- Timeouts and reset connections pass at any time. A slow machine causes them, and no promise bounds a call's duration.
+- Expiry may be 250 ms early by the client's clock, which is 15 virtual seconds, since paced clocks differ.
+  Gaps are also judged by the handsets' clocks, to one second.
+- Copies are counted only in freezes. The burn test counts them after every commit.

@@ -1,0 +1,18 @@
+"""Checks a record against the manual. It uses no code of the product.
+
+A rule is a function of a `Record` that yields the evidence of each violation.
+"""
+
+from . import copies, delivery, durability, erasure, order, outcomes, progress, statuses
+
+RULES = [
+    function
+    for module in (durability, delivery, order, copies, outcomes, erasure, statuses, progress)
+    for name, function in vars(module).items()
+    if name.startswith("find_")
+]
+
+
+def collect_violations(record):
+    """Returns the evidence by the name of each broken rule."""
+    return {rule.__name__: evidence for rule in RULES if (evidence := list(rule(record)))}

@@ -1,0 +1,90 @@
+"""Promise 4: the copies of a note or title, in snapshots of all disks."""
+
+from collections import Counter
+
+from .record import may_have_expired
+
+
+def is_saved_after(record, note, time):
+    """Returns whether the sender had saved `note` by `time`, and listed it as saved afterwards."""
+    poll = next((poll for poll in record.polls[note.node] if poll["start"] > time), None)
+    if not poll or record.list_losses(note.node, time, poll["end"]):
+        return False
+    return note.latest < time and note.get_item(poll["end"]).get("state") == "saved"
+
+
+def may_hold_copy(record, snapshot, node, note):
+    """The copies of a readdressed note have a new id, which `inspect` cannot map to the note."""
+    was_reset = record.list_losses(note.first["destination"], end=snapshot["end"])
+    tokens = snapshot["disks"][node]["tokens"]
+    return note.first["message_id"] in tokens or bool(
+        was_reset and tokens.keys() - record.notes.keys()
+    )
+
+
+def find_excess_copies(record):
+    """Counts attachment fragments too. An image revives its tokens, which can then spread."""
+    for snapshot in record.events["snapshot"]:
+        counts = Counter()
+        for node, disk in snapshot["disks"].items():
+            poll_times = [p["end"] for p in record.polls[node] if p["end"] < snapshot["end"]]
+            # Until its node has opened it, a restored directory is only the operator's backup.
+            if not record.list_losses(node, max(poll_times, default=0), snapshot["end"]):
+                counts.update({key: max(1, count) for key, count in disk["tokens"].items()})
+        for image in record.events["image"]:
+            for _ in record.list_losses(image["node"], end=snapshot["end"], counter="restored"):
+                counts.subtract(image["tokens"])
+        for message_id, count in counts.items():
+            if count > record.settings["copy_limit"]:
+                yield snapshot["end"], message_id, count
+
+
+def find_missing_sender_copies(record):
+    for snapshot in record.events["snapshot"]:
+        for note in record.notes.values():
+            if is_saved_after(record, note, snapshot["end"]):
+                if not may_hold_copy(record, snapshot, note.node, note):
+                    yield snapshot["end"], note
+
+
+def list_handed_notes(record):
+    """Yields (note, taker, start, end) for each urgent note of a complete handover."""
+    start_times = {}
+    for call in record.list_events("call", status=200):
+        if call["operation"] == "handover":
+            start_times[call["node"]] = call["start"]
+        if call["operation"].endswith("handover") and call["answer"]["state"] == "complete":
+            start = start_times[call["node"]]
+            for note in record.notes.values():
+                is_selected = (note.node, note.first["priority"]) == (call["node"], "urgent")
+                if (
+                    is_selected
+                    and note.latest < start
+                    and is_saved_after(record, note, call["end"])
+                ):
+                    yield note, call["answer"]["taker"]["device_id"], start, call["end"]
+
+
+def find_missing_handover_copies(record):
+    """The taker keeps a copy until the note is shown, expires or becomes undeliverable."""
+    for note, taker, start, end in list_handed_notes(record):
+        for snapshot in record.events["snapshot"]:
+            time = snapshot["end"]
+            if not (
+                time < end
+                or record.list_showings(note, time)
+                or may_have_expired(note, time)
+                or record.list_losses(taker, start, time)
+                or note.list_versions(state="undeliverable")
+                or may_hold_copy(record, snapshot, taker, note)
+            ):
+                yield note, taker, end, time
+
+
+def find_lost_titles(record):
+    for call in record.list_events("publish", status=201):
+        for snapshot in record.events["snapshot"]:
+            time = snapshot["end"]
+            if time > call["end"] and not record.is_erased(call["node"], call["end"], time):
+                if call["request"]["digest"] not in snapshot["disks"][call["node"]]["titles"]:
+                    yield time, call

@@ -1,0 +1,93 @@
+"""Promise 2: a note is shown at most once and as it was sent, and content is whole."""
+
+from itertools import combinations
+
+
+def summarize_note(item):
+    attachments = [(a["name"], a.get("sha256") or a["digest"]) for a in item.get("attachments", [])]
+    return item.get("digest"), item["destination"], item["priority"], attachments
+
+
+def find_wrong_notes(record):
+    for message_id, entries in record.showings.items():
+        if message_id not in record.notes:
+            yield entries
+    for note, entry in record.list_shown_notes():
+        receivers = record.list_receivers(note.first["destination"])
+        if entry.node not in receivers or entry.first["sender"] != note.node:
+            yield note, entry
+        calls = record.sends.get(note.first.get("digest"))
+        expected = calls[0]["request"] if calls else note.first
+        for _, _, item in entry.list_versions(kind="message"):
+            is_same_reply = item.get("in_reply_to") == expected.get("in_reply_to")
+            if summarize_note(item) != summarize_note(expected) or not is_same_reply:
+                yield note, entry, item
+
+
+def find_duplicates(record):
+    """A lost disk's note may repeat only on a member, or on an image that has not yet fenced."""
+    for entries in record.showings.values():
+        for first, second in combinations(entries, 2):
+            if first.first["destination"] == record.facility:
+                is_allowed = not first.get_item(second.latest)
+            else:
+                is_allowed = record.is_rolled_back(first.node, first.latest, second)
+            if first.node == second.node and not is_allowed:
+                yield first, second
+
+
+def find_unmarked_repeats(record):
+    """A sender that has lost an idempotency key saves a retry as a new note."""
+    previous_entries = {}
+    for entry in record.entries:
+        if entry.first["kind"] == "message" and "retracts" not in entry.first:
+            previous = previous_entries.get((entry.node, entry.first["digest"]))
+            previous_entries[entry.node, entry.first["digest"]] = entry
+            other = previous.get_item(entry.latest) if previous else {}
+            if other and "repeat_of" not in entry.first | other:
+                yield previous, entry
+
+
+def find_shown_cancellations(record):
+    """Only a backup from before the cancellation, without the later counter, sends the note."""
+    for note, version in record.list_note_versions(state="cancelled"):
+        for entry in record.list_showings(note):
+            if not any(
+                loss["counter"] != "kept"
+                and record.is_erased(note.node, version.latest, loss["end"])
+                and not record.is_erased(note.node, note.latest, loss["end"])
+                for loss in record.list_losses(note.node, version.latest, entry.latest)
+            ):
+                yield note, entry
+
+
+def find_wrong_retraction_marks(record):
+    items = {(e.node, e.first["message_id"]): e.get_item() for e in record.entries if e.get_item()}
+    for (node, message_id), item in items.items():
+        target = items.get((node, item.get("retracts", "")), {})
+        if item["kind"] == target.get("kind") == "message" and "retracted_by" not in target:
+            yield node, target
+        if "retracted_by" in item and not record.list_events("retract", id=message_id):
+            yield node, item
+
+
+def find_wrong_quarantines(record):
+    for entry in record.entries:
+        for version in entry.list_versions(kind="quarantined"):
+            if version.latest < record.get_roster_time("revoke", entry.first["sender"]):
+                # A counter can prove that its device has forgotten some revocation.
+                has_loss = record.list_losses(entry.node, end=version.latest)
+                if not has_loss or entry.first["sender_status"] != "unverified":
+                    yield entry
+        if entry.first["kind"] == "message":
+            note = record.notes.get(entry.first["message_id"])
+            is_later = note and note.earliest > record.get_roster_time("revoke", note.node)
+            if is_later and entry.first["sender_status"] == "revoked":
+                yield note, entry
+
+
+def find_wrong_content(record):
+    for operation in ("read_attachment", "read_title"):
+        for call in record.list_events(operation, status=200):
+            if call["answer"]["digest"] != call["sha256"]:
+                yield call

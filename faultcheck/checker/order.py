@@ -1,0 +1,107 @@
+"""Promise 3: notes are shown in send order, and a skipped one has a true entry in its position."""
+
+import functools
+from collections import defaultdict
+
+from .record import may_have_expired
+
+
+def is_covered(record, entry, note):
+    """Returns whether a gap or elsewhere `entry` stands for `note`, which is in its stream."""
+    item = entry.first
+    sequences = {version.item["sequence"] for version in note.list_versions()}
+    if item["incarnation"] != note.first["incarnation"] or not any(
+        item["sequence"] <= sequence <= item["last_sequence"] for sequence in sequences
+    ):
+        return False
+    # An image or a replacement reuses sequences, so the entry's epoch must have had the note.
+    times = [poll["end"] for poll in record.polls[note.node] if poll["epoch"] == item["epoch"]]
+    if times and record.list_losses(note.node, *sorted((times[-1], note.latest))):
+        return note.latest < times[-1] and not record.is_erased(note.node, note.latest, times[-1])
+    return note.earliest < entry.latest
+
+
+@functools.cache
+def index_placeholders(record):
+    """Returns the gap and elsewhere entries by the note that they stand for."""
+    placeholders = defaultdict(list)
+    for entry in record.entries:
+        if entry.first["kind"] in ("gap", "elsewhere"):
+            for note in record.streams[entry.first["sender"], entry.first["destination"]]:
+                if is_covered(record, entry, note):
+                    placeholders[note].append(entry)
+    return dict(placeholders)
+
+
+@functools.cache
+def list_predecessors(record, note):
+    """Returns the uncancelled notes of the stream that the sender had when it saved `note`."""
+    stream = record.streams[note.node, note.first["destination"]]
+    return [
+        earlier
+        for earlier in stream[: stream.index(note)]
+        if not earlier.list_versions(state="cancelled")
+        and not record.is_erased(note.node, earlier.latest, note.latest)
+    ]
+
+
+def is_listed_before(other, entry):
+    is_earlier = other.node == entry.node and other.first["index"] < entry.first["index"]
+    return is_earlier and bool(other.get_item(entry.latest))
+
+
+def find_overtaken_notes(record):
+    """At a note's first showing, each predecessor was shown, had expired or was undeliverable."""
+    for note in record.notes.values():
+        if entries := record.list_showings(note):
+            time = min(entry.latest for entry in entries)
+            for earlier in list_predecessors(record, note):
+                failures = earlier.list_versions(state="undeliverable")
+                has_failed = any(version.earliest < time for version in failures)
+                is_shown = record.list_showings(earlier, time)
+                if not (is_shown or has_failed or may_have_expired(earlier, time)):
+                    yield note, entries, earlier
+
+
+def find_unmarked_skips(record):
+    """A predecessor has an earlier entry in the same inbox, unless it addressed a lost disk."""
+    placeholders = index_placeholders(record)
+    for note, entry in record.list_shown_notes():
+        was_reset = record.list_losses(note.first["destination"], end=entry.latest)
+        for earlier in list_predecessors(record, note):
+            others = record.list_showings(earlier) + placeholders.get(earlier, [])
+            if any(is_listed_before(other, entry) for other in others):
+                continue
+            outcomes = [v for v in earlier.versions if not v.item or v.item["state"] != "saved"]
+            if not (was_reset and any(version.earliest < entry.latest for version in outcomes)):
+                yield entry, earlier
+
+
+def find_unmarked_reordering(record):
+    for note, entry in record.list_shown_notes():
+        for earlier in list_predecessors(record, note):
+            for late_entry in record.list_showings(earlier):
+                item = late_entry.first
+                is_marked = item["destination"] == record.facility and item.get("out_of_order")
+                if (
+                    item["kind"] == "message"
+                    and not is_marked
+                    and is_listed_before(entry, late_entry)
+                ):
+                    yield entry, late_entry
+
+
+def find_early_gaps(record):
+    for note, entries in index_placeholders(record).items():
+        for entry in entries:
+            if entry.first["kind"] == "gap" and not may_have_expired(note, entry.latest):
+                yield note, entry
+
+
+def find_false_elsewhere_entries(record):
+    """A member had the note or its gap."""
+    for note, entries in index_placeholders(record).items():
+        proofs = record.list_showings(note) + [e for e in entries if e.first["kind"] == "gap"]
+        for entry in entries:
+            if not any(proof.earliest < entry.latest for proof in proofs):
+                yield note, entry

@@ -1,0 +1,115 @@
+"""Promise 5: each state and age that a device reports is true."""
+
+import functools
+from itertools import pairwise
+
+from .order import list_predecessors
+from .record import may_have_expired
+
+
+def find_false_deliveries(record):
+    for note, version in record.list_note_versions(state="delivered"):
+        if not record.list_showings(note, version.latest):
+            yield note, version.latest
+
+
+def find_false_confirmations(record):
+    for note, version in record.list_note_versions(replication="confirmed"):
+        if len({entry.node for entry in record.list_showings(note, version.latest)}) < 2:
+            yield note, version.latest
+    # The facility always has several members.
+    yield from record.list_note_versions(replication="single_member")
+
+
+def find_false_attachment_deliveries(record):
+    """No inbox lists an attachment before its text is shown, or after its deletion."""
+    for note, version in record.list_note_versions(state="delivered"):
+        for index, attachment in enumerate(version.item.get("attachments", [])):
+            holders = {
+                entry.node
+                for entry in record.list_showings(note)
+                for earliest, _, item in entry.list_versions()
+                if earliest < version.latest
+                and (item["kind"] != "message" or item["attachments"][index]["state"] == "complete")
+            }
+            required_count = 2 if version.item.get("replication") == "confirmed" else 1
+            if attachment["state"] == "delivered" and len(holders) < required_count:
+                yield note, version.latest, attachment["name"]
+
+
+def find_early_expiries(record):
+    expiries = record.list_note_versions(state="expired_unconfirmed")
+    for note, version in expiries + record.list_note_versions(replication="unconfirmed"):
+        # A withdrawn handset gets no more receipts, so it reports its pending notes at once.
+        is_ended = "replication" in version.item and record.is_withdrawn(note.node, version.latest)
+        if not is_ended and not may_have_expired(note, version.latest):
+            yield note, version.latest, version.item["state"]
+
+
+@functools.cache
+def compute_known_incarnation(record, note):
+    """Returns the lowest incarnation of its destination that `note` can have addressed."""
+    incarnations = sorted(
+        {p["incarnation"] for p in record.polls.get(note.first["destination"], [])}
+    )
+    known = incarnations[:1]
+    for earlier in list_predecessors(record, note):
+        item = earlier.get_item(note.earliest)
+        if item.get("state") == "delivered":
+            known += [e.first["device_incarnation"] for e in record.list_showings(earlier)[:1]]
+        elif item.get("reason") == "destination_reset":
+            addressed = compute_known_incarnation(record, earlier)
+            known += [incarnation for incarnation in incarnations if incarnation > addressed][:1]
+    return max(known, default=0)
+
+
+def has_failure_cause(record, note, version):
+    party, _, cause = version.item["reason"].partition("_")
+    node = note.node if party == "sender" else note.first["destination"]
+    if cause != "reset":
+        kind = {"revoked": "revoke", "replaced": "replace"}.get(cause)
+        return record.get_roster_time(kind, node) < version.latest
+    polls = record.polls.get(node, [])
+    incarnations = {
+        poll["incarnation"]
+        for previous, poll in pairwise(polls)
+        if previous["start"] < version.latest
+    }
+    return max(incarnations, default=0) > compute_known_incarnation(record, note)
+
+
+def find_false_failures(record):
+    for note, version in record.list_note_versions(state="undeliverable"):
+        if not has_failure_cause(record, note, version):
+            yield note, version.latest, version.item["reason"]
+    for note, version in record.list_note_versions(state="cancelled"):
+        if not record.list_events("cancel", id=note.first["message_id"]):
+            yield note, version.latest
+
+
+def count_delivered_attachments(item):
+    return sum(attachment["state"] == "delivered" for attachment in item.get("attachments", []))
+
+
+def find_changed_outcomes(record):
+    """Only a late receipt changes an outcome. That of an attachment calls for a second one."""
+    for note, previous, (_, time, item) in record.list_changes("outbox"):
+        if not item:
+            continue
+        if previous.get("state") != "saved" and item["state"] not in (
+            previous.get("state"),
+            "delivered",
+        ):
+            yield note, time, previous.get("state"), item["state"]
+        if previous.get("replication") == "confirmed" != item.get("replication"):
+            if count_delivered_attachments(item) <= count_delivered_attachments(previous):
+                yield note, time, item.get("replication")
+
+
+def find_overstated_ages(record):
+    for note, version in record.list_note_versions():
+        if version.item["min_age_s"] > version.latest - note.earliest:
+            yield note, version.latest, version.item["min_age_s"]
+    for note, entry in record.list_shown_notes():
+        if entry.first.get("min_delay_s", 0) > entry.latest - note.earliest:
+            yield note, entry, entry.first.get("min_delay_s")

@@ -1,0 +1,93 @@
+"""After the faults, with every link up, everything arrives or is reported."""
+
+from math import inf
+
+from .record import may_have_expired
+
+
+def list_final_items(record, view):
+    timelines = record.timelines[view].values()
+    return [(timeline, timeline.get_item()) for timeline in timelines if timeline.get_item()]
+
+
+def list_enrolled_nodes(record):
+    return [node for node in record.polls if record.get_roster_time("revoke", node) == inf]
+
+
+def list_attachment_states(item):
+    return [attachment["state"] for attachment in item.get("attachments", [])]
+
+
+def find_unresolved_notes(record):
+    """Once a destination has deleted a note, its missing attachments wait for their expiry."""
+    for note, item in list_final_items(record, "outbox"):
+        is_deleted = any(e.get_item().get("kind") == "deleted" for e in record.list_showings(note))
+        is_ended = is_deleted or item["state"] == "cancelled"
+        if item["state"] == "saved" or "saved" in list_attachment_states(item) and not is_ended:
+            yield note, item["state"], list_attachment_states(item)
+
+
+def find_missing_second_receipts(record):
+    """A restored sender that has lost one asks again only after a third of the lifetime."""
+    for note, item in list_final_items(record, "outbox"):
+        if item.get("replication") == "pending" and "saved" not in list_attachment_states(item):
+            if not record.list_losses(note.node, note.latest):
+                yield note
+
+
+def summarize_state(item):
+    return "deleted" if item["kind"] == "deleted" else "read" if item["read"] else "unread"
+
+
+def find_unreplicated_notes(record):
+    """All members have each note in the same state, if one has it or it is confirmed."""
+    members = record.list_receivers(record.facility, is_final=True)
+    for note in record.notes.values():
+        if note.first["destination"] == record.facility:
+            entries = [e for e in record.list_showings(note) if e.node in members and e.get_item()]
+            states = {summarize_state(entry.get_item()) for entry in entries}
+            is_replicated = len(entries) == len(members) and len(states) == 1
+            if (entries or note.list_versions(replication="confirmed")) and not is_replicated:
+                yield note, states, record.list_showings(note)
+
+
+def may_stay_pending(record, note, index):
+    """Nobody can supply the attachment. A member then waits beyond the note's lifetime."""
+    receivers = record.list_receivers(note.first["destination"], is_final=True)
+    items = [entry.get_item() for entry in record.list_showings(note) if entry.node in receivers]
+    if any(
+        "attachments" in item and "content_path" in item["attachments"][index] for item in items
+    ):
+        return False
+    if may_have_expired(note, record.events["poll"][-1]["end"]):
+        return note.first["destination"] == record.facility
+    return note.node not in list_enrolled_nodes(record) or record.is_erased(note.node, note.latest)
+
+
+def find_pending_attachments(record):
+    enrolled = list_enrolled_nodes(record)
+    for note, entry in record.list_shown_notes():
+        receivers = record.list_receivers(note.first["destination"], is_final=True)
+        if entry.node in receivers and entry.node in enrolled:
+            for index, attachment in enumerate(entry.get_item().get("attachments", [])):
+                if attachment["state"] == "pending" and not may_stay_pending(record, note, index):
+                    yield note, entry, index
+
+
+def find_open_requests(record):
+    enrolled = list_enrolled_nodes(record)
+    titles = [(t.node, item) for t, item in list_final_items(record, "files") if t.node in enrolled]
+    available = {item["sha256"] for _, item in titles if "content_path" in item}
+    for node, item in titles:
+        if item["request_state"] == "open" and item["sha256"] in available:
+            yield node, item
+
+
+def find_missing_alerts(record):
+    """Each alert addresses every device."""
+    for call in record.list_events("alert", status=201):
+        for node in list_enrolled_nodes(record):
+            alert = record.timelines["alerts"].get((node, call["answer"]["alert_id"]))
+            is_listed = alert and alert.get_item().get("text") == call["request"]["text"]
+            if not is_listed and not record.is_erased(call["node"], call["end"]):
+                yield node, call

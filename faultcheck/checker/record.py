@@ -1,0 +1,131 @@
+"""Indexes the events of a run. Notes and inbox entries are timelines."""
+
+from collections import defaultdict
+from math import inf
+
+from .timeline import Timeline, Version
+
+NO_ANSWER = 0
+VIEWS = ("inbox", "outbox", "files", "alerts")
+
+
+class Record:
+    def __init__(self, events):
+        self.events = defaultdict(list)
+        for event in sorted(events, key=lambda event: event["end"]):
+            self.events[event["type"]].append(event)
+            if "operation" in event:
+                self.events[event["operation"]].append(event)
+        self.settings = self.events["begin"][0]
+        self.facility = self.settings["facility"]
+        self.polls = defaultdict(list)
+        self.timelines = {view: {} for view in VIEWS}
+        for poll in self.events["poll"]:
+            self.add_poll(poll)
+        self.notes = {key: note for (_, key), note in self.timelines["outbox"].items()}
+        self.entries = list(self.timelines["inbox"].values())
+        self.showings = defaultdict(list)
+        for entry in self.entries:
+            if entry.first["message_id"]:
+                self.showings[entry.first["message_id"]].append(entry)
+        self.sends = defaultdict(list)
+        for call in self.events["send"]:
+            self.sends[call["request"]["digest"]].append(call)
+        self.streams = defaultdict(list)
+        for note in self.notes.values():
+            self.streams[note.node, note.first["destination"]].append(note)
+            self.narrow_save_time(note)
+
+    def add_poll(self, poll):
+        node = poll["node"]
+        earliest = self.polls[node][-1]["start"] if self.polls[node] else 0
+        self.polls[node].append(poll)
+        for view in VIEWS:
+            for key, item in poll[view].items():
+                version = Version(earliest, poll["end"], item)
+                if (node, key) in self.timelines[view]:
+                    self.timelines[view][node, key].versions.append(version)
+                else:
+                    self.timelines[view][node, key] = Timeline(node, version)
+
+    def narrow_save_time(self, note):
+        calls = [
+            call
+            for call in self.sends.get(note.first.get("digest"), [])
+            if call["start"] < note.latest and call["end"] > note.earliest
+        ]
+        if calls:
+            note.earliest = max(note.earliest, calls[0]["start"])
+            note.latest = min(note.latest, calls[-1]["end"])
+
+    def list_events(self, name, **fields):
+        """`name` is an event's type or a call's operation."""
+        return [event for event in self.events[name] if fields.items() <= event.items()]
+
+    def list_losses(self, node, start=0, end=inf, **fields):
+        """Returns the restores, wipes and replacements of `node` in the interval."""
+        events = self.list_events("disk", node=node, **fields)
+        return [e for e in events if e["kind"] != "backup" and start <= e["end"] <= end]
+
+    def is_erased(self, node, written_time, time=inf):
+        """Returns whether the disk that `node` has at `time` lacks a commit of `written_time`."""
+        losses = self.list_losses(node, written_time, time)
+        if not losses or losses[-1]["kind"] != "restore":
+            return bool(losses)
+        (backup,) = self.list_events("disk", node=node, kind="backup")
+        return written_time > backup["end"] or self.is_erased(node, written_time, backup["end"])
+
+    def is_rolled_back(self, node, written_time, version):
+        """Returns whether `version` arose on an unfenced image that lacks `written_time`."""
+        losses = self.list_losses(node, written_time, version.latest)
+        if not losses or losses[-1]["counter"] != "restored":
+            return False
+        polls = [p for p in self.polls[node] if losses[-1]["end"] < p["start"] <= version.earliest]
+        is_fenced = len({poll["incarnation"] for poll in polls}) > 1
+        return not is_fenced and self.is_erased(node, written_time, version.latest)
+
+    def get_roster_time(self, kind, node):
+        return min(
+            (e["end"] for e in self.list_events("roster", kind=kind, node=node)), default=inf
+        )
+
+    def is_withdrawn(self, node, time):
+        """Returns whether the handset that `node` has at `time` is revoked or replaced."""
+        has_successor = self.get_roster_time("replace", node) < time
+        is_successor = self.list_losses(node, end=time, kind="replace")
+        return self.get_roster_time("revoke", node) < time or has_successor and not is_successor
+
+    def list_receivers(self, destination, is_final=False):
+        """Returns the devices that ever receive for `destination`, or that do so at the end."""
+        if destination != self.facility:
+            return [destination]
+        added = [event["node"] for event in self.list_events("roster", kind="add")]
+        members = self.settings["members"] + added
+        return [m for m in members if not is_final or self.get_roster_time("remove", m) == inf]
+
+    def list_showings(self, note, time=inf):
+        """Returns the inbox entries that may have shown `note` by `time`."""
+        return [e for e in self.showings.get(note.first["message_id"], []) if e.earliest < time]
+
+    def list_shown_notes(self):
+        return [(note, entry) for note in self.notes.values() for entry in self.list_showings(note)]
+
+    def list_note_versions(self, **fields):
+        return [(note, v) for note in self.notes.values() for v in note.list_versions(**fields)]
+
+    def list_changes(self, view):
+        """Yields (timeline, previous item, version) for each change with no disk loss in it."""
+        for timeline in self.timelines[view].values():
+            for previous, version in zip(timeline.versions, timeline.versions[1:]):
+                if not self.list_losses(timeline.node, version.earliest, version.latest):
+                    yield timeline, previous.item or {}, version
+
+    def may_be_deleted(self, operation, message_id, time=inf):
+        calls = self.list_events(operation, id=message_id)
+        return any(
+            call["status"] in (NO_ANSWER, 204, 507) and call["start"] < time for call in calls
+        )
+
+
+def may_have_expired(note, time):
+    return note.earliest + note.first["ttl_s"] <= time

@@ -1,0 +1,68 @@
+"""A call fails only for a documented cause that the record shows."""
+
+from .record import NO_ANSWER
+
+# These answer 409 in a state that can change between the client's poll and its call.
+CONDITIONAL_OPERATIONS = {"cancel", "retract", "delete_sent", "export", "handover", "read_title"}
+RESTARTS = {"kill", "reboot", "backup", "restore", "wipe", "replace"}
+
+
+def overlaps_fault(record, call, kinds):
+    return any(
+        fault["kind"] in kinds and call["node"] in fault["nodes"]
+        for fault in record.events["fault"]
+        if fault["start"] <= call["end"] and call["start"] <= fault["end"]
+    )
+
+
+def is_export_outdated(record, call):
+    """A note file is cut short if one of its notes changes during the download."""
+    return call["operation"] == "export" and any(
+        version.earliest < call["end"] and call["start"] < version.latest
+        for note in record.streams[call["node"], record.notes[call["id"]].first["destination"]]
+        for version in note.versions[1:]
+    )
+
+
+def follows_disk_loss(record, call):
+    """Returns whether the client may have chosen the call's item from the lost disk's listing."""
+    sends = [c for c in record.list_events("send", node=call["node"]) if c["end"] < call["start"]]
+    return bool(record.list_losses(call["node"], sends[-1]["end"] if sends else 0, call["end"]))
+
+
+def has_coded_cause(record, call):
+    node, time, request = call["node"], call["end"], call["request"]
+    match call["answer"].get("code"):
+        case "sender_revoked":
+            return record.is_withdrawn(node, time)
+        case "destination_revoked":
+            request = record.notes[call["id"]].first if "id" in call else request
+            return record.get_roster_time("revoke", request["destination"]) < time
+        case "answered_note_missing":
+            entries = [e for e in record.showings[request["in_reply_to"]] if e.node == node]
+            is_deleted = record.may_be_deleted("delete_entry", request["in_reply_to"], time)
+            return is_deleted or not any(entry.get_item(call["start"]) for entry in entries)
+    return False
+
+
+def has_cause(record, call):
+    node, status, time = call["node"], call["status"], call["end"]
+    if status == NO_ANSWER:
+        return overlaps_fault(record, call, RESTARTS) or is_export_outdated(record, call)
+    if status == 507:
+        return overlaps_fault(record, call, {"full_disk"})
+    if status == 503:
+        polls = [poll for poll in record.polls[node] if poll["end"] < call["start"]]
+        return not polls[-1]["roster_current"]
+    if status == 409 and call["operation"] in CONDITIONAL_OPERATIONS:
+        return True
+    if status == 404:
+        is_deleted = record.may_be_deleted("delete_entry", call.get("id"), time)
+        return is_deleted or follows_disk_loss(record, call)
+    return has_coded_cause(record, call)
+
+
+def find_unexplained_failures(record):
+    for call in record.events["call"]:
+        if call["status"] // 100 != 2 and not has_cause(record, call):
+            yield call["operation"], call["node"], call["end"], call["status"], call["answer"]

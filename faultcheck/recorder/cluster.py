@@ -1,0 +1,60 @@
+"""The programme, its nodes with their clients, and the network between them."""
+
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+from . import topology
+from .client import Client
+from .event_log import EventLog
+from .network import Network
+from .node import Node
+
+
+class Cluster:
+    def __init__(self, launcher, output_directory, first_port):
+        self.launcher = launcher
+        self.directory = output_directory
+        ports = topology.allocate_ports(first_port)
+        self.network = Network(ports)
+        self.nodes = {
+            name: Node(name, launcher, self.directory, ports) for name in topology.DEVICES
+        }
+        self.log = EventLog(self.directory / "record.jsonl")
+        self.clients = {name: Client(node, self.log) for name, node in self.nodes.items()}
+        self.started_names = set()
+
+    def run_command(self, *arguments):
+        return subprocess.check_output([self.launcher, *arguments], cwd=self.directory)
+
+    def create_program(self):
+        rows = {
+            name: [
+                name,
+                village,
+                topology.FACILITY if name in topology.INITIAL_MEMBERS else "",
+                "yes" if name == topology.PUBLISHER else "no",
+            ]
+            for village, names in topology.VILLAGES.items()
+            for name in names
+            if name != topology.LATE_DEVICE
+        }
+        lines = ["device_id,village,facility,publisher", *map(",".join, rows.values())]
+        (self.directory / "register.csv").write_text("\n".join(lines))
+        self.run_command("program", "init", "program", "--csv", "register.csv")
+        for name in rows:
+            self.install_directory(name, name)
+        self.start_nodes(rows)
+
+    def install_directory(self, name, directory_name):
+        source = self.directory / "program" / "devices" / directory_name
+        shutil.move(source, self.nodes[name].data_directory)
+
+    def start_node(self, name):
+        self.nodes[name].start_process()
+        self.clients[name].wait_for_poll()
+        self.started_names.add(name)
+
+    def start_nodes(self, names):
+        with ThreadPoolExecutor(len(names)) as executor:
+            list(executor.map(self.start_node, names))

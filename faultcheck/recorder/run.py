@@ -1,0 +1,93 @@
+"""The phases of a run: load with faults, recovery, and inspection of the snapshots."""
+
+import threading
+import time
+from concurrent.futures import Future
+from random import Random
+
+from . import topology
+from .faults import FaultInjector
+from .node import wait_until
+from .schedule import LOAD_DURATION_S, create_schedule
+from .snapshots import record_images, record_snapshot, take_snapshot
+from .workload import Workload
+
+POLL_INTERVAL_S = 1
+SNAPSHOT_INTERVAL_S = 22
+# Recovery ends when no listing has changed for this long, which exceeds every short lifetime.
+QUIET_PERIOD_S = 60
+
+
+def start_task(delay_s, function, *arguments):
+    """Uses a daemon thread, so that a failed run exits without waiting for it."""
+    future = Future()
+
+    def run_task():
+        time.sleep(delay_s)
+        try:
+            future.set_result(function(*arguments))
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run_task, daemon=True).start()
+    return future
+
+
+class Run:
+    def __init__(self, cluster, seed):
+        self.cluster = cluster
+        self.seed = seed
+        self.is_finished = threading.Event()
+        self.note_files = {name: [] for name in topology.DEVICES}
+
+    def run_device(self, name, end_time):
+        """Runs the device's workload, and returns it with the poller, which continues."""
+        wait_until(lambda: name in self.cluster.started_names, f"{name} is enrolled")
+        client = self.cluster.clients[name]
+        poller = start_task(0, self.poll_device, client)
+        workload = Workload(client, Random(f"{self.seed} {name}"), self.note_files)
+        workload.run_requests(end_time)
+        return workload, poller
+
+    def poll_device(self, client):
+        while not self.is_finished.wait(POLL_INTERVAL_S):
+            client.poll_node()
+
+    def wait_for_quiescence(self):
+        log, clients = self.cluster.log, self.cluster.clients.values()
+        change_time = log.get_time()
+        while log.get_time() < change_time + QUIET_PERIOD_S:
+            time.sleep(POLL_INTERVAL_S)
+            change_time = max(change_time, *(client.change_time for client in clients))
+
+    def record_phases(self):
+        cluster, log = self.cluster, self.cluster.log
+        log.append_event(
+            "begin",
+            seed=self.seed,
+            facility=topology.FACILITY,
+            members=topology.INITIAL_MEMBERS,
+            copy_limit=topology.COPY_LIMIT,
+        )
+        cluster.create_program()
+        end_time = log.get_time() + LOAD_DURATION_S
+        devices = [start_task(0, self.run_device, name, end_time) for name in topology.DEVICES]
+        schedule = create_schedule(FaultInjector(cluster), Random(self.seed))
+        faults = [start_task(time_s, function, *values) for time_s, function, values in schedule]
+        times_s = range(SNAPSHOT_INTERVAL_S, LOAD_DURATION_S, SNAPSHOT_INTERVAL_S)
+        snapshots = [start_task(time_s, take_snapshot, cluster) for time_s in times_s]
+        for task in faults + devices + snapshots:
+            task.result()
+
+        log.append_event("recovery")
+        self.wait_for_quiescence()
+        self.is_finished.set()
+        for workload, poller in (device.result() for device in devices):
+            poller.result()
+            workload.client.wait_for_poll()
+            workload.read_paths.clear()
+            workload.read_attachments()
+        for snapshot in [task.result() for task in snapshots] + [take_snapshot(cluster)]:
+            record_snapshot(cluster, *snapshot)
+        record_images(cluster)
+        log.append_event("finish")

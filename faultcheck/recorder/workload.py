@@ -1,0 +1,167 @@
+"""The requests of one device's user, one at a time."""
+
+import base64
+import time
+
+from .markers import create_body, read_marker
+from .topology import DEVICES, FACILITY, PUBLISHER, WORKERS, list_neighbors
+
+NOTES_PER_S = 16
+WORKER_SHARE = 0.7
+SHORT_TTLS_S = [3, 8, 20, 40]
+LONG_TTL_S = 3 * 86400
+ATTACHMENT_SIZES = [600, 8192, 9000, 40_000, 150_000]
+TITLE_SIZES = [5000, 300_000, 2_097_153]
+
+
+class Workload:
+    def __init__(self, client, random, note_files):
+        """`note_files` has the files that wait for an import, by destination."""
+        self.client = client
+        self.random = random
+        self.note_files = note_files
+        self.name = client.node.name
+        self.sent_requests = []
+        self.last_answer = {}
+        self.read_paths = set()
+        self.is_handover_open = False
+
+    def run_requests(self, end_time):
+        """Sends notes at Poisson times, and catches up after an outage."""
+        is_worker = self.name in WORKERS
+        other_share = (1 - WORKER_SHARE) / (len(DEVICES) - len(WORKERS))
+        rate = NOTES_PER_S * (WORKER_SHARE / len(WORKERS) if is_worker else other_share)
+        probabilities = {
+            self.send_note: 1,
+            self.cancel_note: 0.1,
+            self.repeat_note: 0.1,
+            self.retract_note: 0.02,
+            self.delete_sent_note: 0.05,
+            self.delete_entry: 0.15,
+            self.mark_entry: 0.2,
+            self.read_attachments: 1,
+            self.advance_handover: 0.5 * is_worker,
+            self.export_note: 0.04,
+            self.import_note: 0.5,
+            self.publish_title: 0.2 * (self.name == PUBLISHER),
+            self.send_alert: 0.1 * (self.name == PUBLISHER),
+            self.fetch_title: 0.1,
+        }
+        due_time = self.client.log.get_time()
+        while (due_time := due_time + self.random.expovariate(rate)) < end_time:
+            time.sleep(max(0, due_time - self.client.log.get_time()))
+            for operation, probability in probabilities.items():
+                if self.random.random() < probability:
+                    operation()
+
+    def choose_item(self, view, **fields):
+        items = self.client.views[view].values()
+        matches = [item for item in items if fields.items() <= item.items()]
+        return self.random.choice(matches[-20:]) if matches else None
+
+    def create_content(self, size_bytes):
+        return {"body_base64": base64.b64encode(create_body(self.random, size_bytes)).decode()}
+
+    def send_note(self):
+        random = self.random
+        destinations = [name for name in ("clinic", "w1", "w4", "w5", "m1") if name != self.name]
+        destinations += ([FACILITY] * 10 + ["clinic"] * 2) * (self.name in WORKERS)
+        request = self.create_content(random.randint(1000, 5000)) | {
+            "destination": random.choice(destinations),
+            "priority": "urgent" if random.random() < 0.2 else "routine",
+            "ttl_s": random.choice(SHORT_TTLS_S) if random.random() < 0.3 else LONG_TTL_S,
+        }
+        reply_probability = 0.05 if self.name in WORKERS else 0.4
+        entry = self.choose_item("inbox", kind="message")
+        if entry and random.random() < reply_probability:
+            request["destination"] = entry.get("reply_to", entry["sender"])
+            request["in_reply_to"] = entry["message_id"]
+        if random.random() < 0.12:
+            request["attachments"] = [
+                self.create_content(random.choice(ATTACHMENT_SIZES)) | {"name": f"{index}.jpg"}
+                for index in range(random.randint(1, 3))
+            ]
+        self.sent_requests.append(request)
+        self.last_answer = self.post_note(request)
+
+    def post_note(self, request):
+        headers = {"Idempotency-Key": read_marker(base64.b64decode(request["body_base64"]))}
+        return self.client.retry_request("send", "POST", "/v1/messages", request, headers)[1]
+
+    def repeat_note(self):
+        self.post_note(self.random.choice(self.sent_requests[-30:]))
+
+    def call_note(self, operation, method, note, suffix="", body=None):
+        path = f"/v1/messages/{note['message_id']}{suffix}"
+        return self.client.send_request(operation, method, path, body, id=note["message_id"])
+
+    def cancel_note(self):
+        if "message_id" in self.last_answer:
+            self.call_note("cancel", "POST", self.last_answer, "/cancel")
+
+    def retract_note(self):
+        if note := self.choose_item("outbox"):
+            reason = create_body(self.random, 16).decode()
+            self.call_note("retract", "POST", note, "/retract", {"reason": reason})
+
+    def delete_sent_note(self):
+        if note := self.choose_item("outbox"):
+            self.call_note("delete_sent", "DELETE", note)
+
+    def call_entry(self, operation, method, body=None):
+        if entry := self.choose_item("inbox", kind="message"):
+            path = f"/v1/inbox/{entry['index']}?device_epoch={entry['device_epoch']}"
+            self.client.send_request(operation, method, path, body, id=entry["message_id"])
+
+    def delete_entry(self):
+        self.call_entry("delete_entry", "DELETE")
+
+    def mark_entry(self):
+        self.call_entry("mark", "PATCH", {"read": True})
+
+    def read_attachments(self):
+        for entry in self.client.views["inbox"].values():
+            for attachment in entry.get("attachments", []):
+                path = attachment.get("content_path")
+                if path and path not in self.read_paths:
+                    self.read_paths.add(path)
+                    fields = {"id": entry["message_id"], "sha256": attachment["sha256"]}
+                    self.client.send_request("read_attachment", "GET", path, **fields)
+
+    def advance_handover(self):
+        if self.is_handover_open:
+            status, answer = self.client.send_request("read_handover", "GET", "/v1/handover")
+        else:
+            body = {"device_id": self.random.choice(list_neighbors(self.name))}
+            status, answer = self.client.send_request("handover", "PUT", "/v1/handover", body)
+        self.is_handover_open = status == 200 and answer["state"] in ("connecting", "transferring")
+
+    def export_note(self):
+        note = self.choose_item("outbox", state="saved")
+        if note and self.call_note("export", "POST", note, "/export")[0] == 200:
+            status, content = self.call_note("export", "GET", note, "/export/content")
+            if status == 200:
+                receivers = (
+                    ["m1", "m2"] if note["destination"] == FACILITY else [note["destination"]]
+                )
+                self.note_files[self.random.choice(receivers)].append((note["message_id"], content))
+
+    def import_note(self):
+        if self.note_files[self.name]:
+            message_id, content = self.note_files[self.name].pop(0)
+            self.client.send_request("import", "POST", "/v1/inbox/import", content, id=message_id)
+
+    def publish_title(self):
+        content = create_body(self.random, self.random.choice(TITLE_SIZES))
+        path = f"/v1/files?name={read_marker(content)[1:]}.bin"
+        self.client.send_request("publish", "POST", path, content)
+
+    def send_alert(self):
+        request = {"text": create_body(self.random, 16).decode(), "assigned_to": "everyone"}
+        self.client.send_request("alert", "POST", "/v1/alerts", request)
+
+    def fetch_title(self):
+        if title := self.choose_item("files"):
+            path, fields = f"/v1/files/{title['sha256']}", {"sha256": title["sha256"]}
+            self.client.send_request("request_title", "PUT", f"{path}/request", {}, **fields)
+            self.client.send_request("read_title", "GET", f"{path}/content", **fields)

@@ -1,0 +1,1 @@
+"""Tests that each rule of the checker can fail."""

@@ -1,0 +1,73 @@
+from faultcheck.checker import delivery
+
+from ..sample import PHOTO
+from . import check_rule
+
+
+@check_rule(delivery.find_wrong_notes, {}, {"digest": "2"}, {"sender": "b"}, {"attachments": []})
+@check_rule(delivery.find_wrong_notes, {}, {"node": "m1"}, {"in_reply_to": "2"})
+@check_rule(delivery.find_wrong_retraction_marks, {}, {"retracted_by": "2"})
+@check_rule(delivery.find_wrong_quarantines, {}, {"kind": "quarantined"})
+def show_note(sample, fields):
+    sample.send_note("1", attachments=[PHOTO])
+    sample.show_note(**{"node": "b", "message_id": "1"} | fields)
+
+
+@check_rule(delivery.find_duplicates, "m1", "m2")
+def repeat_on_member(sample, wiped_node):
+    sample.send_note("1", "ward")
+    sample.show_note("m1", "1")
+    sample.lose_disk(wiped_node)
+    sample.show_note("m1", "1")
+
+
+@check_rule(delivery.find_duplicates, ("restored", 1), ("restored", 2), ("kept", 2), ("lost", 2))
+def repeat_after_restore(sample, values):
+    counter, incarnation = values
+    sample.save_backup("b")
+    sample.send_note("1")
+    sample.show_note("b", "1")
+    sample.lose_disk("b", "restore", counter)
+    sample.incarnations["b"] = incarnation
+    sample.show_note("b", "1")
+
+
+@check_rule(delivery.find_unmarked_repeats, {"repeat_of": "1"}, {})
+def show_retry(sample, fields):
+    sample.send_note("1")
+    sample.lose_disk("a")
+    sample.send_note("2", digest="1")
+    sample.show_note("b", "1")
+    sample.show_note("b", "2", **fields)
+
+
+@check_rule(
+    delivery.find_shown_cancellations, ("restore", "lost"), ("restore", "kept"), ("wipe", "lost")
+)
+def show_cancelled_note(sample, loss):
+    sample.send_note("1")
+    sample.save_backup("a")
+    sample.report_state("1", "cancelled")
+    sample.lose_disk("a", *loss)
+    sample.show_note("b", "1")
+
+
+@check_rule(delivery.find_wrong_retraction_marks, {"retracted_by": "2"}, {})
+def retract_note(sample, fields):
+    sample.send_note("1")
+    sample.add_call("retract", "a", 200, id="1")
+    sample.send_note("2", retracts="1")
+    sample.show_note("b", "1", **fields)
+    sample.show_note("b", "2")
+
+
+@check_rule(delivery.find_wrong_quarantines, "quarantined", "message")
+def show_revoked_note(sample, kind):
+    sample.add_event("roster", kind="revoke", node="a")
+    sample.send_note("1")
+    sample.show_note("b", "1", kind, sender_status="revoked")
+
+
+@check_rule(delivery.find_wrong_content, "photo", "truncated")
+def read_attachment(sample, digest):
+    sample.add_call("read_attachment", "b", 200, sha256="photo", answer={"digest": digest})

@@ -1,0 +1,48 @@
+from faultcheck.checker import order
+
+from . import check_rule
+
+
+@check_rule(order.find_overtaken_notes, 5, 1000)
+@check_rule(order.find_early_gaps, 5, 1000)
+def release_gap(sample, ttl_s):
+    sample.send_note("1", ttl_s=ttl_s)
+    sample.send_note("2")
+    sample.show_note("b", "1", "gap")
+    sample.show_note("b", "2")
+
+
+@check_rule(order.find_unmarked_skips, True, False)
+def skip_note_of_earlier_incarnation(sample, has_entry):
+    sample.send_note("1", "ward")
+    sample.send_note("2", "ward", incarnation=2)
+    sample.show_note("m1", "1")
+    if has_entry:
+        sample.show_note("m2", "1", "elsewhere")
+    sample.show_note("m2", "2")
+
+
+@check_rule(order.find_unmarked_skips, "undeliverable", "saved")
+@check_rule(order.find_overtaken_notes, "undeliverable", "saved")
+def skip_note_on_new_disk(sample, state):
+    sample.send_note("1")
+    sample.lose_disk("b")
+    sample.report_state("1", state)
+    sample.send_note("2")
+    sample.show_note("b", "2")
+
+
+@check_rule(order.find_unmarked_reordering, True, False)
+def show_predecessor_late(sample, is_marked):
+    sample.send_note("1", "ward")
+    sample.send_note("2", "ward")
+    sample.show_note("m1", "2")
+    sample.show_note("m1", "1", out_of_order=is_marked)
+
+
+@check_rule(order.find_false_elsewhere_entries, "1", "2")
+def append_elsewhere_entry(sample, message_id):
+    sample.send_note("1", "ward")
+    sample.send_note("2", "ward")
+    sample.show_note("m1", "1")
+    sample.show_note("m2", message_id, "elsewhere")

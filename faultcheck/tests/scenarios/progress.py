@@ -1,0 +1,47 @@
+from faultcheck.checker import progress
+
+from ..sample import PHOTO
+from . import check_rule
+
+
+@check_rule(
+    progress.find_unresolved_notes,
+    {},
+    {"state": "saved"},
+    {"attachments": [PHOTO | {"state": "saved"}]},
+)
+@check_rule(progress.find_missing_second_receipts, {}, {"replication": "pending"})
+@check_rule(progress.find_unreplicated_notes, {}, {"replication": "confirmed"})
+def end_note(sample, fields):
+    sample.send_note("1", "ward")
+    sample.report_state("1", **{"state": "delivered"} | fields)
+
+
+@check_rule(
+    progress.find_unreplicated_notes, {}, {"read": True}, {"kind": "deleted"}, {"node": "b"}
+)
+def copy_to_colleague(sample, fields):
+    sample.send_note("1", "ward")
+    sample.show_note("m1", "1")
+    sample.show_note(**{"node": "m2", "message_id": "1"} | fields)
+
+
+@check_rule(progress.find_pending_attachments, "a", "carrier")
+def wait_for_attachment(sample, wiped_node):
+    sample.send_note("1")
+    sample.show_note("b", "1", attachments=[PHOTO | {"state": "pending"}])
+    sample.lose_disk(wiped_node)
+
+
+@check_rule(progress.find_open_requests, "complete", "open")
+def request_title(sample, state):
+    title = {"sha256": "title", "request_state": "none"}
+    sample.add_poll("a", files={"title": title | {"content_path": "/title"}})
+    sample.add_poll("b", files={"title": title | {"request_state": state}})
+
+
+@check_rule(progress.find_missing_alerts, None, "b")
+def send_alert(sample, missed_node):
+    sample.add_call("alert", "a", 201, request={"text": "Cholera"}, answer={"alert_id": "1"})
+    for node in sample.views.keys() - {missed_node}:
+        sample.add_poll(node, alerts={"1": {"text": "Cholera"}})

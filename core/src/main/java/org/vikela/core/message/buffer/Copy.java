@@ -5,7 +5,7 @@ import org.vikela.core.kernel.Age;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Priority;
-import org.vikela.core.message.facility.SecondReceipt;
+import org.vikela.core.message.note.GracePeriod;
 import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.ReceiptHash;
 import org.vikela.core.message.note.SealedNote;
@@ -215,7 +215,7 @@ public final class Copy implements RoutedNote {
 
   /** Returns when the copy ends if its facility has issued a first receipt but no second. */
   public long getGraceEndMicros() {
-    return getExpiryMicros() + SecondReceipt.computeGraceMicros(lifetimeSeconds * Micros.SECOND);
+    return getExpiryMicros() + GracePeriod.computeMicros(lifetimeSeconds * Micros.SECOND);
   }
 
   /**

@@ -3,7 +3,7 @@ package org.vikela.core.message.facility;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.PublicKeys;
-import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.note.GracePeriod;
 import org.vikela.core.message.note.ReceiptHash;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -18,14 +18,14 @@ import org.vikela.core.wire.ByteWriter;
  */
 public record SecondReceipt(byte[] receipt, int facility, int signer, byte[] signature) {
   /** A second receipt is issued, and awaited, for up to this long after its note's expiry. */
-  public static final long GRACE_MICROS = 3 * Micros.DAY;
+  public static final long GRACE_MICROS = GracePeriod.MAX_MICROS;
 
   private static final String PURPOSE = "vikela second receipt";
   private static final String SOLE_PURPOSE = "vikela sole receipt of incarnation ";
 
   /** Returns how long after its expiry the copies of a note with {@code lifetimeMicros} stay. */
   public static long computeGraceMicros(long lifetimeMicros) {
-    return Math.min(lifetimeMicros, GRACE_MICROS);
+    return GracePeriod.computeMicros(lifetimeMicros);
   }
 
   public static SecondReceipt sign(Membership membership, int facility, byte[] receipt) {

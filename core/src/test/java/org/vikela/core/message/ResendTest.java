@@ -13,7 +13,6 @@ import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.note.MessageTables;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 
@@ -122,7 +121,6 @@ class ResendTest extends NoteFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "expected: null")
   void resendOfACancelledResendOfARetractedNoteIsNoRepeat() {
     long firstId = deliverNote(createRequest("first"));
     NoteRequest resend = createRequest("second").withReferences(null, firstId);

@@ -348,7 +348,7 @@ public final class Outbox {
     SentNote note = resendOf == null ? null : requireNote("resend_of", resendOf);
     // The destination has discarded a retracted note, so its resend is a new request.
     NoteEnvelope original =
-        note == null || note.marks().retractionId() != null ? null : log.readEnvelope(note);
+        note == null || hasRetractedRequest(note) ? null : log.readEnvelope(note);
     if (original != null
         && original.requestDigest() != null
         && original.content() != null
@@ -362,6 +362,15 @@ public final class Outbox {
     return key == null
         ? null
         : request.getContent().computeDigest(new ByteWriter().writeString(key));
+  }
+
+  /** A cancelled resend gets no retraction, so the note that it resends decides. */
+  private boolean hasRetractedRequest(SentNote note) {
+    OutboxEntry entry = log.toEntry(note);
+    while (entry != null && entry.state() == OutboxState.CANCELLED) {
+      entry = log.findResentEntry(entry);
+    }
+    return entry != null && entry.retractionId() != null;
   }
 
   private OutboxEntry repeatAnswer(NoteRequest request, SentNote earlier) {

@@ -31,6 +31,7 @@ import org.vikela.core.identity.PublicKeys;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.node.client.DeviceClient;
+import org.vikela.node.testing.ProcessFreezer;
 import org.vikela.runtime.http.Json;
 import org.vikela.runtime.store.CiphertextScanner;
 import org.vikela.runtime.store.DataDirectory;
@@ -152,9 +153,7 @@ class NodeIT {
     CompletableFuture<Void> sender = CompletableFuture.runAsync(() -> sendUntilFailure(savedIds));
     await().atMost(1, TimeUnit.MINUTES).until(() -> savedIds.size() > 100);
 
-    assertThat(
-            new ProcessBuilder("sh", "-c", "kill -STOP " + amina.process().pid()).start().waitFor())
-        .isZero();
+    ProcessFreezer.freezeProcess(amina.process().pid());
     assertThat(readJson("inspect program/devices/amina").findValuesAsText("message_id"))
         .containsAll(savedIds);
     amina.process().destroyForcibly().waitFor();

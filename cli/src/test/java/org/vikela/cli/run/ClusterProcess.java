@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.awaitility.core.ConditionFactory;
 import org.vikela.node.client.DeviceClient;
+import org.vikela.node.testing.ProcessFreezer;
 import org.vikela.replay.cluster.launcher.ClusterFile;
 
 /** A {@code vikela} command that a test has started, with its output in a log file. */
@@ -76,14 +77,19 @@ public final class ClusterProcess implements AutoCloseable {
     return new ObjectMapper().readTree(outputDirectory.resolve("summary.json").toFile());
   }
 
+  /** After {@code STOP}, waits until the process has stopped. */
   public static void sendSignal(String signal, long pid) throws IOException {
     assertThat(pid).isPositive();
+    if (signal.equals("STOP")) {
+      ProcessFreezer.freezeProcess(pid);
+      return;
+    }
     Process kill = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid).start();
     assertThat(kill.onExit().join().exitValue()).isZero();
   }
 
   /** Polls while the command runs; a refused or failed HTTP call is tried again. */
-  ConditionFactory createPoller() {
+  public ConditionFactory createPoller() {
     return await()
         .atMost(TIMEOUT)
         .pollDelay(Duration.ZERO)

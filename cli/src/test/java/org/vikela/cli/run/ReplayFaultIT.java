@@ -70,14 +70,16 @@ class ReplayFaultIT {
     Path scenario = directory.resolve("line");
     ClusterProcess.writeCarrierScenario(scenario, 4_000);
     Files.writeString(scenario.resolve("contacts.csv"), "start_s,end_s,device_a,device_b\n");
-    try (ClusterProcess run =
-        new ClusterProcess(directory, "replay line --output run --speed 200")) {
+    String command = "replay line --output run --speed 100";
+    try (ClusterProcess run = new ClusterProcess(directory, command)) {
       while (sentIds.size() < 10) {
         sendNote(run, "sender");
       }
-      ClusterProcess.sendSignal("STOP", run.awaitClusterFile().getDevice("sender").pid());
-      Files.write(directory.resolve("run/devices/0/store/commit.log"), new byte[0]);
-      run.killDevice("sender");
+      // The paced clock stops with the launcher, so a slow restart cannot outlast the scenario.
+      run.stopLauncher("KILL");
+    }
+    Files.write(directory.resolve("run/devices/0/store/commit.log"), new byte[0]);
+    try (ClusterProcess run = new ClusterProcess(directory, command)) {
       run.awaitExit(1);
       assertThat(run.readLog()).contains("FAILED", "fenced itself although its disk had no fault");
     }

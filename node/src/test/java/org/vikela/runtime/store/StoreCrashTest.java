@@ -15,6 +15,7 @@ import org.vikela.core.platform.StoreReader;
 import org.vikela.core.platform.Table;
 import org.vikela.core.platform.WriteBatch;
 import org.vikela.node.store.JdbcConnection;
+import org.vikela.node.testing.ProcessFreezer;
 import org.vikela.node.testing.TestNode;
 import org.vikela.runtime.store.port.StorePorts;
 
@@ -63,7 +64,7 @@ class StoreCrashTest {
         assertThat(writer.getInputStream().readNBytes(acknowledgedCount))
             .hasSize(acknowledgedCount);
         Thread.sleep(new Random(round).nextInt(200));
-        new ProcessBuilder("sh", "-c", "kill -STOP " + writer.pid()).start().waitFor();
+        ProcessFreezer.freezeProcess(writer.pid());
         acknowledgedCount += writer.getInputStream().available();
         try (ReadOnlyStore frozen = ReadOnlyStore.open(JdbcConnection.PORTS, storeDirectory)) {
           assertThat(verifyRows(frozen.getReader()))

@@ -6,10 +6,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.vikela.analysis.check.CheckedHistory;
 import org.vikela.analysis.reduce.Reduction;
 import org.vikela.history.HistoryFormat;
+import org.vikela.history.ReplayerDisk;
 import org.vikela.history.RunInputs;
 import org.vikela.history.RunManifest;
 import org.vikela.history.RunManifest.RunInfo;
@@ -46,8 +48,15 @@ record HostOutput(
 
   /** See {@link RunInputs}. */
   String readInputs() {
-    return RunInputs.read(
-        historyDirectory.or(() -> reducedFile.map(Path::getParent)).orElseThrow());
+    return RunInputs.read(findSourceDirectory());
+  }
+
+  Set<ReplayerDisk> readDisks() {
+    return ReplayerDisk.readDisks(findSourceDirectory());
+  }
+
+  private Path findSourceDirectory() {
+    return historyDirectory.or(() -> reducedFile.map(Path::getParent)).orElseThrow();
   }
 
   private static List<HostOutput> searchDirectory(Path directory, int depth) {

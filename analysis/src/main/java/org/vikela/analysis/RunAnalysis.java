@@ -1,6 +1,7 @@
 package org.vikela.analysis;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import org.vikela.analysis.report.ReportedRun;
 import org.vikela.history.HistoryFormat;
 import org.vikela.history.HistoryRecord.RowUnsubmitted;
 import org.vikela.history.HistoryWriter;
+import org.vikela.history.ReplayerDisk;
 import org.vikela.history.RunInputs;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.oracle.OracleTimes;
@@ -62,6 +64,7 @@ public final class RunAnalysis {
       }
       RunInputs.write(
           Reduction.resolveDirectory(outputDirectory), RunInputs.read(historyDirectory));
+      copyDisks(historyDirectory, resolveDisksFile(outputDirectory));
       return writeReduction(reduction, Reduction.resolveFile(outputDirectory));
     }
 
@@ -82,6 +85,19 @@ public final class RunAnalysis {
     }
     Files.deleteIfExists(Reduction.resolveFile(outputDirectory));
     Files.deleteIfExists(RunInputs.resolveFile(Reduction.resolveDirectory(outputDirectory)));
+    Files.deleteIfExists(resolveDisksFile(outputDirectory));
+  }
+
+  private static Path resolveDisksFile(Path outputDirectory) {
+    return ReplayerDisk.resolveFile(Reduction.resolveDirectory(outputDirectory), "host");
+  }
+
+  private static void copyDisks(Path historyDirectory, Path file) {
+    try {
+      Files.write(file, ReplayerDisk.encodeDisks(ReplayerDisk.readDisks(historyDirectory)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static void writeRowFiles(

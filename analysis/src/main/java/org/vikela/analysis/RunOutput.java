@@ -42,19 +42,27 @@ public final class RunOutput {
     hosts.put(first.hostIndex(), first);
   }
 
-  /** Groups the outputs in or below {@code directories}: equal inputs, distinct machines. */
+  /**
+   * Groups the outputs in or below {@code directories}: equal inputs, distinct machines, no
+   * conflicting disks.
+   */
   public static List<RunOutput> findRuns(List<Path> directories) {
     List<RunOutput> runs = new ArrayList<>();
-    for (HostOutput host :
+    List<HostOutput> outputs =
         directories.parallelStream()
             .flatMap(root -> HostOutput.findOutputs(root).stream())
             .distinct()
-            .toList()) {
+            .toList();
+    DiskGroups groups = new DiskGroups(outputs);
+    for (HostOutput host : outputs) {
       String inputs = host.readInputs();
       runs.stream()
           .filter(known -> known.inputs.equals(inputs))
           .filter(
               known -> known.run.equals(host.run()) && !known.hosts.containsKey(host.hostIndex()))
+          .filter(
+              known ->
+                  known.hosts.values().stream().noneMatch(other -> groups.hasConflict(host, other)))
           .reduce((earlier, later) -> later)
           .ifPresentOrElse(
               known -> known.hosts.put(host.hostIndex(), host),

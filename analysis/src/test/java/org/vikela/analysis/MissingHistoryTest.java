@@ -122,6 +122,22 @@ class MissingHistoryTest extends CheckFixture {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "two runs, 0 a;1 b, 0 c;1 d, 2",
+    "two runs with a missing common peer, 0 a;2 b, 1 c;2 d, 2",
+    "a replacement that only met a common peer, 0 a;1 b;2 c, 1 d;2 c, 1",
+    "machines that share no contact, 0 a, 1 b, 1"
+  })
+  void groupsMachinesByTheirDisks(String name, String firstDisks, String secondDisks, int runCount)
+      throws IOException {
+    List<Path> outputs = history.writeOutputs(directory, 2);
+    Files.writeString(outputs.get(0).resolve("history/a.disks"), firstDisks.replace(';', '\n'));
+    Files.writeString(outputs.get(1).resolve("history/a.disks"), secondDisks.replace(';', '\n'));
+
+    assertThat(RunOutput.findRuns(outputs)).as(name).hasSize(runCount);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"history", "reduced"})
   void doesNotMergeMachinesWithDifferentInputs(String subdirectory) {
     Scenario scenario = history.createScenario(List.of(), List.of(), List.of(), List.of());

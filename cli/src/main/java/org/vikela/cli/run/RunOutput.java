@@ -12,6 +12,7 @@ import org.vikela.analysis.RunAnalysis;
 import org.vikela.analysis.RunVerdict;
 import org.vikela.history.HistoryFormat;
 import org.vikela.history.HistoryReader;
+import org.vikela.history.ReplayerDisk;
 import org.vikela.history.RunInputs;
 import org.vikela.history.RunManifest;
 import org.vikela.replay.cluster.config.RunLayout;
@@ -55,6 +56,7 @@ public final class RunOutput {
     Files.deleteIfExists(new RunLayout(outputDirectory).getMarkerFile());
     RunAnalysis.deleteResults(outputDirectory);
     Files.deleteIfExists(RunInputs.resolveFile(historyDirectory));
+    ReplayerDisk.deleteFiles(historyDirectory);
     for (Path part : HistoryReader.listParts(historyDirectory)) {
       Files.delete(part);
     }

@@ -12,7 +12,6 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.vikela.analysis.RunOutput;
-import org.vikela.core.testing.ExpectedToFail;
 
 /** Repeating the command of an interrupted replay keeps its run and its contacts. */
 class ReplayResumeIT {
@@ -94,7 +93,6 @@ class ReplayResumeIT {
   }
 
   @Test
-  @ExpectedToFail(message = "runs among the machines of two replays")
   void machinesOfTwoReplaysWithEqualInputsAreNotMerged() throws IOException {
     ClusterProcess.writeCarrierScenario(directory.resolve("line"), 6_000);
     ClusterProcess.writeHostsFile(directory.resolve("hosts"));
@@ -113,6 +111,15 @@ class ReplayResumeIT {
                 List.of(directory.resolve("earlier/0"), directory.resolve("later/1"))))
         .as("runs among the machines of two replays")
         .hasSize(2);
+    assertThat(
+            RunOutput.findRuns(
+                List.of(
+                    directory.resolve("earlier/0/reduced"), directory.resolve("later/1/reduced"))))
+        .hasSize(2);
+    assertThat(
+            RunOutput.findRuns(
+                List.of(directory.resolve("later/0"), directory.resolve("later/1/reduced"))))
+        .hasSize(1);
   }
 
   private ClusterProcess startMachine(int index) throws IOException {

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.vikela.history.ReplayerDisk;
 import org.vikela.replay.cluster.protocol.Message;
 import org.vikela.replay.cluster.transport.Threads;
 import org.vikela.replay.scheduler.Scheduler;
@@ -34,6 +35,8 @@ final class RunStatus {
   private final String diskId;
   private final Map<Integer, Message.PeerHello> firstHellos = new ConcurrentHashMap<>();
   private final CompletableFuture<Long> counterFloor = new CompletableFuture<>();
+  private final Set<ReplayerDisk> knownDisks = ConcurrentHashMap.newKeySet();
+  private Set<ReplayerDisk> savedDisks = Set.of();
   private volatile @Nullable Checkpoint checkpoint;
   private volatile boolean done;
 
@@ -44,6 +47,9 @@ final class RunStatus {
     this.durationMicros = durationMicros;
     checkpoint = saved;
     diskId = getOrCreateDiskId(components.config().getLayout().getDiskIdFile(replayer));
+    knownDisks.add(new ReplayerDisk(replayer, diskId));
+    knownDisks.addAll(
+        ReplayerDisk.readDisks(components.config().getLayout().getHistoryDirectory()));
     if (saved != null) {
       saved
           .donePeers()
@@ -70,6 +76,7 @@ final class RunStatus {
   }
 
   void recordHello(Message.PeerHello hello) {
+    knownDisks.add(new ReplayerDisk(hello.replayer(), hello.diskId()));
     firstHellos.putIfAbsent(hello.replayer(), hello);
   }
 
@@ -133,6 +140,7 @@ final class RunStatus {
       return false;
     }
     try {
+      saveKnownDisks();
       next.write(components.config().getLayout().getCheckpointFile(replayer));
       return true;
     } catch (IOException e) {
@@ -144,6 +152,17 @@ final class RunStatus {
     components.devices().endOutages(durationMicros);
     done = true;
     components.peers().runWithEachPeer(peer -> peer.getLink().sendMessage(new Message.Done()));
+  }
+
+  private void saveKnownDisks() throws IOException {
+    Set<ReplayerDisk> disks = Set.copyOf(knownDisks);
+    if (!disks.equals(savedDisks)) {
+      Path directory = components.config().getLayout().getHistoryDirectory();
+      DurableFiles.writeAtomically(
+          ReplayerDisk.resolveFile(directory, "replayer-" + replayer),
+          ReplayerDisk.encodeDisks(disks));
+      savedDisks = disks;
+    }
   }
 
   private static String getOrCreateDiskId(Path file) throws IOException {

@@ -5,8 +5,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.vikela.replay.cluster.transport.RecordCodec;
@@ -14,8 +18,8 @@ import org.vikela.replay.state.DeviceState;
 import org.vikela.runtime.store.DurableFiles;
 
 /**
- * What a replayer needs after a restart. It may be a second old: hosts refuse requests from before
- * their last commit, and arbiters refuse a stay twice.
+ * What a replayer needs after a restart. After a power loss it may be a second old: hosts refuse
+ * requests from before their last commit, and arbiters refuse a stay twice.
  *
  * @param counterFloor what commit counters were raised to when this machine joined with empty disks
  * @param sharedMicros {@link Peer#getSharedMicros} by replayer
@@ -33,9 +37,11 @@ record Checkpoint(
     List<Integer> donePeers) {
   private static final RecordCodec<Checkpoint> CODEC = new RecordCodec<>(Checkpoint.class);
 
+  /** Returns the checkpoint in {@code file}, advanced by its {@link CheckpointLog}. */
   static Optional<Checkpoint> read(Path file) throws IOException {
     return Files.exists(file)
-        ? Optional.of(CODEC.decode(Files.readAllBytes(file)))
+        ? Optional.of(
+            CODEC.decode(Files.readAllBytes(file)).applyEntries(CheckpointLog.readEntries(file)))
         : Optional.empty();
   }
 
@@ -65,5 +71,30 @@ record Checkpoint(
 
   void write(Path file) throws IOException {
     DurableFiles.writeAtomically(file, CODEC.encode(this));
+  }
+
+  private Checkpoint applyEntries(List<CheckpointLog.Entry> entries) {
+    Comparator<DeviceState> order =
+        Comparator.comparingLong(DeviceState::timeMicros)
+            .thenComparingLong(DeviceState::getResumeMicros);
+    Map<Integer, DeviceState> statesByDevice = new LinkedHashMap<>();
+    states.forEach(state -> statesByDevice.put(state.device(), state));
+    Map<Integer, Long> outageStarts = new HashMap<>(outageStartMicros);
+    for (CheckpointLog.Entry entry : entries) {
+      int device = entry.state().device();
+      if (order.compare(entry.state(), Objects.requireNonNull(statesByDevice.get(device))) > 0) {
+        statesByDevice.put(device, entry.state());
+        outageStarts.put(device, entry.outageStartMicros());
+      }
+    }
+    outageStarts.values().removeIf(startMicros -> startMicros < 0);
+    return new Checkpoint(
+        presentMicros,
+        counterFloor,
+        List.copyOf(statesByDevice.values()),
+        sharedMicros,
+        outageStarts,
+        initialDiskIds,
+        donePeers);
   }
 }

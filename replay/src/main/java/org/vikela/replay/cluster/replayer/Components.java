@@ -30,6 +30,8 @@ record Components(
     LauncherChannel launcher,
     PaceClock clock,
     SharedHistory history,
+    CheckpointLog checkpointLog,
+    Consumer<HistoryRecord> recorder,
     LocalDevices devices,
     Peers peers,
     Scheduler scheduler) {
@@ -54,7 +56,12 @@ record Components(
     Supplier<ProcessLink> links = () -> new ProcessLink(config.timing(), clock, initialGraceMillis);
     SharedHistory history =
         new SharedHistory(HistoryWriter.open(config.getLayout().getHistoryDirectory(), "replayer"));
-    Consumer<HistoryRecord> recorder = record -> history.appendRecords(List.of(record));
+    CheckpointLog checkpointLog = new CheckpointLog();
+    Consumer<HistoryRecord> recorder =
+        record -> {
+          history.appendRecords(List.of(record));
+          checkpointLog.addRecord(record);
+        };
     ParallelLoop loop = new WorkerPool(threads.loopThreadCount());
     LocalDevices devices =
         new LocalDevices(config.settings(), clock.getJumps(), loop, threads, recorder);
@@ -85,6 +92,16 @@ record Components(
               Math.max(initialGraceMillis, assignment.resumeTimeoutMillis()));
       peers.addPeer(neighbor, new Peer(link, scheduler, devices, slice.durationMicros()));
     }
-    return new Components(config, threads, launcher, clock, history, devices, peers, scheduler);
+    return new Components(
+        config,
+        threads,
+        launcher,
+        clock,
+        history,
+        checkpointLog,
+        recorder,
+        devices,
+        peers,
+        scheduler);
   }
 }

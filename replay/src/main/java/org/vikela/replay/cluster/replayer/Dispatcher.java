@@ -3,7 +3,6 @@ package org.vikela.replay.cluster.replayer;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.vikela.replay.cluster.protocol.Message;
@@ -113,7 +112,7 @@ final class Dispatcher implements Connection.Listener<Message> {
       }
       adoptClock(clock.presentMicros());
     } else if (message instanceof Message.History history) {
-      components.history().appendRecords(List.of(history.record()));
+      components.recorder().accept(history.record());
     } else if (message instanceof Message.PeerHello) {
       attachPeer(connection, hello);
     } else {
@@ -142,7 +141,7 @@ final class Dispatcher implements Connection.Listener<Message> {
             peer -> {
               peer.attachConnection(connection);
               if (status.isDone()) {
-                connection.send(new Message.Done());
+                peer.sendDone();
               }
             });
   }

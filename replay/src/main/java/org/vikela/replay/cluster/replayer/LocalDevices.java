@@ -13,6 +13,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.vikela.history.HistoryRecord;
 import org.vikela.replay.cluster.config.SyncPolicy;
@@ -40,6 +42,7 @@ final class LocalDevices implements HandsetDriver {
   private final Int2ObjectMap<Shard> shardsByDevice = new Int2ObjectOpenHashMap<>();
   private final HandsetDriver driver;
   private volatile @Nullable BooleanSupplier emptyBatteryHandler;
+  private volatile IntConsumer progressLogger = device -> {};
 
   LocalDevices(
       RunSettings settings,
@@ -66,6 +69,14 @@ final class LocalDevices implements HandsetDriver {
   /** Runs {@code handler} before each step with an empty battery, until it returns true. */
   void setEmptyBatteryHandler(BooleanSupplier handler) {
     emptyBatteryHandler = handler;
+  }
+
+  /**
+   * Has each device's state from {@code stateByDevice} appended to {@code log} ahead of its steps.
+   */
+  void startLogging(CheckpointLog log, IntFunction<DeviceState> stateByDevice) {
+    progressLogger =
+        device -> getLog(device).logProgress(stateByDevice.apply(device), settings, log);
   }
 
   Set<Integer> getDevices() {
@@ -128,6 +139,7 @@ final class LocalDevices implements HandsetDriver {
   /** Logs {@code request}, and returns its host, or a driver that refuses it after a clock jump. */
   private HandsetDriver routeRequest(HandsetRequest request) {
     long previousMicros = getLog(request.device()).recordRequest(request);
+    progressLogger.accept(request.device());
     BooleanSupplier handler = emptyBatteryHandler;
     if (handler != null && request.reading().remainingJoules() <= 0 && handler.getAsBoolean()) {
       emptyBatteryHandler = null;

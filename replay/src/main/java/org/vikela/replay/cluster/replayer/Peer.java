@@ -17,6 +17,7 @@ final class Peer {
   private final long durationMicros;
   private volatile long sharedMicros;
   private volatile boolean done;
+  private volatile boolean doneSent;
 
   Peer(ProcessLink link, Scheduler scheduler, LocalDevices devices, long durationMicros) {
     this.link = link;
@@ -47,23 +48,35 @@ final class Peer {
     sharedMicros = Math.max(sharedMicros, timeMicros);
   }
 
-  /** Returns whether the peer may still need this replayer as an arbiter. */
+  /**
+   * Returns whether the peer may still need this replayer, as an arbiter or to learn that it is
+   * done.
+   */
   boolean isActive() {
-    return !done && !link.maySkipInterval(sharedMicros, durationMicros);
+    return !isDone() && !link.maySkipInterval(sharedMicros, durationMicros);
   }
 
+  /** Returns whether both replayers have told each other that they are done. */
   boolean isDone() {
-    return done;
+    return done && doneSent;
+  }
+
+  void sendDone() {
+    if (link.sendMessage(new Message.Done())) {
+      doneSent = true;
+    }
   }
 
   /** Restores {@link #isDone} from a checkpoint. The next connection resets it. */
   void markDone() {
     done = true;
+    doneSent = true;
   }
 
   void attachConnection(Connection<Message> connection) {
     dropConnection(false);
     done = false;
+    doneSent = false;
     link.attachConnection(connection);
     retryWaiting();
   }

@@ -114,6 +114,12 @@ final class RunStatus {
           .forEach(components.devices()::beginOutage);
     }
     checkpoint = start;
+    components
+        .checkpointLog()
+        .open(components.config().getLayout().getCheckpointFile(replayer), components.history());
+    components
+        .devices()
+        .startLogging(components.checkpointLog(), components.scheduler()::getCheckpoint);
     components.clock().advanceTo(startMicros);
     components.clock().start();
     CompletableFuture<Void> completion = components.scheduler().start(start.states(), startMicros);
@@ -125,6 +131,11 @@ final class RunStatus {
 
   /** Returns false if the disk refused; the previous checkpoint then stays valid. */
   synchronized boolean saveCheckpoint() {
+    try {
+      components.checkpointLog().rotateFiles();
+    } catch (IOException e) {
+      return false;
+    }
     Scheduler scheduler = components.scheduler();
     Checkpoint next =
         new Checkpoint(
@@ -142,6 +153,7 @@ final class RunStatus {
     try {
       saveKnownDisks();
       next.write(components.config().getLayout().getCheckpointFile(replayer));
+      components.checkpointLog().clearPreviousFile();
       return true;
     } catch (IOException e) {
       return false;
@@ -150,8 +162,10 @@ final class RunStatus {
 
   void announceDone() {
     components.devices().endOutages(durationMicros);
+    // A peer may exit on this news, so a restart must not need it again.
+    saveCheckpoint();
     done = true;
-    components.peers().runWithEachPeer(peer -> peer.getLink().sendMessage(new Message.Done()));
+    components.peers().runWithEachPeer(Peer::sendDone);
   }
 
   private void saveKnownDisks() throws IOException {

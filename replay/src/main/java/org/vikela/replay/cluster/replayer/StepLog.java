@@ -22,6 +22,9 @@ import org.vikela.scenario.FaultKind;
 final class StepLog {
   private static final long NO_OUTAGE = Long.MAX_VALUE;
 
+  /** Keeps most steps from writing to the {@link CheckpointLog}. */
+  private static final double MAX_UNLOGGED_JOULES = 1;
+
   private final SyncPolicy syncPolicy;
 
   /** The operations whose commits a power loss could undo; see {@link SyncPolicy}. */
@@ -29,6 +32,8 @@ final class StepLog {
 
   private long timeMicros = -1;
   private double remainingJoules;
+  private double loggedJoules;
+  private long loggedStateMicros;
   private long outageStartMicros = NO_OUTAGE;
 
   StepLog(SyncPolicy syncPolicy) {
@@ -41,6 +46,16 @@ final class StepLog {
     timeMicros = request.timeMicros();
     remainingJoules = request.reading().remainingJoules();
     return previousMicros;
+  }
+
+  /** Appends the recovered {@code state} to {@code log}, if it or the battery gauge has changed. */
+  synchronized void logProgress(DeviceState state, RunSettings settings, CheckpointLog log) {
+    if (state.timeMicros() != loggedStateMicros
+        || Math.abs(remainingJoules - loggedJoules) > MAX_UNLOGGED_JOULES) {
+      loggedStateMicros = state.timeMicros();
+      loggedJoules = remainingJoules;
+      log.appendEntry(recoverState(state, settings), findOutageStartMicros().orElse(-1));
+    }
   }
 
   synchronized void beginOutage(long startMicros) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.vikela.core.platform.Reading;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.history.HistoryReader;
 import org.vikela.history.HistoryRecord;
 import org.vikela.history.HistoryRecord.FaultInjected;
@@ -152,11 +152,76 @@ class ReplayerRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(message = "energy since the periodic checkpoint")
   void spentEnergySurvivesAKillBeforeThePeriodicCheckpoint() throws IOException {
     assertThat(stepAndReadSpentJoules(1_000))
         .as("energy since the periodic checkpoint")
         .isPositive();
+  }
+
+  @Test
+  void ledgerAndItsHistorySurviveTwoKillsAndATornLog() throws IOException {
+    Instance home = startHome();
+    HistoryRecord period = new HistoryRecord.EnergyPeriod(1, 0, Micros.PER_HOUR, 2_000, 30);
+    home.components().recorder().accept(period);
+    advanceDevice(home, 1);
+    Files.write(
+        directory.resolve("run/cluster-state/replayer-1.checkpoint.log-0"),
+        new byte[] {0, 0, 0, 2, 9, 9, 9, 9, 9, 9},
+        StandardOpenOption.APPEND);
+    DeviceState expected = advanceDevice(startHome(), 2);
+
+    Instance restarted = startHome();
+    restarted.status().saveCheckpoint();
+
+    assertThat(restarted.components().scheduler().getCheckpoint(1).ledger())
+        .isEqualTo(expected.ledger());
+    assertThat(readHistory("run")).contains(period);
+  }
+
+  @Test
+  void replayerThatAnnouncedItsEndRestartsAtTheEnd() throws IOException {
+    Instance home = startHome();
+    advanceDevice(home, 1);
+    home.components().scheduler().returnDevice(new Stay(1, 0, DURATION_MICROS), createState(24));
+    home.status().announceDone();
+
+    assertThat(startHome().components().scheduler().getMinTimeMicros()).isEqualTo(DURATION_MICROS);
+  }
+
+  @Test
+  void finishedPeerIsAwaitedUntilItIsToldThatThisReplayerIsDone() throws IOException {
+    Instance home = startHome();
+    home.components().peers().startExecutor();
+    Peer peer = home.components().peers().getPeersByReplayer().get(0);
+    peer.handleMessage(null, new Message.Done());
+    home.status().announceDone();
+
+    assertThat(peer.isActive()).isTrue();
+  }
+
+  private Instance startHome() throws IOException {
+    Instance home = openReplayer(1, "run");
+    home.status().recordHello(openReplayer(0, "peer").status().createHello());
+    startDevices(home.status());
+    return home;
+  }
+
+  private static DeviceState createState(int hour) {
+    DeviceState initial = DeviceState.createInitial(1);
+    LedgerState ledger =
+        new LedgerState(9 * hour, 5 * hour, 4 * hour, hour, 0, 0, initial.ledger().wake(), 7);
+    return new DeviceState(1, hour * Micros.PER_HOUR, initial.process(), initial.radio(), ledger);
+  }
+
+  /** Reports the state at {@code hour} as an arbiter would, and begins a step at that time. */
+  private static DeviceState advanceDevice(Instance home, int hour) {
+    DeviceState state = createState(hour);
+    home.components().scheduler().saveCheckpoint(new Stay(1, 0, DURATION_MICROS), state);
+    HandsetRequest step =
+        new HandsetRequest(
+            1, state.timeMicros(), new Reading(0, 0, 6_000, 1), true, false, List.of(), List.of());
+    assertThat(home.components().devices().stepHandsets(List.of(step))).isNotDone();
+    return state;
   }
 
   private Instance openReplayer(int replayer, String outputName) throws IOException {
@@ -200,9 +265,7 @@ class ReplayerRecoveryTest {
 
   /** Returns what a restart would find after a step whose gauge showed {@code remainingJoules}. */
   private double stepAndReadSpentJoules(double remainingJoules) throws IOException {
-    Instance home = openReplayer(1, "run");
-    home.status().recordHello(openReplayer(0, "peer").status().createHello());
-    startDevices(home.status());
+    Instance home = startHome();
     Reading reading = new Reading(0, 0, remainingJoules, 1);
     HandsetRequest step = new HandsetRequest(1, 0, reading, true, false, List.of(), List.of());
     assertThat(home.components().devices().stepHandsets(List.of(step))).isNotDone();

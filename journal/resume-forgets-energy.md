@@ -6,8 +6,7 @@ A tester interrupted a 7-day uplink on its last day. The delegated device kept 1
 
 **Fix.** The arbiter sends the others' to their homes, which recover from it after a restart or a lost connection.
 
-**Cost.** One message for each delegated device and virtual hour. As for a local device, a kill still loses what
-followed the replayer's last saved checkpoint, about a second of wall time; the history has that interval as a
-crash.
+**Cost.** One message for each delegated device and virtual hour. [kill-forgets-energy](kill-forgets-energy.md)
+covers the time since the replayer's last checkpoint.
 
 **Test.** `ReplayResumeIT.delegatedDeviceKeepsAsMuchOfItsEnergyAsTheLocalOne`.

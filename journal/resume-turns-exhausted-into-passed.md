@@ -8,9 +8,8 @@ A tester interrupted a run on day 7 whose delegated radio was empty on day 1.
 run can cover days between two periodic ones. The tester's case gave `EXHAUSTED` with the fix; it no longer
 applies, because a full disk no longer drains a battery.
 
-**Cost.** One more checkpoint. A silent radio's exhaustion that lies wholly after a killed replayer's last
-checkpoint is still missed.
+**Cost.** One more checkpoint. A silent radio's exhaustion that lies wholly after its last hourly state before a
+kill is still missed.
 
 **Test.** `ReplayerRecoveryTest.reclaimedDeviceKeepsTheExhaustionThatItsArbiterReported` and
-`emptyBatterySurvivesAKillBeforeThePeriodicCheckpoint`. `spentEnergySurvivesAKillBeforeThePeriodicCheckpoint` is
-expected to fail, and shows what remains.
+`emptyBatterySurvivesAKillBeforeThePeriodicCheckpoint`.

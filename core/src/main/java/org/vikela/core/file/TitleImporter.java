@@ -72,7 +72,7 @@ public final class TitleImporter {
     } else if (!title.isLive()) {
       return ImportState.ENDED;
     } else if (!files.getCopies().isWhole(title)
-        && !files.getSpace().canFit(createDownload(title), 0)) {
+        && !files.getSpace().canFit(createDownload(title), 0, true)) {
       return ImportState.NO_SPACE;
     }
     files.openRequest(id, FileLibrary.DEFAULT_REQUEST_TTL_MICROS);

@@ -31,6 +31,17 @@ class LibraryApiTest {
   }
 
   @Test
+  void importedVersionTakesTheSpaceOfTheOneThatItReplaces() throws Exception {
+    TestNode amina = program.startNode("amina", 1_000_000);
+    for (int sizeBytes : List.of(700_000, 700_001)) {
+      String path = clinic.publishFile("dosage.pdf", new byte[sizeBytes]);
+
+      assertThat(importTitles(amina, exportTitles(clinic))).containsExactly("imported");
+      assertThat(amina.callApi("GET", path + "/content").getBytes()).hasSize(sizeBytes);
+    }
+  }
+
+  @Test
   void listingIsInNaturalOrderAndItsFiltersCombine() throws Exception {
     publishText("Lesson 10.pdf", "&course=Malaria&language=English");
     publishText("lesson 2 notes.pdf", "&course=malaria&language=Kiswahili");

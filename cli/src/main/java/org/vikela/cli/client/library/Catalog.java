@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.cli.client.Queries;
@@ -34,6 +35,12 @@ final class Catalog {
 
   /** Resolves a SHA-256, the name of one live title, or else the last segments of one such name. */
   static Reference resolveTitle(DeviceClient client, String title) throws IOException {
+    return resolveTitle(client, title, List.of(Catalog::isLive));
+  }
+
+  /** Of a name's versions, selects those that pass the first of {@code filters} that any passes. */
+  private static Reference resolveTitle(
+      DeviceClient client, String title, List<Predicate<JsonNode>> filters) throws IOException {
     if (title.matches("\\p{XDigit}{64}")) {
       return new Reference(title.toLowerCase(Locale.ROOT), null);
     }
@@ -55,7 +62,13 @@ final class Catalog {
     }
     // Ended names count until here, so that a repeated withdrawal cannot select another title.
     if (matches.stream().map(Catalog::getNameKey).distinct().count() == 1) {
-      matches = matches.stream().filter(file -> !hasEnded(file)).toList();
+      List<JsonNode> versions = matches;
+      matches =
+          filters.stream()
+              .map(filter -> versions.stream().filter(filter).toList())
+              .filter(selected -> !selected.isEmpty())
+              .findFirst()
+              .orElse(List.of());
     }
     if (matches.size() != 1) {
       throw new IllegalArgumentException(
@@ -71,12 +84,30 @@ final class Catalog {
     return new Reference(matches.get(0).path("sha256").asText(), getNameKey(matches.get(0)));
   }
 
+  /** Prefers the version of which the device has a copy, even if that is outdated. */
+  static Reference resolveHeldTitle(DeviceClient client, String title) throws IOException {
+    Predicate<JsonNode> isHeld = file -> file.has("content_path");
+    return resolveTitle(
+        client, title, List.of(isHeld.and(Catalog::isLive), isHeld, Catalog::isLive));
+  }
+
+  static Reference resolveReplacedTitle(DeviceClient client, String title) throws IOException {
+    return resolveTitle(
+        client,
+        title,
+        List.of(Catalog::isLive, file -> file.path("file_state").asText().equals("withdrawn")));
+  }
+
   static String getNameKey(JsonNode file) {
     return FileNames.toKey(file.path("name").asText());
   }
 
   static boolean hasEnded(JsonNode file) {
     return ENDED_STATES.contains(file.path("file_state").asText());
+  }
+
+  private static boolean isLive(JsonNode file) {
+    return !hasEnded(file);
   }
 
   static String formatFile(JsonNode file) {

@@ -80,7 +80,8 @@ public final class LibraryCommand extends ClientCommand {
           LibraryCommand::formatExport);
     } else if (removedTitle != null) {
       printResult(
-          client.deleteResource(Catalog.resolveTitle(client, removedTitle).getPath() + "/content"),
+          client.deleteResource(
+              Catalog.resolveHeldTitle(client, removedTitle).getPath() + "/content"),
           Catalog::formatFile);
     } else if (markSeen) {
       printResult(

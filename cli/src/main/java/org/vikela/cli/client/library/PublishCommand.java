@@ -110,7 +110,7 @@ public final class PublishCommand extends ClientCommand {
     ObjectNode parameters =
         options.createParameters(name == null ? String.valueOf(file.getFileName()) : name);
     if (replacedTitle != null) {
-      parameters.put("replaces", Catalog.resolveTitle(client, replacedTitle).sha256());
+      parameters.put("replaces", Catalog.resolveReplacedTitle(client, replacedTitle).sha256());
     }
     return client.uploadFile("POST", "/v1/files" + Queries.encodeQuery(parameters), file);
   }

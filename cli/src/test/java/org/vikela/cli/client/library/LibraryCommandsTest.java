@@ -30,6 +30,35 @@ class LibraryCommandsTest {
   private final StringWriter output = new StringWriter();
 
   @Test
+  void replacesAcceptsTheNameOfAWithdrawnTitle() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    writeFile("dosage.pdf", "50 mg");
+    writeFile("dosage-2.pdf", "5 mg");
+    runCommand("clinic", "publish", directory.resolve("dosage.pdf"), "--course=Malaria");
+    runCommand("clinic", "publish", "--withdraw=dosage.pdf");
+
+    assertThat(
+            runCommand(
+                "clinic", "publish", directory.resolve("dosage-2.pdf"), "--replaces=dosage.pdf"))
+        .isZero();
+    clinic.waitForValue("/v1/files?q=dosage-2", "/files/0/course", "Malaria");
+  }
+
+  @Test
+  void removeSelectsTheVersionThatTheDeviceHolds() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    String path = clinic.publishFile("dosage.pdf", new byte[1]);
+    TestNode amina = program.startNode("amina", 100_000, clinic);
+    amina.waitForState(path, "complete");
+    clinic.publishFile("dosage.pdf", new byte[200_000]);
+    amina.waitForValue(path, "/file_state", "outdated");
+
+    assertThat(runCommand("amina", "library", "--remove=dosage.pdf")).isZero();
+
+    amina.waitForValue(path, "/file_state", "replaced");
+  }
+
+  @Test
   void directoryPublishReportsAllProblemsAndARepeatDoesOnlyTheRest() throws Exception {
     TestNode clinic = program.startNode("clinic", 100_000);
     writeFile("Malaria/Lesson 1.txt", "nets");

@@ -59,9 +59,14 @@ public final class CacheSpace {
 
   /** Returns whether the rest of {@code download} fits beside {@code promisedBytes} in flight. */
   public boolean canFit(Download download, long promisedBytes) {
+    return canFit(download, promisedBytes, planner.isRequested(download.title()));
+  }
+
+  /** With {@code requested}, answers as if the title had an open request. */
+  public boolean canFit(Download download, long promisedBytes, boolean requested) {
     long shortfallBytes = copies.getMissingBytes(download.title()) + promisedBytes - getFreeBytes();
     return shortfallBytes <= 0
-        || shortfallBytes <= sumBytes(selectVictims(download, getRecentRanking()));
+        || shortfallBytes <= sumBytes(selectVictims(download, getRecentRanking(), requested));
   }
 
   /** Evicts until {@code requiredBytes} of {@code download} fit, and returns whether they do. */
@@ -71,7 +76,10 @@ public final class CacheSpace {
     }
     long shortfallBytes = copies.getMissingBytes(download.title()) - getFreeBytes();
     return evictUntilFree(
-        listNecessary(selectVictims(download, rankVictims()), shortfallBytes), requiredBytes);
+        listNecessary(
+            selectVictims(download, rankVictims(), planner.isRequested(download.title())),
+            shortfallBytes),
+        requiredBytes);
   }
 
   /**
@@ -216,7 +224,7 @@ public final class CacheSpace {
   }
 
   /** The version that {@code download} replaces goes last, and only for an explicit request. */
-  private List<Copy> selectVictims(Download download, List<Victim> ranking) {
+  private List<Copy> selectVictims(Download download, List<Victim> ranking, boolean requested) {
     List<Copy> victims = new ArrayList<>();
     for (Victim victim : ranking) {
       if (victim.retentionValue() >= download.valuation().evictionLimit()) {
@@ -234,7 +242,7 @@ public final class CacheSpace {
           .collect(Collectors.toList())
           .forEach(victims::add);
     }
-    if (planner.isRequested(download.title())
+    if (requested
         && copies.getMissingBytes(download.title()) > getFreeBytes() + sumBytes(victims)) {
       copies.getAll().stream()
           .filter(copy -> endedCopies.isReplacedBy(copy, download.title()))

@@ -114,7 +114,7 @@ public final class FacilityOutbox {
         && !sentAttachments.lacksSecondReceipt(entry.messageId(), entry.isRecalled())) {
       return Replication.CONFIRMED;
     } else if (row != null) {
-      return entry.age().minimumMicros() <= entry.ttlMicros()
+      return entry.age().minimumMicros() <= entry.ttlMicros() && !membership.isWithdrawn()
           ? Replication.PENDING
           : Replication.UNCONFIRMED;
     }

@@ -59,6 +59,10 @@ def may_stay_pending(record, note, index):
         "attachments" in item and "content_path" in item["attachments"][index] for item in items
     ):
         return False
+    # Both disks of a second receipt are lost. Another rule checks that they had the attachment.
+    for version in note.list_versions(replication="confirmed"):
+        if list_attachment_states(version.item)[index] == "delivered":
+            return True
     if may_have_expired(note, record.events["poll"][-1]["end"]):
         return note.first["destination"] == record.facility
     return note.node not in list_enrolled_nodes(record) or record.is_erased(note.node, note.latest)

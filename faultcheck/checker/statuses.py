@@ -1,5 +1,7 @@
 """A call fails only for a documented cause that the record shows."""
 
+from itertools import pairwise
+
 from .record import NO_ANSWER
 
 # These answer 409 in a state that can change between the client's poll and its call.
@@ -15,8 +17,14 @@ def overlaps_fault(record, call, kinds):
     )
 
 
-def is_export_outdated(record, call):
-    """A note file is cut short if one of its notes changes during the download."""
+def is_response_outdated(record, call):
+    """A fence cuts a listing short, and a change of one of its notes does so to a note file."""
+    if call["operation"] == "list":
+        return any(
+            previous["incarnation"] != poll["incarnation"]
+            for previous, poll in pairwise(record.polls[call["node"]])
+            if previous["end"] < call["end"] < poll["end"]
+        )
     return call["operation"] == "export" and any(
         version.earliest < call["end"] and call["start"] < version.latest
         for note in record.streams[call["node"], record.notes[call["id"]].first["destination"]]
@@ -48,7 +56,7 @@ def has_coded_cause(record, call):
 def has_cause(record, call):
     node, status, time = call["node"], call["status"], call["end"]
     if status == NO_ANSWER:
-        return overlaps_fault(record, call, RESTARTS) or is_export_outdated(record, call)
+        return overlaps_fault(record, call, RESTARTS) or is_response_outdated(record, call)
     if status == 507:
         return overlaps_fault(record, call, {"full_disk"})
     if status == 503:

@@ -16,3 +16,9 @@ def fail_call(sample, values):
 def refuse_revoked_sender(sample, revoked_node):
     sample.add_event("roster", kind="revoke", node=revoked_node)
     sample.add_call("retract", "a", 403, answer={"code": "sender_revoked"})
+
+
+@check_rule(statuses.find_unexplained_failures, 2, 1)
+def cut_listing(sample, incarnation):
+    sample.add_call("list", "a", 0)
+    sample.add_poll("a", incarnation=incarnation)

@@ -42,7 +42,7 @@ record LogListing(
 
     /**
      * Returns {@code entry} with any fields that are too large to hold for a whole batch, or
-     * nothing if it was deleted after its batch was read.
+     * nothing if it has left the listing since its batch was read.
      */
     default Optional<ObjectNode> completeEntry(ObjectNode entry) {
       return Optional.of(entry);

@@ -2,14 +2,15 @@ package org.vikela.runtime.api.note;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.message.Messages;
-import org.vikela.core.message.api.MessageIds;
+import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
+import org.vikela.runtime.http.Json;
 import org.vikela.runtime.http.Request;
 
 /** Lists the outbox entries that have {@code state}, if one is given. */
@@ -17,31 +18,36 @@ record OutboxReader(Request request, @Nullable OutboxState state, boolean onlyOv
     implements LogListing.BatchReader {
   @Override
   public List<ObjectNode> readBatch(Messages messages, long afterIndex, int count) {
-    return (onlyOverdue
-            ? messages.listOverdue(afterIndex, count)
-            : messages.listOutbox(afterIndex, count))
-        .stream()
-            .filter(entry -> state == null || entry.state() == state)
-            .map(
-                entry ->
-                    entry.priority() == Priority.URGENT
-                        ? MessageJson.encodeWithForecast(entry, messages)
-                        : MessageJson.encodeOutboxEntry(entry, messages))
-            .collect(Collectors.toList());
+    return streamEntries(messages, afterIndex, count)
+        .map(entry -> Json.createObject().put("index", entry.index()))
+        .collect(Collectors.toList());
   }
 
+  /** Reads all fields in one device call, since a note's state also describes its attachments. */
   @Override
   public Optional<ObjectNode> completeEntry(ObjectNode entry) {
-    long messageId = Objects.requireNonNull(MessageIds.parse(entry.path("message_id").asText()));
+    long index = entry.path("index").asLong();
     return request
         .getDevice()
         .query(
             services ->
-                services.messages().listOutbox(entry.path("index").asLong() - 1, 1).stream()
+                streamEntries(services.messages(), index - 1, 1)
                     .findAny()
-                    .map(
-                        listed ->
-                            MessageJson.putSentContent(
-                                entry.deepCopy(), messageId, services.messages(), request)));
+                    .map(listed -> encodeEntry(listed, services.messages())));
+  }
+
+  private Stream<OutboxEntry> streamEntries(Messages messages, long afterIndex, int count) {
+    return (onlyOverdue
+            ? messages.listOverdue(afterIndex, count)
+            : messages.listOutbox(afterIndex, count))
+        .stream().filter(entry -> state == null || entry.state() == state);
+  }
+
+  private ObjectNode encodeEntry(OutboxEntry entry, Messages messages) {
+    ObjectNode json =
+        entry.priority() == Priority.URGENT
+            ? MessageJson.encodeWithForecast(entry, messages)
+            : MessageJson.encodeOutboxEntry(entry, messages);
+    return MessageJson.putSentContent(json, entry.messageId(), messages, request);
   }
 }

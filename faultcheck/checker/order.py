@@ -16,6 +16,11 @@ def is_covered(record, entry, note):
         return False
     # An image or a replacement reuses sequences, so the entry's epoch must have had the note.
     times = [poll["end"] for poll in record.polls[note.node] if poll["epoch"] == item["epoch"]]
+    for other in record.streams[note.node, item["destination"]] if not times else []:
+        # A fence can end an epoch before its first poll.
+        times += [
+            other.latest for e in record.list_showings(other) if e.first["epoch"] == item["epoch"]
+        ]
     if times and record.list_losses(note.node, *sorted((times[-1], note.latest))):
         return note.latest < times[-1] and not record.is_erased(note.node, note.latest, times[-1])
     return note.earliest < entry.latest

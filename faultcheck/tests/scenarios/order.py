@@ -46,3 +46,13 @@ def append_elsewhere_entry(sample, message_id):
     sample.send_note("2", "ward")
     sample.show_note("m1", "1")
     sample.show_note("m2", message_id, "elsewhere")
+
+
+@check_rule(order.find_false_elsewhere_entries, 7, 1)
+def reuse_sequence_on_image(sample, entry_epoch):
+    sample.save_backup("a")
+    sample.send_note("1", "ward")
+    sample.lose_disk("a", "restore", "restored")
+    sample.send_note("2", "ward", sequence=1, epoch=7)
+    sample.show_note("m1", "2")
+    sample.show_note("m2", "2", "elsewhere", epoch=entry_epoch)

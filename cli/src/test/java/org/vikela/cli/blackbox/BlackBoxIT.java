@@ -1,13 +1,18 @@
 package org.vikela.cli.blackbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Instant;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,7 +24,7 @@ import picocli.CommandLine;
 
 /** The promises as HTTP clients see them, while devices and replayers get SIGKILL and SIGSTOP. */
 class BlackBoxIT {
-  private static final int START_DELAY_SECONDS = 8;
+  private static final String RECORD_FILE_NAME = "record.jsonl";
   private static final List<String> REQUIRED_STATISTICS =
       List.of(
           "notes_delivered",
@@ -40,7 +45,9 @@ class BlackBoxIT {
   @Test
   void promisesHoldThroughKillsAndPauses(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
       throws IOException, InterruptedException {
-    assertPromisesHold(List.of(recordMachine(new RunPlan(), directory)), REQUIRED_STATISTICS, 1);
+    RunPlan plan = new RunPlan();
+    Path recordFile = recordMachine(plan, new LoadPeriod(plan, 1), directory);
+    assertPromisesHold(List.of(recordFile), REQUIRED_STATISTICS, 1);
   }
 
   @Test
@@ -48,45 +55,73 @@ class BlackBoxIT {
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     Path hostsFile = directory.resolve("hosts");
     ClusterProcess.writeHostsFile(hostsFile);
-    long startEpochSeconds = Instant.now().getEpochSecond() + START_DELAY_SECONDS;
-    RunPlan surviving = createDeadEndPlan(0, startEpochSeconds);
+    RunPlan surviving = createDeadEndPlan(0);
     surviving.snapshotIntervalMillis = new RunPlan().snapshotIntervalMillis;
-    RunPlan lost = createDeadEndPlan(1, startEpochSeconds);
+    RunPlan lost = createDeadEndPlan(1);
     lost.lostAfterSeconds = lost.loadSeconds / 4;
-    RunPlan replacement = createDeadEndPlan(1, startEpochSeconds);
+    RunPlan replacement = createDeadEndPlan(1);
     replacement.replaced = true;
-
-    ForkJoinTask<Path> survivingRun =
-        ForkJoinTask.adapt(() -> recordMachine(surviving, directory.resolve("surviving"))).fork();
     List<Path> recordFiles =
-        List.of(
-            recordMachine(lost, directory.resolve("lost")),
-            recordMachine(replacement, directory.resolve("replacement")),
-            survivingRun.get());
-
-    assertPromisesHold(
-        recordFiles,
+        Stream.of("lost", "replacement", "surviving")
+            .map(name -> directory.resolve(name).resolve(RECORD_FILE_NAME))
+            .toList();
+    List<String> required =
         List.of(
             "gaps_at_expiry",
             "notes_undeliverable",
             "streams_resumed",
-            "snapshots_of_some_devices"),
-        2);
+            "snapshots_of_some_devices");
+    // However long the replacement takes to start, the load continues until its effects show.
+    LoadPeriod period = new LoadPeriod(surviving, 2);
+    period.setMinEndMillis(Long.MAX_VALUE);
+
+    ExecutorService machines = Executors.newCachedThreadPool();
+    try {
+      List<Future<Path>> runs =
+          List.of(
+              machines.submit(
+                  () -> recordMachine(surviving, period, directory.resolve("surviving"))),
+              machines.submit(
+                  () -> {
+                    recordMachine(lost, period, directory.resolve("lost"));
+                    return recordMachine(replacement, period, directory.resolve("replacement"));
+                  }));
+      await()
+          .forever()
+          .pollInterval(Duration.ofSeconds(1))
+          .ignoreException(NoSuchFileException.class)
+          .until(
+              () -> runs.stream().anyMatch(Future::isDone) || hasStatistics(recordFiles, required));
+      period.setMinEndMillis(System.currentTimeMillis());
+      for (Future<Path> run : runs) {
+        run.get();
+      }
+    } finally {
+      machines.shutdownNow();
+    }
+
+    assertPromisesHold(recordFiles, required, 2);
   }
 
-  private static RunPlan createDeadEndPlan(int hostIndex, long startEpochSeconds) {
+  private static boolean hasStatistics(List<Path> recordFiles, List<String> names)
+      throws IOException {
+    RecordValidator validator = new RecordValidator(EventLog.readEvents(recordFiles));
+    return validator.computeStatistics().keySet().containsAll(names);
+  }
+
+  private static RunPlan createDeadEndPlan(int hostIndex) {
     String options =
         "--dead-end --urgent-copy-limit 2 --routine-copy-limit 2 --short-ttl-share 1 --titles 0"
             + " --load-s 28 --recovery-s 25 --fault-interval-ms 0 --snapshot-interval-ms 0"
-            + " --replayers 1 --hosts ../hosts --host-index %d --start-epoch-s %d"
-                .formatted(hostIndex, startEpochSeconds);
+            + " --replayers 1 --hosts ../hosts --host-index "
+            + hostIndex;
     return CommandLine.populateCommand(new RunPlan(), options.split(" "));
   }
 
-  private static Path recordMachine(RunPlan plan, Path directory)
+  private static Path recordMachine(RunPlan plan, LoadPeriod period, Path directory)
       throws IOException, InterruptedException {
-    Path recordFile = directory.resolve("record.jsonl");
-    BlackBoxRun.recordRun(plan, directory, recordFile);
+    Path recordFile = directory.resolve(RECORD_FILE_NAME);
+    BlackBoxRun.recordRun(plan, period, directory, recordFile);
     return recordFile;
   }
 

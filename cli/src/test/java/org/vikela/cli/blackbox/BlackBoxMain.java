@@ -29,7 +29,7 @@ public final class BlackBoxMain {
       @Parameters(paramLabel = "RECORD_FILE") Path recordFile,
       @Mixin RunPlan plan)
       throws IOException, InterruptedException {
-    BlackBoxRun.recordRun(plan, directory, recordFile);
+    BlackBoxRun.recordRun(plan, new LoadPeriod(plan, 1), directory, recordFile);
   }
 
   @Command(name = "validate", description = "Check the records of all machines of a run.")

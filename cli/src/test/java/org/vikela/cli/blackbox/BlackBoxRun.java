@@ -22,7 +22,7 @@ final class BlackBoxRun {
    * Runs the cluster in {@code directory} to the end of the scenario, and appends to {@code
    * recordFile}. Repeating the call after a power loss resumes the cluster and the clients.
    */
-  static void recordRun(RunPlan plan, Path directory, Path recordFile)
+  static void recordRun(RunPlan plan, LoadPeriod period, Path directory, Path recordFile)
       throws IOException, InterruptedException {
     ContactScenario scenario = plan.deadEnd ? new DeadEndScenario(plan) : new FaultScenario(plan);
     scenario.writeFiles(directory.resolve("scenario"));
@@ -36,30 +36,33 @@ final class BlackBoxRun {
         TaskGroup tasks = new TaskGroup()) {
       List<Event> earlierEvents = EventLog.readEvents(recordFile);
       cluster.awaitClusterFile();
-      long startMillis =
-          plan.startEpochSeconds == null
-              ? System.currentTimeMillis()
-              : TimeUnit.SECONDS.toMillis(plan.startEpochSeconds);
+      period.awaitMachines();
       RecordingClient client = new RecordingClient(clusterFile, log);
       LoadContext context =
-          new LoadContext(
-              plan, client, log, tasks, scenario.listDevices(), earlierEvents, startMillis);
+          new LoadContext(plan, client, log, tasks, scenario.listDevices(), earlierEvents, period);
       Process launcher = cluster.getProcess();
       startClients(context, launchMillis);
       FaultInjector injector = new FaultInjector(context, launcher.toHandle());
       tasks.startTask(injector::injectFaults);
       if (plan.lostAfterSeconds != null) {
-        LoadContext.sleepUntil(startMillis + TimeUnit.SECONDS.toMillis(plan.lostAfterSeconds));
+        LoadContext.sleepUntil(
+            period.getStartMillis() + TimeUnit.SECONDS.toMillis(plan.lostAfterSeconds));
+        cluster.createPoller().until(() -> hasInboxEntry(recordFile));
         injector.destroyMachine(recordFile);
         return;
       }
 
-      long timeoutSeconds = plan.loadSeconds + plan.recoverySeconds + EXIT_TIMEOUT_SECONDS;
+      long timeoutSeconds = plan.getDurationSeconds() / plan.speed + EXIT_TIMEOUT_SECONDS;
       assertThat(launcher.waitFor(timeoutSeconds, TimeUnit.SECONDS))
           .as(() -> "the launcher exits within " + timeoutSeconds + " s:\n" + cluster.readLog())
           .isTrue();
       log.appendEvent(new Event.RunEnded(launcher.exitValue(), cluster.readLog()));
     }
+  }
+
+  private static boolean hasInboxEntry(Path recordFile) throws IOException {
+    return EventLog.selectEvents(EventLog.readEvents(recordFile), Event.InboxRead.class).stream()
+        .anyMatch(read -> read.lastIndex() > 0);
   }
 
   private static void startClients(LoadContext context, long launchMillis) {
@@ -70,7 +73,7 @@ final class BlackBoxRun {
             plan.urgentCopyLimit,
             plan.routineCopyLimit,
             context.devices(),
-            context.getLoadEndMillis());
+            context.period().getPlannedEndMillis());
     context.log().appendEvent(started);
     List<String> devices = context.listLocalDevices();
     context.log().appendEvent(new Event.ProcessDown(devices, launchMillis, launchMillis));

@@ -15,7 +15,10 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.cli.blackbox.log.Event;
 
-/** Reads one device's inbox, outbox and catalog, one call at a time, until it is interrupted. */
+/**
+ * Reads one device, one call at a time: its inbox until it is interrupted, and its outbox and
+ * catalog until the {@link OutcomeDeadline}. A later outcome is therefore missing from the record.
+ */
 final class DevicePoller {
   private static final int POLL_MILLIS = 500;
 
@@ -46,26 +49,33 @@ final class DevicePoller {
   private final String device;
   private final DeltaEncoder<Event.OutboxEntry> outbox = new DeltaEncoder<>();
   private final DeltaEncoder<Event.CatalogEntry> catalog = new DeltaEncoder<>();
+  private final OutcomeDeadline deadline;
   private long afterIndex;
 
   DevicePoller(LoadContext context, String device) {
     this.context = context;
     this.device = device;
+    deadline = new OutcomeDeadline(context, device);
   }
 
   void pollDevice() throws IOException, InterruptedException {
+    boolean hasFinalOutcomes = false;
     for (int pollCount = 0; ; pollCount++) {
       if (pollCount % FULL_READ_PERIOD == 0) {
         afterIndex = 0;
       }
       recordListing("/v1/inbox?after=" + afterIndex, this::parseInbox);
-      recordListing("/v1/messages", this::parseOutbox);
-      recordListing("/v1/files", this::parseCatalog);
+      if (!hasFinalOutcomes) {
+        hasFinalOutcomes = deadline.hasPassed();
+        hasFinalOutcomes &= recordListing("/v1/messages", this::parseOutbox);
+        hasFinalOutcomes &= recordListing("/v1/files", this::parseCatalog);
+      }
       Thread.sleep(POLL_MILLIS);
     }
   }
 
-  private void recordListing(String path, ReplyParser parser)
+  /** Returns whether the call succeeded. */
+  private boolean recordListing(String path, ReplyParser parser)
       throws IOException, InterruptedException {
     RecordingClient.Reply reply =
         context.client().sendRequest(device, path, RecordingClient.createRequest());
@@ -74,6 +84,7 @@ final class DevicePoller {
     } else {
       afterIndex = 0;
     }
+    return reply.isSuccess();
   }
 
   private Event parseInbox(Event.Call call, JsonNode json) throws IOException {
@@ -95,7 +106,7 @@ final class DevicePoller {
               entry.required(gap ? "last_sequence" : "sequence").asLong(),
               gap ? "" : entry.required("message_id").asText(),
               gap ? "" : Payloads.computeSha256(entry.required("body_base64").binaryValue()),
-              parseMillis(entry, "received_at"),
+              deadline.recordTimestamp(parseMillis(entry, "received_at")),
               new Event.Epochs(
                   entry.required("epoch").asLong(), entry.required("device_epoch").asLong()),
               gap ? null : parseAge(entry)));
@@ -128,7 +139,7 @@ final class DevicePoller {
                 new Event.OutboxEntry(
                     entry.required("state").asText(),
                     entry.path("reason").asText(),
-                    parseMillis(entry, "saved_at"),
+                    deadline.recordTimestamp(parseMillis(entry, "saved_at")),
                     entry.required("sequence").asLong(),
                     entry.required("ttl_s").asLong()));
     return outbox.encodeListing(

@@ -25,9 +25,6 @@ final class FaultInjector {
   /** Twice the failure timeout of a paced run, so that about half of the pauses exceed it. */
   private static final int MAX_PAUSE_MILLIS = 6_000;
 
-  /** Time for a system call that was in progress at SIGSTOP to return. */
-  private static final int STOP_DELAY_MILLIS = 200;
-
   /** Long enough for the freezes of several machines to overlap. */
   private static final int MIN_FREEZE_MILLIS = 1_500;
 
@@ -69,7 +66,7 @@ final class FaultInjector {
 
   /** Returns at the end of the load, with no process stopped. */
   void injectFaults() throws IOException, InterruptedException {
-    LoadContext.sleepUntil(context.startMillis());
+    LoadContext.sleepUntil(context.getStartMillis());
     long faultMillis = drawFaultMillis();
     long snapshotMillis = findSnapshotMillis();
     try {
@@ -142,7 +139,7 @@ final class FaultInjector {
     long nowMillis = System.currentTimeMillis();
     return interval == 0
         ? Long.MAX_VALUE
-        : nowMillis + interval - (nowMillis - context.startMillis()) % interval;
+        : nowMillis + interval - (nowMillis - context.getStartMillis()) % interval;
   }
 
   /** Returns false if the drawn process has already ended. */
@@ -179,7 +176,6 @@ final class FaultInjector {
     for (ProcessHandle child : launcher.children().toList()) {
       freezeProcess(child);
     }
-    Thread.sleep(STOP_DELAY_MILLIS);
     long startMillis = System.currentTimeMillis();
     Map<String, Event.Flash> flash =
         FlashInspector.inspectDevices(context.client().reloadClusterFile());

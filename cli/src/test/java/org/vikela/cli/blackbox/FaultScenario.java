@@ -11,7 +11,8 @@ import java.util.Random;
  * Contacts with no traffic of their own. In each cycle every device meets its village's hub and a
  * neighbor, and a courier meets all hubs. The middle third of the load is a market. After the load,
  * each cycle has a short market, so any sender meets any destination and progress can be required.
- * Clocks have no drift or offset, so the timestamps of two devices are comparable.
+ * The tail has no contacts. Clocks have no drift or offset, so the timestamps of two devices are
+ * comparable.
  */
 final class FaultScenario implements ContactScenario {
   /** Has no contacts, so its notes and requests must be reported as expired. */
@@ -47,7 +48,7 @@ final class FaultScenario implements ContactScenario {
   @Override
   public void writeFiles(Path directory) throws IOException {
     int loadEnd = plan.loadSeconds * plan.speed;
-    int duration = plan.getDurationSeconds();
+    int recoveryEnd = loadEnd + plan.recoverySeconds * plan.speed;
     Random random = new Random(plan.seed);
     plan.writeSettings(directory, "vikela");
     List<String> devices = new ArrayList<>(List.of("device_id,village,role"));
@@ -60,7 +61,7 @@ final class FaultScenario implements ContactScenario {
     List<String> contacts = new ArrayList<>(List.of("start_s,end_s,device_a,device_b,bytes_per_s"));
     List<String> gatherings = new ArrayList<>(List.of("start_s,end_s,device_id,place"));
     gatherings.addAll(createMarketRows(loadEnd / 3, 2 * loadEnd / 3, random));
-    for (int start = 0; start + CYCLE_SECONDS <= duration; start += CYCLE_SECONDS) {
+    for (int start = 0; start + CYCLE_SECONDS <= recoveryEnd; start += CYCLE_SECONDS) {
       for (int village = 0; village < plan.villageCount; village++) {
         contacts.addAll(createContactRows(village, start, random));
       }

@@ -52,13 +52,13 @@ final class FileLoad {
         context.selectEarlierEvents(Event.FileSaved.class).stream()
             .map(Event.FileSaved::sha256)
             .toList();
-    long dueMillis = context.startMillis();
+    long dueMillis = context.getStartMillis();
     for (Title title : titlesBySha256.values()) {
       LoadContext.sleepUntil(dueMillis);
       if (context.client().isLocal(title.publisher()) && !savedHashes.contains(title.sha256())) {
         context.tasks().startTask(() -> publishTitle(title));
       }
-      dueMillis += (context.getLoadEndMillis() - context.startMillis()) / titlesBySha256.size();
+      dueMillis += (context.getLoadEndMillis() - context.getStartMillis()) / titlesBySha256.size();
     }
   }
 
@@ -67,7 +67,7 @@ final class FileLoad {
     Random random = context.createRandom("files");
     List<String> devices = context.listLocalDevices();
     List<RequestSent> requests = new ArrayList<>(context.selectEarlierEvents(RequestSent.class));
-    LoadContext.sleepUntil(context.startMillis());
+    LoadContext.sleepUntil(context.getStartMillis());
     while (true) {
       String device = devices.get(random.nextInt(devices.size()));
       String sha256 = Payloads.chooseSkewed(List.copyOf(titlesBySha256.keySet()), random);

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
 import org.vikela.cli.blackbox.log.Event;
 import org.vikela.cli.blackbox.log.EventLog;
 
@@ -20,13 +19,17 @@ record LoadContext(
     TaskGroup tasks,
     List<String> devices,
     List<Event> earlierEvents,
-    long startMillis) {
+    LoadPeriod period) {
   static void sleepUntil(long timeMillis) throws InterruptedException {
     Thread.sleep(Math.max(0, timeMillis - System.currentTimeMillis()));
   }
 
+  long getStartMillis() {
+    return period.getStartMillis();
+  }
+
   long getLoadEndMillis() {
-    return startMillis + TimeUnit.SECONDS.toMillis(plan.loadSeconds);
+    return period.getEndMillis();
   }
 
   boolean isLoadRunning() {

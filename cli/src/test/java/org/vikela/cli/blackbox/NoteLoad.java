@@ -40,7 +40,7 @@ final class NoteLoad {
 
   void sendNotes() throws InterruptedException {
     List<NoteSent> repeatableNotes = resumeNotes();
-    long firstMillis = Math.max(context.startMillis(), System.currentTimeMillis());
+    long firstMillis = Math.max(context.getStartMillis(), System.currentTimeMillis());
     for (int index = 0; context.isLoadRunning(); index++) {
       LoadContext.sleepUntil(
           firstMillis + TimeUnit.SECONDS.toMillis(index) / context.plan().notesPerSecond);

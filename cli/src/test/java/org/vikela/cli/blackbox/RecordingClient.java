@@ -10,6 +10,8 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.vikela.cli.blackbox.log.Event;
 import org.vikela.cli.blackbox.log.EventLog;
 
@@ -36,6 +38,7 @@ final class RecordingClient {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final Path clusterFile;
   private final EventLog log;
+  private final Map<String, Long> lastWriteMillisByDevice = new ConcurrentHashMap<>();
   private volatile JsonNode cluster;
 
   RecordingClient(Path clusterFile, EventLog log) throws IOException {
@@ -63,6 +66,11 @@ final class RecordingClient {
     return cluster.path("devices").has(device);
   }
 
+  /** Returns when {@code device} last confirmed a write, or 0. */
+  long getLastWriteMillis(String device) {
+    return lastWriteMillisByDevice.getOrDefault(device, 0L);
+  }
+
   Reply sendRequest(String device, String path, HttpRequest.Builder builder)
       throws IOException, InterruptedException {
     long startMillis = System.currentTimeMillis();
@@ -88,6 +96,8 @@ final class RecordingClient {
       String detail = new String(body, StandardCharsets.UTF_8);
       log.appendEvent(
           new Event.CallFailed(reply.call(), request.method() + " " + path, status, detail));
+    } else if (!request.method().equals("GET")) {
+      lastWriteMillisByDevice.merge(device, reply.call().endMillis(), Math::max);
     }
     return reply;
   }

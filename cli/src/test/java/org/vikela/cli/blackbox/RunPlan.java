@@ -46,6 +46,11 @@ final class RunPlan {
   @Option(names = "--recovery-s", description = "Wall seconds of polling after the load.")
   int recoverySeconds = 60;
 
+  @Option(
+      names = "--tail-s",
+      description = "Wall seconds of scenario after the recovery, for a machine that lags.")
+  int tailSeconds = 90;
+
   @Option(names = "--notes-per-s", description = "On each machine, per wall second.")
   int notesPerSecond = 15;
 
@@ -82,7 +87,7 @@ final class RunPlan {
   @Nullable Integer lostAfterSeconds;
 
   int getDurationSeconds() {
-    return (loadSeconds + recoverySeconds) * speed;
+    return (loadSeconds + recoverySeconds + tailSeconds) * speed;
   }
 
   void writeSettings(Path scenarioDirectory, String routing) throws IOException {

@@ -1,0 +1,58 @@
+package org.vikela.cli.blackbox;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The time by which one device must report its outcomes. It is measured on the device's clock,
+ * which lags the wall clock on a busy machine.
+ */
+final class OutcomeDeadline {
+  /** The devices' clocks at virtual time 0. */
+  private static final long SCENARIO_START_MILLIS =
+      Instant.parse("2027-01-04T00:00:00Z").toEpochMilli();
+
+  /** The longest lifetime that can end in a run, 15 wall seconds, and 5 for its report. */
+  private static final long EXPIRY_WALL_MILLIS = 20_000;
+
+  private final LoadContext context;
+  private final String device;
+  private long latestTimestampMillis = SCENARIO_START_MILLIS;
+  private long untilChargeSeconds;
+
+  /** A lower bound of the device's clock at the latest status. */
+  private long clockMillis;
+
+  OutcomeDeadline(LoadContext context, String device) {
+    this.context = context;
+    this.device = device;
+  }
+
+  /** Records a time that the device's clock has shown, and returns it. */
+  long recordTimestamp(long timeMillis) {
+    latestTimestampMillis = Math.max(latestTimestampMillis, timeMillis);
+    return timeMillis;
+  }
+
+  /** Reads the status, whose only clock is the countdown to the next charge. */
+  boolean hasPassed() throws IOException, InterruptedException {
+    RecordingClient.Reply reply =
+        context.client().sendRequest(device, "/v1/status", RecordingClient.createRequest());
+    if (!reply.isSuccess()) {
+      return false;
+    }
+    long previousSeconds = untilChargeSeconds;
+    untilChargeSeconds = reply.parseJson().requiredAt("/battery/until_charge_s").asLong();
+    long stepMillis = TimeUnit.SECONDS.toMillis(Math.max(0, previousSeconds - untilChargeSeconds));
+    clockMillis = Math.max(latestTimestampMillis, clockMillis + stepMillis);
+
+    RunPlan plan = context.plan();
+    long pacedMillis =
+        context.getStartMillis() + (clockMillis - SCENARIO_START_MILLIS) / plan.speed;
+    // A lagging device adds its lag to a lifetime, which can then outlast the recovery.
+    return pacedMillis - TimeUnit.SECONDS.toMillis(plan.recoverySeconds)
+            >= context.getLoadEndMillis()
+        && pacedMillis - EXPIRY_WALL_MILLIS >= context.client().getLastWriteMillis(device);
+  }
+}

@@ -34,6 +34,7 @@ function createAlertItem(alert) {
       ? createElement('h3', translate('alerts.stopUsing', { name: alert.text }))
       : createUserText('p.note-body', withdrawal ? createElement('s', alert.text) : alert.text),
     createNotice('danger', withdrawal),
+    createNotice('warning', alert.unconfirmed && translate('alerts.unconfirmed')),
     createHint(joinParts(alert.publisher_name, describeAudience(alert.assigned_to),
       alert.sent_at && translate('alerts.sentAt', { time: formatTime(alert.sent_at) }), alert.arrival)),
     alert.withdrawable

@@ -299,6 +299,7 @@ export const CATALOG = {
     'alerts.toVillages': 'To {villages}',
     'alerts.stopUsing': 'Stop using {name}',
     'alerts.titleWithdrawn': 'It was withdrawn. Delete any copy that you saved or printed.',
+    'alerts.unconfirmed': 'It may no longer apply: it has not been confirmed since this phone was restored.',
     'alerts.withdrawn': 'This alert no longer applies.',
     'alerts.reason': 'Reason: {reason}',
     'alerts.reasonLabel': 'Reason, for those who have it',

@@ -302,6 +302,7 @@ export const CATALOG = {
     'alerts.toVillages': 'Pour {villages}',
     'alerts.stopUsing': 'N’utilisez plus {name}',
     'alerts.titleWithdrawn': 'Ce fichier a été retiré. Supprimez toute copie enregistrée ou imprimée.',
+    'alerts.unconfirmed': 'Elle ne s’applique peut-être plus : elle n’a pas été confirmée depuis la restauration de ce téléphone.',
     'alerts.withdrawn': 'Cette alerte ne s’applique plus.',
     'alerts.reason': 'Motif : {reason}',
     'alerts.reasonLabel': 'Motif, pour ceux qui l’ont reçue',

@@ -299,6 +299,7 @@ export const CATALOG = {
     'alerts.toVillages': 'Kwa {villages}',
     'alerts.stopUsing': 'Acha kutumia {name}',
     'alerts.titleWithdrawn': 'Imeondolewa. Futa nakala yoyote uliyohifadhi au kuchapisha.',
+    'alerts.unconfirmed': 'Huenda haitumiki tena: haijathibitishwa tangu simu hii irejeshwe.',
     'alerts.withdrawn': 'Tahadhari hii haitumiki tena.',
     'alerts.reason': 'Sababu: {reason}',
     'alerts.reasonLabel': 'Sababu, kwa walioipokea',

@@ -1123,6 +1123,7 @@ components:
         assigned_to: {$ref: "#/components/schemas/Audience"}
         age_s: {type: integer, description: The time since it or its withdrawal reached this device}
         addressed: {type: boolean, description: Whether it is for this device's user}
+        unconfirmed: {type: boolean, description: "It is active, but a restore or damage may have erased its withdrawal"}
         rung: {type: boolean}
         opened: {type: boolean}
     Audience:

@@ -2,6 +2,7 @@ package org.vikela.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -21,12 +22,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.platform.CounterRecord;
 import org.vikela.node.client.InboxCursor;
 import org.vikela.node.client.InboxReader;
 import org.vikela.node.testing.TestFiles;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 import org.vikela.runtime.store.DurableFiles;
+import org.vikela.runtime.store.FileCommitCounter;
 
 /** Real nodes whose directories are restored, wiped or copied, as a cursor reader sees them. */
 class RestoreTest {
@@ -91,6 +94,17 @@ class RestoreTest {
     program.deliverFromRevokedHandset(program.startNode("amina"), "first");
     program.stopNodes();
     program.getDataDirectory("clinic").deleteStore();
+    assertThatThrownBy(() -> program.startNode("clinic").sendNote("amina", "reply"))
+        .hasMessageContaining("was revoked or replaced");
+    program.stopNodes();
+    // A counter of release 0.4.0 names no handset, so the clinic cannot refuse the session.
+    try (Stream<Path> files = Files.walk(program.getDirectory().resolve("counters"))) {
+      for (Path file : files.filter(path -> path.endsWith("counter")).toList()) {
+        try (FileCommitCounter counter = FileCommitCounter.open(file, true)) {
+          CounterRecord.WITHDRAWN_HANDSETS.writeTo(counter, new byte[0]);
+        }
+      }
+    }
     TestNode clinic = program.startNode("clinic");
 
     deliverNotes("amina", clinic, "second");

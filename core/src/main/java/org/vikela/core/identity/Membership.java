@@ -27,6 +27,7 @@ public final class Membership {
   private final Roster roster;
   private final RosterRecovery recovery;
   private final WithdrawalTimes withdrawalTimes;
+  private final WithdrawnHandsets withdrawnHandsets;
   private final List<Consumer<Member>> listeners = new ArrayList<>();
   private final List<Consumer<Member>> revocationListeners = new ArrayList<>();
   private final List<Consumer<Member>> cutoffListeners = new ArrayList<>();
@@ -52,6 +53,7 @@ public final class Membership {
       recovery.startRecovery();
     }
     groupCipher = new GroupCipher(log.getProgramKeys(), log.findGroupKey());
+    withdrawnHandsets = new WithdrawnHandsets(kernel, log);
   }
 
   /** Returns this handset's entry. An edit changes its name, village or right to publish. */
@@ -74,6 +76,10 @@ public final class Membership {
     return latest != null && latest.withdrawsHandset(handset)
         ? roster.getSignedEntry(latest)
         : null;
+  }
+
+  public WithdrawnHandsets getWithdrawnHandsets() {
+    return withdrawnHandsets;
   }
 
   /** Returns when the publisher's handset that had {@code incarnation} was withdrawn, if it was. */
@@ -406,7 +412,7 @@ public final class Membership {
   }
 
   /** Returns -1 for an entry of a device's first handset that is no revocation. */
-  private static int getWithdrawnGeneration(Member entry) {
+  static int getWithdrawnGeneration(Member entry) {
     return entry.revoked() ? entry.generation() : entry.generation() - 1;
   }
 
@@ -426,6 +432,7 @@ public final class Membership {
   }
 
   private void notifyWithdrawal(Member entry) {
+    withdrawnHandsets.recordEntry(entry);
     if (mayWithdrawPublisher(entry)) {
       cutoffListeners.forEach(listener -> listener.accept(entry));
     }

@@ -122,6 +122,13 @@ public final class StoredRosterLog implements RosterLog {
     return revocationVersion;
   }
 
+  /** Returns the versions of the last {@code maxCount} revocations that only the store has. */
+  IntStream listRevocationVersions(int maxCount) {
+    return storedRevocations.stream()
+        .skip(Math.max(0, storedRevocations.cardinality() - maxCount))
+        .map(offset -> offset + baseVersion);
+  }
+
   boolean hasEntry(int entryVersion) {
     return entryVersion <= version || storedVersions.get(entryVersion - baseVersion);
   }

@@ -14,8 +14,10 @@ public enum CounterRecord {
   SPARE_TOKENS(2),
   /** How many withdrawals and replacements of titles the catalog has had; at most 320 bytes. */
   TITLE_RETRACTIONS(3),
-  /** The latest withdrawn titles; at most 512 bytes. */
+  /** The latest withdrawn titles and alerts; at most 512 bytes. */
   WITHDRAWN_TITLES(9),
+  /** The latest revoked or replaced handsets; at most 512 bytes. */
+  WITHDRAWN_HANDSETS(10),
   /** The salt of the app's PIN, and its count of wrong guesses; at most 32 bytes. */
   PIN_FAILURES(4);
 

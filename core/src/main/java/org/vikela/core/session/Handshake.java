@@ -120,7 +120,7 @@ final class Handshake {
       FieldWriter notice =
           new FieldWriter().writeBytes(Hello.WITHDRAWAL_TAG, withdrawal.getEncoded());
       sendFrame(CONFIRMATION, initiator.writeMessage(notice.toByteArray()));
-      throw createWithdrawalError(withdrawal);
+      throw createWithdrawalError(withdrawal.getMember());
     }
     sendFrame(CONFIRMATION, initiator.writeMessage(encodeHello(hello.rosterVersion())));
     return createResult(peer, hello, initiator);
@@ -130,7 +130,7 @@ final class Handshake {
     if (fields.hasField(Hello.WITHDRAWAL_TAG)) {
       RosterEntry withdrawal = RosterEntry.decode(fields.getBytes(Hello.WITHDRAWAL_TAG));
       membership.acceptEntry(withdrawal);
-      throw createWithdrawalError(withdrawal);
+      throw createWithdrawalError(withdrawal.getMember());
     }
     Hello hello = Hello.decode(fields);
     Member peer = authenticatePeer(hello, responder.getPeerKey());
@@ -140,7 +140,7 @@ final class Handshake {
       FramePacker packer = new FramePacker(link, responder.deriveKeys().outbound());
       packer.add(new FramePacker.Message(Channel.ROSTER, RosterSync.encodeEntry(withdrawal), 0, 0));
       packer.flush(0, false, 0);
-      throw createWithdrawalError(withdrawal);
+      throw createWithdrawalError(withdrawal.getMember());
     }
     return createResult(peer, hello, responder);
   }
@@ -156,6 +156,8 @@ final class Handshake {
         || !Arrays.equals(membership.getKeys(peer).agreementKey(), key)) {
       throw new ProtocolException(
           ProtocolError.UNKNOWN_PEER, "the peer's key is not enrolled at index " + hello.index());
+    } else if (membership.getWithdrawnHandsets().isWithdrawalForgotten(peer)) {
+      throw createWithdrawalError(peer);
     }
     return peer;
   }
@@ -204,9 +206,9 @@ final class Handshake {
     }
   }
 
-  private static ProtocolException createWithdrawalError(RosterEntry withdrawal) {
+  private static ProtocolException createWithdrawalError(Member handset) {
     return new ProtocolException(
         ProtocolError.WITHDRAWN_HANDSET,
-        "a handset of '" + withdrawal.getMember().enrolment().deviceId() + "' is withdrawn");
+        "a handset of '" + handset.enrolment().deviceId() + "' is withdrawn");
   }
 }

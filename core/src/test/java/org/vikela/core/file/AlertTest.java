@@ -16,6 +16,7 @@ import org.vikela.core.identity.Enrolment;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
@@ -30,6 +31,33 @@ class AlertTest {
   private final TestDevice otherPublisher = fixture.getDevice(1);
   private final TestDevice worker = fixture.getDevice(2);
   private final TestDevice outsider = fixture.getDevice(3);
+
+  @Test
+  void restoredAlertIsUnconfirmedUntilItsForgottenWithdrawalReturns() {
+    long id = sendAlert(Audience.EVERYONE);
+    sendAlert(Audience.EVERYONE);
+    network.runSessions(publisher, worker, outsider);
+    MemoryStore snapshot = worker.getStore().takeSnapshot();
+    callFiles(publisher, files -> files.getAlerts().withdrawAlert(id, "Wrong dose"));
+    network.runSessions(publisher, worker);
+
+    worker.restoreDisk(snapshot);
+    worker.boot();
+    assertThat(listAlerts(worker)).extracting("unconfirmed").containsExactly(true, true);
+
+    network.runSessions(outsider, worker);
+    worker.boot();
+    assertThat(listAlerts(worker))
+        .filteredOn("unconfirmed", true)
+        .extracting("id")
+        .containsExactly(id);
+
+    network.runSessions(publisher, worker);
+    assertThat(listAlerts(worker))
+        .extracting("state", "unconfirmed")
+        .containsExactlyInAnyOrder(
+            tuple(Alert.State.WITHDRAWN, false), tuple(Alert.State.ACTIVE, false));
+  }
 
   @Test
   void villageThatHasLeftTheRosterIsRefused() {

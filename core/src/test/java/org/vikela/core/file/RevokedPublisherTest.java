@@ -21,6 +21,7 @@ import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.PrivateKeys;
 import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.platform.Table;
 import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestAuthority;
@@ -68,6 +69,20 @@ class RevokedPublisherTest {
       device.boot();
       assertOnlyGenuineEntries(device);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredCustodianRefusesLaterEntries(boolean relayed) {
+    MemoryStore snapshot = publisher.getStore().takeSnapshot();
+    authority.revokeDevice(stolen, publisher);
+    publisher.restoreDisk(snapshot);
+    publisher.boot();
+    releaseForgedEntries();
+
+    network.runSessions(relayed ? carrier : stolen, publisher);
+
+    assertThat(getState(publisher, chart)).isEqualTo(FileState.SAVED);
   }
 
   @Test

@@ -40,9 +40,12 @@ class MembershipTest {
     assertThat(getMembership(clinic).isStandingKnown(revoked.getIndex())).isFalse();
 
     network.runSessions(worker, clinic, revoked);
-    assertThat(getMembership(clinic).isRecovering()).isFalse();
     assertThat(getMembership(clinic).findMember(revoked.getIndex()).revoked()).isTrue();
     assertThat(getMembership(revoked).isWithdrawn()).isTrue();
+    assertThat(getMembership(clinic).isRecovering()).isTrue();
+
+    network.runSessions(worker, other, clinic);
+    assertThat(getMembership(clinic).isRecovering()).isFalse();
   }
 
   @Test

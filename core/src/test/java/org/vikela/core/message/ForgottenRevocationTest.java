@@ -1,51 +1,124 @@
 package org.vikela.core.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.vikela.core.message.NoteFixture.restoreAndBoot;
 
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.vikela.core.Services;
-import org.vikela.core.identity.Roster;
+import org.vikela.core.identity.PrivateKeys;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.InboxEntry;
+import org.vikela.core.message.api.OutboxState;
+import org.vikela.core.message.api.Priority;
 import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
-import org.vikela.core.testing.TestAuthority;
+import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestInbox;
 
-class ForgottenRevocationTest extends NoteFixture {
-  private final TestAuthority authority = new TestAuthority(network);
-
-  @Test
-  void storedRevocationEntersACounterThatLacksIt() {
-    authority.revokeDevice(sender, destination);
-    destination.getCounter().writeRevocationVersion(0);
-    destination.boot();
-    restoreAndBoot(destination, new MemoryStore());
-
-    assertThat(destination.getCounter().readRevocationVersion())
-        .isEqualTo(authority.getAuthority().getRoster().getVersion());
+/** A device whose restored store lacks a withdrawal that its counter has. */
+class ForgottenRevocationTest extends FacilityFixture {
+  @BeforeEach
+  void pushFacility() {
+    authority.pushRoster(worker, carrier, secondCarrier, dayNurse, nightNurse, newNurse);
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void rosterWithoutTheRevocationEndsNoRecovery(boolean pushed) {
-    Roster staleRoster = authority.getAuthority().getRoster();
-    authority.revokeDevice(sender, destination);
-    restoreAndBoot(destination, new MemoryStore());
-    if (pushed) {
-      destination.call(services -> TestAuthority.importRoster(services, staleRoster));
-    } else {
-      network.runSessions(carrier, destination, secondCarrier);
+  @ValueSource(strings = {"revoke", "replace", "upgrade", "overflow"})
+  void memberTakesNoDeletionFromAWithdrawnMember(String variant) {
+    sendNote("referral");
+    network.runSessions(worker, dayNurse, nightNurse);
+    MemoryStore snapshot = dayNurse.getStore().takeSnapshot();
+    for (int count = 0; variant.equals("overflow") && count < 100; count++) {
+      authority.replaceHandset(secondCarrier);
     }
-    sendNote("from a stolen handset");
+    if (variant.equals("replace")) {
+      authority
+          .getAuthority()
+          .replace(
+              nightNurse.getIdentity().getMember().enrolment(),
+              new PrivateKeys(new byte[32]).getPublicKeys());
+    } else {
+      authority.revokeDevice(nightNurse);
+    }
+    authority.pushRoster(dayNurse);
+    if (variant.equals("upgrade")) {
+      dayNurse.getCounter().writeRecords(new byte[0]);
+      dayNurse.boot();
+    }
+    restoreAndBoot(dayNurse, snapshot);
+    dayNurse.boot();
+    new TestInbox(nightNurse).deleteEntry(1);
 
-    network.runSessions(sender, destination);
+    network.runSessions(nightNurse, dayNurse, nightNurse);
 
-    assertThat(TestApp.readInbox(destination))
-        .extracting(InboxEntry::kind)
-        .containsExactly(InboxEntry.Kind.QUARANTINED);
-    assertThat(destination.read(Services::membership).isRecovering()).isTrue();
-    authority.pushRoster(destination);
-    assertThat(destination.read(Services::membership).isRecovering()).isFalse();
+    assertThat(readEntries(dayNurse)).containsExactly("referral");
+  }
+
+  @Test
+  void urgentNoteGoesToACarrierAndNotToTheRevokedMember() {
+    forgetRevocation(worker, nightNurse);
+    long messageId = sendNote(worker, "referral", Priority.URGENT, Micros.DAY);
+
+    network.runSessions(worker, nightNurse, worker);
+    assertThat(readEntries(nightNurse)).isEmpty();
+    assertThat(TestApp.getOutboxEntry(worker, messageId).state()).isEqualTo(OutboxState.SAVED);
+
+    network.runSessions(worker, carrier);
+    authority.pushRoster(dayNurse);
+    network.runSessions(carrier, dayNurse);
+    assertThat(readEntries(dayNurse)).containsExactly("referral");
+  }
+
+  @Test
+  @ExpectedToFail(message = "the revoked member's inbox")
+  void revokedMemberCannotReadANoteFromAnUninformedCarrier() {
+    forgetRevocation(worker, nightNurse);
+    sendNote("referral");
+
+    network.runSessions(worker, carrier, nightNurse);
+
+    assertThat(readEntries(nightNurse)).as("the revoked member's inbox").isEmpty();
+  }
+
+  @Test
+  void noteToTheRevokedHandsetIsRefusedUntilItsReplacementIsKnown() {
+    forgetRevocation(worker, carrier);
+    assertThatThrownBy(() -> TestApp.sendNote(worker, carrier, "referral"))
+        .hasMessageContaining("was revoked or replaced");
+
+    authority.replaceHandset(carrier);
+    network.runSessions(carrier, worker);
+    TestApp.sendNote(worker, carrier, "referral");
+    network.runSessions(worker, carrier);
+
+    assertThat(readEntries(carrier)).containsExactly("referral");
+  }
+
+  @Test
+  void restoreKeepsALateQuarantine() {
+    TestApp.sendNote(worker, carrier, "referral");
+    network.runSessions(worker, carrier);
+    authority.revokeDevice(worker);
+    network.runFor(Micros.MINUTE);
+    TestApp.sendNote(worker, carrier, "forged");
+    network.runSessions(worker, carrier);
+    MemoryStore snapshot = carrier.getStore().takeSnapshot();
+    authority.pushRoster(carrier);
+
+    restoreAndBoot(carrier, snapshot);
+    carrier.boot();
+
+    assertThat(new TestInbox(carrier).listKinds())
+        .containsExactly(InboxEntry.Kind.MESSAGE, InboxEntry.Kind.QUARANTINED);
+  }
+
+  private void forgetRevocation(TestDevice restored, TestDevice revoked) {
+    MemoryStore snapshot = restored.getStore().takeSnapshot();
+    authority.revokeDevice(revoked, restored);
+    restoreAndBoot(restored, snapshot);
   }
 }

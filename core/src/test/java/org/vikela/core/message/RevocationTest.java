@@ -109,6 +109,8 @@ class RevocationTest extends NoteFixture {
   void wipedDestinationDoesNotVouchForASenderUntilAnotherPeerHas() {
     authority.revokeDevice(sender, carrier);
     network.runSessions(carrier, destination);
+    // A counter of release 0.4.0 names no handset, so the destination cannot refuse the session.
+    destination.getCounter().writeRecords(new byte[0]);
     restoreAndBoot(destination, new MemoryStore());
     sendNote("from a stolen handset");
 

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -33,6 +34,9 @@ public final class Workbooks {
   /** A digit placeholder or a literal of a number format. */
   private static final Pattern FORMAT_TOKEN = Pattern.compile("[-0]|\"[^\"]*\"|\\\\.");
 
+  /** The text of a formula with no stored result, which the parser rejects as a failed one. */
+  private static final String UNCALCULATED_FORMULA = "#UNCALCULATED!";
+
   private Workbooks() {}
 
   /** Returns the text of each sheet by name. Line n of a text is row n of its sheet. */
@@ -43,7 +47,10 @@ public final class Workbooks {
       for (Sheet sheet : workbook.getSheets().toList()) {
         texts.put(
             sheet.getName(),
-            convertRows(sheet.read(), MergedRanges.readRanges(file, sheet.getId())));
+            convertRows(
+                sheet.read(),
+                MergedRanges.readRanges(file, sheet.getId()),
+                listTextFormulas(file, sheet)));
       }
     } catch (IOException | ExcelReaderException e) {
       throw new ScenarioException(
@@ -53,12 +60,20 @@ public final class Workbooks {
     return texts;
   }
 
-  private static String convertRows(List<Row> rows, List<CellRangeAddress> mergedRanges)
+  /** Returns the addresses of the formulas whose stored result is text, which may be empty. */
+  private static Set<String> listTextFormulas(Path file, Sheet sheet) throws IOException {
+    return Set.copyOf(
+        SheetXml.readAttributes(
+            file, sheet.getId(), xml -> "str".equals(xml.getAttributeValue(null, "t")), "r"));
+  }
+
+  private static String convertRows(
+      List<Row> rows, List<CellRangeAddress> mergedRanges, Set<String> textFormulas)
       throws IOException {
     int columnCount =
         rows.stream()
                 .flatMap(Row::stream)
-                .filter(cell -> !formatCell(cell).isEmpty())
+                .filter(cell -> !formatCell(cell, textFormulas).isEmpty())
                 .mapToInt(Cell::getColumnIndex)
                 .max()
                 .orElse(0)
@@ -66,7 +81,8 @@ public final class Workbooks {
     NavigableMap<Integer, String[]> cellsByRow = new TreeMap<>();
     for (Row row : rows) {
       String[] cells = new String[columnCount];
-      Arrays.setAll(cells, column -> formatCell(row.getOptionalCell(column).orElse(null)));
+      Arrays.setAll(
+          cells, column -> formatCell(row.getOptionalCell(column).orElse(null), textFormulas));
       cellsByRow.put(row.getRowNum() - 1, cells);
     }
     mergedRanges.forEach(range -> fillRange(cellsByRow, range));
@@ -115,12 +131,17 @@ public final class Workbooks {
     }
   }
 
-  private static String formatCell(@Nullable Cell cell) {
+  private static String formatCell(@Nullable Cell cell, Set<String> textFormulas) {
     if (cell == null) {
       return "";
     }
     if (cell.getType() == CellType.ERROR) {
       return cell.getRawValue();
+    }
+    if (cell.getType() == CellType.FORMULA
+        && cell.getValue() == null
+        && !textFormulas.contains(cell.getAddress().toString())) {
+      return UNCALCULATED_FORMULA;
     }
     return cell.getValue() instanceof BigDecimal number
         ? formatNumber(number.stripTrailingZeros().toPlainString(), cell.getDataFormatString())

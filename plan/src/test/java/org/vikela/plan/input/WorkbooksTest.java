@@ -16,6 +16,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 class WorkbooksTest {
   @TempDir Path directory;
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "<c r='B1'><f>A1</f><v/></c> | id,#UNCALCULATED!",
+        "<c r='B1'><f>A1</f></c> | id,#UNCALCULATED!",
+        "<c r='B1' t='str'><f>A2</f><v/></c> | id",
+        "<c r='B1' t='str'><f>A1</f><v>id</v></c> | id,id"
+      })
+  void formulaWithNoStoredResultIsAFailedFormula(String cell, String expected) throws IOException {
+    assertThat(convertSheet("General", List.of(), "id," + cell)).containsExactly(expected);
+  }
+
   @Test
   void mergedCellAppliesToEachRowAndColumnThatItCovers() throws IOException {
     assertThat(convertSheet("General", List.of("B2:C3"), "id,a,b", "grace,ward", "joy", "amina,,"))
@@ -78,7 +92,7 @@ class WorkbooksTest {
             value.matches("[\\d.]+")
                 ? "<c r='%s%s' s='0'><v>%s</v></c>"
                 : "<c r='%s%s' t='inlineStr'><is><t>%s</t></is></c>";
-        sheet.append(cell.formatted(column++, rowNumber, value));
+        sheet.append(value.startsWith("<c ") ? value : cell.formatted(column++, rowNumber, value));
       }
       sheet.append("</row>");
     }

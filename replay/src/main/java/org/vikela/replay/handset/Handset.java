@@ -22,6 +22,7 @@ public final class Handset {
   private @Nullable Device device;
   private @Nullable Reading reading;
   private long timeMicros;
+  private boolean replacementPending;
 
   Handset(HandsetFactory factory, int deviceIndex, HandsetStorage storage) {
     this.factory = factory;
@@ -52,6 +53,7 @@ public final class Handset {
     if (request.reboot()) {
       device = null;
     }
+    replacementPending = hasPendingReplacement(request);
     for (NumberedOperation numbered : request.operations()) {
       if (!store.isCompleted(numbered.sequence())) {
         runOperation(numbered.sequence(), numbered.operation());
@@ -82,11 +84,31 @@ public final class Handset {
     return new HistoryRecord.CommitsEnded(deviceIndex, store.getCommitOrdinal());
   }
 
+  private boolean hasPendingReplacement(HandsetRequest request) {
+    for (NumberedOperation numbered : request.operations()) {
+      if (numbered.operation() instanceof Operation.ReplaceHandset) {
+        return !store.isCompleted(numbered.sequence());
+      }
+    }
+    return false;
+  }
+
+  /** Returns the time of the identity and roster. Overdue operations precede a replacement. */
+  private long getRosterMicros() {
+    return replacementPending ? factory.getReplacedMicros(deviceIndex) - 1 : timeMicros;
+  }
+
   private Device ensureBooted(Reading current) {
     if (device == null) {
       device =
           factory.bootDevice(
-              deviceIndex, store, storage.getCounter(), this::traceReceipt, timeMicros, current);
+              deviceIndex,
+              store,
+              storage.getCounter(),
+              this::traceReceipt,
+              timeMicros,
+              getRosterMicros(),
+              current);
     }
     return device;
   }
@@ -107,7 +129,7 @@ public final class Handset {
       workload.readInbox();
       store.stageCompletion(sequence, null);
     } else if (operation instanceof Operation.ImportRoster) {
-      workload.importRoster(factory.getProgram().getRoster(timeMicros));
+      workload.importRoster(factory.getProgram().getRoster(getRosterMicros()));
       store.stageCompletion(sequence, null);
     } else if (operation instanceof Operation.SampleState sample) {
       store.stageCompletion(
@@ -118,6 +140,7 @@ public final class Handset {
               storage.getStateBytes(),
               StateTables.measureTables(storage)));
     } else if (operation instanceof Operation.ReplaceHandset) {
+      replacementPending = false;
       device = null;
       storage.wipe();
       storage.resetCounter();

@@ -50,6 +50,10 @@ public final class HandsetFactory {
     return new SplittableRandom(rowSeed).nextDouble() < settings.getDeclaredTripShare();
   }
 
+  long getReplacedMicros(int device) {
+    return devices.get(device).lifecycle().replacedMicros();
+  }
+
   SeededProgram getProgram() {
     return program;
   }
@@ -58,19 +62,23 @@ public final class HandsetFactory {
     return content;
   }
 
-  /** Boots a device with entropy that differs for each seed, device and boot. */
+  /**
+   * Boots the identity of {@code rosterMicros} with entropy that differs for each seed, device and
+   * boot.
+   */
   Device bootDevice(
       int device,
       Store store,
       CommitCounter counter,
       ReceiptObserver receiptObserver,
       long timeMicros,
+      long rosterMicros,
       Reading reading) {
     SplittableRandom random =
         new SplittableRandom(
             RandomStream.ENTROPY.drawLong(settings.seed(), device, timeMicros, counter.read()));
     return new Device(
-        program.getIdentity(device, timeMicros),
+        program.getIdentity(device, rosterMicros),
         settings.getDeviceSettings(devices.get(device)),
         Baselines.selectPolicies(settings.device().policies()),
         new Platform(store, counter, random::nextBytes, receiptObserver),

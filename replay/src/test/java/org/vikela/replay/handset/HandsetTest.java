@@ -11,6 +11,8 @@ import org.vikela.history.CommitEvent;
 import org.vikela.history.HistoryRecord;
 import org.vikela.replay.settings.RunSettings;
 import org.vikela.replay.testing.ScriptedRun;
+import org.vikela.scenario.DeviceSpec;
+import org.vikela.scenario.Lifecycle;
 import org.vikela.scenario.Micros;
 import org.vikela.scenario.Note;
 import org.vikela.scenario.ScenarioHeader;
@@ -24,6 +26,30 @@ class HandsetTest {
   private final MemoryStorage storage = new MemoryStorage(history::add, new ValueInterner());
   private Handset handset = factory.createHandset(0, storage);
   private long timeMicros;
+
+  @Test
+  void overdueOperationsRunOnTheHandsetThatAwaitsItsReplacement() {
+    List<DeviceSpec> devices = new ArrayList<>(header.devices());
+    devices.set(
+        0, devices.get(0).withLifecycle(new Lifecycle(0, 2 * Micros.PER_SECOND, Lifecycle.NEVER)));
+    HandsetFactory replacingFactory =
+        new HandsetFactory(devices, Map.of(), RunSettings.resolve(header, Map.of(), 1));
+    handset = replacingFactory.createHandset(0, storage);
+    runOperations(false, createSend(0));
+    handset = replacingFactory.createHandset(0, storage);
+
+    runOperations(
+        false,
+        new NumberedOperation(1, new Operation.ImportRoster()),
+        createSend(2),
+        new NumberedOperation(3, new Operation.ReplaceHandset()),
+        createSend(4));
+
+    assertThat(listRefusals()).containsExactly("", "", "");
+    assertThat(listFences())
+        .extracting(CommitEvent.Fenced::incarnation)
+        .containsExactly(SeededProgram.REPLACEMENT_INCARNATION);
+  }
 
   @Test
   void repeatedOperationRunsOnceEvenAfterARestartAndAWipe() {

@@ -138,7 +138,8 @@ public final class AlertCommand {
         "%s  %s%s, from %s%s, arrived %s ago\n"
             .formatted(
                 alert.path("alert_id").asText(),
-                alert.path("state").asText(),
+                alert.path("state").asText()
+                    + (alert.path("unconfirmed").asBoolean() ? ", unconfirmed" : ""),
                 unopened ? ", unopened" : "",
                 alert.path("publisher_name").asText(),
                 formatAudience(alert.path("assigned_to")),

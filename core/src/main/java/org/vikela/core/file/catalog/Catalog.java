@@ -345,6 +345,9 @@ public final class Catalog {
       } else if (entry.statement() instanceof AlertStatement alert) {
         alerts.addEntry(
             new AlertIndex.Entry(alert, page.log().publisherIndex(), entry.expiryMicros()));
+        if (alert.ttlMicros() == 0) {
+          withdrawnTitles.onAlertWithdrawn(alert.id(), page.log());
+        }
       }
     }
   }

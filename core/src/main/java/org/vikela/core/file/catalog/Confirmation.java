@@ -64,6 +64,11 @@ public final class Confirmation {
     return withdrawnTitles.isWithdrawalForgotten(title);
   }
 
+  /** Returns whether this handset may have forgotten a withdrawal of the active {@code alertId}. */
+  public boolean isAlertUnconfirmed(long alertId) {
+    return !isConfirmed() || withdrawnTitles.wasAlertWithdrawn(alertId);
+  }
+
   /**
    * Records that a peer lacked entries of this catalog. The first such peer restarts the timeout.
    */

@@ -150,7 +150,8 @@ public final class PublisherLogs {
       Consumer<RosterEntry> refusalListener) {
     LogPage received = LogPage.read(encoded, kernel.getClock().getAgeMicros(), statements);
     LogId log = received.log();
-    if (membership.findPublisherEntry(log.publisherIndex(), log.incarnation()) == null) {
+    Member signer = membership.findPublisherEntry(log.publisherIndex(), log.incarnation());
+    if (signer == null || membership.getWithdrawnHandsets().isWithdrawalForgotten(signer)) {
       return false;
     }
     int knownCount = getEntryCount(log);

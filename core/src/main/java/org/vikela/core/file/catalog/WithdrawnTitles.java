@@ -18,9 +18,9 @@ import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
 /**
- * Names the latest withdrawn titles in the commit counter, so that a restored device knows which
- * withdrawals it has forgotten. For each title, oldest first, the record has 4 bytes of its key and
- * the varints of an {@link Entry}.
+ * Names the latest withdrawn titles and alerts in the commit counter, so that a restored device
+ * knows which withdrawals it has forgotten. For each title, oldest first, the record has 4 bytes of
+ * its key and the varints of an {@link Entry}. The key of an alert is its id.
  */
 final class WithdrawnTitles {
   private static final int MAX_RECORD_BYTES = 512;
@@ -37,6 +37,7 @@ final class WithdrawnTitles {
   /** Includes the titles that have left the record for lack of space. */
   private final Set<Title> recordedTitles = new HashSet<>();
 
+  private final Map<Integer, Entry> unrecordedAlerts = new LinkedHashMap<>();
   private boolean saved = true;
 
   WithdrawnTitles(
@@ -53,13 +54,22 @@ final class WithdrawnTitles {
     }
   }
 
-  /** A revoked or replaced signer's withdrawal does not count, as peers may have discarded it. */
   boolean isWithdrawalForgotten(Title title) {
     Entry entry = entriesByKey.get((int) title.getKey());
     return entry != null
         && entry.retractionCount() > title.getRetractionCount()
         && withdrawalFinder.apply(title) == null
-        && roster.findFirstWithdrawal(entry.signerIndex(), entry.signerGeneration()) == null;
+        && isSignerEnrolled(entry);
+  }
+
+  boolean wasAlertWithdrawn(long alertId) {
+    Entry entry = entriesByKey.get((int) alertId);
+    return entry != null && isSignerEnrolled(entry);
+  }
+
+  void onAlertWithdrawn(long alertId, LogId signer) {
+    unrecordedAlerts.put((int) alertId, createEntry(1, signer));
+    saved = false;
   }
 
   void onTitleChanged(Title title) {
@@ -72,7 +82,7 @@ final class WithdrawnTitles {
   /** The stored withdrawals that the record lacks count as older than those in it. */
   void finishLoad() {
     Set<Integer> recordedKeys = new LinkedHashSet<>(entriesByKey.keySet());
-    retractedTitles.forEach(this::updateEntry);
+    updateEntries();
     for (int key : recordedKeys) {
       Entry entry = entriesByKey.remove(key);
       if (entry != null) {
@@ -86,7 +96,7 @@ final class WithdrawnTitles {
     if (saved) {
       return;
     }
-    retractedTitles.forEach(this::updateEntry);
+    updateEntries();
     int excessBytes = -MAX_RECORD_BYTES;
     for (int key : entriesByKey.keySet()) {
       excessBytes += writeEntry(key, new ByteWriter()).size();
@@ -107,6 +117,22 @@ final class WithdrawnTitles {
     saved = true;
   }
 
+  private static Entry createEntry(long retractionCount, LogId signer) {
+    return new Entry(
+        retractionCount, signer.publisherIndex(), Member.getGenerationOf(signer.incarnation()));
+  }
+
+  /** A revoked or replaced signer's withdrawal does not count, as peers may have discarded it. */
+  private boolean isSignerEnrolled(Entry entry) {
+    return roster.findFirstWithdrawal(entry.signerIndex(), entry.signerGeneration()) == null;
+  }
+
+  private void updateEntries() {
+    entriesByKey.putAll(unrecordedAlerts);
+    unrecordedAlerts.clear();
+    retractedTitles.forEach(this::updateEntry);
+  }
+
   private void updateEntry(Title title) {
     int key = (int) title.getKey();
     Listing withdrawal = withdrawalFinder.apply(title);
@@ -116,13 +142,7 @@ final class WithdrawnTitles {
         entriesByKey.remove(key);
       }
     } else if (recordedTitles.add(title) || entriesByKey.containsKey(key)) {
-      LogId signer = withdrawal.signer();
-      entriesByKey.put(
-          key,
-          new Entry(
-              title.getRetractionCount(),
-              signer.publisherIndex(),
-              Member.getGenerationOf(signer.incarnation())));
+      entriesByKey.put(key, createEntry(title.getRetractionCount(), withdrawal.signer()));
     }
   }
 

@@ -274,7 +274,10 @@ public final class AlertInbox {
         getAgeMicros(mark),
         mark.addressed(),
         mark.rung(),
-        mark.opened());
+        mark.opened(),
+        withdrawal == null
+            && state == Alert.State.ACTIVE
+            && catalog.getConfirmation().isAlertUnconfirmed(id));
   }
 
   private @Nullable Alert describeWithdrawnTitle(long key, Mark mark) {
@@ -295,7 +298,8 @@ public final class AlertInbox {
         getAgeMicros(mark),
         true,
         mark.rung(),
-        mark.opened());
+        mark.opened(),
+        false);
   }
 
   private long getAgeMicros(Mark mark) {

@@ -15,6 +15,7 @@ import org.vikela.core.kernel.Micros;
  * @param ageMicros the time since it, or its withdrawal, reached this device
  * @param addressed whether it is for this device's user; publishers also see all other alerts
  * @param rung whether a host has notified the user
+ * @param unconfirmed whether it is active, but a restore or damage may have erased its withdrawal
  */
 public record Alert(
     long id,
@@ -28,7 +29,8 @@ public record Alert(
     long ageMicros,
     boolean addressed,
     boolean rung,
-    boolean opened) {
+    boolean opened,
+    boolean unconfirmed) {
   public static final int MAX_TEXT_LENGTH = 500;
   public static final long DEFAULT_TTL_MICROS = 14 * Micros.DAY;
 

@@ -11,7 +11,6 @@ import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.InboxMarks;
 import org.vikela.core.message.api.NoteEvent;
-import org.vikela.core.message.api.SenderStatus;
 import org.vikela.core.message.note.MessageTables;
 
 /** Marks, accepts and deletes inbox entries, for an app or for another member of a facility. */
@@ -107,15 +106,14 @@ public final class InboxEditor {
   }
 
   /**
-   * Quarantines the unread and unforwarded notes that arrived after {@code revocation} was signed.
-   * A retraction among them ceases to apply until it is accepted.
+   * Quarantines the unread and unforwarded notes of {@code handset} that arrived after {@code
+   * revokedMillis}. A retraction among them ceases to apply until it is accepted.
    */
-  void quarantineUnhandledNotes(Member revocation) {
-    long revokedMillis = membership.getRoster().getSignedEntry(revocation).getSigningWallMillis();
+  void quarantineUnhandledNotes(Member handset, long revokedMillis) {
     for (long index = 1; index <= rows.getCount(); index++) {
       int summary = rows.getSummaries().getSummary(index);
       InboxRow row =
-          InboxSummaries.getSender(summary) == revocation.index()
+          InboxSummaries.getSender(summary) == handset.index()
                   && (summary & (InboxSummaries.UNREAD | InboxSummaries.FORWARDED))
                       == InboxSummaries.UNREAD
               ? rows.findRow(index)
@@ -125,11 +123,12 @@ public final class InboxEditor {
           && row.successorIndex() == 0
           && row.entry().marks().countQuarantineAcceptances() == 0
           && row.origin().wallMillis() > revokedMillis
-          && view.getSenderStatus(row.source().stream()) == SenderStatus.REVOKED) {
+          && Member.getGenerationOf(row.source().stream().senderIncarnation())
+              == handset.generation()) {
         Long retractedId = contents.findRetractedId(row.entry());
         quarantineRows(row);
         if (retractedId != null && contents.deleteRetraction(row.entry(), retractedId)) {
-          recordOtherRetractions(revocation.index(), retractedId);
+          recordOtherRetractions(handset.index(), retractedId);
         }
       }
     }

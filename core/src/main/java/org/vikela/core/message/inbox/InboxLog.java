@@ -68,9 +68,13 @@ public final class InboxLog {
     membership.addRevocationListener(
         member -> {
           kernel.recordRevocation(member.version());
-          editor.quarantineUnhandledNotes(member);
+          editor.quarantineUnhandledNotes(
+              member, membership.getRoster().getSignedEntry(member).getSigningWallMillis());
         });
     InboxRepair.repairDamage(transaction, rows, contents);
+    if (kernel.isFencedAtBoot()) {
+      membership.getWithdrawnHandsets().visitForgottenRevocations(editor::quarantineUnhandledNotes);
+    }
   }
 
   InboxContents getContents() {

@@ -88,6 +88,7 @@ final class AlertHandlers {
             .put("publisher_name", alert.publisher().name())
             .put("age_s", alert.ageMicros() / Micros.SECOND)
             .put("addressed", alert.addressed())
+            .put("unconfirmed", alert.unconfirmed())
             .put("rung", alert.rung())
             .put("opened", alert.opened());
     if (alert.sentWallMillis() > 0) {

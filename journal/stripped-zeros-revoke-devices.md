@@ -4,8 +4,10 @@ A tester gave the devices `007` and `012` the ids `7` and `12`, as a spreadsheet
 
 **Cause.** The check for a reformatted id required each zero of the known id.
 
-**Fix.** It ignores the known id's leading zeros.
+**Fix.** It also refuses the same number with fewer zeros. A first attempt allowed a prefix there too, and a tester
+showed that it took `nurse7` for `007`.
 
 **Cost.** To replace `007` by a new device `7`, revoke it first.
 
-**Test.** `SyncCommandTest.formattedIdDoesNotReplaceItsPlainNumber`.
+**Test.** `SyncCommandTest.formattedIdDoesNotReplaceItsPlainNumber` and
+`nameThatEndsInTheDigitsOfAPaddedIdIsAnotherDevice`.

@@ -151,7 +151,8 @@ final class RegisterReader {
   private void rejectReformattedId(String number) {
     String digits = number.replaceFirst("^0+(?=.)", "");
     Pattern formatted =
-        Pattern.compile("(.*\\D)?0*" + String.join("\\D*", digits.split("", digits.length())));
+        Pattern.compile(
+            "0*" + digits + "|(.*\\D)?0*" + String.join("\\D*", number.split("", number.length())));
     deviceIds.stream()
         .filter(id -> findPrevious(id).isEmpty() && formatted.matcher(id).matches())
         .findFirst()

@@ -44,6 +44,13 @@ class SyncCommandTest {
   }
 
   @Test
+  void nameThatEndsInTheDigitsOfAPaddedIdIsAnotherDevice() throws IOException {
+    assertThat(runProgram("enroll", "007", "--village", "Kisian")).isZero();
+
+    assertThat(runWithRegister("sync", REGISTER + "nurse7,,Kisian,,\n")).isZero();
+  }
+
+  @Test
   void newRowIsPreviewedThenInvitedOnce() throws IOException {
     String register = REGISTER + "juma,Juma,Kissian,,\n";
     byte[] roster = readRosterBytes();

@@ -66,18 +66,17 @@ class StoreEncryptionTest {
   }
 
   @Test
-  void linkedStoreIsMigratedAtItsTarget() throws IOException {
+  void migrationDeletesOnlyTheStoresFilesBehindALink() throws IOException {
     TestFiles.extractArchive("/org/vikela/node/release-0.3.0.zip", parent.resolve("program"));
     Path link = parent.resolve("program/devices/amina/store");
-    Path target = Files.move(link, Files.createDirectory(parent.resolve("disk")).resolve("store"));
-    Files.createSymbolicLink(link, link.getParent().relativize(target));
-    assertThat(TestFiles.listFilesWithText(target, "pending 1")).isNotEmpty();
+    Path target = Files.move(link, parent.resolve("disk"));
+    Files.createSymbolicLink(link, Files.createSymbolicLink(parent.resolve("link"), target));
+    Path report = Files.createFile(target.resolve("report.csv"));
 
     disk.openEncryptedStore(link).close();
 
-    assertThat(TestFiles.listFilesWithText(target.getParent(), "pending 1")).isEmpty();
-    assertThat(link.toRealPath()).isEqualTo(target.toRealPath());
-    assertThat(target.resolve(Database.FILE_NAME)).isNotEmptyFile();
+    assertThat(target.toFile().listFiles()).containsExactly(report.toFile());
+    assertThat(link.resolve(ChunkFiles.DIRECTORY_NAME)).isNotEmptyDirectory();
   }
 
   @Test

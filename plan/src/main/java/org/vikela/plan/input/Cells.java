@@ -65,16 +65,17 @@ final class Cells {
     }
   }
 
-  /** Throws if the time in {@code column} is before 06:00, and it and {@code endSlot} may be PM. */
-  static void rejectAmbiguousStart(CsvRow row, String column, int endSlot) {
-    int slot = parseSlot(row, column);
-    if (slot < MIN_DAYTIME_SLOT
-        && endSlot < Slots.PER_DAY / 2
-        && !normalizeTime(row, column).contains("a")) {
+  /** Throws if an event starts before 06:00, and both its start and its end may be PM. */
+  static void rejectAmbiguousStart(CsvRow row, int startSlot, int endSlot) {
+    int afternoonSlot = startSlot + Slots.PER_DAY / 2;
+    if (startSlot < MIN_DAYTIME_SLOT
+        && !normalizeTime(row, "start").contains("a")
+        && (endSlot < Slots.PER_DAY / 2
+            || (afternoonSlot < endSlot && normalizeTime(row, "end").contains("p")))) {
       throw row.createFieldError(
-          column,
+          "start",
           "is at night; write %s for the afternoon, or the text AM after it"
-              .formatted(Slots.formatTime(slot + Slots.PER_DAY / 2)));
+              .formatted(Slots.formatTime(afternoonSlot)));
     }
   }
 

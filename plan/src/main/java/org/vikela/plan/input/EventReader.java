@@ -42,9 +42,7 @@ record EventReader(SiteReader siteReader, Distances distances, Assumptions assum
     if (endSlot <= startSlot) {
       throw row.createFieldError("end", "is not after the start, " + Slots.formatTime(startSlot));
     }
-    if (row.hasValue("start")) {
-      Cells.rejectAmbiguousStart(row, "start", endSlot);
-    }
+    Cells.rejectAmbiguousStart(row, startSlot, endSlot);
     List<Site> sites = siteReader.getSites();
     IntPredicate attends = parseVillages(row, site, isMarket);
     double defaultShare =

@@ -42,9 +42,9 @@ class ProgrammeReaderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"markets", "meetings"})
-  void eventBeforeSixIsRefusedUnlessItSaysAm(String sheet) throws IOException {
-    writeSheet(sheet, "village,days,start,end\nKilima,Mon,2:00,4:00");
+  @CsvSource({"markets, 4:00", "meetings, 4:00", "markets, 4:00 PM"})
+  void eventBeforeSixIsRefusedUnlessItSaysAm(String sheet, String end) throws IOException {
+    writeSheet(sheet, "village,days,start,end\nKilima,Mon,2:00," + end);
     assertThatThrownBy(() -> readProgramme(directory))
         .hasMessageContainingAll(sheet + ".csv:2: start '2:00'", "write 14:00");
 

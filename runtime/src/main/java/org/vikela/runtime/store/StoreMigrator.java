@@ -45,11 +45,9 @@ final class StoreMigrator {
   private final Path newDirectory;
   private final Path oldDirectory;
 
-  /** If {@code path} is a symbolic link, its target is swapped, and is absent meanwhile. */
-  StoreMigrator(StorePorts ports, Path path) throws IOException {
+  StoreMigrator(StorePorts ports, Path directory) {
     this.ports = ports;
-    directory =
-        Files.isSymbolicLink(path) ? path.resolveSibling(Files.readSymbolicLink(path)) : path;
+    this.directory = directory;
     newDirectory = directory.resolveSibling(directory.getFileName() + ".format2");
     oldDirectory = directory.resolveSibling(directory.getFileName() + ".format1");
   }
@@ -125,7 +123,7 @@ final class StoreMigrator {
 
   private void fillNewDirectory(@Nullable DataKey key, Copy copy) throws IOException {
     LOG.debug("Migrating the store in {}", directory);
-    DurableFiles.deleteRecursively(oldDirectory);
+    deleteOldStore();
     DurableFiles.deleteRecursively(newDirectory);
     RowCipher cipher = key == null ? RowCipher.NONE : RowCipher.create(key);
     try (SqliteStore target = new SqliteStore(ports, newDirectory, cipher)) {
@@ -145,6 +143,21 @@ final class StoreMigrator {
   private void finishSwap() throws IOException {
     if (isSwapPending()) {
       moveDirectory(newDirectory, directory);
+    }
+    deleteOldStore();
+  }
+
+  /** The old directory may be a symbolic link, whose target may also hold unrelated files. */
+  private void deleteOldStore() throws IOException {
+    String[] names = oldDirectory.toFile().list();
+    if (names != null) {
+      for (String name : names) {
+        if (FILE_NAMES.stream().anyMatch(name::startsWith)
+            || name.equals(ChunkFiles.DIRECTORY_NAME)
+            || name.equals(RepairReserve.FILE_NAME)) {
+          DurableFiles.deleteRecursively(oldDirectory.resolve(name));
+        }
+      }
     }
     DurableFiles.deleteRecursively(oldDirectory);
   }

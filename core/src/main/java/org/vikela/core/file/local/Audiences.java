@@ -65,7 +65,9 @@ final class Audiences {
       rosterVersion = membership.getVersion();
       namesByIndex.clear();
       for (Member member : membership.listMembers()) {
-        namesByIndex.putIfAbsent(member.villageIndex(), member.enrolment().village());
+        if (member.isActiveDevice()) {
+          namesByIndex.putIfAbsent(member.villageIndex(), member.enrolment().village());
+        }
       }
     }
     return namesByIndex;

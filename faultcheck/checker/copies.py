@@ -1,6 +1,7 @@
 """Promise 4: the copies of a note or title, in snapshots of all disks."""
 
 from collections import Counter
+from math import inf
 
 from .record import may_have_expired
 
@@ -75,7 +76,7 @@ def find_missing_handover_copies(record):
                 or record.list_showings(note, time)
                 or may_have_expired(note, time)
                 or record.list_losses(taker, start, time)
-                or note.list_versions(state="undeliverable")
+                or record.may_have_failed(note, inf)
                 or may_hold_copy(record, snapshot, taker, note)
             ):
                 yield note, taker, end, time

@@ -61,8 +61,7 @@ def find_overtaken_notes(record):
         if entries := record.list_showings(note):
             time = min(entry.latest for entry in entries)
             for earlier in list_predecessors(record, note):
-                failures = earlier.list_versions(state="undeliverable")
-                has_failed = any(version.earliest < time for version in failures)
+                has_failed = record.may_have_failed(earlier, time)
                 is_shown = record.list_showings(earlier, time)
                 if not (is_shown or has_failed or may_have_expired(earlier, time)):
                     yield note, entries, earlier

@@ -64,6 +64,9 @@ def has_cause(record, call):
         return not polls[-1]["roster_current"]
     if status == 409 and call["operation"] in CONDITIONAL_OPERATIONS:
         return True
+    if status == 403 and call["operation"] == "import":
+        destination = record.notes[call["id"]].first["destination"]
+        return bool(record.list_losses(destination, end=time, kind="replace"))
     if status == 404:
         is_deleted = record.may_be_deleted("delete_entry", call.get("id"), time)
         return is_deleted or follows_disk_loss(record, call)

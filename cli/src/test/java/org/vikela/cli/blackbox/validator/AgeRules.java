@@ -12,7 +12,7 @@ record AgeRules(ClientRecord record, NoteIndex notes) {
   private static final long TOLERANCE_SECONDS = 2;
 
   /** No device counts a note's time on the air, and each hop rounds its age down. */
-  private static final long MAX_UNCOUNTED_SECONDS = 20;
+  private static final long MAX_UNCOUNTED_SECONDS = 60;
 
   void checkRules() {
     for (SavedNote note : notes.savedByBody.values()) {

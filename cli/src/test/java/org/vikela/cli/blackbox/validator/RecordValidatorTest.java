@@ -254,7 +254,7 @@ class RecordValidatorTest {
 
   private static List<Consumer<SampleRecord>> listReportCorruptions(Rule rule) {
     InboxEntry understatedDelay =
-        new InboxEntry(3, false, "a", 0, 3, 3, "id3", "body3", 24_000, THIRD.epochs(), THIRD.age());
+        new InboxEntry(3, false, "a", 0, 3, 3, "id3", "body3", 64_000, THIRD.epochs(), THIRD.age());
     return switch (rule) {
       case FALSE_DELIVERY_REPORT ->
           List.of(

@@ -110,6 +110,27 @@ class FacilityAttachmentOutcomeTest extends FacilityFixture {
     assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
   }
 
+  @Test
+  void lateFirstReceiptOfAnAttachmentLeavesItsNoteConfirmed() {
+    long messageId = sendReferral();
+    network.runSessions(worker, carrier);
+    copyTextOnly(worker, dayNurse);
+    network.runSessions(dayNurse, nightNurse);
+    copyTextOnly(worker, nightNurse);
+    network.runSessions(carrier, dayNurse);
+    network.runFor(4 * Micros.DAY);
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
+
+    network.runSessions(dayNurse, worker);
+    worker.boot();
+
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
+    assertThat(getSentState(messageId)).isEqualTo(AttachmentState.EXPIRED_UNCONFIRMED);
+    network.runSessions(dayNurse, nightNurse, worker);
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
+    assertThat(getSentState(messageId)).isEqualTo(AttachmentState.DELIVERED);
+  }
+
   private long sendReferral() {
     return TestAttachments.sendReferral(
         worker, CLINIC, TestAttachments.createPhoto("wound.jpg", 100));

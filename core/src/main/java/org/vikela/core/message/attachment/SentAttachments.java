@@ -193,15 +193,18 @@ public final class SentAttachments {
     return sent == null || sent.confirmed() ? null : sent.messageId();
   }
 
-  /** Does nothing unless {@code hash} is that of the receipt for an own fragment. */
-  public void reportDelivered(ReceiptHash hash) {
+  /**
+   * Does nothing unless {@code hash} is that of the receipt for an own fragment. If {@code
+   * secondReceiptRequired}, only {@link #reportReplicated} confirms the fragment.
+   */
+  public void reportDelivered(ReceiptHash hash, boolean secondReceiptRequired) {
     removeSealedForm(
         hash,
         (set, sent) -> {
           transaction.put(
               MessageTables.SENT_FRAGMENT, sent.encodeKey(), sent.withReceipt().encode());
           Slot slot = set.slots.get(sent.position());
-          if (slot != null) {
+          if (slot != null && !secondReceiptRequired) {
             slot.confirmed.set(sent.index());
           }
         });

@@ -243,10 +243,17 @@ public final class FacilityOutbox {
     }
     for (Copy fragment : new ArrayList<>(buffer.getOwnFragments(facility))) {
       if (receipt.coversCopy(fragment) && !isOfAnotherAttachment(fragment, receipt)) {
-        sentAttachments.reportDelivered(fragment.getHash());
+        sentAttachments.reportDelivered(fragment.getHash(), false);
         pending.discardCopy(fragment.getHash());
       }
     }
+  }
+
+  /** The first receipt of such a fragment would make its note unconfirmed again. */
+  boolean isFragmentOfConfirmedNote(ReceiptHash hash) {
+    Long messageId = sentAttachments.findMessageId(hash);
+    OutboxEntry entry = messageId == null ? null : log.findEntry(messageId);
+    return entry != null && findReplication(entry) == Replication.CONFIRMED;
   }
 
   /** Key tags collide. Release 0.4.0 deleted a sealed form's row at its first receipt. */

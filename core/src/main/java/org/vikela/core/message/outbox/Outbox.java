@@ -281,7 +281,7 @@ public final class Outbox {
 
   /** Reports delivery if {@code hash} is that of the receipt for a note of this outbox. */
   public void reportDelivered(ReceiptHash hash) {
-    sentAttachments.reportDelivered(hash);
+    sentAttachments.reportDelivered(hash, facilities.isFragmentOfConfirmedNote(hash));
     SentNote note = log.findByHash(hash);
     // A destination that lacks cancellation issues a receipt for a placeholder.
     if (note != null

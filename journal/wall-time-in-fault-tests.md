@@ -12,7 +12,8 @@ only `StoreCrashTest` among them had failed.
 | `ReplayFaultIT`, `ViolationReportIT` | Saving, a kill and a restart had to fit in 15 or 20 wall seconds. | The whole run is killed, which stops its clock, and the saving has twice the time. |
 
 No rule, seed, rate or lifetime changed. On two shared cores, the black box's first run then passed with a slowest save
-of 131 s, beyond the end of the old scenario.
+of 131 s, beyond the end of the old scenario. A repeat had no unresolved item either, but three ages were 21 s low, which
+failed a trial limit of 20 s; see [black-box-excuses](black-box-excuses.md).
 
 **Cost.** `BlackBoxIT` takes 3 minutes longer, mostly idle. Stopping the cluster when all items had resolved would save
 that, but `check` would then judge an incomplete run. A machine that lags by more than the tail can still fail.

@@ -20,10 +20,10 @@ A temporary script killed or paused random replayers, device hosts and whole mac
 machine's downtime lasted 0.3 to 2.2 failure timeouts. "Idle" is the longest time with no fault in progress in which no
 checkpoint or history changed on any machine.
 
-| Scenario; seeds | Commit | Machines × replayers | Timeout, s | Faults | Wall time, s | Idle, s |
+| Scenario; seeds | Build | Machines × replayers | Timeout, s | Faults | Wall time, s | Idle, s |
 | --- | --- | --- | --- | --- | --- | --- |
-| `long`; 31 | `7fdfb8ed` | 20 × 1 | 20 | 47 | 1,649 | 3 |
-| `small`; 1-3 | `7fdfb8ed` | 4 × 2 | 2 | 14 each | 168-224 | 1 |
+| `long`; 31 | Before the fixes below | 20 × 1 | 20 | 47 | 1,649 | 3 |
+| `small`; 1-3 | Before the fixes below | 4 × 2 | 2 | 14 each | 168-224 | 1 |
 | `small`; 11-13 | With the fixes below | 4 × 2 | 2 | 52-60 | 274-375 | 1 |
 | `wide`; 32 | With the fixes below | 16 × 2 | 5 | 25 | 222 | 2 |
 | `wide`; 33 | With the fixes below | 16 × 3 | 5 | 72 | 285 | 1 |

@@ -63,7 +63,7 @@ Flash damage, retention, eviction, energy, forwarders, ODK, the PIN and uplinks 
 ## Review of the corrected rules
 
 A second model, which wrote neither the product nor the validator, compared the first four corrections with the manual.
-**The run was not repeated after four of the five defects were fixed, so its only verdict is the failure at `baa68f5d`.**
+**The only verdict on four machines is the failure at `baa68f5d`.** [The repeat](#the-repeat-on-one-machine) used one.
 
 | Correction | By the manual | Change after the review |
 | --- | --- | --- |
@@ -78,5 +78,49 @@ The stricter rules give the same violation counts on all three earlier records.
 
 `fb483a52` made a member append `elsewhere` for a fenced sender's earlier incarnation. Facility burn seed 17 with
 cancellations then failed: the entry covered a note that was cancelled, or that no member had shown. A false entry
-is worse than a missing one, so the commit is reverted, and [a later change](fenced-sender-no-elsewhere.md) fixed that finding. The four-machine run has not been
-repeated since the other fixes.
+is worse than a missing one, so the commit is reverted, and [a later change](fenced-sender-no-elsewhere.md) fixed that finding.
+
+## The repeat on one machine
+
+The temporary scripts were not kept, so a model wrote [`faultcheck`](../faultcheck/README.md) from the design above and the manual.
+It has the same size, rate and fault counts, and 38 rules, among them one for each of the five defects. A "machine" is a
+group of processes. **Its power loss is only a reboot, which keeps unsynced writes.** Clock steps come from libfaketime, full
+disks from tmpfs, and packet loss from the relay. The machine had 32 cores and a load average of 40 to 160.
+
+Seeds 1 to 6 ran on builds from `fb8234da` on, and found three defects:
+
+| Seed | Defect | State |
+| --- | --- | --- |
+| 2 | [A revoked handset's note stayed `pending`](withdrawn-sender-stays-pending.md) | Fixed |
+| 4 | [A listing was `confirmed` for a photo that one member had](outbox-listing-mixes-two-instants.md) | Fixed |
+| 4 | [A photo was `delivered` before it was whole](split-attachment-reported-delivered.md) | **Open.** Its rule is unchanged, so a run can fail on it. |
+
+### Results after the two fixes
+
+| Commit | Seed | Notes | For the facility | Erasures | Handed over | Gaps | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `5c07866a` | 1 | 2,003 | 818 | 325 | 45 | 128 | 0 |
+| `5c07866a` | 2 | 2,037 | 838 | 336 | 36 | 52 | 0, after the last correction below |
+| `5c07866a` | 4 | 2,001 | 784 | 346 | 45 | 124 | 0 |
+| `5c07866a` | 7 | 2,166 | 910 | 350 | 56 | 187 | 0 |
+
+At `5c07866a` the disk scan found 6,271 of the 6,480 texts and attachments that senders still listed, so it would miss about 3% of unerased ones.
+
+### Rules changed after a run
+
+Each alarm was first traced in its record. The model that made these changes also wrote the rules and the two fixes.
+
+| Alarm | Why it was false |
+| --- | --- |
+| A sender had no copy of a `saved` note | It was readdressed, and `inspect` lists its new sealed id. Any unknown id now passes for a note to a reset device. |
+| An attachment was `delivered` before its text | The destination had all of it. Only delivered notes are judged. |
+| A restored directory had too many tokens | Its node had not yet opened it. |
+| Members' tombstones had different marks | A deleted entry takes no marks. |
+| A member's attachment stayed `pending` | It had expired with no whole copy, or both disks of its second receipt were lost. [Both are documented](../docs/facilities.md). |
+| An attachment stayed `saved` | The destination had deleted its note, so it waits for its expiry. |
+| A restored sender stayed `pending`, with every member having the note | It had lost the second receipt, and routes its copy again after a third of the lifetime. Other senders must get one. |
+| A revoked sender was `unconfirmed` before expiry | A withdrawn handset reports its pending notes. |
+| `confirmed` became `unconfirmed` | An attachment's late receipt called for a second one. The rule requires that new delivery. |
+| Statuses 400, 403 and 404, and responses that were cut short | Each now needs its cause in the record: a deletion, lost disk, revocation, replacement, fence or changed note. |
+| A note was overtaken, or its taker had no copy | It was for a reset destination, and a deletion or restore removed it before a poll saw its outcome. |
+| A note was overtaken (seed 2 at `5c07866a`) | It was cancelled and deleted between two polls. The cancellation's answer now counts. |

@@ -50,13 +50,13 @@ def find_unmarked_repeats(record):
 
 def find_shown_cancellations(record):
     """Only a backup from before the cancellation, without the later counter, sends the note."""
-    for note, version in record.list_note_versions(state="cancelled"):
-        for entry in record.list_showings(note):
+    for note, time in record.cancellation_times.items():
+        for entry in record.list_showings(note) if note else []:
             if not any(
                 loss["counter"] != "kept"
-                and record.is_erased(note.node, version.latest, loss["end"])
+                and record.is_erased(note.node, time, loss["end"])
                 and not record.is_erased(note.node, note.latest, loss["end"])
-                for loss in record.list_losses(note.node, version.latest, entry.latest)
+                for loss in record.list_losses(note.node, time, entry.latest)
             ):
                 yield note, entry
 

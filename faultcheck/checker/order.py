@@ -45,7 +45,7 @@ def list_predecessors(record, note):
     return [
         earlier
         for earlier in stream[: stream.index(note)]
-        if not earlier.list_versions(state="cancelled")
+        if earlier not in record.cancellation_times
         and not record.is_erased(note.node, earlier.latest, note.latest)
     ]
 

@@ -31,6 +31,10 @@ class Record:
         self.sends = defaultdict(list)
         for call in self.events["send"]:
             self.sends[call["request"]["digest"]].append(call)
+        self.cancellation_times = {
+            note: version.latest
+            for note, version in self.list_note_versions(state="cancelled")[::-1]
+        } | {self.notes.get(c["id"]): c["end"] for c in self.list_events("cancel", status=200)}
         self.streams = defaultdict(list)
         for note in self.notes.values():
             self.streams[note.node, note.first["destination"]].append(note)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.vikela.core.message.NoteFixture.restoreAndBoot;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,8 +42,13 @@ class ForgottenRevocationTest extends FacilityFixture {
           .replace(
               nightNurse.getIdentity().getMember().enrolment(),
               new PrivateKeys(new byte[32]).getPublicKeys());
+    } else if (variant.equals("remove")) {
+      authority.getAuthority().removeFacilityMembers(CLINIC, List.of(nightNurse.getDeviceId()));
     } else {
       authority.revokeDevice(nightNurse);
+    }
+    for (int count = 0; variant.equals("oldest") && count < 100; count++) {
+      authority.replaceHandset(secondCarrier);
     }
     authority.pushRoster(dayNurse);
     if (variant.equals("upgrade")) {
@@ -55,7 +61,14 @@ class ForgottenRevocationTest extends FacilityFixture {
 
     network.runSessions(nightNurse, dayNurse, nightNurse);
 
-    assertThat(readEntries(dayNurse)).containsExactly("referral");
+    assertThat(readEntries(dayNurse)).as("the restored inbox").containsExactly("referral");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"remove", "oldest"})
+  @ExpectedToFail(message = "the restored inbox")
+  void memberTakesNoDeletionFromAFormerMemberThatItsCounterLacks(String variant) {
+    memberTakesNoDeletionFromAWithdrawnMember(variant);
   }
 
   @Test

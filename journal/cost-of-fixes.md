@@ -1,15 +1,18 @@
 # What the fixes after 0.4.0 cost
 
-One run of `simulate` on `scenario generate district --seed 34` for each commit, with defaults. Neither had a violation.
-That scenario has no facilities or faults, so it does not measure what their fixes cost.
+Runs of `simulate` on `scenario generate district --seed 34`, with defaults. For `46df0419`, the seeds 1 to 3 of
+`simulate` show the noise; the other commits ran seed 1. No run had a violation. That scenario has no facilities or
+faults; [the wipes](facility-wipes.md) measure those.
 
-| | `46df0419` | `301fe67e` |
-| --- | --- | --- |
-| Urgent notes within 24 h, over the oracle's | 0.927 | 0.927 |
-| Within 72 h | 0.992 | 0.991 |
-| Discovery and transfer power, mW | 3.9, 2.1 | 3.9, 2.0 |
-| A session's control bytes, p50 and p99 | 6,815, 42,751 | 6,751, 43,007 |
-| A device's state in MB, p50 and p99 | 2.31, 12.08 | 2.32, 12.21 |
-| Unmet requests, of 4,179 | 528 | 605 |
+| | `46df0419` | `301fe67e` | `2bb24c43` |
+| --- | --- | --- | --- |
+| Urgent notes within 24 h, over the oracle's | 0.927 to 0.930 | 0.927 | 0.929 |
+| Within 72 h | 0.991 to 0.992 | 0.991 | 0.992 |
+| Discovery power, mW | 3.9 | 3.9 | 3.9 |
+| Transfer power, mW | 2.0 to 2.1 | 2.0 | 2.0 |
+| A session's control bytes, p50 | 6,783 to 6,815 | 6,751 | 6,815 |
+| A device's state in MB, p50 | 2.30 to 2.31 | 2.32 | 2.31 |
+| Unmet requests, of 4,179 | 528 to 543 | 605 | 569 |
 
-The rise in unmet requests was not traced to a fix.
+The rise in unmet requests is outside that range, and was not traced to a fix. It is not the rule that lets one download
+take another's space: without it, `2bb24c43` also leaves 569 unmet. A run does not report the use of caches.

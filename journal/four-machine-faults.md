@@ -100,9 +100,16 @@ Seeds 1 to 6 ran on builds from `fb8234da` on, and found three defects:
 | Commit | Seed | Notes | For the facility | Erasures | Handed over | Gaps | Violations |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | `5c07866a` | 1 | 2,003 | 818 | 325 | 45 | 128 | 0 |
-| `5c07866a` | 2 | 2,037 | 838 | 336 | 36 | 52 | 0, after the last correction below |
+| `5c07866a` | 2 | 2,037 | 838 | 336 | 36 | 52 | 0, after a correction below |
 | `5c07866a` | 4 | 2,001 | 784 | 346 | 45 | 124 | 0 |
 | `5c07866a` | 7 | 2,166 | 910 | 350 | 56 | 187 | 0 |
+
+**Seed 8 at `63c54bdc` had one violation, which is open.** A member deleted a note within a second of its attachments' arrival.
+The sender kept it `pending`, with the attachments `delivered`, although every member had its tombstone. No poll saw them whole,
+so this is probably the third defect again, or their only holder was the member who was wiped 20 s later. The record cannot tell.
+
+As a control, release 0.4.0 with seed 2 broke three rules: unmarked repeats, a missing quarantine, and a revoked sender's `pending` note.
+These were not traced.
 
 At `5c07866a` the disk scan found 6,271 of the 6,480 texts and attachments that senders still listed, so it would miss about 3% of unerased ones.
 
@@ -124,3 +131,4 @@ Each alarm was first traced in its record. The model that made these changes als
 | Statuses 400, 403 and 404, and responses that were cut short | Each now needs its cause in the record: a deletion, lost disk, revocation, replacement, fence or changed note. |
 | A note was overtaken, or its taker had no copy | It was for a reset destination, and a deletion or restore removed it before a poll saw its outcome. |
 | A note was overtaken (seed 2 at `5c07866a`) | It was cancelled and deleted between two polls. The cancellation's answer now counts. |
+| A gap came before expiry (0.4.0) | An unfenced image showed it for a note that it once had, which [no device can know](../docs/promises.md#what-no-device-can-know). |

@@ -96,10 +96,13 @@ def find_unmarked_reordering(record):
 
 
 def find_early_gaps(record):
+    """An image that has not yet fenced may show a gap for a note that its device once had."""
     for note, entries in index_placeholders(record).items():
         for entry in entries:
             if entry.first["kind"] == "gap" and not may_have_expired(note, entry.latest):
-                yield note, entry
+                showings = [e for e in record.list_showings(note) if e.node == entry.node]
+                if not any(record.is_rolled_back(e.node, e.latest, entry) for e in showings):
+                    yield note, entry
 
 
 def find_false_elsewhere_entries(record):

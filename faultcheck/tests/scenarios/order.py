@@ -56,3 +56,12 @@ def reuse_sequence_on_image(sample, entry_epoch):
     sample.send_note("2", "ward", sequence=1, epoch=7)
     sample.show_note("m1", "2")
     sample.show_note("m2", "2", "elsewhere", epoch=entry_epoch)
+
+
+@check_rule(order.find_early_gaps, "restored", "kept")
+def release_gap_after_restore(sample, counter):
+    sample.save_backup("b")
+    sample.send_note("1")
+    sample.show_note("b", "1")
+    sample.lose_disk("b", "restore", counter)
+    sample.show_note("b", "1", "gap")

@@ -19,6 +19,7 @@ only the commits that it erased. The workloads, faults and seeds are unchanged.
 | Every member lacked a confirmed note, if each holder had had some disk fault | Each holder's entry was erased, or she left |
 | No entry for a predecessor of a note marked `out_of_order` | A fault erased that predecessor from its sender |
 | A held-back note never appeared, if no sender awaited its second receipt | Every member shows it |
+| Any copy of a shown note, and any at a revoked device, stayed 3 more days | Every device is checked, and each copy has only its own grace period. `vikela check` gives none to a sender that kept its copy past the second receipt. |
 | The last copy was evicted after any two disk faults | Two different custodians lost their custody by a fault |
 | Anything about a title whose publisher had ever been replaced | Only the replaced handset's titles are exempt |
 | `undeliverable` after any reset since the first sealing, or any roster change ever | The cause that it names, after the incarnation that the present form addresses |
@@ -50,7 +51,7 @@ The first carrier check was itself wrong in seed 1593: it allowed no second sess
 | `undeliverable` with `destination_reset` for a note that was never shown | The sender cannot tell it from one that the lost disk showed. |
 | A tombstone counts as a copy | That is the meaning of a [second receipt](../docs/facilities.md#two-receipts). |
 | A live note has its second receipt, but stays `pending` (facility seeds 1763 and 1919, with cancellations) | Only if every member has its tombstone, and no present member's disk ever had one of its attachments, so that [none may sign for it](deleted-facility-note-confirms-attachment.md). |
-| A copy outlives its expiry (facility seeds 2334, 2394 and 2581) | Only if a member has shown its note, or its holder is revoked, and only for the [grace period](facility-wipes.md#the-grace-period). |
+| A copy outlives its expiry (facility seeds 2334, 2394 and 2581) | Only if a member has shown its note, or its holder is its revoked sender, and never at a sender that says `confirmed`. It must be gone 12 hours after its own [grace period](facility-wipes.md#the-grace-period). |
 | A carrier's note is refused by a restored image (seed 2212) | Only if the image predates the fence that the note addresses. It cannot know whether that incarnation has shown the note. |
 | Two custodian losses of any age | A device's age clock stops in these runs' pauses, so its 7 days of evidence have no bound in true time. |
 | A device with a due fence is not read while its disk is full | The injected fault refuses every commit, and an answer from the unfenced store could be wrong. |

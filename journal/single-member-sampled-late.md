@@ -7,4 +7,5 @@
   than two members, and the sender knew it.
 - **Cost:** None.
 - **Test:** `BurnTest.soleReceiptInTheStepOfARemovalIsTruthful`. Since [copies have a grace period](facility-wipes.md#the-grace-period),
-  seed 556 passes without reaching this case, and seed 558 reaches it.
+  seed 556 passes without reaching this case, and still runs. A review found that its replacement, seed 558, did not
+  reach it either. Seed 611 does, and the test now asserts an event for the case itself.

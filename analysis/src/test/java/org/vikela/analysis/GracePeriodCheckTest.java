@@ -8,6 +8,7 @@ import static org.vikela.analysis.HistoryBuilder.toMicros;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.analysis.finding.Rule;
 import org.vikela.history.CommitEvent;
 import org.vikela.history.CommitEvent.OutboxState;
@@ -29,19 +30,9 @@ class GracePeriodCheckTest extends CheckFixture {
   })
   void onlyTheSenderOrACarrierOfAShownNoteHasAGracePeriod(
       int holder, boolean shown, double savedHours, double ttlHours, boolean valid) {
-    history.facilities.add(new FacilityInfo("clinic", List.of(MEMBER, 2), 2));
-    history.addCommit(
-        SENDER,
-        savedHours,
-        new CommitEvent.NoteSaved(
-            MESSAGE_ID, FACILITY, 1, 1, 1, true, toMicros(ttlHours), 4, BODY_DIGEST),
-        createTokenChange(MESSAGE_ID, 4, TokenCause.CREATED));
+    saveNote(savedHours, ttlHours);
     if (shown) {
-      CommitEvent.NoteShown entry =
-          new CommitEvent.NoteShown(
-              1, MESSAGE_ID, SENDER, 1, 1, BODY_DIGEST, CommitEvent.StatedAge.UNKNOWN);
-      history.addCommit(
-          MEMBER, savedHours + 1, new CommitEvent.FacilityNoteShown(FACILITY, entry, false));
+      showNote(MEMBER, savedHours + 1);
     }
     CommitEvent expiry = new CommitEvent.OutboxChanged(MESSAGE_ID, OutboxState.EXPIRED_UNCONFIRMED);
     if (holder == SENDER) {
@@ -62,6 +53,45 @@ class GracePeriodCheckTest extends CheckFixture {
           createTokenChange(MESSAGE_ID, 0, TokenCause.DROPPED));
     }
 
+    assertVerdict(valid);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void senderWithASecondReceiptHasNoGracePeriod(boolean dropped) {
+    saveNote(125.5, 100);
+    showNote(MEMBER, 126);
+    showNote(2, 127);
+    history.addCommit(
+        SENDER, 128, new CommitEvent.OutboxChanged(MESSAGE_ID, OutboxState.DELIVERED));
+    CommitEvent receipt = new CommitEvent.NoteReplicated(MESSAGE_ID);
+    if (dropped) {
+      history.addCommit(SENDER, 129, receipt, createTokenChange(MESSAGE_ID, 0, TokenCause.DROPPED));
+    } else {
+      history.addCommit(SENDER, 129, receipt);
+    }
+
+    assertVerdict(dropped);
+  }
+
+  private void saveNote(double savedHours, double ttlHours) {
+    history.facilities.add(new FacilityInfo("clinic", List.of(MEMBER, 2), 2));
+    history.addCommit(
+        SENDER,
+        savedHours,
+        new CommitEvent.NoteSaved(
+            MESSAGE_ID, FACILITY, 1, 1, 1, true, toMicros(ttlHours), 4, BODY_DIGEST),
+        createTokenChange(MESSAGE_ID, 4, TokenCause.CREATED));
+  }
+
+  private void showNote(int member, double hours) {
+    CommitEvent.NoteShown entry =
+        new CommitEvent.NoteShown(
+            1, MESSAGE_ID, SENDER, 1, 1, BODY_DIGEST, CommitEvent.StatedAge.UNKNOWN);
+    history.addCommit(member, hours, new CommitEvent.FacilityNoteShown(FACILITY, entry, false));
+  }
+
+  private void assertVerdict(boolean valid) {
     if (valid) {
       assertNoViolation();
     } else {

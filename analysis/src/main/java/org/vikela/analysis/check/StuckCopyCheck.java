@@ -79,7 +79,10 @@ final class StuckCopyCheck {
         arrivalMicros = holding.startMicros();
         receiver = holding.device();
       }
-      long graceMicros = computeGraceMicros(note, holding.device(), shownMicros);
+      long graceMicros =
+          holding.device() == note.getSender() && isKeptPastSecondReceipt(note, holdings)
+              ? 0
+              : computeGraceMicros(note, holding.device(), shownMicros);
       // A facility's member may hold a note back, or carry it to another member.
       long limitMicros =
           Math.max(
@@ -100,6 +103,18 @@ final class StuckCopyCheck {
                     .computeLostMicros(arrivalMicros - Micros.PER_HOUR)) {
       report(receiver, arrivalMicros, "received ", note);
     }
+  }
+
+  /** The commit of a second receipt drops the sender's copy. Only a restore can bring it back. */
+  private static boolean isKeptPastSecondReceipt(
+      OutboxNote note, List<NoteTrace.Holding> holdings) {
+    long replicatedMicros = note.getReplicatedMicros();
+    return holdings.stream()
+        .anyMatch(
+            holding ->
+                holding.device() == note.getSender()
+                    && holding.startMicros() <= replicatedMicros
+                    && replicatedMicros < holding.endMicros());
   }
 
   /** Only the sender keeps an expired note for a facility that no member has shown. */

@@ -112,7 +112,13 @@ class BurnTest {
   /** A roster import leaves one member, who issues a sole receipt in the same step. */
   @Test
   void soleReceiptInTheStepOfARemovalIsTruthful() {
-    assertThat(FacilityRun.runSeed(558)).containsKey("replication SINGLE_MEMBER");
+    assertThat(FacilityRun.runSeed(611)).containsKey("sole receipt in the step of a removal");
+  }
+
+  /** The checker once rejected a sole receipt in this seed. */
+  @Test
+  void promisesHoldAcrossMemberRemovals() {
+    assertThat(FacilityRun.runSeed(556)).containsKey("key rotated");
   }
 
   /** In each seed a sender once named a placeholder's successor as its oldest pending note. */

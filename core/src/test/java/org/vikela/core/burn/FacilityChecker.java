@@ -9,10 +9,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.Internals;
 import org.vikela.core.Services;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.ProgramAuthority;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.Messages;
 import org.vikela.core.message.api.FacilityEvent;
 import org.vikela.core.message.api.InboxEntry;
@@ -22,6 +24,7 @@ import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.api.StoredCopy;
 import org.vikela.core.message.api.UndeliverableReason;
+import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.platform.AuditEvent;
 import org.vikela.core.platform.WriteBatch;
 import org.vikela.core.testing.NetworkObserver;
@@ -29,6 +32,11 @@ import org.vikela.core.testing.TestDevice;
 
 /** Checks the promises about a facility's notes after every commit. */
 final class FacilityChecker implements NetworkObserver {
+  private static final long MAX_GRACE_MICROS = 3 * Micros.DAY;
+
+  /** A carrier sweeps every 4 hours, and commits the result within 8 more. */
+  private static final long CLEANUP_MICROS = 12 * Micros.HOUR;
+
   final FacilityAttachmentChecker attachments;
   private final World world;
   private final List<FacilityNote> notes;
@@ -162,10 +170,41 @@ final class FacilityChecker implements NetworkObserver {
         && attachments.hasUnreceivedAttachment(note, members);
   }
 
-  /** Returns whether {@code copy} is, or is a fragment of, a note that a member has shown. */
-  boolean isOfShownNote(StoredCopy copy) {
+  /**
+   * Returns whether {@code device} may still hold {@code copy}, a note or fragment, after {@code
+   * idleMicros} without a fault or a new note. Faults stop age clocks, so the copy's stored expiry
+   * gives the exact limit, and {@code idleMicros} bounds it in true time.
+   */
+  boolean isInGracePeriod(TestDevice device, StoredCopy copy, long idleMicros) {
     FacilityNote note = notesByCopyId.get(copy.messageId());
-    return note != null && !note.holders.isEmpty();
+    if (note == null || !hasGracePeriod(device, note)) {
+      return false;
+    }
+    long ttlMicros = note.request.ttlMicros();
+    long allowanceMicros = Math.min(ttlMicros, MAX_GRACE_MICROS) + CLEANUP_MICROS;
+    long ageMicros =
+        device.read(services -> Internals.getKernel(services).getClock().getAgeMicros());
+    return idleMicros < ttlMicros + allowanceMicros
+        && CopyBuffer.readCopies(device.getStore()).stream()
+            .anyMatch(
+                stored ->
+                    stored.getMessageId() == copy.messageId()
+                        && ageMicros < stored.getExpiryMicros() + allowanceMicros);
+  }
+
+  /** An enrolled sender has met the members, so only a revoked one can retain an unshown note. */
+  boolean hasGracePeriod(TestDevice device, FacilityNote note) {
+    if (!device.equals(note.sender)) {
+      return !note.holders.isEmpty();
+    }
+    return (!note.holders.isEmpty() || world.revoked.contains(device))
+        && device.read(
+            services ->
+                services.messages().listOutbox(0, Integer.MAX_VALUE).stream()
+                    .filter(entry -> entry.messageId() == note.messageId)
+                    .noneMatch(
+                        entry ->
+                            services.messages().findReplication(entry) == Replication.CONFIRMED));
   }
 
   boolean hasAppendCommit(TestDevice device, FacilityNote note) {

@@ -17,6 +17,7 @@ import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.NoteEvent;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.Replication;
+import org.vikela.core.message.api.StoredCopy;
 import org.vikela.core.message.inbox.Inbox;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.MemoryStore;
@@ -157,6 +158,28 @@ class FacilityCheckerTest {
 
     assertThat(run.checker.awaitsDeletedAttachment(note, List.of(colleague))).isTrue();
     assertThat(run.checker.awaitsDeletedAttachment(note, List.of(member, colleague))).isFalse();
+  }
+
+  @Test
+  void gracePeriodExplainsNoCopyOfAnUnshownNoteAndNoneAfterItsEnd() {
+    FacilityNote note = run.sendNote(sender, Micros.DAY);
+    StoredCopy copy = new StoredCopy(note.messageId, 1);
+    assertThat(run.checker.isInGracePeriod(sender, copy, 0)).isFalse();
+    network.runSessions(sender, member);
+
+    assertThat(run.checker.isInGracePeriod(sender, copy, 59 * Micros.HOUR)).isTrue();
+    assertThat(run.checker.isInGracePeriod(sender, copy, 60 * Micros.HOUR)).isFalse();
+  }
+
+  @Test
+  void senderOfAConfirmedNoteHasNoGracePeriod() {
+    FacilityNote note = run.sendNote(sender, Micros.DAY);
+    network.runSessions(sender, member);
+    assertThat(run.checker.hasGracePeriod(sender, note)).isTrue();
+
+    network.runSessions(member, colleague, sender, member);
+
+    assertThat(run.checker.hasGracePeriod(sender, note)).isFalse();
   }
 
   private void appendRange(FacilityNote note, FacilityEvent.RangeAppended.Kind kind) {

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import org.vikela.core.Services;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.ProgramAuthority;
@@ -95,6 +95,7 @@ final class FacilityRun {
 
   private void runActions() {
     cutter.setEnabled(true);
+    boolean hadSingleMember = false;
     for (int index = 0; index < ACTION_COUNT; index++) {
       switch (world.random.nextInt(20)) {
         case 0, 1, 2, 3, 4 -> sendRandomNote();
@@ -106,6 +107,12 @@ final class FacilityRun {
       manual.runRandomCall();
       if (index % SENT_DELETION_INTERVAL == 0 && !notes.isEmpty()) {
         deleteSentNote(notes.get(index / 2 % notes.size()));
+      }
+      if (!hadSingleMember && listMembers().size() < 2) {
+        hadSingleMember = true;
+        if (world.eventCounts.containsKey("replication " + Replication.SINGLE_MEMBER)) {
+          world.countEvent("sole receipt in the step of a removal");
+        }
       }
 
       network.runFor(
@@ -266,8 +273,9 @@ final class FacilityRun {
     meetMembers();
     live.forEach(this::verifyConfirmed);
 
-    network.runFor(NoteWorkload.MAX_TTL_MICROS + Micros.DAY);
-    verifyNoCopies(world.listEnrolled(), checker::isOfShownNote);
+    long idleMicros = NoteWorkload.MAX_TTL_MICROS + Micros.DAY;
+    network.runFor(idleMicros);
+    verifyNoCopies((device, copy) -> checker.isInGracePeriod(device, copy, idleMicros));
     List<FacilityNote> probes =
         world.listEnrolled().stream().map(sender -> sendNote(sender, Micros.DAY)).toList();
     meetMembers();
@@ -320,15 +328,17 @@ final class FacilityRun {
   /** Only time ends the copies of a delivered note whose second receipt a device never gets. */
   private void verifyGracePeriodEnds() {
     network.runFor(3 * Micros.DAY);
-    verifyNoCopies(network.getDevices(), copy -> false);
+    verifyNoCopies((device, copy) -> false);
   }
 
-  private void verifyNoCopies(
-      Collection<TestDevice> devices, Predicate<StoredCopy> hasGracePeriod) {
-    for (TestDevice device : devices) {
+  private void verifyNoCopies(BiPredicate<TestDevice, StoredCopy> hasGracePeriod) {
+    for (TestDevice device : network.getDevices()) {
       List<StoredCopy> copies = MessageInspector.listCopies(device.getStore());
       world.assertTrue(
-          copies.stream().allMatch(hasGracePeriod), "copies outlived every expiry", device, copies);
+          copies.stream().allMatch(copy -> hasGracePeriod.test(device, copy)),
+          "copies outlived every expiry",
+          device,
+          copies);
     }
   }
 

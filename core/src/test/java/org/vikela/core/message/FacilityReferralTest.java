@@ -141,6 +141,21 @@ class FacilityReferralTest extends FacilityFixture {
   }
 
   @Test
+  void attachmentOfALateNoteThatNoColleagueOffersExpiresAfterOneDay() {
+    TestAttachments.sendReferral(worker, CLINIC, TestAttachments.createPhoto("wound.jpg", 20_000));
+    dayNurse.getStore().setMaxFreeBytes(8 << 20);
+    network.runSessions(worker, dayNurse);
+    network.runFor(4 * Micros.DAY);
+
+    network.runSessions(dayNurse, nightNurse);
+    network.runFor(23 * Micros.HOUR);
+    assertPhotoState(nightNurse, AttachmentState.PENDING);
+
+    network.runFor(2 * Micros.HOUR);
+    assertPhotoState(nightNurse, AttachmentState.EXPIRED);
+  }
+
+  @Test
   void noteFileHasTheFragmentsThatOnlyAnotherMemberHasConfirmed() {
     long firstId = sendNote("first");
     worker.call(services -> TestHandovers.exportNote(services, firstId));

@@ -69,6 +69,10 @@ final class Catalog {
               .filter(selected -> !selected.isEmpty())
               .findFirst()
               .orElse(List.of());
+      if (matches.stream().allMatch(Catalog::isWithdrawn)
+          && matches.stream().map(Catalog::listInheritedFields).distinct().count() == 1) {
+        matches = matches.subList(0, 1);
+      }
     }
     if (matches.size() != 1) {
       throw new IllegalArgumentException(
@@ -92,10 +96,7 @@ final class Catalog {
   }
 
   static Reference resolveReplacedTitle(DeviceClient client, String title) throws IOException {
-    return resolveTitle(
-        client,
-        title,
-        List.of(Catalog::isLive, file -> file.path("file_state").asText().equals("withdrawn")));
+    return resolveTitle(client, title, List.of(Catalog::isLive, Catalog::isWithdrawn));
   }
 
   static String getNameKey(JsonNode file) {
@@ -104,6 +105,15 @@ final class Catalog {
 
   static boolean hasEnded(JsonNode file) {
     return ENDED_STATES.contains(file.path("file_state").asText());
+  }
+
+  /** Returns all that a successor takes from the withdrawn {@code file}. */
+  private static List<JsonNode> listInheritedFields(JsonNode file) {
+    return List.of(file.path("course"), file.path("language"), file.path("assigned_to"));
+  }
+
+  private static boolean isWithdrawn(JsonNode file) {
+    return file.path("file_state").asText().equals("withdrawn");
   }
 
   private static boolean isLive(JsonNode file) {

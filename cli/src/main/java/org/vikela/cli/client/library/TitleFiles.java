@@ -4,7 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.SocketException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +65,8 @@ final class TitleFiles {
 
   /**
    * Returns the outcome of each title, with a problem if it should be whole and is not. Passes the
-   * path and cause of each refused file to {@code refusalListener}, and continues with the next.
+   * path and cause of each refused or unreadable file to {@code refusalListener}, and continues
+   * with the next.
    */
   static JsonNode importTitles(
       DeviceClient client, List<Path> files, Consumer<String> refusalListener) throws IOException {
@@ -73,8 +79,16 @@ final class TitleFiles {
           String problem = PROBLEMS_BY_OUTCOME.get(title.path("outcome").asText());
           titles.add(problem == null ? title : ((ObjectNode) title).put("problem", problem));
         }
-      } catch (ApiException e) {
-        if (e.isTransient()) {
+      } catch (NoSuchFileException e) {
+        refusalListener.accept(file + ": no such file or directory");
+      } catch (AccessDeniedException e) {
+        refusalListener.accept(file + ": permission denied");
+      } catch (FileSystemException | IllegalArgumentException e) {
+        refusalListener.accept(String.valueOf(e.getMessage()));
+      } catch (IOException e) {
+        if (e instanceof SocketException
+            || e instanceof InterruptedIOException
+            || (e instanceof ApiException answer && answer.isTransient())) {
           throw e;
         }
         refusalListener.accept(file + ": " + e.getMessage());

@@ -8,6 +8,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,37 @@ class LibraryCommandsTest {
                 "clinic", "publish", directory.resolve("dosage-2.pdf"), "--replaces=dosage.pdf"))
         .isZero();
     clinic.waitForValue("/v1/files?q=dosage-2", "/files/0/course", "Malaria");
+  }
+
+  @Test
+  void replacesAcceptsSeveralWithdrawnVersionsUnlessTheirLabelsDiffer() throws Exception {
+    program.startNode("clinic");
+    writeFile("new.pdf", "5 mg");
+    List<Integer> statuses = new ArrayList<>();
+    for (String course : List.of("Malaria", "Malaria", "Fever")) {
+      writeFile("dosage.pdf", "version " + statuses.size());
+      runCommand("clinic", "publish", directory.resolve("dosage.pdf"), "--course=" + course);
+      runCommand("clinic", "publish", "--withdraw=dosage.pdf");
+      statuses.add(
+          runCommand("clinic", "publish", directory.resolve("new.pdf"), "--replaces=dosage.pdf"));
+    }
+
+    assertThat(statuses).containsExactly(0, 0, 2);
+  }
+
+  @Test
+  void importContinuesAfterUnreadableFiles() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    clinic.publishFile("a.mp4", new byte[400]);
+    Path intact = directory.resolve("intact.titles");
+    TitleFiles.exportTitles(clinic.client(), Json.createObject(), intact, 1_000);
+    Path missing = directory.resolve("missing.titles");
+    program.startNode("amina");
+
+    assertThat(runCommand("amina", "library", "--import", directory, missing, intact)).isEqualTo(2);
+
+    assertThat(output.toString())
+        .contains("Titles: 1 imported.", directory + " is a directory", missing + ": no such file");
   }
 
   @Test

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** None; only the text changed.
+**Test.** `OpenNoteTest.refusedPhotoDoesNotSayThatItsNoteIsAbsent`

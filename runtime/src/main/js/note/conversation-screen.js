@@ -59,12 +59,14 @@ function createCard(note) {
 
 /**
  * Returns the note that an empty form for `current` should answer: the latest unanswered one from `current` on, urgent
- * ones first. While `current` is unanswered, the notes of `initialNames` do not count, since the user opened it instead.
+ * ones first. The user opened `current` instead of the notes of `initialNames`, so only an urgent one of those counts,
+ * once `current` is answered. A routine note never takes the form of an urgent one.
  */
 function selectFollowUp(answerable, current, initialNames) {
   const candidates = answerable.slice(answerable.indexOf(current)).filter((note) =>
     note.kind === 'message' && !note.answered && !note.retracts && !note.retracted_by
-    && (note === current || current.answered || !initialNames.includes(getReplyDraftName(note))));
+    && (note.priority === 'urgent' || current.priority !== 'urgent')
+    && (note === current || (current.answered && note.priority === 'urgent') || !initialNames.includes(getReplyDraftName(note))));
   return candidates.filter((note) => note.priority === 'urgent').pop() ?? candidates.pop() ?? current;
 }
 

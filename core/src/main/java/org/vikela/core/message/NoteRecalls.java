@@ -94,6 +94,11 @@ public final class NoteRecalls {
     return requireOrdinaryNote(messageId);
   }
 
+  /** Returns whether {@link #retractNote} would save another retraction of {@code entry}. */
+  public boolean isRetractionRepeatable(OutboxEntry entry) {
+    return entry.retractionId() != null && needsRetraction(entry);
+  }
+
   /** A retraction that failed and was deleted cannot be sent again, so a new one replaces it. */
   private boolean needsRetraction(OutboxEntry entry) {
     for (Long nextId = entry.retractionId(); nextId != null; ) {

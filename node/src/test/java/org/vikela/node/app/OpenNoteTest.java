@@ -236,6 +236,20 @@ class OpenNoteTest {
   }
 
   @Test
+  void refusedPhotoDoesNotSayThatItsNoteIsAbsent() throws Exception {
+    deliverReferralWithPhotos();
+    clinic.callApi(
+        "PATCH",
+        "/v1/inbox/1",
+        "{\"set_aside\": {\"reason\": \"Attachment 'a.jpg': HTTP 413\"}}".getBytes(UTF_8));
+
+    openFirstNote();
+
+    browser.waitForText("#conversation", "or one of its files", "Attachment 'a.jpg': HTTP 413");
+    browser.waitUntilTextIsAbsent("#conversation", "not there");
+  }
+
+  @Test
   void rowsOfARetractionAndAReplyNameTheirReferral() throws Exception {
     String messageId = amina.sendNote("clinic", REFERRAL);
     sendFollowUp(messageId);

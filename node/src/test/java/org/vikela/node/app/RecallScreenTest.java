@@ -11,6 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.identity.PrivateKeys;
+import org.vikela.core.identity.PublicKeys;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
@@ -81,6 +83,33 @@ class RecallScreenTest {
         .containsExactly(true, true, true, false);
     await()
         .until(() -> clinic.client().getJson("/v1/inbox").findValues("retracted_by").size() == 3);
+  }
+
+  @Test
+  void noteCanBeRetractedAgainOnceItsFailedRetractionIsDeleted() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    TestNode amina = program.startNode("amina", clinic);
+    String messageId = amina.sendNote("clinic", REFERRAL);
+    String path = "/v1/messages/" + messageId;
+    amina.waitForState(path, "delivered");
+    clinic.stopNode();
+    String failedPath =
+        "/v1/messages/"
+            + amina.client().postAction(path + "/retract").path("retracted_by").asText();
+    PublicKeys keys = new PrivateKeys(new byte[PrivateKeys.SEED_BYTES]).getPublicKeys();
+    program.changeRoster(
+        authority -> authority.replace(authority.getDevice("clinic").enrolment(), keys), amina);
+    amina.waitForState(failedPath, "undeliverable");
+    amina.client().deleteResource(failedPath);
+    browser.openApp(amina, "outbox");
+    browser.clickElement("a[href='#outbox/" + messageId + "']");
+
+    browser.clickElement(".retract-note");
+    browser.clickElement("#dialog-confirm");
+
+    browser.waitForCount(".retract-note", 0);
+    amina.waitForState(
+        "/v1/messages/" + amina.callApi("GET", path).getField("retracted_by"), "saved");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.vikela.node.app;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.vikela.node.app.Samples.REFERRAL;
@@ -12,6 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.message.api.MessageIds;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.Priority;
 import org.vikela.node.program.ProgramDirectory;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
@@ -90,6 +93,27 @@ class ReplyFormTest {
     browser.reloadPage();
     browser.waitForText("#reply-subject", "Worse");
     browser.waitForCount("#urgent:checked", 1);
+  }
+
+  @Test
+  void secondReplyToAnOpenedUrgentNoteIgnoresARoutineFollowUp() throws Exception {
+    String urgentId = sendFollowUp();
+    clinic.waitForValue("/v1/inbox/2", "/message_id", urgentId);
+    long parentId = MessageIds.parse(urgentId);
+    clinic.sendNote(createUrgentNote("amina", "Give 50 mg").withReferences(parentId, null));
+    String routineId =
+        amina.sendNote(
+            NoteRequest.of("clinic", "Send gloves".getBytes(UTF_8), Priority.ROUTINE)
+                .withReferences(parentId, null));
+    clinic.waitForValue("/v1/inbox/3", "/message_id", routineId);
+    browser.getDriver().executeScript("location.hash = 'inbox/2'");
+    browser.reloadPage();
+
+    sendReply("Correction: 5 mg");
+
+    amina.waitForValue("/v1/inbox/2", "/kind", "message");
+    assertThat(amina.callApi("GET", "/v1/inbox/2").getField("in_reply_to")).isEqualTo(urgentId);
+    assertThat(amina.callApi("GET", "/v1/inbox/2").getField("priority")).isEqualTo("urgent");
   }
 
   @Test

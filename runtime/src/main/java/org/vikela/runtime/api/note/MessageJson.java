@@ -52,6 +52,9 @@ final class MessageJson {
     if (entry.retractionId() != null) {
       json.put("retracted_by", MessageIds.format(entry.retractionId()));
     }
+    if (messages.getRecalls().isRetractionRepeatable(entry)) {
+      json.put("retraction_repeatable", true);
+    }
     if (entry.resentAs() != null) {
       json.put("resent_as", MessageIds.format(entry.resentAs()));
     }

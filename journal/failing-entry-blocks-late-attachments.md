@@ -9,7 +9,6 @@
 **Fix.** Before each such retry, a review makes one attempt for each late file of another entry. It retries nothing
 itself, so a failing file cannot block in turn.
 
-**Cost.** More requests during an outage with 500, 502 or 504. Notices about earlier entries still wait for the next
-accepted entry.
+**Cost.** More requests during an outage with 500, 502 or 504.
 
 **Test.** `OpenRosaServerTest.lateAttachmentFollowsWhileTheLastEntryKeepsFailing`

@@ -14,4 +14,5 @@ before it replaces or withdraws it, so the next version has labels everywhere, a
 its next version is published. Only the direct predecessor counts: counting every lost ancestor would remove a
 programme's labels for good, so a later return to a lost file's version number is not detected.
 
-**Test.** The four tests of `AnswersTest` with `WithoutAContentKey` in their names
+**Test.** The tests of `AnswersTest` with `WithoutAContentKey` in their names. That of a return to a lost version is
+expected to fail.

@@ -2,6 +2,7 @@ package org.vikela.core.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.vikela.core.file.FileFixture.CHUNK_BYTES;
 import static org.vikela.core.file.FileFixture.assertContent;
 import static org.vikela.core.file.FileFixture.callFiles;
@@ -242,8 +243,8 @@ class VersionChainTest {
     copyCatalog(publisher, otherPublisher);
 
     assertThat(otherPublisher.read(services -> services.files().listFiles()).stream())
-        .extracting("listing.withdrawal")
-        .containsOnly(new FileInfo.Withdrawal("clinic", "Wrong dose"));
+        .extracting("listing.withdrawal.publisher", "listing.withdrawal.reason")
+        .containsOnly(tuple("clinic", "Wrong dose"));
   }
 
   @Test

@@ -76,7 +76,9 @@ final class DeviceInbox {
           (key, otherKey) -> key.isEmpty() ? otherKey : key);
     }
     files.stream()
-        .filter(file -> !file.has("withdrawal"))
+        .filter(
+            file ->
+                !file.has("withdrawal") || file.at("/withdrawal/later_version_only").asBoolean())
         .forEach(file -> keysByHash.remove(file.path("sha256").asText()));
     return keysByHash;
   }

@@ -91,14 +91,18 @@ final class EntrySender {
    * process may end before the answer.
    */
   boolean sendEntry(JsonNode entry, List<RecordsSystem.AttachedFile> files) throws IOException {
+    ForwardingHistory history = cursor.getHistory();
+    Position position = Position.of(entry);
     if (system instanceof Webhook) {
       JsonNode pinned = cursor.pinFields(entry, entry);
+      history.setPostedAsRecovered(position, pinned.path("recovered").asBoolean());
       cursor.savePosition();
       return system.sendEntry(pinned, files);
     }
-    ForwardingHistory history = cursor.getHistory();
-    Position position = Position.of(entry);
     boolean attemptedEarlier = history.wasAttempted(position);
+    if (!attemptedEarlier && system instanceof OpenRosaServer server) {
+      server.requireReachable();
+    }
     history.setAttempted(position, true);
     cursor.savePosition();
     try {
@@ -126,7 +130,11 @@ final class EntrySender {
     }
     if (original instanceof ObjectNode fields) {
       // A fence sets recovered on the entries that were posted before it.
-      cursor.pinFields(entry, fields.put("recovered", fields.path("out_of_order").asBoolean()));
+      boolean recovered =
+          fields.path("out_of_order").asBoolean()
+              || (fields.path("recovered").asBoolean()
+                  && cursor.getHistory().wasPostedAsRecovered(Position.of(fields)));
+      cursor.pinFields(entry, fields.put("recovered", recovered));
     }
   }
 
@@ -152,7 +160,12 @@ final class EntrySender {
    * were never probed, and then one of the others.
    */
   private boolean probeLaterEntries(Position failing) throws IOException, InterruptedException {
-    long startIndex = Math.max(failing.index(), cursor.getPosition().index());
+    Position last = cursor.getPosition();
+    // A restore or wipe may have removed the entry at the cursor's position.
+    long startIndex =
+        last.index() > failing.index() && inbox.findEntry(last).isPresent()
+            ? last.index()
+            : failing.index();
     for (JsonNode entry :
         inbox.listEntries(Math.max(startIndex, lastProbedIndex), PROBE_PAGE_SIZE)) {
       lastProbedIndex = Position.of(entry).index();

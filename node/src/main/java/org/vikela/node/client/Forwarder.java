@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -93,13 +94,17 @@ public final class Forwarder implements InboxReader.Handler {
 
   @Override
   public boolean reviewHandled(boolean toEnd) throws IOException, InterruptedException {
+    boolean noticesRetried = notices.retryRefusedIfDue(toEnd);
+    cursor.savePosition();
+    if (!noticesRetried) {
+      return true;
+    }
     if (review == null) {
       if (!toEnd && System.nanoTime() - nextCheckNanos < 0) {
         return true;
       }
       markFailed = false;
       lateFilesFound = false;
-      notices.retryRefusedIfDue();
       review =
           new InboxReview(
               inbox,
@@ -125,28 +130,39 @@ public final class Forwarder implements InboxReader.Handler {
   }
 
   /**
-   * Makes one attempt for each late file of the other entries, while {@code failing} is retried.
+   * Makes one attempt for each late file and notice of the other entries, while {@code failing} is
+   * retried.
    */
   private void sendLateFilesOfOthers(JsonNode failing) throws IOException, InterruptedException {
     if (System.nanoTime() - nextLateFilesNanos < 0) {
       return;
     }
+    // The review that a failing notice interrupts posts the remaining ones itself.
+    boolean postsNotices = !notices.isRetrying();
+    if (postsNotices) {
+      notices.retryRefusedIfDue(false);
+    }
+    Set<String> reportedForms = cursor.getWithdrawnForms();
+    AtomicBoolean noticeFailed = new AtomicBoolean();
     InboxReview fileReview =
         new InboxReview(
             inbox,
             cursor,
-            cursor.getWithdrawnForms(),
+            postsNotices ? notices.refreshWithdrawnForms() : reportedForms,
             cursor.getReviewedIncarnation(),
             entry -> {
               if (!Position.of(entry).equals(Position.of(failing)) && sender.isForwardable(entry)) {
                 sendLateFiles(entry, this::attemptRequest);
               }
             },
-            entry -> {},
+            entry -> noticeFailed.set(noticeFailed.get() || !notices.attemptWithdrawal(entry)),
             entry -> {});
     boolean finished;
     do {
       finished = fileReview.runSlice();
+      if (noticeFailed.get() && !cursor.getWithdrawnForms().isEmpty()) {
+        cursor.setWithdrawnForms(reportedForms);
+      }
       cursor.savePosition();
     } while (!finished);
     nextLateFilesNanos = System.nanoTime() + fileReview.getPauseNanos();
@@ -246,6 +262,7 @@ public final class Forwarder implements InboxReader.Handler {
     for (JsonNode entry = sender.pollAcceptedProbe();
         entry != null;
         entry = sender.pollAcceptedProbe()) {
+      history.clearIndex(Position.of(entry));
       notices.sendNotices(entry);
       sendFiles(
           entry,

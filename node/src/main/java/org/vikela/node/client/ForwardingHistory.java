@@ -21,12 +21,14 @@ final class ForwardingHistory {
   /** Each set of indexes is a deflated {@link BitSet}. */
   record Stored(
       byte[] forwardedIndexes,
+      byte[] recoveredIndexes,
       Map<String, byte[]> indexesByForm,
       List<Position> attempted,
       List<Notice> refusedNotices) {}
 
   private final Runnable changeListener;
   private final BitSet forwardedIndexes = new BitSet();
+  private final BitSet recoveredIndexes = new BitSet();
   private final Map<String, BitSet> indexesByForm = new TreeMap<>();
   private final Set<Position> attempted = new LinkedHashSet<>();
   private final Set<Notice> refusedNotices = new LinkedHashSet<>();
@@ -37,6 +39,7 @@ final class ForwardingHistory {
 
   void loadStored(Stored stored) throws IOException {
     forwardedIndexes.or(decodeIndexes(stored.forwardedIndexes));
+    recoveredIndexes.or(decodeIndexes(stored.recoveredIndexes));
     for (Map.Entry<String, byte[]> form : stored.indexesByForm.entrySet()) {
       indexesByForm.put(form.getKey(), decodeIndexes(form.getValue()));
     }
@@ -50,7 +53,11 @@ final class ForwardingHistory {
       forms.put(form.getKey(), encodeIndexes(form.getValue()));
     }
     return new Stored(
-        encodeIndexes(forwardedIndexes), forms, listAttempted(), listRefusedNotices());
+        encodeIndexes(forwardedIndexes),
+        encodeIndexes(recoveredIndexes),
+        forms,
+        listAttempted(),
+        listRefusedNotices());
   }
 
   /** Removes the records of the entry that had the index of {@code entry} before a restore. */
@@ -58,6 +65,16 @@ final class ForwardingHistory {
     forwardedIndexes.clear(getIndex(entry));
     indexesByForm.values().forEach(indexes -> indexes.clear(getIndex(entry)));
     changeListener.run();
+  }
+
+  /** Returns whether the last post of the index of {@code entry} had {@code recovered} set. */
+  boolean wasPostedAsRecovered(Position entry) {
+    return recoveredIndexes.get(getIndex(entry));
+  }
+
+  void setPostedAsRecovered(Position entry, boolean recovered) {
+    notifyIf(wasPostedAsRecovered(entry) != recovered);
+    recoveredIndexes.set(getIndex(entry), recovered);
   }
 
   /** Returns whether {@code entry} has had the {@code forwarded} mark. */

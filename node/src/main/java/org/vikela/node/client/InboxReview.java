@@ -17,7 +17,7 @@ import org.vikela.node.client.InboxCursor.Position;
  */
 final class InboxReview {
   private static final int PAGE_SIZE = 256;
-  private static final long SLICE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  static final long SLICE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Reviews take at most about a twentieth of the device's time. */
   private static final int CHECK_INTERVAL_FACTOR = 20;

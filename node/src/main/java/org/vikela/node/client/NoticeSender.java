@@ -2,12 +2,13 @@ package org.vikela.node.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.Base64;
+import java.util.Deque;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.apache.commons.io.function.IORunnable;
 import org.vikela.node.client.ForwardingHistory.Notice;
 import org.vikela.node.client.InboxCursor.Position;
 import org.vikela.runtime.odk.AnswerReader;
@@ -27,7 +28,9 @@ final class NoticeSender {
   private final RecordsSystem system;
   private final ForwardingHistory history;
   private final Retrier retrier;
+  private final Deque<Notice> dueNotices = new ArrayDeque<>();
   private Map<String, String> withdrawnKeysByHash = Map.of();
+  private boolean retrying;
   private long nextRetryNanos = System.nanoTime();
 
   NoticeSender(
@@ -76,22 +79,50 @@ final class NoticeSender {
     sendNotice(entry, RETRACTION);
   }
 
-  void retryRefusedIfDue() throws IOException, InterruptedException {
-    if (System.nanoTime() - nextRetryNanos < 0) {
-      return;
+  /** Makes at most one attempt, and returns false if that is neither accepted nor refused. */
+  boolean attemptWithdrawal(JsonNode entry) throws IOException, InterruptedException {
+    return !isFormWithdrawn(entry) || attemptNotice(entry, FORM_WITHDRAWAL);
+  }
+
+  /** Returns whether a notice is being repeated until it is accepted or refused. */
+  boolean isRetrying() {
+    return retrying;
+  }
+
+  /**
+   * Makes one attempt for each refused notice, and returns whether none is left. Unless {@code
+   * toEnd}, it stops after a slice, so that new entries do not wait.
+   */
+  boolean retryRefusedIfDue(boolean toEnd) throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    if (dueNotices.isEmpty() && startNanos - nextRetryNanos >= 0) {
+      nextRetryNanos = startNanos + RETRY_INTERVAL_NANOS;
+      dueNotices.addAll(history.listRefusedNotices());
     }
-    nextRetryNanos = System.nanoTime() + RETRY_INTERVAL_NANOS;
-    for (Notice notice : history.listRefusedNotices()) {
-      Optional<JsonNode> entry =
-          inbox
-              .findEntry(notice.position())
-              .filter(found -> !notice.kind().equals(REPEAT) || found.has("repeat_of"));
-      if (entry.isPresent()) {
-        sendNotice(entry.get(), notice.kind());
+    if (dueNotices.isEmpty()) {
+      return true;
+    }
+    refreshWithdrawnForms();
+    do {
+      Notice notice = dueNotices.remove();
+      Optional<JsonNode> entry = inbox.findEntry(notice.position());
+      if (entry.isPresent() && isApplicable(entry.get(), notice.kind())) {
+        attemptNotice(entry.get(), notice.kind());
       } else {
         history.setRefused(notice, false);
       }
-    }
+    } while (!dueNotices.isEmpty()
+        && (toEnd || System.nanoTime() - startNanos < InboxReview.SLICE_NANOS));
+    return dueNotices.isEmpty();
+  }
+
+  private boolean isApplicable(JsonNode entry, String kind)
+      throws IOException, InterruptedException {
+    return switch (kind) {
+      case REPEAT -> entry.has("repeat_of");
+      case FORM_WITHDRAWAL -> isFormWithdrawn(entry);
+      default -> true;
+    };
   }
 
   private boolean isFormWithdrawn(JsonNode entry) throws IOException, InterruptedException {
@@ -102,16 +133,47 @@ final class NoticeSender {
   }
 
   private void sendNotice(JsonNode entry, String kind) throws IOException, InterruptedException {
-    if (!(system instanceof Webhook webhook)) {
-      return;
+    retrying = true;
+    try {
+      recordResult(
+          entry,
+          kind,
+          sender.sendWithRetries(entry, () -> postNotice(entry, kind)).refusal().isPresent());
+    } finally {
+      retrying = false;
     }
-    IORunnable request =
-        switch (kind) {
-          case REPEAT -> () -> webhook.sendRepeat(entry);
-          case RETRACTION -> () -> webhook.sendDeletedRetraction(entry);
-          default -> () -> webhook.sendFormWithdrawal(entry);
-        };
-    boolean refused = sender.sendWithRetries(entry, request).refusal().isPresent();
+  }
+
+  /** Returns whether one attempt was accepted, or refused for its content. */
+  private boolean attemptNotice(JsonNode entry, String kind) {
+    try {
+      postNotice(entry, kind);
+      recordResult(entry, kind, false);
+    } catch (IOException e) {
+      if (!(e instanceof ApiException answer && answer.isContentRefused())) {
+        retrier
+            .log()
+            .accept(
+                "the %s of inbox entry %s failed: %s"
+                    .formatted(kind, entry.path("index"), e.getMessage()));
+        return false;
+      }
+      recordResult(entry, kind, true);
+    }
+    return true;
+  }
+
+  private void postNotice(JsonNode entry, String kind) throws IOException {
+    if (system instanceof Webhook webhook) {
+      switch (kind) {
+        case REPEAT -> webhook.sendRepeat(entry);
+        case RETRACTION -> webhook.sendDeletedRetraction(entry);
+        default -> webhook.sendFormWithdrawal(entry);
+      }
+    }
+  }
+
+  private void recordResult(JsonNode entry, String kind, boolean refused) {
     history.setRefused(new Notice(Position.of(entry), kind), refused);
     if (refused) {
       retrier

@@ -2,14 +2,18 @@ package org.vikela.node.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
@@ -108,6 +112,65 @@ class ForwarderFollowUpTest {
     assertThat(gap.path("accepted_as").asInt()).isEqualTo(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void withdrawalIsPostedOnlyWithThatOfTheSubmissionsOwnVersion(boolean deleted) throws Exception {
+    String firstPath = deliverSubmission();
+    forwardInbox("cursor", 204);
+    if (deleted) {
+      clinic.client().deleteResource("/v1/inbox/1");
+    }
+    byte[] secondForm = FORM.replace("version='1'", "version='2'").getBytes(UTF_8);
+    clinic.client().deleteResource(clinic.publishFile("referral.xml", secondForm));
+    assertThat(forwardInbox("cursor", 204)).isEmpty();
+
+    clinic.client().deleteResource(firstPath);
+
+    assertThat(forwardInbox("cursor", 204)).containsExactly("form_withdrawal");
+  }
+
+  @Test
+  void refusedNoticeGetsOneAttemptAtEachStart() throws Exception {
+    clinic.client().deleteResource(deliverSubmission());
+    forwardInbox("cursor", kind -> kind.equals("message") ? 204 : 409);
+    clinic.client().deleteResource("/v1/inbox/1");
+
+    assertThat(forwardInbox("cursor", 409)).containsExactly("form_withdrawal");
+    assertThat(forwardInbox("cursor", 503)).containsExactly("form_withdrawal");
+    assertThat(forwardInbox("cursor", 204)).containsExactly("form_withdrawal");
+  }
+
+  @Test
+  void refusedWithdrawalIsNotPostedWhileItsFormIsReinstated() throws Exception {
+    String formPath = deliverSubmission();
+    clinic.client().deleteResource(formPath);
+    forwardInbox("cursor", kind -> kind.equals("message") ? 204 : 422);
+
+    clinic.callApi("POST", "/v1/files?name=referral.xml&reinstate=true", FORM.getBytes(UTF_8));
+
+    assertThat(forwardInbox("cursor", 204)).isEmpty();
+    clinic.client().deleteResource(formPath);
+    assertThat(forwardInbox("cursor", 204)).containsExactly("form_withdrawal");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {204, 422, 500})
+  void withdrawalIsPostedWhileTheLastEntryKeepsFailing(int noticeStatus) throws Exception {
+    String formPath = deliverSubmission();
+    forwardInbox("cursor", 204);
+    amina.deliverNote("clinic", "failing");
+    clinic.client().deleteResource(formPath);
+
+    // The redirect ends a forwarder that would retry without limit.
+    ToIntFunction<String> statusByKind =
+        kind -> server.calls.size() > 12 ? 301 : kind.equals("message") ? 500 : noticeStatus;
+    assertThatThrownBy(() -> forwardInbox("cursor", statusByKind)).hasMessageContaining("301");
+
+    assertThat(server.calls).anyMatch(call -> call.body().contains("form_withdrawal"));
+    assertThat(forwardInbox("cursor", 204).contains("form_withdrawal"))
+        .isEqualTo(noticeStatus != 204);
+  }
+
   private void setGapAside() throws Exception {
     clinic.stopNode();
     amina = program.startNode("amina");
@@ -129,11 +192,16 @@ class ForwarderFollowUpTest {
 
   /** Returns the kinds of the posts, each of which gets {@code status}. */
   private List<String> forwardInbox(String cursorName, int status) throws Exception {
+    return forwardInbox(cursorName, kind -> status);
+  }
+
+  private List<String> forwardInbox(String cursorName, ToIntFunction<String> statusByKind)
+      throws Exception {
     List<String> kinds = new CopyOnWriteArrayList<>();
     server.responder =
         call -> {
           kinds.add(Json.MAPPER.readTree(call.body()).path("kind").asText());
-          return new Answer(status);
+          return new Answer(statusByKind.applyAsInt(kinds.get(kinds.size() - 1)));
         };
     try (Webhook webhook = new Webhook(server.createClient("", "/"))) {
       MockServer.createForwarder(clinic, program.getDirectory().resolve(cursorName), webhook)

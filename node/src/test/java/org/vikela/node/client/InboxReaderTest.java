@@ -22,6 +22,9 @@ import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.vikela.core.message.api.Attachment;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.Priority;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 import org.vikela.runtime.driver.DaemonThreads;
@@ -230,6 +233,48 @@ class InboxReaderTest {
     assertThat(acceptedTexts).containsExactly("two");
     assertThat(clinic.client().getJson("/v1/inbox").findValuesAsText("forwarded"))
         .containsExactly("false", "true");
+  }
+
+  @Test
+  void retryOfAnEntryThatWasPostedAfterARestoreHasTheSamePayload() throws Exception {
+    backUpClinic();
+    clinic.sendNote("amina", "after the backup");
+    restoreClinic();
+    createReader(clinic).readAvailable();
+    clinic.callApi(
+        "PATCH", "/v1/inbox/1", "{\"set_aside\": {\"reason\": \"400\"}}".getBytes(UTF_8));
+    clinic.client().postAction("/v1/inbox/1/accept");
+
+    createReader(clinic).readAvailable();
+
+    assertThat(receiver.calls.get(0).body())
+        .contains("\"recovered\":true")
+        .isEqualTo(receiver.calls.get(2).body());
+  }
+
+  @Test
+  void entryWithAReusedIndexIsProbedAndInheritsNoMark() throws Exception {
+    createReader(clinic).readAvailable();
+    program.stopNodes();
+    clinic = program.startWipedNode("clinic");
+    TestNode juma = program.startNode("juma", clinic);
+    String failingId = juma.sendNote("clinic", "failing");
+    juma.sendNote(
+        NoteRequest.of("clinic", new byte[1], Priority.URGENT)
+            .withAttachments(List.of(Attachment.of("a.jpg", "image/jpeg", new byte[1]))));
+    clinic.waitForValue("/v1/inbox/2", "/attachments/0/state", "complete");
+    receiver.responder =
+        call ->
+            new MockServer.Answer(
+                call.body().contains(failingId)
+                    // The redirect ends a forwarder that would retry without limit.
+                    ? (receiver.calls.size() < 20 ? 500 : 301)
+                    : call.body().contains("\"attachment\"") ? 413 : 204);
+
+    createReader(clinic).readAvailable();
+
+    assertThat(clinic.client().getJson("/v1/inbox").findValuesAsText("forwarded"))
+        .containsExactly("false", "false");
   }
 
   private void backUpClinic() throws IOException {

@@ -25,6 +25,7 @@ import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.client.MockServer.Answer;
 import org.vikela.node.client.MockServer.Call;
 import org.vikela.node.testing.Reply;
@@ -194,6 +195,9 @@ class OpenRosaServerTest {
     String messageId = listValues("message_id").get(0);
     server.responder =
         call -> {
+          if (call.method().equals("HEAD")) {
+            return new Answer(204);
+          }
           server.responder = later -> new Answer(201);
           amina.client().postAction("/v1/messages/" + messageId + "/retract");
           clinic.waitForValue("/v1/inbox/4", "/retracts", messageId);
@@ -203,6 +207,7 @@ class OpenRosaServerTest {
 
     forwardInbox("", "");
 
+    server.calls.removeIf(call -> call.method().equals("HEAD"));
     assertThat(server.calls).hasSize(2);
     assertThat(server.calls.get(1).body()).contains(createForm("last"));
   }
@@ -369,6 +374,37 @@ class OpenRosaServerTest {
         .map(body -> body.contains(PHOTO_TEXT))
         .as("late attachment behind a failing entry")
         .contains(true);
+  }
+
+  @Test
+  void formThatIsRetractedDuringAGatewayOutageIsNotMarked() throws Exception {
+    assertUnsavedFormIsNotMarked(502);
+  }
+
+  @Test
+  @ExpectedToFail(message = "marks of a form that the server lacks")
+  void formThatIsRetractedDuringAnOutageOfOnlyPostsIsNotMarked() throws Exception {
+    assertUnsavedFormIsNotMarked(204);
+  }
+
+  private void assertUnsavedFormIsNotMarked(int headStatus) throws Exception {
+    sendForm("referral");
+    String messageId = listValues("message_id").get(0);
+    server.responder =
+        call -> {
+          int status = call.method().equals("HEAD") ? headStatus : 502;
+          if (status == 502) {
+            amina.client().postAction("/v1/messages/" + messageId + "/retract");
+            clinic.waitForValue("/v1/inbox/2", "/retracts", messageId);
+          }
+          return new Answer(status);
+        };
+
+    forwardInbox("", PROJECT_PATH);
+
+    assertThat(listValues("forwarded"))
+        .as("marks of a form that the server lacks")
+        .containsExactly("false", "false");
   }
 
   private Answer answerLikeCentral(Call call) {

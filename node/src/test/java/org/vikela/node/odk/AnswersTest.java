@@ -11,11 +11,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.PublishOptions;
+import org.vikela.core.identity.Hashes;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 import org.vikela.runtime.driver.DeviceAccess;
@@ -313,6 +316,40 @@ class AnswersTest {
     clinic.client().deleteResource(publishWithoutContentKey(clinic, "referral.xml", FORM));
 
     assertThat(clinic.client().getJson(path).has("form_withdrawal")).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(message = "answers after an unrelated withdrawal")
+  void formWithoutAContentKeyKeepsItsLabelsIfAnotherWasWithdrawn() throws Exception {
+    TestNode office = program.startPublisher("office");
+    String formPath = publishWithoutContentKey(office, "referral.xml", FORM);
+    String survey = FORM.replace("referral", "survey");
+    publishWithoutContentKey(office, "survey.xml", survey);
+    FileId surveyId = FileId.fromBytes(Hashes.computeSha256(survey.getBytes(UTF_8)));
+    office.node().getEndpoint().device().run(services -> services.files().withdrawFile(surveyId));
+    TestNode clinic = startClinicWithFile(office, formPath);
+
+    assertThat(readLines(clinic, "/v1/messages/" + sendXml(clinic, SUBMISSION) + "/answers"))
+        .as("answers after an unrelated withdrawal")
+        .contains("Transport: On foot");
+  }
+
+  @Test
+  @ExpectedToFail(message = "answers after a return to a lost version")
+  void returnToTheVersionOfALostFormWithoutAContentKeyRelabelsNothing() throws Exception {
+    TestNode office = program.startPublisher("office");
+    publishWithoutContentKey(office, "referral.xml", FORM);
+    String secondPath = publishWithoutContentKey(office, "referral.xml", toSecondVersion(FORM));
+    TestNode clinic = startClinicWithFile(office, secondPath);
+
+    clinic.callApi(
+        "POST",
+        "/v1/files?name=referral.xml&replaces=" + secondPath.substring("/v1/files/".length()),
+        RELABELLED_FORM.getBytes(UTF_8));
+
+    assertThat(readLines(clinic, "/v1/messages/" + sendXml(clinic, SUBMISSION) + "/answers"))
+        .as("answers after a return to a lost version")
+        .doesNotContain("Transport: By ambulance");
   }
 
   private TestNode startClinicWithSecondVersion(TestNode publisher) throws Exception {

@@ -117,6 +117,10 @@ public record Listing(
     return !signer.isVersion1() && (statement.ttlMicros() == 0 || replacedBy() != null);
   }
 
+  public boolean statesRetractionCount() {
+    return statement.retractionCount() > 0;
+  }
+
   public boolean isWithdrawn() {
     return state == FileState.WITHDRAWN;
   }

@@ -119,9 +119,8 @@ public final class LibraryView {
             title ->
                 title.getListings().stream()
                     .filter(hasKey)
-                    .filter(listing -> title.getEffectiveListing(listing).isWithdrawn())
                     .map(listing -> describeWithdrawal(title, listing)))
-        .filter(Objects::nonNull)
+        .filter(withdrawal -> withdrawal != null && !withdrawal.laterVersionOnly())
         .findFirst()
         .orElse(null);
   }
@@ -194,10 +193,14 @@ public final class LibraryView {
         listing.state() == FileState.WITHDRAWN
             ? title.getEffectiveListing(listing)
             : catalog.findWithdrawal(title);
+    // A withdrawal of release 0.4.0 states no count, and marks every earlier version.
     return withdrawal == null
         ? null
         : new FileInfo.Withdrawal(
-            getDeviceId(withdrawal.signer().publisherIndex()), withdrawal.reason());
+            getDeviceId(withdrawal.signer().publisherIndex()),
+            withdrawal.reason(),
+            !title.getEffectiveListing(listing).isWithdrawn()
+                && withdrawal.statesRetractionCount());
   }
 
   /** The end of another publisher's listing may arrive before that publisher's roster entry. */

@@ -53,6 +53,11 @@ public record FileInfo(
       @Nullable Withdrawal withdrawal,
       String contentKey) {}
 
-  /** The id of the device that withdrew a title, and its {@code reason}, which may be empty. */
-  public record Withdrawal(String publisher, String reason) {}
+  /**
+   * The id of the device that withdrew a title, and its {@code reason}, which may be empty.
+   *
+   * @param laterVersionOnly whether it concerns a later version, and so marks no submission of this
+   *     one
+   */
+  public record Withdrawal(String publisher, String reason, boolean laterVersionOnly) {}
 }

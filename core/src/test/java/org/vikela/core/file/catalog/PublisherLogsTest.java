@@ -7,7 +7,9 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.cache.CachePolicy;
 import org.vikela.core.file.content.ChunkHash;
+import org.vikela.core.file.local.LocalFiles;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileState;
 import org.vikela.core.file.model.PublishOptions;
@@ -37,11 +39,15 @@ class PublisherLogsTest {
               new Enrolment("clinic", "Clinic", "village", true),
               new Enrolment("worker", "Worker", "village", false)));
 
-  private Catalog createCatalog(int memberIndex) {
+  private static Kernel createKernel() {
     Platform platform =
         new Platform(new MemoryStore(), new MemoryCounter(), new SplittableRandom(1)::nextBytes);
     DeviceClock clock = Kernel.resumeClock(platform.store(), new Reading(0, 0, 0, 0));
-    Kernel kernel = new Kernel(platform, DeviceSettings.DEFAULT, clock, 1);
+    return new Kernel(platform, DeviceSettings.DEFAULT, clock, 1);
+  }
+
+  private Catalog createCatalog(int memberIndex) {
+    Kernel kernel = createKernel();
     return new Catalog(kernel, new Membership(program.getIdentity(memberIndex), kernel));
   }
 
@@ -90,14 +96,60 @@ class PublisherLogsTest {
   }
 
   private byte[] signStatement(byte[] statement) {
+    return signStatement(statement, PublishOptions.NO_EXPIRY);
+  }
+
+  private byte[] signStatement(byte[] statement, long expiryMicros) {
     LogId log = new LogId(PUBLISHER, 1, 7);
-    LogEntry entry = new LogEntry(statement, null, PublishOptions.NO_EXPIRY);
+    LogEntry entry = new LogEntry(statement, null, expiryMicros);
     byte[] signature =
         program
             .getIdentity(PUBLISHER)
             .keys()
             .sign("vikela catalog log", LogHead.createEmpty(log).appendEntry(entry).chainHash());
     return new LogPage(log, 0, List.of(entry), signature).encode(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void onlyAWithdrawalWithoutARetractionCountMarksEarlierVersions(int retractionCount) {
+    Kernel kernel = createKernel();
+    LocalFiles files =
+        new LocalFiles(
+            kernel,
+            new Membership(program.getIdentity(PUBLISHER), kernel),
+            CachePolicy.Factory.DEFAULT);
+    Catalog catalog = files.getCatalog();
+    for (int version = 1; version <= 2; version++) {
+      catalog.publishTitle(
+          new FileDescriptor(new FileId(version, 0, 0, 0), 100, new byte[ChunkHash.BYTES]),
+          new Labels("form", "", "", "key" + version),
+          PublishOptions.NO_EXPIRY,
+          List.of());
+    }
+    Listing second = catalog.getTitle(1).getMainListing();
+    catalog.replaceListing(
+        catalog.getTitle(0).getMainListing(), catalog.getTitle(1).getId(), "form");
+    Statement withdrawal =
+        new TitleStatement(
+            second.statement().descriptor(),
+            second.labels(),
+            second.revision() + 1_001,
+            0,
+            null,
+            List.of(),
+            "",
+            second.log(),
+            1,
+            retractionCount,
+            "",
+            List.of(),
+            List.of());
+
+    importPage(catalog, signStatement(withdrawal.encode(), 0));
+
+    assertThat(files.getView().findWithdrawal("key2")).isNotNull();
+    assertThat(files.getView().findWithdrawal("key1") != null).isEqualTo(retractionCount == 0);
   }
 
   @Test

@@ -94,6 +94,9 @@ final class FileJson {
       json.putObject("withdrawal")
           .put("publisher", withdrawal.publisher())
           .put("reason", withdrawal.reason());
+      if (withdrawal.laterVersionOnly()) {
+        json.withObjectProperty("withdrawal").put("later_version_only", true);
+      }
     }
   }
 }

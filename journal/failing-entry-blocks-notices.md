@@ -1,0 +1,14 @@
+# Withdrawal notices waited behind a failing last entry
+
+**Found by** a review.
+
+**Symptom.** While the last entry got 500, no `form_withdrawal` was posted.
+
+**Cause.** Only late files were sent between its retries.
+
+**Fix.** New withdrawals and refused notices get one attempt there too. A withdrawal counts as reported only once all of
+its notices are answered.
+
+**Cost.** If a notice gets 500 too, those before it are repeated, and those after it wait for the next accepted entry.
+
+**Test.** `ForwarderFollowUpTest.withdrawalIsPostedWhileTheLastEntryKeepsFailing`

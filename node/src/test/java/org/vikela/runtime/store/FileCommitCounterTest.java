@@ -87,6 +87,17 @@ class FileCommitCounterTest {
   }
 
   @Test
+  void copyThatWasMadeRightAfterAWriteIsRestored() throws IOException {
+    Path copy =
+        Files.write(
+            directory.resolve("copy"), Files.readAllBytes(writeCounter(Duration.ofDays(1))));
+
+    try (FileCommitCounter counter = FileCommitCounter.open(copy, true)) {
+      assertThat(counter.takeRestoredFlag()).isTrue();
+    }
+  }
+
+  @Test
   void opensTheShorterFileOfRelease040() throws IOException {
     Path file = directory.resolve("counter");
     ByteBuffer content = ByteBuffer.allocate(FilePort.SECTOR_BYTES + 4 * Long.BYTES);

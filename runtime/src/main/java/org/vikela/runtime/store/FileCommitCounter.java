@@ -18,14 +18,15 @@ import org.vikela.runtime.store.port.FilePort;
 /**
  * A {@link CommitCounter} in a file outside the data directory. Two sectors each hold both numbers
  * and their complements, so damage to one does not fence the device. The records follow in each: a
- * CRC-32, the number of their write, their length and their bytes. Each ends with the wall time of
- * its write and its complement, by which a restored file is recognized.
+ * CRC-32, the number of their write, their length and their bytes. Each ends with the file's inode
+ * number, the wall time of its write and their complements, by which a restored file is recognized.
  */
 public final class FileCommitCounter implements CommitCounter, Closeable {
   private static final List<Integer> COPY_OFFSETS = List.of(0, FilePort.SECTOR_BYTES);
   private static final int REVOCATION_OFFSET = 2 * Long.BYTES;
   private static final int RECORDS_OFFSET = 4 * Long.BYTES;
   private static final int WRITE_TIME_OFFSET = FilePort.SECTOR_BYTES - 2 * Long.BYTES;
+  private static final int INODE_OFFSET = WRITE_TIME_OFFSET - 2 * Long.BYTES;
   private static final int FILE_BYTES = 2 * FilePort.SECTOR_BYTES;
 
   /** A write that reaches the file later than this is taken for a restore, which is safe. */
@@ -43,6 +44,7 @@ public final class FileCommitCounter implements CommitCounter, Closeable {
   private final FileChannel channel;
   private final boolean syncEveryWrite;
   private final Clock clock;
+  private final long inodeNumber;
   private boolean restored;
   private long value;
   private int revocationVersion;
@@ -60,7 +62,12 @@ public final class FileCommitCounter implements CommitCounter, Closeable {
     value = readValue(file, 0, MAX_VALUE);
     revocationVersion = (int) Math.max(0, readValue(file, REVOCATION_OFFSET, MAX_VALUE));
     records = loadRecords(file);
-    restored = records.bytes.length > 0 && isChangedSinceLastWrite(file);
+    inodeNumber =
+        hasUnixAttributes(file) ? (Long) Files.getAttribute(file, "unix:ino") & Long.MAX_VALUE : 0;
+    restored =
+        records.bytes.length > 0
+            && (readValue(file, INODE_OFFSET, Long.MAX_VALUE) != inodeNumber
+                || isChangedSinceLastWrite(file));
     channel = FileChannel.open(file, StandardOpenOption.WRITE).truncate(FILE_BYTES);
   }
 
@@ -155,6 +162,8 @@ public final class FileCommitCounter implements CommitCounter, Closeable {
     ByteBuffer content = ByteBuffer.allocate(FILE_BYTES);
     long nowMillis = clock.millis();
     for (int offset : COPY_OFFSETS) {
+      content.putLong(offset + INODE_OFFSET, inodeNumber);
+      content.putLong(offset + INODE_OFFSET + Long.BYTES, ~inodeNumber);
       content.putLong(offset + WRITE_TIME_OFFSET, nowMillis);
       content.putLong(offset + WRITE_TIME_OFFSET + Long.BYTES, ~nowMillis);
       content.putLong(offset, value).putLong(offset + Long.BYTES, ~value);
@@ -174,12 +183,14 @@ public final class FileCommitCounter implements CommitCounter, Closeable {
   private static boolean isChangedSinceLastWrite(Path file) throws IOException {
     FileTime modified = Files.getLastModifiedTime(file);
     FileTime changed =
-        file.getFileSystem().supportedFileAttributeViews().contains("unix")
-            ? (FileTime) Files.getAttribute(file, "unix:ctime")
-            : modified;
+        hasUnixAttributes(file) ? (FileTime) Files.getAttribute(file, "unix:ctime") : modified;
     long writtenMillis = readValue(file, WRITE_TIME_OFFSET, Long.MAX_VALUE);
     return changed.toMillis()
         > Math.min(modified.toMillis(), writtenMillis + MAX_WRITE_DELAY_MILLIS);
+  }
+
+  private static boolean hasUnixAttributes(Path file) {
+    return file.getFileSystem().supportedFileAttributeViews().contains("unix");
   }
 
   /** Returns the later of the intact copies, or no bytes. Release 0.4.0 wrote none. */

@@ -134,6 +134,23 @@ class ResendTest extends NoteFixture {
   }
 
   @Test
+  void resendThatReturnsToTheDestinationOfARetractedNoteIsNoRepeat() {
+    long firstId = deliverNote(createRequest("first"));
+    long redirectedId =
+        deliverNote(
+            new NoteRequest(
+                    carrier.getDeviceId(), new byte[1], Priority.URGENT, Micros.DAY, "", "second")
+                .withReferences(null, firstId));
+    TestApp.retractNote(sender, firstId, "reason");
+
+    long thirdId = deliverNote(createRequest("third").withReferences(null, redirectedId));
+    long fourthId = deliverNote(createRequest("fourth").withReferences(null, thirdId));
+
+    assertThat(TestApp.getMessage(destination, thirdId).repeatedMessageId()).isNull();
+    assertThat(TestApp.getMessage(destination, fourthId).repeatedMessageId()).isEqualTo(thirdId);
+  }
+
+  @Test
   void retractionIsRepeatedOnlyIfItFailedAndIsDeleted() {
     long messageId = deliverNote(createRequest("first"));
     long failedId = TestApp.retractNote(sender, messageId, "wrong dose");

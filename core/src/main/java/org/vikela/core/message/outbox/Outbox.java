@@ -247,7 +247,7 @@ public final class Outbox {
                 completed.createContent(rootId),
                 clock.getReading().wallMillis(),
                 null,
-                chooseRequestDigest(request, completed.inReplyTo()))
+                chooseRequestDigest(request, completed.inReplyTo(), destination))
             .encode();
     SealedNote sealed =
         cipher.seal(
@@ -343,12 +343,13 @@ public final class Outbox {
   }
 
   /** An unchanged resend keeps its original's digest, as that note may only lack its receipt. */
-  private @Nullable Long chooseRequestDigest(NoteRequest request, @Nullable Long inReplyTo) {
+  private @Nullable Long chooseRequestDigest(
+      NoteRequest request, @Nullable Long inReplyTo, Member destination) {
     Long resendOf = request.resendOf();
     SentNote note = resendOf == null ? null : requireNote("resend_of", resendOf);
     // The destination has discarded a retracted note, so its resend is a new request.
     NoteEnvelope original =
-        note == null || hasRetractedRequest(note) ? null : log.readEnvelope(note);
+        note == null || hasRetractedRequest(note, destination) ? null : log.readEnvelope(note);
     if (original != null
         && original.requestDigest() != null
         && original.content() != null
@@ -364,10 +365,12 @@ public final class Outbox {
         : request.getContent().computeDigest(new ByteWriter().writeString(key));
   }
 
-  /** A cancelled resend gets no retraction, so the note that it resends decides. */
-  private boolean hasRetractedRequest(SentNote note) {
+  /** A cancelled or redirected resend gets no retraction, so the note that it resends decides. */
+  private boolean hasRetractedRequest(SentNote note, Member destination) {
     OutboxEntry entry = log.toEntry(note);
-    while (entry != null && entry.state() == OutboxState.CANCELLED) {
+    while (entry != null
+        && (entry.state() == OutboxState.CANCELLED
+            || entry.destination().index() != destination.index())) {
       entry = log.findResentEntry(entry);
     }
     return entry != null && entry.retractionId() != null;

@@ -12,6 +12,7 @@ import org.vikela.core.message.api.AttachmentList;
 import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.Replication;
+import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 
@@ -157,6 +158,92 @@ class SoleMemberTest extends FacilityFixture {
     assertThat(listWarnedIds()).containsExactly(recentId);
     worker.boot();
     assertThat(listWarnedIds()).containsExactly(recentId);
+  }
+
+  @Test
+  void wipeDuringTheSendersOutageWarns() {
+    leaveOneMember();
+    long messageId = TestAttachments.sendReferral(worker, CLINIC);
+    network.runSessions(worker, dayNurse);
+    wipeMemberDuringAnOutage();
+
+    network.runSessions(worker, dayNurse);
+
+    assertThat(listWarnedIds()).containsExactly(messageId);
+  }
+
+  @Test
+  void wipeBeforeANoteGivesNoWarningAfterAnOutage() {
+    leaveOneMember();
+    wipeDevice(dayNurse);
+    network.runFor(8 * Micros.DAY);
+    long messageId = TestAttachments.sendReferral(worker, CLINIC);
+    network.runSessions(worker, carrier, dayNurse, carrier, worker);
+    worker.crash();
+    network.runFor(Micros.DAY);
+    worker.boot();
+
+    network.runSessions(worker, dayNurse);
+
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.SINGLE_MEMBER);
+    assertThat(listWarnedIds()).isEmpty();
+  }
+
+  @Test
+  void receiptFromBeforeAWipeDuringTheSendersOutageLeavesTheCopy() {
+    leaveOneMember();
+    long messageId = TestAttachments.sendReferral(worker, CLINIC);
+    network.runSessions(worker, newNurse, carrier, dayNurse);
+    wipeMemberDuringAnOutage();
+    network.runSessions(dayNurse, secondCarrier, worker);
+    worker.boot();
+
+    network.runSessions(carrier, worker);
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.PENDING);
+    network.runSessions(worker, dayNurse);
+
+    assertThat(readEntries(dayNurse)).containsExactly("referral");
+  }
+
+  @Test
+  void deliveryInTheGracePeriodGetsASoleReceipt() {
+    leaveOneMember();
+    long messageId = TestAttachments.sendReferral(worker, CLINIC);
+    network.runSessions(worker, carrier, dayNurse);
+    wipeDevice(dayNurse);
+    network.runSessions(dayNurse, secondCarrier, worker, carrier);
+    network.runFor(4 * Micros.DAY);
+
+    network.runSessions(worker, dayNurse, worker);
+    worker.boot();
+    network.runFor(Micros.MINUTE);
+
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.SINGLE_MEMBER);
+    assertThat(listWarnedIds()).isEmpty();
+  }
+
+  @Test
+  void wipeThatWasKnownBeforeAnUpgradeWarns() {
+    leaveOneMember();
+    long messageId = TestAttachments.sendReferral(worker, CLINIC);
+    network.runSessions(worker, dayNurse);
+    wipeDevice(dayNurse);
+    network.runSessions(worker, dayNurse);
+    // Release 0.4.0 leaves the row at single_member.
+    NoteFixture.rewriteRows(worker, MessageTables.REPLICATION, row -> new byte[] {2});
+    assertThat(listWarnedIds()).isEmpty();
+
+    NoteFixture.upgradeAnnouncements(worker);
+    network.runFor(Micros.MINUTE);
+
+    assertThat(listWarnedIds()).containsExactly(messageId);
+  }
+
+  private void wipeMemberDuringAnOutage() {
+    worker.crash();
+    wipeDevice(dayNurse);
+    network.runFor(12 * Micros.HOUR);
+    worker.boot();
   }
 
   private List<Long> listWarnedIds() {

@@ -1,6 +1,8 @@
 package org.vikela.core.message.attachment;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
@@ -68,21 +70,27 @@ public final class Attachments {
   }
 
   /**
-   * Returns a request for each note to this device with pending attachments. Reads every set.
+   * Returns a request for each note to this device with unexpired attachments, as whole ones may
+   * lack their receipts. Those with pending ones come last. Reads every set.
    *
    * @param isInInbox tests a sender's index and a message id
    */
   public List<AttachmentRequest> listRequests(BiPredicate<Integer, Long> isInInbox) {
-    List<AttachmentRequest> requests = new ArrayList<>();
+    Deque<AttachmentRequest> requests = new ArrayDeque<>();
     for (AttachmentSet set :
         store.listSets(
             stored -> stored.destination == selfIndex && stored.getRemainingMicros(clock) > 0)) {
-      if (isInInbox.test(set.sender, set.messageId)
-          && listReceived(set.sender, set.messageId, List.of()).pending()) {
-        requests.add(new AttachmentRequest(set.sender, set.messageId, set.computeCompleteMask()));
+      if (isInInbox.test(set.sender, set.messageId)) {
+        AttachmentRequest request =
+            new AttachmentRequest(set.sender, set.messageId, set.computeCompleteMask());
+        if (listReceived(set.sender, set.messageId, List.of()).pending()) {
+          requests.addLast(request);
+        } else {
+          requests.addFirst(request);
+        }
       }
     }
-    return requests;
+    return new ArrayList<>(requests);
   }
 
   /** Returns the verified attachment, or null unless this device has all of it. */

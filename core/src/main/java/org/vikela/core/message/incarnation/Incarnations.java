@@ -1,8 +1,13 @@
 package org.vikela.core.message.incarnation;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
@@ -31,14 +36,21 @@ public final class Incarnations {
   private static final long DRIFT_DIVISOR = 500;
 
   private static final int FENCED_TAG = 1;
+  private static final int LATEST_STAMP_TAG = 2;
 
   private final Kernel kernel;
   private final Membership membership;
   private final KeyRotations keyRotations;
   private final Map<Integer, Announcement> announcements = new LinkedHashMap<>();
 
-  /** The latest time on the age clock at which each announcement's fence can have been. */
+  /** The age clock when each announcement arrived, minus the age of its fence. */
   private final Map<Integer, Long> fencedMicros = new HashMap<>();
+
+  /** The latest stamp that can precede each fence. It is later if the age clock had an outage. */
+  private final Map<Integer, Long> latestStampMicros = new HashMap<>();
+
+  /** The devices whose rows are from release 0.4.0. */
+  private final Set<Integer> legacyIndexes = new TreeSet<>();
 
   private @Nullable Announcement ownAnnouncement;
 
@@ -55,9 +67,14 @@ public final class Incarnations {
               ByteReader reader = new ByteReader(row);
               Announcement announcement = Announcement.read(reader);
               announcements.put(announcement.deviceIndex(), announcement);
-              fencedMicros.put(
-                  announcement.deviceIndex(),
-                  new FieldReader(reader).getLong(FENCED_TAG, kernel.getClock().getAgeMicros()));
+              FieldReader fields = new FieldReader(reader);
+              long stampMicros = fields.getLong(FENCED_TAG, kernel.getClock().getAgeMicros());
+              fencedMicros.put(announcement.deviceIndex(), stampMicros);
+              latestStampMicros.put(
+                  announcement.deviceIndex(), fields.getLong(LATEST_STAMP_TAG, stampMicros));
+              if (fields.hasField(FENCED_TAG) && !fields.hasField(LATEST_STAMP_TAG)) {
+                legacyIndexes.add(announcement.deviceIndex());
+              }
             });
     if (kernel.isFencedAtBoot()) {
       saveAnnouncement(getOwnAnnouncement(), 0);
@@ -115,7 +132,23 @@ public final class Incarnations {
    * clock.
    */
   public boolean mayBeFencedSince(int deviceIndex, long stampMicros) {
-    return fencedMicros.getOrDefault(deviceIndex, Long.MIN_VALUE) >= stampMicros;
+    return getLatestStampMicros(deviceIndex) >= stampMicros;
+  }
+
+  /** Returns the highest stamp for which {@link #mayBeFencedSince} is true. */
+  public long getLatestStampMicros(int deviceIndex) {
+    return latestStampMicros.getOrDefault(deviceIndex, Long.MIN_VALUE);
+  }
+
+  public boolean hasLegacyRows() {
+    return !legacyIndexes.isEmpty();
+  }
+
+  /** Rewrites the announcements that release 0.4.0 stored, and returns their devices. */
+  public List<Integer> upgradeLegacyRows() {
+    List<Integer> deviceIndexes = new ArrayList<>(legacyIndexes);
+    deviceIndexes.forEach(index -> writeRow(Objects.requireNonNull(announcements.get(index))));
+    return deviceIndexes;
   }
 
   /**
@@ -179,19 +212,46 @@ public final class Incarnations {
     announcements.remove(deviceIndex);
     announcements.put(deviceIndex, announcement);
     fencedMicros.put(deviceIndex, latestFenceMicros);
+    latestStampMicros.put(deviceIndex, findLatestStampMicros(ageSeconds * Micros.SECOND));
+    writeRow(announcement);
     Transaction transaction = kernel.getTransaction();
-    transaction.put(
-        MessageTables.ANNOUNCEMENT,
-        MessageTables.encodeKey(deviceIndex),
-        new FieldWriter(announcement.write(new ByteWriter()))
-            .writeLong(FENCED_TAG, latestFenceMicros)
-            .toByteArray());
     if (announcements.size() > MAX_ANNOUNCEMENTS) {
       int oldestIndex = announcements.keySet().iterator().next();
       announcements.remove(oldestIndex);
       transaction.delete(MessageTables.ANNOUNCEMENT, MessageTables.encodeKey(oldestIndex));
       fencedMicros.remove(oldestIndex);
+      latestStampMicros.remove(oldestIndex);
+      legacyIndexes.remove(oldestIndex);
     }
+  }
+
+  private void writeRow(Announcement announcement) {
+    int deviceIndex = announcement.deviceIndex();
+    legacyIndexes.remove(deviceIndex);
+    byte[] row =
+        new FieldWriter(announcement.write(new ByteWriter()))
+            .writeLong(FENCED_TAG, Objects.requireNonNull(fencedMicros.get(deviceIndex)))
+            .writeLong(LATEST_STAMP_TAG, getLatestStampMicros(deviceIndex))
+            .toByteArray();
+    kernel
+        .getTransaction()
+        .put(MessageTables.ANNOUNCEMENT, MessageTables.encodeKey(deviceIndex), row);
+  }
+
+  /** Returns the latest value of the age clock that may be {@code ageMicros} old, with outages. */
+  private long findLatestStampMicros(long ageMicros) {
+    long highMicros = kernel.getClock().getAgeMicros();
+    long lowMicros = highMicros - ageMicros;
+    while (lowMicros < highMicros) {
+      long middleMicros = highMicros - (highMicros - lowMicros) / 2;
+      Age age = kernel.getClock().getAgeSince(middleMicros);
+      if (age.unmeasured() || age.estimateMicros() >= ageMicros) {
+        lowMicros = middleMicros;
+      } else {
+        highMicros = middleMicros - 1;
+      }
+    }
+    return lowMicros;
   }
 
   /** Returns why this device can deliver no note of {@code stream} any more, or null if it may. */

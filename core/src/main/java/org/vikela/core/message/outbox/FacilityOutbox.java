@@ -150,8 +150,10 @@ public final class FacilityOutbox {
    * Warns of the {@code single_member} notes for {@code facility} that were within their lifetime
    * or grace period when it lost a disk at {@code lossMicros}. Notes with a longer lifetime count
    * as routine ones.
+   *
+   * @param latestStampMicros the latest value of the age clock that can precede the loss
    */
-  public void recordMemberLoss(int facility, long lossMicros) {
+  public void recordMemberLoss(int facility, long lossMicros, long latestStampMicros) {
     long maxAgeMicros = Priority.ROUTINE.getDefaultTtlMicros() + SecondReceipt.GRACE_MICROS;
     for (long index = log.getEntryCount(); index > 0; index--) {
       SentNote note = log.findByIndex(index);
@@ -163,7 +165,7 @@ public final class FacilityOutbox {
       if (ageMicros > maxAgeMicros) {
         return;
       } else if (note.header().stream().destination() == facility
-          && ageMicros >= 0
+          && note.getSavedMicros() <= latestStampMicros
           && ageMicros <= ttlMicros + SecondReceipt.computeGraceMicros(ttlMicros)
           && Arrays.equals(replications.findRow(note.encodeKey()), SINGLE_MEMBER)) {
         transaction.put(MessageTables.REPLICATION, note.encodeKey(), SINGLE_MEMBER_LOST);

@@ -16,6 +16,7 @@ import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.inbox.SharedEntries;
 import org.vikela.core.message.note.Fragment;
+import org.vikela.core.message.note.GracePeriod;
 import org.vikela.core.message.note.NoteCipher;
 import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.Placeholder;
@@ -100,8 +101,11 @@ public final class NoteIntake {
    */
   private boolean needsSoleReceipt(NoteHeader header) {
     int destination = header.stream().destination();
+    long lifetimeMicros = header.getLifetimeSeconds() * Micros.SECOND;
     long earliestSavedMicros =
-        kernel.getClock().getAgeMicros() - header.getLifetimeSeconds() * Micros.SECOND;
+        kernel.getClock().getAgeMicros()
+            - lifetimeMicros
+            - GracePeriod.computeMicros(lifetimeMicros);
     return destination != selfIndex
         && membership.listRecipients(destination).equals(List.of(selfIndex))
         && (relay.outbox().getFacilities().needsSecondReceipt(destination, () -> header)

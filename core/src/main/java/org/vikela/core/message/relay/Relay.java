@@ -89,11 +89,6 @@ public record Relay(
     ResetNotices notices = new ResetNotices(kernel, membership, incarnations, buffer, outbox);
     AttachmentRequests requests =
         new AttachmentRequests(kernel, membership, notices, outbox, changes);
-    if (kernel.isFencedAtBoot()) {
-      for (AttachmentRequest request : attachments.listRequests(inbox.getLog()::hasNote)) {
-        requests.issueRequest(request, incarnations.getOwnAnnouncement());
-      }
-    }
     Relay relay =
         new Relay(
             buffer,
@@ -113,8 +108,31 @@ public record Relay(
             new CursorCache(kernel.getClock(), membership, buffer),
             changes);
     inbox.getLog().addAppendListener(relay.notices()::announceFence);
+    if (kernel.isFencedAtBoot()) {
+      relay.requestAttachments();
+    }
+    if (incarnations.hasLegacyRows()) {
+      kernel.getTimers().createTimer(() -> relay.applyLegacyFences(selfIndex)).scheduleAfter(0);
+    }
     new Sweeper(kernel, relay, cipher).start();
     return relay;
+  }
+
+  private void requestAttachments() {
+    for (AttachmentRequest request : attachments.listRequests(inbox.getLog()::hasNote)) {
+      attachmentRequests.issueRequest(request, incarnations.getOwnAnnouncement());
+    }
+  }
+
+  /** Release 0.4.0 neither warned of a member's fence nor requested attachments after its own. */
+  private void applyLegacyFences(int selfIndex) {
+    for (int deviceIndex : incarnations.upgradeLegacyRows()) {
+      if (deviceIndex == selfIndex) {
+        requestAttachments();
+      } else {
+        notices.applyMemberFence(deviceIndex);
+      }
+    }
   }
 
   /** A member's note to her own facility is in both logs, and its data goes with the last entry. */

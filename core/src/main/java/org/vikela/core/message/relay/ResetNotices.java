@@ -126,12 +126,22 @@ public final class ResetNotices implements Topic {
       outbox.readdressNotes(
           Objects.requireNonNull(membership.findMember(announcement.deviceIndex())));
       purgeUndeliverable();
-      for (Member facility : membership.listFacilities(announcement.deviceIndex())) {
-        rerouteCopies(facility);
-        outbox
-            .getFacilities()
-            .recordMemberLoss(facility.index(), clock.getAgeMicros() - ageSeconds * Micros.SECOND);
-      }
+      applyMemberFence(announcement.deviceIndex());
+    }
+  }
+
+  /**
+   * Reroutes, and warns of, the notes that the known fence of {@code deviceIndex} may have lost.
+   */
+  void applyMemberFence(int deviceIndex) {
+    long lossMicros =
+        clock.getAgeMicros() - incarnations.getFenceAgeSeconds(deviceIndex) * Micros.SECOND;
+    for (Member facility : membership.listFacilities(deviceIndex)) {
+      rerouteCopies(facility);
+      outbox
+          .getFacilities()
+          .recordMemberLoss(
+              facility.index(), lossMicros, incarnations.getLatestStampMicros(deviceIndex));
     }
   }
 
@@ -209,7 +219,9 @@ public final class ResetNotices implements Topic {
       rerouteCopies(member);
       // Only a change that has rotated the key in this step has removed a member.
       if (incarnations.mayHaveLostMemberSince(member.index(), clock.getAgeMicros() - 1)) {
-        outbox.getFacilities().recordMemberLoss(member.index(), clock.getAgeMicros());
+        outbox
+            .getFacilities()
+            .recordMemberLoss(member.index(), clock.getAgeMicros(), clock.getAgeMicros());
       }
     }
   }

@@ -11,6 +11,7 @@ import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
+import org.vikela.core.message.note.GracePeriod;
 import org.vikela.core.message.outbox.FacilityOutbox;
 import org.vikela.core.message.outbox.NoteCanceller;
 import org.vikela.core.message.outbox.Outbox;
@@ -119,13 +120,22 @@ public final class NoteRecalls {
             entry.destination().enrolment().deviceId(),
             reason.getBytes(UTF_8),
             entry.priority(),
-            Math.max(entry.ttlMicros(), entry.priority().getDefaultTtlMicros()),
+            computeRetractionTtlMicros(entry),
             "text/plain; charset=utf-8",
             null);
     log.markRetracted(
         entry,
         noteSender.apply(request.withAuthor(author).toRetraction(entry.messageId())).messageId());
     facilities.discardRetractedCopies(entry.destination().index());
+  }
+
+  /** Carriers deliver a facility's note until its grace period ends. */
+  private static long computeRetractionTtlMicros(OutboxEntry entry) {
+    long graceMicros =
+        entry.destination().isFacility() ? GracePeriod.computeMicros(entry.ttlMicros()) : 0;
+    return Math.min(
+        NoteRequest.MAX_TTL_MICROS,
+        Math.max(entry.ttlMicros() + graceMicros, entry.priority().getDefaultTtlMicros()));
   }
 
   /** Returns {@code entry} with the notes that it resends and that resend it, oldest first. */

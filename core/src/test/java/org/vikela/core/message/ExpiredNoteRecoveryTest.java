@@ -163,6 +163,20 @@ class ExpiredNoteRecoveryTest extends FacilityFixture {
   }
 
   @Test
+  void retractionOutlivesTheGracePeriodOfACarriedNote() {
+    long messageId = sendReferral();
+    network.runSessions(worker, carrier, dayNurse);
+    wipeDevice(dayNurse);
+    long retractionId = TestApp.retractNote(worker, messageId, "mistake");
+    network.runSessions(worker, carrier);
+    network.runFor(2 * TTL_MICROS - Micros.HOUR);
+
+    network.runSessions(carrier, nightNurse);
+
+    assertThat(TestApp.getMessage(nightNurse, messageId).retractionId()).isEqualTo(retractionId);
+  }
+
+  @Test
   void restoredSenderDeliversARetainedNoteOnce() {
     sendReferral();
     network.runSessions(worker, dayNurse);

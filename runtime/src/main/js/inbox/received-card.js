@@ -29,7 +29,8 @@ function createAcceptButton(entry, label) {
     return createLink('a.accepted', `#inbox/${entry.accepted_as}`, translate('entry.accepted'));
   }
   return createActionButton('button.accept', label, async () => {
-    location.hash = `inbox/${(await callApi(getChangePath(entry, '/accept'), { method: 'POST' })).index}`;
+    const path = `${getChangePath(entry, '/accept')}&retry=${entry.kind !== 'quarantined'}`;
+    location.hash = `inbox/${(await callApi(path, { method: 'POST' })).index}`;
   });
 }
 

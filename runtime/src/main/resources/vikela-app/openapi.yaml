@@ -378,6 +378,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Index"
         - $ref: "#/components/parameters/DeviceEpoch"
+        - {name: retry, in: query, description: Refuse a quarantined entry with 409, schema: {type: boolean}}
       responses:
         "200":
           description: The new entry

@@ -272,7 +272,9 @@ public final class Device {
             && (loaded.messages().releaseFlash()
                 || loaded.files().releaseFlash(essentialCommitPending, replicatedKeys));
     essentialCommitPending = false;
-    if (!evictsFiles) {
+    if (evictsFiles) {
+      loaded.membership().recordOwnReplacement();
+    } else {
       // This is the last attempt, and it writes only what the load needs, such as a fence.
       kernel.getTransaction().allowReserve();
     }

@@ -37,6 +37,7 @@ import org.vikela.node.program.ProgramDirectory;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 import org.vikela.runtime.driver.DaemonThreads;
+import org.vikela.runtime.http.Json;
 
 /** Runs the client commands against real nodes. */
 class ClientCommandTest {
@@ -52,6 +53,20 @@ class ClientCommandTest {
   @AfterEach
   void stopFollower() {
     executor.shutdownNow();
+  }
+
+  @Test
+  void retryLiftsNoQuarantine() throws Exception {
+    TestNode clinic = program.deliverFromRevokedHandset(program.startNode("amina"), "suspect");
+
+    assertThat(runCommand("clinic", "inbox", "--retry", "1")).isNotZero();
+    assertThat(errors.toString()).contains("is quarantined");
+    assertThat(clinic.client().getJson("/v1/inbox").path("entries")).hasSize(1);
+    assertThat(runCommand("clinic", "inbox", "--accept", "1")).isZero();
+    JsonNode mark = Json.createObject().put("reason", "refused");
+    clinic.client().patchJson("/v1/inbox/2", Json.createObject().set("set_aside", mark));
+    assertThat(runCommand("clinic", "inbox", "--retry", "2")).isZero();
+    assertThat(clinic.client().getJson("/v1/inbox").path("entries")).hasSize(3);
   }
 
   @Test

@@ -41,12 +41,12 @@ public final class Membership {
 
   public Membership(Identity identity, Kernel kernel) {
     Transaction transaction = kernel.getTransaction();
-    withdrawalTimes = new WithdrawalTimes(kernel);
+    withdrawalTimes = new WithdrawalTimes(kernel, identity);
     this.identity = identity;
     self = identity.getMember();
     log = new StoredRosterLog(identity.roster(), transaction);
     roster = log.getRoster();
-    self = findLatestEdit(roster, self);
+    self = roster.findLatestEdit(self);
     keyring = new FacilityKeyring(roster, identity.keys(), self.index());
     recovery = new RosterRecovery(transaction);
     if (transaction.getLostRows().affectsAny(StoredRosterLog.ENTRIES, StoredRosterLog.STATE)) {
@@ -82,17 +82,31 @@ public final class Membership {
     return withdrawnHandsets;
   }
 
-  /** Returns when the publisher's handset that had {@code incarnation} was withdrawn, if it was. */
+  /** Returns when the handset that had {@code incarnation} was withdrawn, if it was. */
   public WithdrawalTimes.@Nullable Cutoff findCutoff(int index, long incarnation) {
     RosterEntry withdrawal = roster.findFirstWithdrawal(index, Member.getGenerationOf(incarnation));
-    return withdrawal == null ? null : getCutoff(withdrawal);
+    return withdrawal == null ? null : withdrawalTimes.getCutoff(withdrawal);
   }
 
   /** Writes the fields that follow {@code entry} in a {@code message} to a peer. */
   public void writeSenderFields(RosterEntry entry, ByteWriter message) {
-    if (mayWithdrawPublisher(entry.getMember())) {
-      WithdrawalTimes.writeFields(getCutoff(entry), message);
+    if (hasCutoff(entry.getMember())) {
+      WithdrawalTimes.writeFields(withdrawalTimes.getCutoff(entry), message);
+      withdrawalTimes.commitNewRows();
     }
+  }
+
+  /** Saves the previous handset's cutoff at the first load, as no other device may have it. */
+  public void recordOwnReplacement() {
+    if (mayWithdrawPublisher(self)) {
+      findCutoff(self.index(), Member.getFirstIncarnationOf(getWithdrawnGeneration(self)));
+      withdrawalTimes.commitNewRows();
+    }
+  }
+
+  /** Returns whether {@code entry} took effect before the time that {@code senderFields} state. */
+  public boolean hasEarlierCutoff(RosterEntry entry, FieldReader senderFields) {
+    return isStoredWithdrawal(entry) && withdrawalTimes.hasEarlierCutoff(entry, senderFields);
   }
 
   /** Returns 16 hexadecimal digits that tell this programme from any other. */
@@ -238,7 +252,8 @@ public final class Membership {
   }
 
   /**
-   * Calls {@code listener} with each new revocation, even if its device's replacement came first.
+   * Calls {@code listener} with each new revocation, even if its device's replacement came first,
+   * and again if its cutoff becomes earlier.
    */
   public void addRevocationListener(Consumer<Member> listener) {
     revocationListeners.add(listener);
@@ -285,7 +300,7 @@ public final class Membership {
       recordArrival(entry, senderFields);
       saveForkedRevocation(entry);
     } else if (isStoredWithdrawal(entry) && withdrawalTimes.recordArrival(entry, senderFields)) {
-      cutoffListeners.forEach(listener -> listener.accept(entry.getMember()));
+      notifyWithdrawal(entry.getMember());
     }
   }
 
@@ -406,9 +421,8 @@ public final class Membership {
     }
   }
 
-  private WithdrawalTimes.Cutoff getCutoff(RosterEntry withdrawal) {
-    return withdrawalTimes.getCutoff(
-        withdrawal, withdrawal.getMember().version() <= identity.roster().getVersion());
+  private boolean hasCutoff(Member entry) {
+    return entry.isDeviceRevocation() || mayWithdrawPublisher(entry);
   }
 
   /** Returns -1 for an entry of a device's first handset that is no revocation. */
@@ -425,7 +439,7 @@ public final class Membership {
   private boolean isStoredWithdrawal(RosterEntry entry) {
     Member member = entry.getMember();
     RosterEntry stored =
-        mayWithdrawPublisher(member)
+        hasCutoff(member)
             ? roster.findFirstWithdrawal(member.index(), getWithdrawnGeneration(member))
             : null;
     return stored != null && Arrays.equals(stored.getEncoded(), entry.getEncoded());
@@ -444,7 +458,7 @@ public final class Membership {
   }
 
   private void recordArrival(RosterEntry entry, FieldReader senderFields) {
-    if (mayWithdrawPublisher(entry.getMember())) {
+    if (hasCutoff(entry.getMember())) {
       withdrawalTimes.recordArrival(entry, senderFields);
     }
   }
@@ -457,7 +471,7 @@ public final class Membership {
     if (member.equals(findMember(member.index()))) {
       int previousVillageIndex = self.villageIndex();
       if (member.index() == self.index()) {
-        self = findLatestEdit(roster, self);
+        self = roster.findLatestEdit(self);
       }
       listeners.forEach(listener -> listener.accept(member));
       if (self.villageIndex() != previousVillageIndex) {
@@ -476,12 +490,6 @@ public final class Membership {
     if (latest != null && !latest.equals(previous)) {
       listeners.forEach(listener -> listener.accept(latest));
     }
-  }
-
-  private static Member findLatestEdit(Roster roster, Member handset) {
-    Member latest =
-        roster.findHandset(handset.index(), handset.generation(), entry -> !entry.revoked());
-    return latest != null && latest.version() > handset.version() ? latest : handset;
   }
 
   private static void requireSignature(boolean valid, String subject) {

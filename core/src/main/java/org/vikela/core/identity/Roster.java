@@ -217,6 +217,11 @@ public final class Roster {
     return null;
   }
 
+  Member findLatestEdit(Member handset) {
+    Member latest = findHandset(handset.index(), handset.generation(), entry -> !entry.revoked());
+    return latest != null && latest.version() > handset.version() ? latest : handset;
+  }
+
   /** Returns the first entry that revoked or replaced a handset, if there is one. */
   public @Nullable RosterEntry findFirstWithdrawal(int index, long generation) {
     Member end = null;

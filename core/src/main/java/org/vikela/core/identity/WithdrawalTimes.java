@@ -2,6 +2,7 @@ package org.vikela.core.identity;
 
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Age;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
@@ -12,8 +13,8 @@ import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.FieldWriter;
 
 /**
- * When each publisher's revocation or replacement took effect: when a device first had the entry.
- * Peers pass on the time since then, which no wall clock affects, and the longest one wins.
+ * When each revocation, and each publisher's replacement, took effect: when a device first had the
+ * entry. Peers pass on the time since then, which no wall clock affects, and the longest one wins.
  */
 public final class WithdrawalTimes {
   /** Precedes the last 8 bytes of the entry's signature, in the key of its row. */
@@ -24,6 +25,17 @@ public final class WithdrawalTimes {
 
   private static final int STAMP_TAG = 2;
   private static final int DATE_TAG = 3;
+
+  /** In a row: another device may have had the entry earlier, and no peer has told when. */
+  private static final int PROVISIONAL_TAG = 4;
+
+  /** Ends a provisional cutoff, since this device may have been the first to have the entry. */
+  private static final long PROVISIONAL_TIMEOUT_MICROS = 7 * Micros.DAY;
+
+  /** Two measurements of one age differ by at most this, plus their clocks' drift. */
+  private static final long AGE_TOLERANCE_MICROS = 5 * Micros.SECOND;
+
+  private static final long DRIFT_DIVISOR = 1_000;
 
   /**
    * An entry takes effect from its date if that is this recent at its arrival. An older date may
@@ -38,29 +50,55 @@ public final class WithdrawalTimes {
    * When a withdrawal took effect, as of the current step.
    *
    * @param wallMillis by this device's date, and never before the entry's
+   * @param provisional the cutoff by the entry's date, while the true one is unknown; it may delay
+   *     entries, and must delete none
    */
-  public record Cutoff(long wallMillis, Age age) {}
+  public record Cutoff(long wallMillis, Age age, @Nullable Cutoff provisional) {}
 
+  private final Kernel kernel;
+  private final Identity identity;
   private final Transaction transaction;
   private final DeviceClock clock;
+  private boolean commitPending;
 
-  WithdrawalTimes(Kernel kernel) {
+  WithdrawalTimes(Kernel kernel, Identity identity) {
+    this.kernel = kernel;
+    this.identity = identity;
     transaction = kernel.getTransaction();
     clock = kernel.getClock();
   }
 
-  /** {@code knownAtStart} tells when a {@code withdrawal} with no recorded arrival came. */
-  Cutoff getCutoff(RosterEntry withdrawal, boolean knownAtStart) {
+  Cutoff getCutoff(RosterEntry withdrawal) {
     if (!hasRow(withdrawal)) {
-      long uptimeMicros = knownAtStart ? clock.getAgeMicros() - clock.getStartAgeMicros() : 0;
-      saveRow(withdrawal, Math.max(uptimeMicros, computeBackdatingMicros(withdrawal)));
+      saveMissingRow(withdrawal);
     }
     FieldReader row =
         new FieldReader(
             Objects.requireNonNull(transaction.get(StoredRosterLog.STATE, createKey(withdrawal))));
-    return new Cutoff(
-        row.getLong(DATE_TAG),
-        Age.ofExact(row.getVarint(AGE_TAG)).add(clock.getAgeSince(row.getVarint(STAMP_TAG))));
+    long wallMillis = row.getLong(DATE_TAG);
+    Age age = Age.ofExact(row.getVarint(AGE_TAG)).add(clock.getAgeSince(row.getVarint(STAMP_TAG)));
+    long signedMillis = withdrawal.getSigningWallMillis();
+    if (!row.getBoolean(PROVISIONAL_TAG)
+        || signedMillis >= wallMillis
+        || age.estimateMicros() >= PROVISIONAL_TIMEOUT_MICROS) {
+      return new Cutoff(wallMillis, age, null);
+    }
+    Age delay = new Age(0, (wallMillis - signedMillis) * Micros.MILLISECOND, false);
+    return new Cutoff(wallMillis, age, new Cutoff(signedMillis, age.add(delay), null));
+  }
+
+  /** Returns whether this device's cutoff precedes the one that {@code senderFields} state. */
+  boolean hasEarlierCutoff(RosterEntry withdrawal, FieldReader senderFields) {
+    return senderFields.hasField(AGE_TAG)
+        && exceedsAge(getCutoff(withdrawal).age().minimumMicros(), senderFields.getVarint(AGE_TAG));
+  }
+
+  /** Makes this step commit the rows that {@link #getCutoff} has added, if there is space. */
+  void commitNewRows() {
+    if (commitPending && kernel.hasSpareSpace()) {
+      transaction.requireCommit();
+      commitPending = false;
+    }
   }
 
   /** Writes the fields that the receiver passes to {@link #recordArrival}. */
@@ -74,11 +112,33 @@ public final class WithdrawalTimes {
     long statedMicros =
         senderFields.getVarint(AGE_TAG, known ? 0 : computeBackdatingMicros(withdrawal));
     long ageMicros = Math.max(0, Math.min(MAX_AGE_MICROS, statedMicros));
-    if (known && ageMicros <= getCutoff(withdrawal, false).age().minimumMicros()) {
+    Cutoff previous = known ? getCutoff(withdrawal) : null;
+    if (previous != null && ageMicros <= previous.age().minimumMicros()) {
       return false;
     }
-    saveRow(withdrawal, ageMicros);
+    // A peer that got the entry from this device states no more than this device's estimate.
+    saveRow(
+        withdrawal,
+        ageMicros,
+        previous != null
+            && previous.provisional() != null
+            && !exceedsAge(ageMicros, previous.age().estimateMicros()));
     return true;
+  }
+
+  private static boolean exceedsAge(long ageMicros, long otherAgeMicros) {
+    return ageMicros - ageMicros / DRIFT_DIVISOR - AGE_TOLERANCE_MICROS > otherAgeMicros;
+  }
+
+  /** Times a {@code withdrawal} of the initial roster, or one that release 0.4.0 stored. */
+  private void saveMissingRow(RosterEntry withdrawal) {
+    Member entry = withdrawal.getMember();
+    Member self = identity.getMember();
+    boolean knownAtStart = entry.version() <= identity.roster().getVersion();
+    boolean ownEnrolment = entry.index() == self.index() && entry.generation() == self.generation();
+    long uptimeMicros = knownAtStart ? clock.getAgeMicros() - clock.getStartAgeMicros() : 0;
+    saveRow(withdrawal, Math.max(uptimeMicros, computeBackdatingMicros(withdrawal)), !ownEnrolment);
+    commitPending = true;
   }
 
   private long computeBackdatingMicros(RosterEntry withdrawal) {
@@ -91,13 +151,14 @@ public final class WithdrawalTimes {
     return transaction.get(StoredRosterLog.STATE, createKey(withdrawal)) != null;
   }
 
-  private void saveRow(RosterEntry withdrawal, long ageMicros) {
+  private void saveRow(RosterEntry withdrawal, long ageMicros, boolean provisional) {
     long wallMillis = clock.getReading().wallMillis() - ageMicros / Micros.MILLISECOND;
     long signedMillis = withdrawal.getSigningWallMillis();
     FieldWriter row =
         new FieldWriter()
             .writeVarint(AGE_TAG, ageMicros)
             .writeVarint(STAMP_TAG, clock.getAgeMicros())
+            .writeBoolean(PROVISIONAL_TAG, provisional)
             .writeLong(
                 DATE_TAG,
                 signedMillis == Long.MAX_VALUE ? wallMillis : Math.max(wallMillis, signedMillis));

@@ -76,6 +76,13 @@ public final class WithdrawnHandsets {
     }
   }
 
+  /** As {@link #isWithdrawalForgotten}, but only for a dated revocation, of any branch. */
+  public boolean isRevocationForgotten(Member handset) {
+    return entries.stream()
+            .anyMatch(entry -> entry.revokedMillis() > 0 && matchesHandset(entry, handset))
+        && !roster.applyRevocation(handset).revoked();
+  }
+
   void recordEntry(Member entry) {
     int generation = Membership.getWithdrawnGeneration(entry);
     Member handset =

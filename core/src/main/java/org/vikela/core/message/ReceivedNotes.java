@@ -81,6 +81,11 @@ public final class ReceivedNotes {
     return log.getEditor().acceptEntry(index);
   }
 
+  /** As {@link #acceptEntry}, but rejects a quarantined entry. */
+  public InboxEntry retryEntry(long index) {
+    return log.getEditor().retryEntry(index);
+  }
+
   /** Erases a note, on every member if it is a facility's, and returns its tombstone. */
   public InboxEntry deleteEntry(long index) {
     log.getEditor().deleteEntry(index);

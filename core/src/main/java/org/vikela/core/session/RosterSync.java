@@ -135,7 +135,11 @@ final class RosterSync implements Conversation {
     if (entry.getMember().withdrawsHandset(session.getPeer())) {
       membership.acceptEntry(entry);
     } else {
-      membership.acceptEntry(entry, new FieldReader(senderFields));
+      FieldReader fields = new FieldReader(senderFields);
+      membership.acceptEntry(entry, fields);
+      if (membership.hasEarlierCutoff(entry, fields)) {
+        sendDetachedEntry(entry);
+      }
     }
   }
 

@@ -117,6 +117,7 @@ class ConfirmationTest {
     TestFile form = forgetWithdrawal();
 
     waitForTimeout();
+    assertThat(FileFixture.getInfo(restored, form).unconfirmed()).as("before a reboot").isTrue();
     restored.boot();
 
     assertThat(FileFixture.getInfo(restored, form).unconfirmed()).as("the withdrawn form").isTrue();
@@ -147,6 +148,42 @@ class ConfirmationTest {
     new TestAuthority(network).revokeDevice(publisher, lagging);
 
     waitForTimeout();
+
+    assertThat(FileFixture.getInfo(restored, form).unconfirmed()).isFalse();
+  }
+
+  @Test
+  void timeoutDoesNotConfirmATitleWhoseReplacementIsForgotten() {
+    waitForTimeout();
+    assertThat(FileFixture.getInfo(restored, replaced).unconfirmed()).isTrue();
+    restored.boot();
+    assertThat(FileFixture.getInfo(restored, replaced).unconfirmed()).isTrue();
+
+    network.runSessions(publisher, restored);
+    assertThat(FileFixture.getInfo(restored, replaced).unconfirmed()).isFalse();
+  }
+
+  @Test
+  void replacementsEvictNoWithdrawalFromTheCounterRecord() {
+    TestFile form = forgetWithdrawal();
+    for (int index = 0; index < 100; index++) {
+      fixture.publishFile(lagging, 100, "chart.pdf");
+    }
+
+    waitForTimeout();
+    restored.boot();
+
+    assertThat(isConfirmed()).isTrue();
+    assertThat(FileFixture.getInfo(restored, form).unconfirmed()).isTrue();
+  }
+
+  @Test
+  void ownReinstatementConfirmsATitleWhoseWithdrawalIsForgotten() {
+    TestFile form = forgetWithdrawal();
+    waitForTimeout();
+
+    fixture.reinstateFile(restored, form, form.id() + ".mp4", null);
+    restored.boot();
 
     assertThat(FileFixture.getInfo(restored, form).unconfirmed()).isFalse();
   }

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.file.FileFixture.TestFile;
+import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileInfo;
 import org.vikela.core.file.model.FileState;
 import org.vikela.core.identity.ProgramAuthority;
@@ -203,6 +204,104 @@ class RevocationDateTest {
     network.runSessions(stolen, carrier);
 
     assertThat(getState(carrier, chart).isLive()).isTrue();
+  }
+
+  @Test
+  void restartOfAReplacementHandsetKeepsItsCutoff() {
+    TestFile forged = forgeTitleAfterReplacement();
+    stolen.restartProcess();
+
+    network.runSessions(stolen, carrier);
+
+    assertThat(listIds(carrier)).doesNotContain(forged.id());
+    assertThat(listIds(stolen)).doesNotContain(forged.id());
+  }
+
+  @Test
+  @ExpectedToFail(message = "the carrier's titles")
+  void rebootOfAReplacementHandsetKeepsItsCutoffForPeers() {
+    TestFile forged = forgeTitleAfterReplacement();
+    stolen.boot();
+
+    network.runSessions(stolen, carrier);
+
+    assertThat(listIds(stolen)).doesNotContain(forged.id());
+    assertThat(listIds(carrier)).as("the carrier's titles").doesNotContain(forged.id());
+  }
+
+  @Test
+  void deviceThatWasEnrolledAfterTheRevocationRefusesLaterEntries() {
+    TestFile forged = forgeTitleAfterRevocation();
+    TestDevice newcomer = authority.enrollDevice(FileFixture.createSettings(1_000));
+
+    network.runSessions(newcomer, carrier);
+    newcomer.crash();
+    network.runFor(Micros.DAY);
+    newcomer.boot();
+    network.runSessions(newcomer, carrier, newcomer);
+
+    assertThat(listIds(newcomer)).doesNotContain(forged.id());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void earlyDateOfTheAuthorityOnlyDelaysANewDevicesTitle(boolean pushed) {
+    TestFile genuine = fixture.publishFile(stolen, 100);
+    network.runSessions(stolen, carrier);
+    network.runFor(Micros.MINUTE);
+    authority
+        .getAuthority()
+        .setWallClock(() -> publisher.getWallMillis() - Micros.DAY / Micros.MILLISECOND);
+    authority.revokeDevice(stolen);
+    if (pushed) {
+      authority.pushRoster(carrier);
+    }
+    network.runFor(Micros.HOUR);
+    TestDevice newcomer = authority.enrollDevice(FileFixture.createSettings(1_000));
+    network.runSessions(newcomer, carrier);
+
+    network.runFor(pushed ? Micros.MINUTE : 8 * Micros.DAY);
+    network.runSessions(newcomer, carrier);
+
+    assertThat(listIds(newcomer)).contains(genuine.id());
+    FileFixture.assertContent(carrier, genuine);
+  }
+
+  @Test
+  @ExpectedToFail(message = "titles after a second push")
+  void deviceThatGetsALaterPushRefusesLaterEntries() {
+    TestFile forged = forgeTitleAfterRevocation();
+    authority.pushRoster(worker);
+
+    network.runSessions(worker, carrier);
+
+    assertThat(listIds(worker)).as("titles after a second push").doesNotContain(forged.id());
+  }
+
+  private TestFile forgeTitleAfterReplacement() {
+    TestDevice thief =
+        network.addDevice(stolen.getIdentity(), FileFixture.createSettings(1_000), 4);
+    authority.replaceHandset(stolen);
+    return forgeTitle(thief);
+  }
+
+  private TestFile forgeTitleAfterRevocation() {
+    authority.revokeDevice(stolen, publisher);
+    return forgeTitle(stolen);
+  }
+
+  private TestFile forgeTitle(TestDevice thief) {
+    network.runFor(Micros.MINUTE);
+    TestFile forged = fixture.publishFile(thief, 100);
+    network.runSessions(thief, carrier);
+    network.runFor(Micros.HOUR);
+    return forged;
+  }
+
+  private static List<FileId> listIds(TestDevice device) {
+    return device.read(services -> services.files().listFiles()).stream()
+        .map(FileInfo::id)
+        .toList();
   }
 
   private void stepCarrierClock(long stepMicros) {

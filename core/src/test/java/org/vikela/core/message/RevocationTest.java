@@ -182,6 +182,71 @@ class RevocationTest extends NoteFixture {
   }
 
   @Test
+  void earlyDateOfTheAuthorityUndoesNoRetraction() {
+    long messageId = TestApp.sendNote(sender, destination, "referral");
+    network.runSessions(sender, destination);
+    long laptopMillis = destination.getWallMillis();
+    network.runFor(Micros.DAY);
+    long retractionId = TestApp.retractNote(sender, messageId, "");
+    network.runSessions(sender, destination);
+    network.runFor(Micros.MINUTE);
+    authority.getAuthority().setWallClock(() -> laptopMillis);
+
+    authority.revokeDevice(sender, destination);
+
+    assertThat(TestApp.getMessage(destination, messageId).retractionId()).isEqualTo(retractionId);
+  }
+
+  @Test
+  void retractionAfterThePushToAnotherDeviceCeasesToApply() {
+    long messageId = TestApp.sendNote(sender, destination, "referral");
+    network.runSessions(sender, destination);
+    authority.revokeDevice(sender, carrier);
+    network.runFor(Micros.HOUR);
+    TestApp.retractNote(sender, messageId, "");
+    network.runSessions(sender, destination);
+    network.runFor(Micros.HOUR);
+
+    network.runSessions(carrier, destination);
+
+    assertThat(TestApp.getMessage(destination, messageId).retractionId()).isNull();
+  }
+
+  @Test
+  void restoreKeepsTheQuarantineForAnotherBranchsRevocation() {
+    authority.revokeDevice(thirdCarrier, destination);
+    MemoryStore snapshot = destination.getStore().takeSnapshot();
+    new TestAuthority(network).revokeDevice(sender, secondCarrier);
+    network.runSessions(secondCarrier, destination);
+    restoreAndBoot(destination, snapshot);
+    network.runSessions(destination, carrier, sender);
+    network.runFor(Micros.HOUR);
+
+    sendNote("forged");
+    network.runSessions(sender, carrier, destination);
+
+    assertThat(new TestInbox(destination).listKinds()).containsExactly(InboxEntry.Kind.QUARANTINED);
+  }
+
+  @Test
+  @ExpectedToFail(message = "the thief's retraction")
+  void retractionBeforeALateFirstPushCeasesToApply() {
+    long messageId = TestApp.sendNote(sender, destination, "referral");
+    network.runSessions(sender, destination);
+    authority.revokeDevice(sender);
+    network.runFor(Micros.HOUR);
+    TestApp.retractNote(sender, messageId, "");
+    network.runSessions(sender, destination);
+    network.runFor(Micros.MINUTE);
+
+    authority.pushRoster(destination);
+
+    assertThat(TestApp.getMessage(destination, messageId).retractionId())
+        .as("the thief's retraction")
+        .isNull();
+  }
+
+  @Test
   void noteThatArrivedBeforeTheRevocationWasSignedStaysAMessage() {
     sendNote("referral");
     network.runSessions(sender, destination);

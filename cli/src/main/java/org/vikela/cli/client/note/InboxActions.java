@@ -38,11 +38,18 @@ final class InboxActions {
   private List<Long> answeredIndexes = new ArrayList<>();
 
   @Option(
-      names = {"--accept", "--retry"},
+      names = "--accept",
       paramLabel = "INDEX",
       split = ",",
       description = "Append quarantined or set-aside entries again, so that they are forwarded.")
   private List<Long> acceptedIndexes = new ArrayList<>();
+
+  @Option(
+      names = "--retry",
+      paramLabel = "INDEX",
+      split = ",",
+      description = "Append set-aside entries again, unless they are quarantined.")
+  private List<Long> retriedIndexes = new ArrayList<>();
 
   @Option(
       names = "--delete",
@@ -66,11 +73,8 @@ final class InboxActions {
     markEntries(command, client, readIndexes, Json.createObject().put("read", true));
     markEntries(command, client, unreadIndexes, Json.createObject().put("read", false));
     markEntries(command, client, answeredIndexes, Json.createObject().put("answered", true));
-    for (long index : acceptedIndexes) {
-      command.printResult(
-          client.postAction("/v1/inbox/" + index + "/accept"),
-          shown -> InboxFormat.formatEntry(client, shown));
-    }
+    acceptEntries(command, client, acceptedIndexes, "");
+    acceptEntries(command, client, retriedIndexes, "?retry=true");
     for (long index : deletedIndexes) {
       client.deleteResource("/v1/inbox/" + index);
       command.printResult(
@@ -92,6 +96,16 @@ final class InboxActions {
     if (forgetForwarders) {
       client.deleteResource("/v1/forwarders");
       command.printNotice("Retention no longer waits for a forwarder, until one runs again.");
+    }
+  }
+
+  private static void acceptEntries(
+      ClientCommand command, DeviceClient client, List<Long> indexes, String query)
+      throws IOException {
+    for (long index : indexes) {
+      command.printResult(
+          client.postAction("/v1/inbox/" + index + "/accept" + query),
+          shown -> InboxFormat.formatEntry(client, shown));
     }
   }
 

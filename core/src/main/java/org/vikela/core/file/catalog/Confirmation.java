@@ -59,7 +59,15 @@ public final class Confirmation {
     return startMicros == CONFIRMED;
   }
 
-  /** Returns whether this handset once knew {@code title} as withdrawn. No timeout ends that. */
+  /** Records that this handset has published {@code title} with {@code reinstate}. */
+  public void recordReinstatement(Title title) {
+    withdrawnTitles.onTitleReinstated(title);
+  }
+
+  /**
+   * Returns whether this handset once knew {@code title} as withdrawn or replaced. No timeout ends
+   * that.
+   */
   public boolean isWithdrawalForgotten(Title title) {
     return withdrawnTitles.isWithdrawalForgotten(title);
   }

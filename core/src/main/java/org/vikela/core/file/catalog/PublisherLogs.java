@@ -166,7 +166,7 @@ public final class PublisherLogs {
                 : ReleaseTime.read(new FieldReader(encoded)))
             .addAge(transitAge);
     WithdrawalTimes.Cutoff cutoff = findCutoff(log);
-    if (cutoff != null && releaseTime.isAfter(cutoff)) {
+    if (cutoff != null && releaseTime.mayBeAfter(cutoff)) {
       long generation = Member.getGenerationOf(log.incarnation());
       refusalListener.accept(
           Objects.requireNonNull(

@@ -52,6 +52,12 @@ record ReleaseTime(long wallMillis, long ageMicros, boolean exact) {
     return new ReleaseTime(Math.min(wallMillis, maxWallMillis), ageMicros, exact);
   }
 
+  /** As {@link #isAfter}, but a provisional cutoff counts too. */
+  boolean mayBeAfter(WithdrawalTimes.Cutoff cutoff) {
+    WithdrawalTimes.Cutoff provisional = cutoff.provisional();
+    return isAfter(cutoff) || (provisional != null && isAfter(provisional));
+  }
+
   /** Returns true if the age clocks prove it, or else if the dates and the estimated ages agree. */
   boolean isAfter(WithdrawalTimes.Cutoff cutoff) {
     return (exact

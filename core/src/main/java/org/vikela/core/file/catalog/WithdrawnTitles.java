@@ -2,9 +2,11 @@ package org.vikela.core.file.catalog;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -18,15 +20,20 @@ import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
 /**
- * Names the latest withdrawn titles and alerts in the commit counter, so that a restored device
- * knows which withdrawals it has forgotten. For each title, oldest first, the record has 4 bytes of
- * its key and the varints of an {@link Entry}. The key of an alert is its id.
+ * Names the latest withdrawn or replaced titles, and withdrawn alerts, in the commit counter, so
+ * that a restored device knows which withdrawals it has forgotten. For each title, oldest first,
+ * the record has 4 bytes of its key and the varints of an {@link Entry}. The key of an alert is its
+ * id.
  */
 final class WithdrawnTitles {
   private static final int MAX_RECORD_BYTES = 512;
 
-  /** The title's count of retractions, and the handset that withdrew it. */
-  private record Entry(long retractionCount, int signerIndex, long signerGeneration) {}
+  /**
+   * The title's count of retractions, and the handset that ended it. {@code replaced} is stored as
+   * the lowest bit of the count.
+   */
+  private record Entry(
+      long retractionCount, boolean replaced, int signerIndex, long signerGeneration) {}
 
   private final Kernel kernel;
   private final Roster roster;
@@ -35,7 +42,7 @@ final class WithdrawnTitles {
   private final Set<Title> retractedTitles = new LinkedHashSet<>();
 
   /** Includes the titles that have left the record for lack of space. */
-  private final Set<Title> recordedTitles = new HashSet<>();
+  private final Map<Title, Entry> recordedTitles = new HashMap<>();
 
   private final Map<Integer, Entry> unrecordedAlerts = new LinkedHashMap<>();
   private boolean saved = true;
@@ -47,10 +54,15 @@ final class WithdrawnTitles {
     this.withdrawalFinder = withdrawalFinder;
     ByteReader record = new ByteReader(kernel.readCounterRecord(CounterRecord.WITHDRAWN_TITLES));
     while (record.hasRemaining()) {
+      int key = record.readInt();
+      long countCode = record.readVarint();
       entriesByKey.put(
-          record.readInt(),
+          key,
           new Entry(
-              record.readVarint(), record.readBounded(Member.MAX_VERSION), record.readVarint()));
+              countCode >> 1,
+              (countCode & 1) != 0,
+              record.readBounded(Member.MAX_VERSION),
+              record.readVarint()));
     }
   }
 
@@ -58,8 +70,14 @@ final class WithdrawnTitles {
     Entry entry = entriesByKey.get((int) title.getKey());
     return entry != null
         && entry.retractionCount() > title.getRetractionCount()
-        && withdrawalFinder.apply(title) == null
+        && (entry.replaced() ? title.isLive() : withdrawalFinder.apply(title) == null)
         && isSignerEnrolled(entry);
+  }
+
+  /** This handset's publisher overrides a retraction that may have been lost with the store. */
+  void onTitleReinstated(Title title) {
+    entriesByKey.remove((int) title.getKey());
+    saved = false;
   }
 
   boolean wasAlertWithdrawn(long alertId) {
@@ -68,7 +86,7 @@ final class WithdrawnTitles {
   }
 
   void onAlertWithdrawn(long alertId, LogId signer) {
-    unrecordedAlerts.put((int) alertId, createEntry(1, signer));
+    unrecordedAlerts.put((int) alertId, createEntry(1, false, signer));
     saved = false;
   }
 
@@ -101,15 +119,18 @@ final class WithdrawnTitles {
     for (int key : entriesByKey.keySet()) {
       excessBytes += writeEntry(key, new ByteWriter()).size();
     }
-    ByteWriter record = new ByteWriter();
-    for (int key : new ArrayList<>(entriesByKey.keySet())) {
+    List<Integer> evictionOrder = new ArrayList<>(entriesByKey.keySet());
+    // Replacements are frequent, and must not evict a withdrawal.
+    evictionOrder.sort(
+        Comparator.comparing(key -> !Objects.requireNonNull(entriesByKey.get(key)).replaced()));
+    for (int key : evictionOrder) {
       if (excessBytes > 0) {
         excessBytes -= writeEntry(key, new ByteWriter()).size();
         entriesByKey.remove(key);
-      } else {
-        writeEntry(key, record);
       }
     }
+    ByteWriter record = new ByteWriter();
+    entriesByKey.keySet().forEach(key -> writeEntry(key, record));
     if (!Arrays.equals(
         record.toByteArray(), kernel.readCounterRecord(CounterRecord.WITHDRAWN_TITLES))) {
       kernel.writeCounterRecord(CounterRecord.WITHDRAWN_TITLES, record.toByteArray());
@@ -117,9 +138,12 @@ final class WithdrawnTitles {
     saved = true;
   }
 
-  private static Entry createEntry(long retractionCount, LogId signer) {
+  private static Entry createEntry(long retractionCount, boolean replaced, LogId signer) {
     return new Entry(
-        retractionCount, signer.publisherIndex(), Member.getGenerationOf(signer.incarnation()));
+        retractionCount,
+        replaced,
+        signer.publisherIndex(),
+        Member.getGenerationOf(signer.incarnation()));
   }
 
   /** A revoked or replaced signer's withdrawal does not count, as peers may have discarded it. */
@@ -135,14 +159,21 @@ final class WithdrawnTitles {
 
   private void updateEntry(Title title) {
     int key = (int) title.getKey();
-    Listing withdrawal = withdrawalFinder.apply(title);
-    if (withdrawal == null) {
+    if (isWithdrawalForgotten(title)) {
       recordedTitles.remove(title);
-      if (!isWithdrawalForgotten(title)) {
-        entriesByKey.remove(key);
-      }
-    } else if (recordedTitles.add(title) || entriesByKey.containsKey(key)) {
-      entriesByKey.put(key, createEntry(title.getRetractionCount(), withdrawal.signer()));
+      return;
+    }
+    Listing withdrawal = withdrawalFinder.apply(title);
+    Listing end = withdrawal != null ? withdrawal : title.getMainListing();
+    if (!end.isRetracted()) {
+      recordedTitles.remove(title);
+      entriesByKey.remove(key);
+      return;
+    }
+    Entry entry = createEntry(title.getRetractionCount(), withdrawal == null, end.signer());
+    if (!entry.equals(recordedTitles.put(title, entry))) {
+      entriesByKey.remove(key);
+      entriesByKey.put(key, entry);
     }
   }
 
@@ -150,7 +181,7 @@ final class WithdrawnTitles {
     Entry entry = Objects.requireNonNull(entriesByKey.get(key));
     return record
         .writeInt(key)
-        .writeVarint(entry.retractionCount())
+        .writeVarint(2 * entry.retractionCount() + (entry.replaced() ? 1 : 0))
         .writeVarint(entry.signerIndex())
         .writeVarint(entry.signerGeneration());
   }

@@ -114,6 +114,9 @@ public final class Publisher {
       upload.convertToCopy(title);
     }
     editor.replacePredecessors(title.getId(), options, assignments);
+    if (options.reinstate()) {
+      catalog.getConfirmation().recordReinstatement(title);
+    }
     return new Publication(title, options.name());
   }
 

@@ -80,6 +80,16 @@ public final class InboxEditor {
     return view.createEntry(latest);
   }
 
+  /** As {@link #acceptEntry}, but rejects a quarantined entry. */
+  public InboxEntry retryEntry(long index) {
+    if (rows.findLatest(rows.requireRow(index)).entry().isQuarantined()) {
+      throw new RequestRejectedException(
+          RequestRejectedException.Reason.CONFLICT,
+          "inbox entry " + index + " is quarantined; check with its sender, then accept it");
+    }
+    return acceptEntry(index);
+  }
+
   /**
    * Erases every entry of the note with {@code index}, here and, if this device is a member, on the
    * others.
@@ -107,9 +117,10 @@ public final class InboxEditor {
 
   /**
    * Quarantines the unread and unforwarded notes of {@code handset} that arrived after {@code
-   * revokedMillis}. A retraction among them ceases to apply until it is accepted.
+   * revokedMillis}. That date may be too early, so a retraction ceases to apply, until it is
+   * accepted, only if it also arrived after {@code cutoffMillis}.
    */
-  void quarantineUnhandledNotes(Member handset, long revokedMillis) {
+  void quarantineUnhandledNotes(Member handset, long revokedMillis, long cutoffMillis) {
     for (long index = 1; index <= rows.getCount(); index++) {
       int summary = rows.getSummaries().getSummary(index);
       InboxRow row =
@@ -126,6 +137,9 @@ public final class InboxEditor {
           && Member.getGenerationOf(row.source().stream().senderIncarnation())
               == handset.generation()) {
         Long retractedId = contents.findRetractedId(row.entry());
+        if (retractedId != null && row.origin().wallMillis() <= cutoffMillis) {
+          continue;
+        }
         quarantineRows(row);
         if (retractedId != null && contents.deleteRetraction(row.entry(), retractedId)) {
           recordOtherRetractions(handset.index(), retractedId);

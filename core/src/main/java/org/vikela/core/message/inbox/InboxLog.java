@@ -69,11 +69,19 @@ public final class InboxLog {
         member -> {
           kernel.recordRevocation(member.version());
           editor.quarantineUnhandledNotes(
-              member, membership.getRoster().getSignedEntry(member).getSigningWallMillis());
+              member,
+              membership.getRoster().getSignedEntry(member).getSigningWallMillis(),
+              Objects.requireNonNull(
+                      membership.findCutoff(member.index(), member.getFirstIncarnation()))
+                  .wallMillis());
         });
     InboxRepair.repairDamage(transaction, rows, contents);
     if (kernel.isFencedAtBoot()) {
-      membership.getWithdrawnHandsets().visitForgottenRevocations(editor::quarantineUnhandledNotes);
+      membership
+          .getWithdrawnHandsets()
+          .visitForgottenRevocations(
+              (handset, revokedMillis) ->
+                  editor.quarantineUnhandledNotes(handset, revokedMillis, Long.MAX_VALUE));
     }
   }
 
@@ -245,8 +253,11 @@ public final class InboxLog {
     NoteHeader header = note.header();
     SenderStatus status = view.getSenderStatus(header.stream());
     boolean revocationForgotten = membership.getVersion() < kernel.getRevocationVersion();
+    Member handset =
+        membership.findHandset(header.stream().sender(), header.stream().senderIncarnation());
     boolean quarantined =
         status == SenderStatus.REVOKED
+            || (handset != null && membership.getWithdrawnHandsets().isRevocationForgotten(handset))
             || (status == SenderStatus.UNVERIFIED && revocationForgotten);
     appendNote(
         InboxReplica.ofNote(

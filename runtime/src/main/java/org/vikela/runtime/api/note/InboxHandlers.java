@@ -85,7 +85,11 @@ final class InboxHandlers {
 
   static Response acceptEntry(Request request) {
     long index = parseIndex(request);
-    return createResponse(request, changeEntry(request, index, inbox -> inbox.acceptEntry(index)));
+    boolean retry = request.parseQuery().getFlag("retry");
+    return createResponse(
+        request,
+        changeEntry(
+            request, index, inbox -> retry ? inbox.retryEntry(index) : inbox.acceptEntry(index)));
   }
 
   static Response deleteEntry(Request request) {

@@ -1,6 +1,7 @@
 package org.vikela.core.burn;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -232,14 +233,17 @@ class BurnTest {
   @ParameterizedTest
   @ValueSource(longs = {2_334, 2_394, 2_581})
   void copyWithoutASecondReceiptEndsWithItsGracePeriod(long seed) {
-    assertThat(FacilityRun.runSeed(seed)).containsKey("replication PENDING");
+    assertThat(FacilityRun.runSeed(seed)).containsKey("copy in its grace period");
   }
 
-  /** In each seed the members once had only the tombstone of a note with a delivered attachment. */
+  /**
+   * In each seed the members once had only the tombstone of a note with a delivered attachment.
+   * {@link FacilityCheckerTest} scripts that case.
+   */
   @ParameterizedTest
   @ValueSource(longs = {1_763, 1_919})
-  void deletedNoteGetsASecondReceiptWithoutItsAttachment(long seed) {
-    assertThat(FacilityRun.runSeed(seed, true)).containsKey("replication PENDING");
+  void promisesHoldWithDeletionsAndCancellations(long seed) {
+    assertThatNoException().isThrownBy(() -> FacilityRun.runSeed(seed, true));
   }
 
   private static void runSeeds(

@@ -161,6 +161,22 @@ class FacilityCheckerTest {
   }
 
   @Test
+  void deletedNoteGetsASecondReceiptWithoutItsAttachment() {
+    run.sendNote(sender, Micros.DAY);
+    FacilityNote note = run.sendNote(sender, Micros.DAY);
+    // This is enough space for a text, but not for a fragment.
+    member.getStore().setMaxFreeBytes(8 << 20);
+    network.runSessions(sender, member);
+    member.getStore().setMaxFreeBytes(Long.MAX_VALUE);
+    member.call(services -> services.messages().getInbox().deleteEntry(2));
+    note.deletedByMember = true;
+
+    run.verifyProgress();
+
+    assertThat(world.eventCounts).containsEntry("note awaits a deleted attachment", 1L);
+  }
+
+  @Test
   void gracePeriodExplainsNoCopyOfAnUnshownNoteAndNoneAfterItsEnd() {
     FacilityNote note = run.sendNote(sender, Micros.DAY);
     StoredCopy copy = new StoredCopy(note.messageId, 1);

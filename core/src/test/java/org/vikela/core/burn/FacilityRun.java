@@ -339,6 +339,7 @@ final class FacilityRun {
           "copies outlived every expiry",
           device,
           copies);
+      copies.forEach(copy -> world.countEvent("copy in its grace period"));
     }
   }
 
@@ -352,14 +353,21 @@ final class FacilityRun {
 
   private void verifyConfirmed(FacilityNote note) {
     OutboxEntry entry = TestApp.getOutboxEntry(note.sender, note.messageId);
-    world.assertTrue(
-        note.sender.read(
-                services -> services.messages().findReplication(entry) == Replication.CONFIRMED)
-            || checker.awaitsDeletedAttachment(note, listMembers()),
-        "a live note got no second receipt",
-        note,
-        entry);
+    if (!hasReplication(note.sender, entry, Replication.CONFIRMED)) {
+      world.assertTrue(
+          hasReplication(note.sender, entry, Replication.PENDING)
+              && checker.awaitsDeletedAttachment(note, listMembers()),
+          "a live note got no second receipt",
+          note,
+          entry);
+      world.countEvent("note awaits a deleted attachment");
+    }
     verifyShown(note);
+  }
+
+  private static boolean hasReplication(
+      TestDevice sender, OutboxEntry entry, Replication expected) {
+    return sender.read(services -> services.messages().findReplication(entry) == expected);
   }
 
   /** A second receipt from before the faults ended may stand for two disks that were then lost. */

@@ -13,6 +13,7 @@ import org.vikela.core.Services;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.platform.CounterRecord;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
@@ -46,6 +47,26 @@ class MembershipTest {
 
     network.runSessions(worker, other, clinic);
     assertThat(getMembership(clinic).isRecovering()).isFalse();
+  }
+
+  @Test
+  void oneHonestPeerEndsARecoveryWhoseFirstWitnessIsRevoked() {
+    authority.revokeDevice(revoked, clinic);
+    network.runSessions(other, clinic, worker);
+    for (TestDevice device : List.of(clinic, other)) {
+      // A counter of release 0.4.0 names no handset, so the revoked one gets a session.
+      CounterRecord.WITHDRAWN_HANDSETS.writeTo(device.getCounter(), new byte[0]);
+      wipeDevice(device);
+    }
+
+    network.runSessions(other, clinic, revoked, clinic);
+    clinic.boot();
+    assertThat(getMembership(clinic).isStandingKnown(revoked.getIndex())).isFalse();
+
+    network.runSessions(worker, clinic, revoked);
+    assertThat(getMembership(clinic).isRecovering()).isFalse();
+    assertThat(getMembership(clinic).findMember(revoked.getIndex()).revoked()).isTrue();
+    assertThat(getMembership(revoked).isWithdrawn()).isTrue();
   }
 
   @Test

@@ -8,5 +8,4 @@ A tester kept a report in the link's target, and it was gone after the first sta
 
 **Cost.** None.
 
-**Test.** `StoreEncryptionTest.migrationDeletesOnlyTheStoresFilesBehindALink` requires that the target stays, with only
-its unrelated files.
+**Test.** `StoreEncryptionTest.migrationKeepsTheTargetOfALinkThatAnotherDirectoryMayShare`.

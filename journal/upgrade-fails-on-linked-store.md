@@ -9,5 +9,4 @@ its plaintext.
 
 **Cost.** None.
 
-**Test.** `StoreEncryptionTest.migrationDeletesOnlyTheStoresFilesBehindALink` requires that the target stays, with only
-its unrelated files.
+**Test.** `StoreEncryptionTest.migrationKeepsTheTargetOfALinkThatAnotherDirectoryMayShare`.

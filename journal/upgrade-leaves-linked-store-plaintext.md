@@ -4,10 +4,10 @@ A tester made `store` a symbolic link, upgraded, and deleted a note. The link's 
 
 **Cause.** The migration swapped and deleted the link.
 
-**Fix.** It deletes the store's own files through the link, and then the link. A first attempt swapped the link's target
-instead. A tester showed that it deleted unrelated files there, failed on a mount point or a trailing slash, and missed
-a link to a link, so it was undone.
+**Fix.** None. Testers showed that two attempts lost data, and both were undone. Swapping the link's target deleted
+unrelated files there, and failed on a mount point. Deleting the store's files through the link erased the original's
+store when a copy of its directory was upgraded.
 
-**Cost.** None. As in 0.4.0, the new store is in the data directory, so move and link it again.
+**Cost.** None. As in 0.4.0, the new store is in the data directory, and the operator must delete the old one.
 
-**Test.** `StoreEncryptionTest.migrationDeletesOnlyTheStoresFilesBehindALink`.
+**Test.** `StoreEncryptionTest.migrationLeavesNoPlaintextBehindALink`, which is expected to fail.

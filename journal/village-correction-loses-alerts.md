@@ -4,9 +4,9 @@ A tester corrected a village's name with `sync`, and sent an alert to the old na
 
 **Cause.** The publisher's cache of village names never lost an entry.
 
-**Fix.** It is rebuilt at each change of the roster, so the name is refused. A second tester showed that a revoked
-worker kept the old spelling valid, so only working devices count.
+**Fix.** It is rebuilt at each change of the roster, so the name is refused, unless [a revoked worker has
+it](revoked-worker-keeps-former-village.md).
 
 **Cost.** None.
 
-**Test.** `AlertTest.villageThatHasLeftTheRosterIsRefused` and `AudienceTest`.
+**Test.** `AlertTest.villageThatHasLeftTheRosterIsRefused`.

@@ -1,7 +1,6 @@
 package org.vikela.core.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,16 +36,15 @@ class AudienceTest {
   }
 
   @Test
-  void villageWithOnlyRevokedDevicesIsRefused() {
+  void villageWhoseOnlyHandsetIsRevokedCanBeAddressed() {
     authority.getAuthority().revoke("amina");
     authority.pushRoster(publisher);
     Audience audience = Audience.ofVillages(List.of("Kisian"));
 
-    assertThatThrownBy(
-            () ->
-                FileFixture.callFiles(
-                    publisher,
-                    files -> files.getAlerts().sendAlert("Cholera", audience, Micros.DAY)))
-        .hasMessageContaining("is not in the roster");
+    Alert alert =
+        publisher.call(
+            services -> services.files().getAlerts().sendAlert("Cholera", audience, Micros.DAY));
+
+    assertThat(alert.assignedTo()).isEqualTo(audience);
   }
 }

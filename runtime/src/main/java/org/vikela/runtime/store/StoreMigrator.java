@@ -123,7 +123,7 @@ final class StoreMigrator {
 
   private void fillNewDirectory(@Nullable DataKey key, Copy copy) throws IOException {
     LOG.debug("Migrating the store in {}", directory);
-    deleteOldStore();
+    DurableFiles.deleteRecursively(oldDirectory);
     DurableFiles.deleteRecursively(newDirectory);
     RowCipher cipher = key == null ? RowCipher.NONE : RowCipher.create(key);
     try (SqliteStore target = new SqliteStore(ports, newDirectory, cipher)) {
@@ -143,21 +143,6 @@ final class StoreMigrator {
   private void finishSwap() throws IOException {
     if (isSwapPending()) {
       moveDirectory(newDirectory, directory);
-    }
-    deleteOldStore();
-  }
-
-  /** The old directory may be a symbolic link, whose target may also hold unrelated files. */
-  private void deleteOldStore() throws IOException {
-    String[] names = oldDirectory.toFile().list();
-    if (names != null) {
-      for (String name : names) {
-        if (FILE_NAMES.stream().anyMatch(name::startsWith)
-            || name.equals(ChunkFiles.DIRECTORY_NAME)
-            || name.equals(RepairReserve.FILE_NAME)) {
-          DurableFiles.deleteRecursively(oldDirectory.resolve(name));
-        }
-      }
     }
     DurableFiles.deleteRecursively(oldDirectory);
   }

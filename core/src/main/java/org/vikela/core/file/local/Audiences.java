@@ -65,9 +65,7 @@ final class Audiences {
       rosterVersion = membership.getVersion();
       namesByIndex.clear();
       for (Member member : membership.listMembers()) {
-        if (member.isActiveDevice()) {
-          namesByIndex.putIfAbsent(member.villageIndex(), member.enrolment().village());
-        }
+        namesByIndex.putIfAbsent(member.villageIndex(), member.enrolment().village());
       }
     }
     return namesByIndex;

@@ -14,3 +14,6 @@ note looks for both. Up to eight omitted notes get an entry each, as listed ones
 **Cost.** More entries for a member that is a few notes behind.
 
 **Test.** `SkippedNoteEntryTest.elsewhereEntriesOfOmittedEpochsAreReplaced`.
+
+The tester's script no longer gets an `elsewhere` entry, and so fails, also as its control. Its first note is now in its
+[grace period](facility-wipes.md), and the sender gives the member both notes in order.

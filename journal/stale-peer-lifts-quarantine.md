@@ -12,3 +12,6 @@ it lacked a revocation.
 that.
 
 **Test.** `ForgottenRevocationTest`, with a peer and with a push.
+
+The tester's script can no longer set up: it needs a session with the revoked handset, which a restored device
+[refuses](restored-member-trusts-revoked-member.md).

@@ -1,15 +1,13 @@
 # Fault tests failed on a busy machine
 
-CI failed both `BlackBoxIT` tests on a machine whose load reached about 90 on 32 cores. A review found the other rows;
-only `StoreCrashTest` among them had failed.
+CI failed both `BlackBoxIT` tests on a machine whose load reached about 90 on 32 cores. A review found the last row,
+which had failed `StoreCrashTest`.
 
 | Test | Cause | Fix |
 | --- | --- | --- |
 | `BlackBoxIT`, kills and pauses | A lagging device confirmed notes at wall second 119. It adds its lag to a lifetime, so theirs outlasted the scenario of 110 s, and no outcome was possible. | The scenario has a tail of 90 s with no contacts. A device's outcomes are recorded until its own clock passes the end of the recovery, and 20 s after its last confirmed write. A later outcome is still a violation. |
 | `BlackBoxIT`, lost machine | No note ended `undeliverable`. The load began after a fixed 8 s and ended 28 s later, probably too soon after the replacement's start. | The load starts when both machines have, and lasts until every required statistic has shown, and at least 28 s. The machine is lost only once its inbox has an entry. |
 | Every freeze | SIGSTOP was assumed to act at once, or in 200 ms. | On Linux, `ProcessFreezer` waits until every thread has stopped. |
-| `UnpacedFaultIT` | The outage window passes the test's limit of 900 s if a JVM takes 15 s to restart. | After 8 s, the other replayers are paused until it is back. |
-| `ReplayFaultIT`, `ViolationReportIT` | Saving, a kill and a restart had to fit in 15 or 20 wall seconds. | The whole run is killed, which stops its clock, and the saving has twice the time. |
 
 No rule, seed, rate or lifetime changed. On two shared cores, the black box's first run then passed with a slowest save
 of 131 s, beyond the end of the old scenario. A repeat had no unresolved item either, but three ages were 21 s low, which
@@ -17,6 +15,15 @@ failed a trial limit of 20 s; see [black-box-excuses](black-box-excuses.md).
 
 **Cost.** `BlackBoxIT` takes 3 minutes longer, mostly idle. Stopping the cluster when all items had resolved would save
 that, but `check` would then judge an incomplete run. A machine that lags by more than the tail can still fail.
+
+**Reverted after an independent review.**
+
+- `ReplayFaultIT` and `ViolationReportIT` must fit saving, a kill and a restart into 15 or 20 wall seconds. Killing the
+  whole run instead stopped its clock, but no longer tested a live launcher's restart of one host, and failed 5 of 6 and
+  1 of 12 runs on a bug in the product: [resumed-clock-hides-erased-notes](resumed-clock-hides-erased-notes.md).
+- `UnpacedFaultIT` fails if a restart takes over 15 s. Pausing the other replayers after 8 s let one of 4 minutes pass.
+
+All three have their original faults and limits, so a machine that is busy enough can still fail them.
 
 **Unchanged.** The sleeps in `RestoreTest` and `ReplayFaultIT` are lower bounds, which load cannot break.
 `UnpacedFaultIT` must inject its faults before the 200th note; in one measurement the last came at the 12th.

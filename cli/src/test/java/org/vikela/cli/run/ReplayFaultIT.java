@@ -70,16 +70,14 @@ class ReplayFaultIT {
     Path scenario = directory.resolve("line");
     ClusterProcess.writeCarrierScenario(scenario, 4_000);
     Files.writeString(scenario.resolve("contacts.csv"), "start_s,end_s,device_a,device_b\n");
-    String command = "replay line --output run --speed 100";
-    try (ClusterProcess run = new ClusterProcess(directory, command)) {
+    try (ClusterProcess run =
+        new ClusterProcess(directory, "replay line --output run --speed 200")) {
       while (sentIds.size() < 10) {
         sendNote(run, "sender");
       }
-      // The paced clock stops with the launcher, so a slow restart cannot outlast the scenario.
-      run.stopLauncher("KILL");
-    }
-    Files.write(directory.resolve("run/devices/0/store/commit.log"), new byte[0]);
-    try (ClusterProcess run = new ClusterProcess(directory, command)) {
+      ClusterProcess.sendSignal("STOP", run.awaitClusterFile().getDevice("sender").pid());
+      Files.write(directory.resolve("run/devices/0/store/commit.log"), new byte[0]);
+      run.killDevice("sender");
       run.awaitExit(1);
       assertThat(run.readLog()).contains("FAILED", "fenced itself although its disk had no fault");
     }

@@ -2,18 +2,12 @@ package org.vikela.cli.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.File;
 import java.io.IOException;
-import java.net.ConnectException;
-import java.net.Socket;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,9 +19,6 @@ class UnpacedFaultIT {
   private static final int NOTES_PER_SENDER = 200;
   private static final int MAX_DELAY_SECONDS = 900;
   private static final int PAUSE_MILLIS = 4_000;
-
-  /** The outage window passes {@link #MAX_DELAY_SECONDS} 15 s after a kill, by design. */
-  private static final Duration MAX_OUTAGE = Duration.ofSeconds(8);
 
   @TempDir Path directory;
 
@@ -59,13 +50,13 @@ class UnpacedFaultIT {
       for (String signal : List.of("STOP", "KILL")) {
         for (int index = 0; index < 3; index++) {
           awaitNewNote(run);
-          long pid = findPid(run, index);
+          ClusterFile cluster = run.awaitClusterFile();
+          long pid =
+              index < 2 ? cluster.replayers().get(index).pid() : cluster.getDevice("sender").pid();
           ClusterProcess.sendSignal(signal, pid);
           if (signal.equals("STOP")) {
             Thread.sleep(PAUSE_MILLIS);
             ClusterProcess.sendSignal("CONT", pid);
-          } else {
-            awaitRestart(run, index, pid);
           }
         }
       }
@@ -110,50 +101,6 @@ class UnpacedFaultIT {
     try (ClusterProcess run = new ClusterProcess(directory, command)) {
       run.awaitExit(2);
       assertThat(run.readLog()).contains("differs in notes.csv;");
-    }
-  }
-
-  /** Returns the pid of replayer 0 or 1, or for {@code index} 2 that of the sender's host. */
-  private static long findPid(ClusterProcess run, int index) {
-    ClusterFile cluster = run.awaitClusterFile();
-    return index < 2 ? cluster.replayers().get(index).pid() : cluster.getDevice("sender").pid();
-  }
-
-  /**
-   * A JVM starts slowly on a busy machine. After {@link #MAX_OUTAGE} the other replayers are paused
-   * too, since they do not count their own pause as an outage.
-   */
-  private void awaitRestart(ClusterProcess run, int index, long killedPid) throws Exception {
-    long killedNanos = System.nanoTime();
-    run.createPoller().until(() -> findPid(run, index) != killedPid);
-    File checkpoint =
-        directory.resolve("run/cluster-state/replayer-" + index + ".checkpoint").toFile();
-    long modifiedMillis = checkpoint.lastModified();
-    URI url = URI.create(run.awaitClusterFile().getDevice("sender").url());
-    Callable<Boolean> hasRestarted =
-        () -> index < 2 ? checkpoint.lastModified() != modifiedMillis : isListening(url);
-    run.createPoller()
-        .until(() -> hasRestarted.call() || System.nanoTime() - killedNanos > MAX_OUTAGE.toNanos());
-
-    List<Long> pausedPids = new ArrayList<>();
-    for (int other = 0; other < 2; other++) {
-      if (other != index && !hasRestarted.call()) {
-        long pid = findPid(run, other);
-        ClusterProcess.sendSignal("STOP", pid);
-        pausedPids.add(pid);
-      }
-    }
-    run.createPoller().until(hasRestarted);
-    for (long pid : pausedPids) {
-      ClusterProcess.sendSignal("CONT", pid);
-    }
-  }
-
-  private static boolean isListening(URI url) throws IOException {
-    try (Socket socket = new Socket(url.getHost(), url.getPort())) {
-      return socket.isConnected();
-    } catch (ConnectException e) {
-      return false;
     }
   }
 

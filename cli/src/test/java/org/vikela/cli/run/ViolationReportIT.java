@@ -27,14 +27,12 @@ class ViolationReportIT {
     NoteRequest note =
         new NoteRequest(
             "clinic", new byte[100], Priority.URGENT, Micros.PER_DAY, "text/plain", "key");
-    String command = "replay line --output run --speed 100";
-    try (ClusterProcess run = new ClusterProcess(directory, command)) {
+    try (ClusterProcess run =
+        new ClusterProcess(directory, "replay line --output run --speed 200")) {
       run.createPoller().until(() -> run.createClient("sender").sendMessage(note), saved -> true);
-      // The paced clock stops with the launcher, so a slow restart cannot outlast the scenario.
-      run.stopLauncher("KILL");
-    }
-    Files.write(directory.resolve("run/devices/0/store/commit.log"), new byte[0]);
-    try (ClusterProcess run = new ClusterProcess(directory, command)) {
+      ClusterProcess.sendSignal("STOP", run.awaitClusterFile().getDevice("sender").pid());
+      Files.write(directory.resolve("run/devices/0/store/commit.log"), new byte[0]);
+      run.killDevice("sender");
       run.awaitExit(1);
     }
 

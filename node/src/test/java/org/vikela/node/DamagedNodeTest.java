@@ -7,12 +7,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.file.FileInspector;
+import org.vikela.core.identity.Enrolment;
 import org.vikela.node.store.JdbcConnection;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
@@ -45,6 +47,41 @@ class DamagedNodeTest {
     assertThat(clinic.callApi("GET", "/metrics").getText())
         .contains("vikela_lost_items_total 1\n", "vikela_lost_rows_total 1\n");
     clinic.waitForValue("/v1/status", "/incarnation", "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cursorClientReadsARepairedNoteOnce(boolean readBeforeDamage) throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    TestNode juma = program.startNode("juma", clinic);
+    TestNode amina = program.startNode("amina", clinic);
+    program.changeRoster(
+        authority ->
+            authority.createFacility(
+                new Enrolment("ward", "Ward", "Maseno", false), List.of("clinic", "juma")),
+        clinic,
+        juma,
+        amina);
+    amina.waitForValue("/v1/messages/" + amina.sendNote("ward", NOTE), "/replication", "confirmed");
+    List<String> kinds = new ArrayList<>();
+    if (readBeforeDamage) {
+      kinds.addAll(readInboxKinds(clinic, 0));
+    }
+    List.of(amina, juma, clinic).forEach(TestNode::stopNode);
+    program.createScanner("clinic").flipBitOfText("diazepam 1");
+    clinic = program.startNode("clinic");
+    kinds.addAll(readInboxKinds(clinic, kinds.size()));
+    clinic.waitForValue("/v1/inbox/1", "/reason", "damaged");
+    clinic.stopNode();
+    clinic = program.startNode("clinic");
+
+    program.startNode("juma", clinic);
+
+    clinic.waitForValue("/v1/inbox/search", "/entries/0/kind", "message");
+    kinds.addAll(readInboxKinds(clinic, kinds.size()));
+    assertThat(kinds)
+        .isEqualTo(readBeforeDamage ? List.of("message") : List.of("gap", "message"))
+        .isEqualTo(readInboxKinds(clinic, 0));
   }
 
   @Test
@@ -128,6 +165,15 @@ class DamagedNodeTest {
 
   private Path getStoreFile(String deviceId, String name) {
     return program.getDataDirectory(deviceId).getStoreDirectory().resolve(name);
+  }
+
+  private static List<String> readInboxKinds(TestNode node, int afterIndex) throws IOException {
+    return node.client()
+        .getJson("/v1/inbox?after=" + afterIndex)
+        .path("entries")
+        .valueStream()
+        .map(entry -> entry.path("kind").asText())
+        .toList();
   }
 
   private static List<String> listDamage(TestNode node) throws IOException {

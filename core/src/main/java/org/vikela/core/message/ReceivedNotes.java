@@ -24,6 +24,14 @@ public final class ReceivedNotes {
     return log.getView().getEntry(index);
   }
 
+  /**
+   * Returns an entry for a client whose cursor passes it. If it is damaged, a repair appends the
+   * note again.
+   */
+  public InboxEntry recordDamagedListing(long index) {
+    return log.getEditor().recordDamagedListing(index);
+  }
+
   /** Returns the counts in constant time. */
   public InboxCounts getCounts() {
     return log.getView().getCounts();

@@ -216,7 +216,7 @@ public final class Forwarders implements SharedItems {
         : MarkState.NONE;
   }
 
-  private boolean isForwardedLocally(InboxReplica entry) {
+  boolean isForwardedLocally(InboxReplica entry) {
     return listForwardingMembers(entry).anyMatch(index -> index == membership.getSelf().index());
   }
 

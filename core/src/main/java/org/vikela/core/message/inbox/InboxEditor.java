@@ -104,13 +104,23 @@ public final class InboxEditor {
     }
   }
 
+  /** Returns entry {@code index}. If it is damaged, its repair will append the note again. */
+  public InboxEntry recordDamagedListing(long index) {
+    InboxRow row = rows.requireRow(index);
+    boolean changed = contents.isLost(row.entry()) && !row.listedAsDamaged();
+    return view.createEntry(changed ? rows.markListedAsDamaged(row) : row);
+  }
+
   /**
-   * Appends a note whose content was restored again if a forwarder awaits it, as its cursor may
-   * have passed it.
+   * Appends a note whose content was restored again if a cursor may have passed its gap, unless a
+   * forwarder of this device has posted the note.
    */
   void appendRepairedNote(long messageId) {
     InboxRow row = rows.findByIdentity(MessageTables.encodeKey(messageId));
-    if (row != null && !row.entry().needsAcceptance() && forwarders.isAwaitedLocally(row.entry())) {
+    if (row != null
+        && !row.entry().needsAcceptance()
+        && (forwarders.isAwaitedLocally(row.entry())
+            || (row.listedAsDamaged() && !forwarders.isForwardedLocally(row.entry())))) {
       appendSuccessor(row, row.entry());
     }
   }

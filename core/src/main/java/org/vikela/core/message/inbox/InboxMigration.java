@@ -88,7 +88,12 @@ public final class InboxMigration implements TableMigration {
         MessageTables.INBOX,
         MessageTables.encodeKey(row.index()),
         new InboxRow(
-                row.index(), row.entry().withMarks(marks), row.origin(), 0, row.changedMicros())
+                row.index(),
+                row.entry().withMarks(marks),
+                row.origin(),
+                0,
+                row.changedMicros(),
+                false)
             .encode());
     InboxRows.saveIdentity(row, target);
   }
@@ -116,7 +121,7 @@ public final class InboxMigration implements TableMigration {
                     Age.ofExact(reader.readVarint()),
                     false))
             : InboxReplica.ofGap(source, sequence, lastSequence);
-    return new InboxRow(index, entry, origin, 0, InboxRow.UNDATED);
+    return new InboxRow(index, entry, origin, 0, InboxRow.UNDATED, false);
   }
 
   private static ArrivedNote readHeldBack(ByteReader reader) {

@@ -7,9 +7,16 @@ import org.vikela.core.wire.FieldReader;
  * A stored inbox entry, without its content. See {@link InboxEntry}.
  *
  * @param changedMicros the age clock when the entry was appended or last marked
+ * @param listedAsDamaged whether a client's cursor may have passed the note while its content was
+ *     lost
  */
 record InboxRow(
-    long index, InboxReplica entry, Origin origin, long successorIndex, long changedMicros) {
+    long index,
+    InboxReplica entry,
+    Origin origin,
+    long successorIndex,
+    long changedMicros,
+    boolean listedAsDamaged) {
   /** The {@code changedMicros} of an entry from storage format 1. */
   static final long UNDATED = 0;
 
@@ -21,6 +28,7 @@ record InboxRow(
   private static final int ACCEPTED_FROM_TAG = 28;
   private static final int SUCCESSOR_TAG = 29;
   private static final int CHANGED_TAG = 30;
+  private static final int LISTED_AS_DAMAGED_TAG = 31;
 
   /** How an entry was appended. The two clock readings are those of the note's arrival. */
   record Origin(
@@ -44,7 +52,8 @@ record InboxRow(
             fields.getBoolean(OUT_OF_ORDER_TAG),
             fields.getVarint(ACCEPTED_FROM_TAG, 0)),
         fields.getVarint(SUCCESSOR_TAG, 0),
-        fields.getVarint(CHANGED_TAG, 0));
+        fields.getVarint(CHANGED_TAG, 0),
+        fields.getBoolean(LISTED_AS_DAMAGED_TAG));
   }
 
   byte[] encode() {
@@ -58,12 +67,15 @@ record InboxRow(
         .writeNonZero(ACCEPTED_FROM_TAG, origin.acceptedFromIndex)
         .writeNonZero(SUCCESSOR_TAG, successorIndex)
         .writeNonZero(CHANGED_TAG, entry.erased() ? 0 : changedMicros)
+        .writeBoolean(LISTED_AS_DAMAGED_TAG, listedAsDamaged)
         .toByteArray();
   }
 
   /** Returns whether this note has a successor that no acceptance appended. It stays damaged. */
   boolean isReplacedByRepair() {
-    return entry.isNote() && successorIndex != 0 && entry.marks().acceptCount() == 0;
+    return entry.isNote()
+        && successorIndex != 0
+        && (listedAsDamaged || entry.marks().acceptCount() == 0);
   }
 
   EpochStream source() {

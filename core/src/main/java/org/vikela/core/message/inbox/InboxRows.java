@@ -120,7 +120,7 @@ final class InboxRows {
 
   InboxRow appendRow(InboxReplica entry, InboxRow.Origin origin) {
     transaction.put(MessageTables.INBOX, COUNT_KEY, MessageTables.encodeKey(++count));
-    InboxRow row = saveRow(count, entry, origin, 0);
+    InboxRow row = saveRow(count, entry, origin, 0, false);
     InboxRow owner = findByIdentity(entry.encodeIdentityKey());
     // A sender chooses its note's id, and must not take over that of another sender's note.
     if (!entry.erased()
@@ -134,7 +134,8 @@ final class InboxRows {
   /** Replaces {@code row}. A row that is no longer listed gives up its identity. */
   InboxRow updateRow(InboxRow row, InboxReplica entry, long successorIndex) {
     boolean wasListed = isListed(row.index());
-    InboxRow updated = saveRow(row.index(), entry, row.origin(), successorIndex);
+    InboxRow updated =
+        saveRow(row.index(), entry, row.origin(), successorIndex, row.listedAsDamaged());
     if (!wasListed || isListed(row.index())) {
       return updated;
     }
@@ -147,14 +148,23 @@ final class InboxRows {
     return updated;
   }
 
+  InboxRow markListedAsDamaged(InboxRow row) {
+    return saveRow(row.index(), row.entry(), row.origin(), row.successorIndex(), true);
+  }
+
   private boolean isListed(long index) {
     return (summaries.getSummary(index) & InboxSummaries.LISTED) != 0;
   }
 
   private InboxRow saveRow(
-      long index, InboxReplica entry, InboxRow.Origin origin, long successorIndex) {
+      long index,
+      InboxReplica entry,
+      InboxRow.Origin origin,
+      long successorIndex,
+      boolean listedAsDamaged) {
 
-    InboxRow row = new InboxRow(index, entry, origin, successorIndex, clock.getAgeMicros());
+    InboxRow row =
+        new InboxRow(index, entry, origin, successorIndex, clock.getAgeMicros(), listedAsDamaged);
     byte[] key = MessageTables.encodeKey(index);
     if (entry.erased()) {
       table.putPacked(key, row.encode());

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.message.ReceivedNotes;
@@ -38,11 +37,7 @@ final class InboxHandlers {
                         afterIndex <= messages.getStatistics().inboxCount()
                             && epoch == messages.findInboxEpoch(afterIndex))
                 .orElse(true);
-    LogListing.BatchReader reader =
-        (messages, afterIndex, count) ->
-            messages.readInbox(afterIndex, count).stream()
-                .map(entry -> InboxJson.encodeEntry(entry, messages, request))
-                .collect(Collectors.toList());
+    LogListing.BatchReader reader = new InboxReader(request);
     return new LogListing(
             "entries", INBOX_BATCH_SIZE, QueueStatistics::inboxCount, positionTest, reader)
         .createResponse(request);

@@ -1,14 +1,15 @@
-# A full phone kept an outdated chart despite a card with the new one
+# A full phone keeps an outdated chart despite a card with the new one (partly open)
 
 A tester got `no_space` for a version that a fetch by radio stores. The advised `library --remove` exited with 0 and
 removed nothing.
 
-**Cause.** The import estimated its space before it opened a request, and only a request may take the replaced version's
-space. `--remove` resolved the name to the live version, which the phone lacked.
+**Cause.** An import does not take the replaced version's space. `--remove` resolved the name to the live version, which
+the phone lacked.
 
-**Fix.** The import estimates as for a request. `--remove` prefers the version that the device holds.
+**Fix.** `--remove` prefers the version that the device holds. The import succeeds after it.
 
-**Cost.** If both do not fit and the card is then found damaged, the phone has neither version until it meets a holder.
+**Still open.** The import needs that removal. Letting it evict the replaced version
+[lost both versions](truncated-card-deletes-outdated-title.md) with a damaged card, and was undone.
 
-**Test.** `LibraryApiTest.importedVersionTakesTheSpaceOfTheOneThatItReplaces` and
-`LibraryCommandsTest.removeSelectsTheVersionThatTheDeviceHolds`.
+**Test.** `LibraryCommandsTest.removeSelectsTheVersionThatTheDeviceHolds`.
+`LibraryApiTest.importedVersionTakesTheSpaceOfTheOneThatItReplaces` is expected to fail.

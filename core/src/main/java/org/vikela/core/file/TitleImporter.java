@@ -24,7 +24,8 @@ import org.vikela.core.wire.MalformedDataException;
 
 /**
  * Stores the records of a title file. An import is a request that the file serves, so it has a
- * download's verification, admission and resumption.
+ * download's verification, admission and resumption. It never evicts the version that a title
+ * replaces, because the unread part of the file may be damaged.
  */
 public final class TitleImporter {
   private final Kernel kernel;
@@ -72,7 +73,7 @@ public final class TitleImporter {
     } else if (!title.isLive()) {
       return ImportState.ENDED;
     } else if (!files.getCopies().isWhole(title)
-        && !files.getSpace().canFit(createDownload(title), 0, true)) {
+        && !files.getSpace().canFit(createDownload(title), 0, false)) {
       return ImportState.NO_SPACE;
     }
     files.openRequest(id, FileLibrary.DEFAULT_REQUEST_TTL_MICROS);
@@ -105,7 +106,7 @@ public final class TitleImporter {
     writer.storePiece(
         title,
         piece,
-        byteCount -> files.getSpace().allocateBytes(createDownload(title), byteCount));
+        byteCount -> files.getSpace().allocateBytes(createDownload(title), byteCount, false));
     writer.commitProgress();
     if (copy.isWhole()) {
       files.getCustody().reviewCopy(copy);

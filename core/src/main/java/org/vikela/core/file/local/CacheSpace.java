@@ -62,23 +62,26 @@ public final class CacheSpace {
     return canFit(download, promisedBytes, planner.isRequested(download.title()));
   }
 
-  /** With {@code requested}, answers as if the title had an open request. */
-  public boolean canFit(Download download, long promisedBytes, boolean requested) {
+  /** With {@code evictsReplaced}, counts the space of the version that the title replaces. */
+  public boolean canFit(Download download, long promisedBytes, boolean evictsReplaced) {
     long shortfallBytes = copies.getMissingBytes(download.title()) + promisedBytes - getFreeBytes();
     return shortfallBytes <= 0
-        || shortfallBytes <= sumBytes(selectVictims(download, getRecentRanking(), requested));
+        || shortfallBytes <= sumBytes(selectVictims(download, getRecentRanking(), evictsReplaced));
   }
 
   /** Evicts until {@code requiredBytes} of {@code download} fit, and returns whether they do. */
   public boolean allocateBytes(Download download, long requiredBytes) {
+    return allocateBytes(download, requiredBytes, planner.isRequested(download.title()));
+  }
+
+  /** With {@code evictsReplaced}, may evict the version that the title replaces. */
+  public boolean allocateBytes(Download download, long requiredBytes, boolean evictsReplaced) {
     if (requiredBytes <= getFreeBytes()) {
       return true;
     }
     long shortfallBytes = copies.getMissingBytes(download.title()) - getFreeBytes();
     return evictUntilFree(
-        listNecessary(
-            selectVictims(download, rankVictims(), planner.isRequested(download.title())),
-            shortfallBytes),
+        listNecessary(selectVictims(download, rankVictims(), evictsReplaced), shortfallBytes),
         requiredBytes);
   }
 
@@ -223,8 +226,9 @@ public final class CacheSpace {
     return recentRanking;
   }
 
-  /** The version that {@code download} replaces goes last, and only for an explicit request. */
-  private List<Copy> selectVictims(Download download, List<Victim> ranking, boolean requested) {
+  /** The version that {@code download} replaces goes last, and only with {@code evictsReplaced}. */
+  private List<Copy> selectVictims(
+      Download download, List<Victim> ranking, boolean evictsReplaced) {
     List<Copy> victims = new ArrayList<>();
     for (Victim victim : ranking) {
       if (victim.retentionValue() >= download.valuation().evictionLimit()) {
@@ -242,7 +246,7 @@ public final class CacheSpace {
           .collect(Collectors.toList())
           .forEach(victims::add);
     }
-    if (requested
+    if (evictsReplaced
         && copies.getMissingBytes(download.title()) > getFreeBytes() + sumBytes(victims)) {
       copies.getAll().stream()
           .filter(copy -> endedCopies.isReplacedBy(copy, download.title()))

@@ -15,11 +15,13 @@ import android.widget.ImageView;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import org.vikela.android.LocalizedActivity;
 import org.vikela.android.R;
 
@@ -109,11 +111,15 @@ public final class CameraActivity extends LocalizedActivity {
     Uri output = Objects.requireNonNull(getIntent().getParcelableExtra(MediaStore.EXTRA_OUTPUT));
     if (photo != null) {
       try {
-        Files.write(SharedFiles.getFile(this, output).toPath(), photo);
+        Path file = SharedFiles.getFile(this, output).toPath();
+        // The user may have cleared the cache to free storage after a failed write.
+        Files.createDirectories(file.getParent());
+        Files.write(file, photo);
         setResult(RESULT_OK);
         finish();
       } catch (IOException e) {
-        preview.reportFailure(e.toString());
+        LoggerFactory.getLogger(CameraActivity.class).warn("The photo was not written", e);
+        showViews(R.id.camera_photo, R.id.camera_failure, R.id.camera_retake, R.id.camera_accept);
       }
     }
   }

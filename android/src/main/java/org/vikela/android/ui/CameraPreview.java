@@ -3,6 +3,8 @@ package org.vikela.android.ui;
 import android.graphics.Matrix;
 import android.graphics.SurfaceTexture;
 import android.hardware.Camera;
+import android.os.Handler;
+import android.os.Looper;
 import android.view.TextureView;
 import android.view.View;
 import java.io.IOException;
@@ -18,13 +20,17 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("deprecation") // Camera2 needs far more code for the same preview frames.
 final class CameraPreview implements TextureView.SurfaceTextureListener {
   private static final int PREFERRED_PIXEL_COUNT = 1024 * 768;
+  private static final long FOCUS_TIMEOUT_MILLIS = 5_000;
+  private static final long CAPTURE_TIMEOUT_MILLIS = 15_000;
 
+  private final Handler timeouts = new Handler(Looper.getMainLooper());
   private final TextureView preview;
   private final Consumer<Camera.Parameters> configurer;
   private final Consumer<Camera> startListener;
   private final Runnable failureListener;
   private @Nullable Camera camera;
   private float aspectRatio = 1;
+  private boolean focusing;
 
   CameraPreview(
       TextureView preview,
@@ -47,6 +53,7 @@ final class CameraPreview implements TextureView.SurfaceTextureListener {
   }
 
   void stopPreview() {
+    timeouts.removeCallbacksAndMessages(null);
     preview.setVisibility(View.GONE);
     if (camera != null) {
       camera.release();
@@ -76,11 +83,46 @@ final class CameraPreview implements TextureView.SurfaceTextureListener {
           Camera.Parameters parameters = source.getParameters();
           parameters.setRotation(getPictureDegrees(deviceDegrees));
           source.setParameters(parameters);
-          // A camera with a fixed focus calls back at once.
-          source.autoFocus(
-              (focused, unused) ->
-                  runIfOpen(source, () -> source.takePicture(null, null, callback)));
+          startFocus(source, callback);
         });
+  }
+
+  private void startFocus(Camera source, Camera.PictureCallback callback) {
+    focusing = true;
+    setTimeout(source, FOCUS_TIMEOUT_MILLIS, () -> startCapture(source, callback));
+    // A camera with a fixed focus calls back at once.
+    source.autoFocus(
+        (focused, unused) -> runIfOpen(source, () -> handleFocus(source, focused, callback)));
+  }
+
+  private void handleFocus(Camera source, boolean focused, Camera.PictureCallback callback) {
+    if (!focusing) {
+      return;
+    }
+    Camera.Parameters parameters = source.getParameters();
+    if (focused
+        || Camera.Parameters.FOCUS_MODE_AUTO.equals(parameters.getFocusMode())
+        || !parameters.getSupportedFocusModes().contains(Camera.Parameters.FOCUS_MODE_AUTO)) {
+      startCapture(source, callback);
+    } else {
+      // In a continuous mode, autoFocus reports the current state and runs no full focus cycle.
+      source.cancelAutoFocus();
+      parameters.setFocusMode(Camera.Parameters.FOCUS_MODE_AUTO);
+      source.setParameters(parameters);
+      startFocus(source, callback);
+    }
+  }
+
+  private void startCapture(Camera source, Camera.PictureCallback callback) {
+    focusing = false;
+    setTimeout(source, CAPTURE_TIMEOUT_MILLIS, () -> reportFailure("takePicture timed out"));
+    source.takePicture(null, null, callback);
+  }
+
+  /** Replaces the pending timeout. */
+  private void setTimeout(Camera source, long delayMillis, Runnable action) {
+    timeouts.removeCallbacksAndMessages(null);
+    timeouts.postDelayed(() -> runIfOpen(source, action), delayMillis);
   }
 
   @Override

@@ -14,6 +14,8 @@ import android.view.OrientationEventListener;
 import android.view.TextureView;
 import android.view.WindowManager;
 import java.io.ByteArrayOutputStream;
+import java.io.File;
+import java.time.Duration;
 import org.junit.Before;
 import org.junit.Test;
 import org.junit.runner.RunWith;
@@ -26,6 +28,7 @@ import org.robolectric.annotation.Implementation;
 import org.robolectric.annotation.Implements;
 import org.robolectric.annotation.RealObject;
 import org.robolectric.shadows.ShadowCamera;
+import org.robolectric.shadows.ShadowLooper;
 import org.vikela.android.R;
 
 @RunWith(RobolectricTestRunner.class)
@@ -37,6 +40,7 @@ public class CameraActivityTest {
   public static class FakeCamera extends ShadowCamera {
     static Camera latest;
     static Camera.PictureCallback jpegCallback;
+    static Camera.AutoFocusCallback focusCallback;
     static boolean failing;
 
     @RealObject private Camera camera;
@@ -49,6 +53,13 @@ public class CameraActivityTest {
       parameters.set("preview-size-values", "1024x768");
       parameters.set("picture-size-values", "4000x3000,1600x1200,1280x720,640x480");
       return parameters;
+    }
+
+    @Implementation
+    @Override
+    protected void autoFocus(Camera.AutoFocusCallback callback) {
+      super.autoFocus(callback);
+      focusCallback = callback;
     }
 
     @Implementation
@@ -70,6 +81,7 @@ public class CameraActivityTest {
   @Before
   public void openScreen() {
     FakeCamera.failing = false;
+    FakeCamera.jpegCallback = null;
     Camera.CameraInfo info = new Camera.CameraInfo();
     info.orientation = 90;
     ShadowCamera.addCameraInfo(0, info);
@@ -137,8 +149,65 @@ public class CameraActivityTest {
   }
 
   @Test
-  public void leavingTheScreenWhileFocusingReleasesTheCamera() {
+  public void photoCanBeAcceptedAgainAfterAFailedWrite() {
+    byte[] expected = takePhoto(10);
+    File file = SharedFiles.getFile(activity, output);
+    assertThat(file.mkdir()).isTrue();
+    clickButton(R.id.camera_accept);
+
+    controller.pause();
+    // Android deletes cache directories when the user frees storage.
+    assertThat(file.delete() && file.getParentFile().delete()).isTrue();
+    controller.resume();
+    clickButton(R.id.camera_accept);
+
+    assertThat(file).hasBinaryContent(expected);
+    assertThat(shadowOf(activity).getResultCode()).isEqualTo(Activity.RESULT_OK);
+  }
+
+  @Test
+  public void focusTimeoutTakesThePhotoOnce() {
+    clickButton(R.id.camera_take);
+
+    ShadowLooper.shadowMainLooper().idleFor(Duration.ofSeconds(6));
+    assertThat(FakeCamera.jpegCallback).isNotNull();
+
     FakeCamera.jpegCallback = null;
+    shadowOf(FakeCamera.latest).invokeAutoFocusCallback(true, FakeCamera.latest);
+    assertThat(FakeCamera.jpegCallback).isNull();
+  }
+
+  @Test
+  public void captureTimeoutOffersARetry() {
+    clickButton(R.id.camera_take);
+    shadowOf(FakeCamera.latest).invokeAutoFocusCallback(true, FakeCamera.latest);
+
+    ShadowLooper.shadowMainLooper().idleFor(Duration.ofMinutes(1));
+
+    clickButton(R.id.camera_retake);
+    provideSurface();
+    takePhoto(10);
+    ShadowLooper.shadowMainLooper().idleFor(Duration.ofMinutes(1));
+    assertThat(activity.findViewById(R.id.camera_accept).isShown()).isTrue();
+  }
+
+  @Test
+  public void failedContinuousFocusStartsOneFullFocusCycle() {
+    Camera.Parameters parameters = FakeCamera.latest.getParameters();
+    shadowOf(parameters).setSupportedFocusModes("auto", "continuous-video");
+    parameters.setFocusMode("continuous-video");
+    clickButton(R.id.camera_take);
+
+    shadowOf(FakeCamera.latest).invokeAutoFocusCallback(false, FakeCamera.latest);
+    assertThat(FakeCamera.jpegCallback).isNull();
+    assertThat(FakeCamera.latest.getParameters().getFocusMode()).isEqualTo("auto");
+
+    FakeCamera.focusCallback.onAutoFocus(false, FakeCamera.latest);
+    assertThat(FakeCamera.jpegCallback).isNotNull();
+  }
+
+  @Test
+  public void leavingTheScreenWhileFocusingReleasesTheCamera() {
     clickButton(R.id.camera_take);
 
     controller.pause();

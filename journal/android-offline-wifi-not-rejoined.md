@@ -17,7 +17,8 @@ a connection that never validated until she has entered one. These points were r
 | Later versions discard a suggestion's state when it is removed. | In case they disable it for longer, the app removes and adds its suggestions after leaving Wi-Fi and at its start, at most every 5 minutes. |
 | Earlier versions ignore a suggestion for a saved network. | The screen tells the user to forget the saved one. |
 
-**Still open.** A network whose credentials the app lacks cannot be rejoined, since no app can read them.
+**Still open.** A network whose credentials the app lacks cannot be rejoined. No app can read a passphrase. An open
+network needs only its name, but reading that takes the location permission, which the app does not request from API 33.
 
 | Alternative | Obstacle |
 | --- | --- |
@@ -28,4 +29,4 @@ a connection that never validated until she has entered one. These points were r
 network without a laptop, until the user dismisses it.
 
 **Test.** `OfflineWifiTest` models a platform that disables a suggestion until its removal. Its case without credentials is
-an expected failure.
+an expected failure. That case uses an open network, and shows that the assertion holds once the app has its name.

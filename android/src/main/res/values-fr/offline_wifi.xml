@@ -8,7 +8,8 @@
   <string name="offline_wifi_save">Enregistrer</string>
   <string name="offline_wifi_invalid">Saisissez un nom de 32 caractères au plus. Un mot de passe compte de 8 à 63 caractères, sans accents.</string>
   <string name="offline_wifi_saved">Enregistré : %1$s. Si Android le demande, autorisez Vikela à suggérer des réseaux. Choisissez ensuite « Supprimer » pour ce Wi-Fi dans les paramètres d’Android. Ne le sélectionnez plus : le téléphone doit s’y connecter tout seul en quelques minutes. Sinon, vérifiez le nom et le mot de passe.</string>
-  <string name="offline_wifi_refused">Android a refusé le réseau. Dans ses paramètres, autorisez Vikela sous Applications, Accès spéciaux, Contrôle du Wi-Fi. Enregistrez ensuite de nouveau.</string>
+  <string name="offline_wifi_refused">Android a refusé le réseau. Dans ses paramètres, autorisez Vikela sous Applications, Accès spéciaux, Contrôle du Wi-Fi. Enregistrez ensuite de nouveau. S’il refuse encore, demandez au responsable de ce téléphone si le Wi-Fi y est restreint.</string>
   <string name="offline_wifi_settings">Ouvrir les paramètres Wi-Fi</string>
   <string name="offline_wifi_remove">Ce téléphone n’a besoin d’aucun de ces Wi-Fi</string>
+  <string name="offline_wifi_confirm">Supprimer le nom et le mot de passe enregistrés pour %1$s ?</string>
 </resources>

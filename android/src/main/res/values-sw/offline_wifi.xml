@@ -8,7 +8,8 @@
   <string name="offline_wifi_save">Hifadhi</string>
   <string name="offline_wifi_invalid">Andika jina lisilozidi herufi 32. Nenosiri lina herufi 8 hadi 63, bila alama za lafudhi.</string>
   <string name="offline_wifi_saved">Imehifadhiwa: %1$s. Android ikiuliza, ruhusu Vikela kupendekeza mitandao. Kisha chagua “Sahau” kwa Wi-Fi hii katika mipangilio ya Android. Usiichague tena: simu inapaswa kujiunga nayo yenyewe ndani ya dakika chache. Isipojiunga, kagua jina na nenosiri.</string>
-  <string name="offline_wifi_refused">Android imekataa mtandao huu. Katika mipangilio yake, ruhusu Vikela chini ya Programu, Ufikiaji maalum, Udhibiti wa Wi-Fi. Kisha uhifadhi tena.</string>
+  <string name="offline_wifi_refused">Android imekataa mtandao huu. Katika mipangilio yake, ruhusu Vikela chini ya Programu, Ufikiaji maalum, Udhibiti wa Wi-Fi. Kisha uhifadhi tena. Ikiendelea kukataa, muulize msimamizi wa simu hii kama ina vizuizi vya Wi-Fi.</string>
   <string name="offline_wifi_settings">Fungua mipangilio ya Wi-Fi</string>
   <string name="offline_wifi_remove">Simu hii haihitaji Wi-Fi ya kliniki</string>
+  <string name="offline_wifi_confirm">Ufute jina na nenosiri lililohifadhiwa la %1$s?</string>
 </resources>

@@ -8,7 +8,8 @@
   <string name="offline_wifi_save">Save</string>
   <string name="offline_wifi_invalid">Enter a name of up to 32 characters. A password has 8 to 63 characters, with no accents.</string>
   <string name="offline_wifi_saved">Saved: %1$s. If Android asks, allow Vikela to suggest networks. Then choose “Forget” for this Wi-Fi in Android’s settings. Do not select it again: the phone should join it by itself within a few minutes. If it does not, check the name and password.</string>
-  <string name="offline_wifi_refused">Android refused the network. In its settings, allow Vikela under Apps, Special app access, Wi-Fi control. Then save again.</string>
+  <string name="offline_wifi_refused">Android refused the network. In its settings, allow Vikela under Apps, Special app access, Wi-Fi control. Then save again. If it still refuses, ask whoever manages this phone whether it restricts Wi-Fi.</string>
   <string name="offline_wifi_settings">Open Wi-Fi settings</string>
   <string name="offline_wifi_remove">This phone needs no clinic Wi-Fi</string>
+  <string name="offline_wifi_confirm">Delete the saved name and password of %1$s?</string>
 </resources>

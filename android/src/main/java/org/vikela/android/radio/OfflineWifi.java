@@ -2,12 +2,15 @@ package org.vikela.android.radio;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import android.app.AppOpsManager;
 import android.content.Context;
 import android.content.SharedPreferences;
 import android.net.ConnectivityManager;
 import android.net.Network;
 import android.net.NetworkCapabilities;
 import android.net.NetworkRequest;
+import android.net.wifi.SupplicantState;
+import android.net.wifi.WifiInfo;
 import android.net.wifi.WifiManager;
 import android.net.wifi.WifiNetworkSuggestion;
 import android.os.Handler;
@@ -15,12 +18,15 @@ import android.os.Looper;
 import android.os.SystemClock;
 import java.io.Closeable;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.vikela.android.RequiresApi;
 
 /**
@@ -39,11 +45,22 @@ public final class OfflineWifi extends ConnectivityManager.NetworkCallback imple
   /** Bounds the rate of reconnections on a phone that leaves each unvalidated network at once. */
   private static final long MIN_RENEWAL_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(5);
 
+  /** The app operation that Android revokes when the user declines the app's suggestions. */
+  private static final String WIFI_CONTROL_OPERATION = "android:change_wifi_state";
+
+  /** The states during association and DHCP, when no {@link Network} is available yet. */
+  private static final Set<SupplicantState> JOINING_STATES =
+      EnumSet.range(SupplicantState.AUTHENTICATING, SupplicantState.COMPLETED);
+
   private final Context context;
+  private final @Nullable WifiManager wifi;
+  private final AppOpsManager appOps;
   private final ConnectivityManager connectivity;
   private final SharedPreferences passphrasesBySsid;
   private final Runnable changeListener;
   private final Handler handler = new Handler(Looper.getMainLooper());
+  private final AppOpsManager.OnOpChangedListener wifiControlListener =
+      (operation, packageName) -> handler.post(this::addSuggestions);
 
   /** Whether each connected network has ever had Internet access. Used on the main thread only. */
   private final Map<Network, Boolean> validatedByNetwork = new HashMap<>();
@@ -56,6 +73,9 @@ public final class OfflineWifi extends ConnectivityManager.NetworkCallback imple
     this.context = context;
     this.changeListener = changeListener;
     passphrasesBySsid = context.getSharedPreferences("wifi_networks", Context.MODE_PRIVATE);
+    wifi = context.getSystemService(WifiManager.class);
+    appOps = Objects.requireNonNull(context.getSystemService(AppOpsManager.class));
+    appOps.startWatchingMode(WIFI_CONTROL_OPERATION, context.getPackageName(), wifiControlListener);
     connectivity = Objects.requireNonNull(context.getSystemService(ConnectivityManager.class));
     connectivity.registerNetworkCallback(
         new NetworkRequest.Builder().addTransportType(NetworkCapabilities.TRANSPORT_WIFI).build(),
@@ -86,9 +106,16 @@ public final class OfflineWifi extends ConnectivityManager.NetworkCallback imple
 
   /** Adds a network that {@link #isValidNetwork} accepts, or replaces its passphrase. */
   public synchronized void saveNetwork(String ssid, String passphrase) {
+    if (!passphrase.equals(passphrasesBySsid.getString(ssid, passphrase))) {
+      removeSuggestions(List.of(createSuggestion(ssid)));
+    }
     passphrasesBySsid.edit().putString(ssid, passphrase).apply();
     setFlag(CONFIGURED_KEY, true);
-    replaceSuggestions();
+    if (isOnWifi()) {
+      addSuggestions();
+    } else {
+      replaceSuggestions();
+    }
   }
 
   public synchronized void removeNetworks() {
@@ -132,6 +159,7 @@ public final class OfflineWifi extends ConnectivityManager.NetworkCallback imple
   @Override
   public void close() {
     connectivity.unregisterNetworkCallback(this);
+    appOps.stopWatchingMode(wifiControlListener);
     handler.removeCallbacksAndMessages(null);
   }
 
@@ -142,19 +170,32 @@ public final class OfflineWifi extends ConnectivityManager.NetworkCallback imple
   }
 
   private void replaceSuggestions() {
-    WifiManager wifi = context.getSystemService(WifiManager.class);
+    removeSuggestions(List.of());
+    renewalPending = false;
+    addSuggestions();
+  }
+
+  /** An empty list removes all of this app's suggestions. */
+  private void removeSuggestions(List<WifiNetworkSuggestion> suggestions) {
+    if (wifi != null) {
+      wifi.removeNetworkSuggestions(suggestions);
+    }
+  }
+
+  /** Adds each network separately, since API 29 refuses a list that contains a duplicate. */
+  private synchronized void addSuggestions() {
     if (wifi == null) {
       return;
     }
-    List<WifiNetworkSuggestion> suggestions =
-        listSsids().stream().map(this::createSuggestion).collect(Collectors.toList());
-    // An empty list removes all of this app's suggestions.
-    wifi.removeNetworkSuggestions(List.of());
-    renewalPending =
-        !suggestions.isEmpty()
-            && wifi.addNetworkSuggestions(suggestions)
-                != WifiManager.STATUS_NETWORK_SUGGESTIONS_SUCCESS;
-    setFlag(REFUSED_KEY, renewalPending);
+    boolean refused = false;
+    for (String ssid : listSsids()) {
+      int status = wifi.addNetworkSuggestions(List.of(createSuggestion(ssid)));
+      refused |=
+          status != WifiManager.STATUS_NETWORK_SUGGESTIONS_SUCCESS
+              && status != WifiManager.STATUS_NETWORK_SUGGESTIONS_ERROR_ADD_DUPLICATE;
+    }
+    renewalPending |= refused;
+    setFlag(REFUSED_KEY, refused);
   }
 
   private WifiNetworkSuggestion createSuggestion(String ssid) {
@@ -165,6 +206,10 @@ public final class OfflineWifi extends ConnectivityManager.NetworkCallback imple
 
   @SuppressWarnings("deprecation") // A new process has had no callback for its networks yet.
   private boolean isOnWifi() {
+    WifiInfo connection = wifi == null ? null : wifi.getConnectionInfo();
+    if (connection != null && JOINING_STATES.contains(connection.getSupplicantState())) {
+      return true;
+    }
     return Arrays.stream(connectivity.getAllNetworks())
         .map(connectivity::getNetworkCapabilities)
         .anyMatch(found -> found != null && found.hasTransport(NetworkCapabilities.TRANSPORT_WIFI));

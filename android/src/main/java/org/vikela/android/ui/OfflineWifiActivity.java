@@ -1,5 +1,6 @@
 package org.vikela.android.ui;
 
+import android.app.AlertDialog;
 import android.os.Bundle;
 import android.view.View;
 import android.widget.TextView;
@@ -8,11 +9,14 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.android.LocalizedActivity;
 import org.vikela.android.R;
 import org.vikela.android.Requirement;
+import org.vikela.android.StatusObserver;
 import org.vikela.android.VikelaApplication;
 import org.vikela.android.radio.OfflineWifi;
 
 /** Asks for the credentials of the networks of {@link OfflineWifi}, which no app can read. */
 public final class OfflineWifiActivity extends LocalizedActivity {
+  private final StatusObserver observer = new StatusObserver(this, this::renderNetworks);
+
   @Override
   protected void onCreate(@Nullable Bundle savedState) {
     super.onCreate(savedState);
@@ -21,13 +25,33 @@ public final class OfflineWifiActivity extends LocalizedActivity {
     findViewById(R.id.offline_wifi_settings)
         .setOnClickListener(
             view -> ExternalApps.startActivity(this, Requirement.WIFI.createSettingsIntent(this)));
-    findViewById(R.id.offline_wifi_remove)
-        .setOnClickListener(
-            view -> {
-              getOfflineWifi().removeNetworks();
-              finish();
-            });
+    findViewById(R.id.offline_wifi_remove).setOnClickListener(view -> confirmRemoval());
+    observer.startObserving();
     renderNetworks();
+  }
+
+  @Override
+  protected void onDestroy() {
+    observer.stopObserving();
+    super.onDestroy();
+  }
+
+  private void confirmRemoval() {
+    List<String> ssids = getOfflineWifi().listSsids();
+    if (ssids.isEmpty()) {
+      removeNetworks();
+      return;
+    }
+    new AlertDialog.Builder(this)
+        .setMessage(getString(R.string.offline_wifi_confirm, String.join(", ", ssids)))
+        .setPositiveButton(android.R.string.ok, (dialog, button) -> removeNetworks())
+        .setNegativeButton(android.R.string.cancel, null)
+        .show();
+  }
+
+  private void removeNetworks() {
+    getOfflineWifi().removeNetworks();
+    finish();
   }
 
   private void saveNetwork() {

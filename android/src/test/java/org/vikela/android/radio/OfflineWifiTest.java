@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.robolectric.Shadows.shadowOf;
 
 import android.app.Activity;
+import android.app.AlertDialog;
+import android.app.AppOpsManager;
 import android.net.ConnectivityManager;
 import android.net.Network;
 import android.net.NetworkCapabilities;
+import android.net.wifi.SupplicantState;
 import android.net.wifi.WifiManager;
 import android.net.wifi.WifiNetworkSuggestion;
+import android.os.Build;
+import android.os.Process;
 import android.widget.TextView;
 import java.io.IOException;
 import java.time.Duration;
@@ -25,10 +30,12 @@ import org.robolectric.annotation.Config;
 import org.robolectric.annotation.Implementation;
 import org.robolectric.annotation.Implements;
 import org.robolectric.shadow.api.Shadow;
+import org.robolectric.shadows.ShadowAlertDialog;
 import org.robolectric.shadows.ShadowConnectivityManager;
 import org.robolectric.shadows.ShadowLooper;
 import org.robolectric.shadows.ShadowNetwork;
 import org.robolectric.shadows.ShadowNetworkCapabilities;
+import org.robolectric.shadows.ShadowWifiInfo;
 import org.robolectric.shadows.ShadowWifiManager;
 import org.vikela.android.AppRule;
 import org.vikela.android.R;
@@ -46,6 +53,7 @@ public class OfflineWifiTest {
   public static class Suggestions extends ShadowWifiManager {
     final Map<WifiNetworkSuggestion, Boolean> enabledBySuggestion = new ConcurrentHashMap<>();
     boolean disallowed;
+    int removedCount;
 
     @Implementation
     @Override
@@ -53,15 +61,21 @@ public class OfflineWifiTest {
       if (disallowed) {
         return WifiManager.STATUS_NETWORK_SUGGESTIONS_ERROR_APP_DISALLOWED;
       }
+      if (Build.VERSION.SDK_INT == 29
+          && suggestions.stream().anyMatch(enabledBySuggestion::containsKey)) {
+        return WifiManager.STATUS_NETWORK_SUGGESTIONS_ERROR_ADD_DUPLICATE;
+      }
       suggestions.forEach(suggestion -> enabledBySuggestion.putIfAbsent(suggestion, true));
       return WifiManager.STATUS_NETWORK_SUGGESTIONS_SUCCESS;
     }
 
     @Implementation
     protected int removeNetworkSuggestions(List<WifiNetworkSuggestion> suggestions) {
+      int previousCount = enabledBySuggestion.size();
       enabledBySuggestion
           .keySet()
           .removeIf(known -> suggestions.isEmpty() || suggestions.contains(known));
+      removedCount += previousCount - enabledBySuggestion.size();
       return WifiManager.STATUS_NETWORK_SUGGESTIONS_SUCCESS;
     }
   }
@@ -155,14 +169,91 @@ public class OfflineWifiTest {
     assertThat(app.application.getHandset().formatWarnings()).contains("may not rejoin");
   }
 
-  /** No app can read or enable a network that the user saved in Android's settings. */
+  @Test
+  public void wakeDuringAssociationRemovesNoSuggestion() {
+    saveNetwork("clinic", PASSPHRASE);
+    app.application.endProcess();
+
+    for (SupplicantState state : List.of(SupplicantState.ASSOCIATING, SupplicantState.COMPLETED)) {
+      getConnectionInfo().setSupplicantState(state);
+      app.startDevice();
+    }
+    assertThat(wifi.removedCount).isZero();
+
+    getConnectionInfo().setSupplicantState(SupplicantState.DISCONNECTED);
+    app.startDevice();
+    assertThat(wifi.removedCount).isOne();
+  }
+
+  @Test
+  public void savingWhileConnectedRemovesOnlyAChangedNetwork() {
+    saveNetwork("clinic", PASSPHRASE);
+    joinNetwork(true);
+
+    saveNetwork("clinic", PASSPHRASE);
+    assertThat(saveNetwork("hospital", "")).contains("Saved: clinic, hospital.");
+    assertThat(wifi.removedCount).isZero();
+
+    saveNetwork("hospital", PASSPHRASE);
+    assertThat(wifi.removedCount).isOne();
+    assertThat(wifi.enabledBySuggestion).hasSize(2);
+  }
+
+  @Test
+  public void declinedPromptCausesAWarningUntilWifiControlIsAllowed() {
+    saveNetwork("clinic", PASSPHRASE);
+
+    setWifiControlMode(AppOpsManager.MODE_IGNORED);
+    assertThat(app.application.getHandset().formatWarnings()).contains("may not rejoin");
+
+    setWifiControlMode(AppOpsManager.MODE_ALLOWED);
+    assertThat(app.application.getHandset().formatWarnings()).isEmpty();
+    assertThat(canRejoin()).isTrue();
+  }
+
+  @Test
+  public void removalOfSavedNetworksRequiresConfirmation() {
+    saveNetwork("clinic", PASSPHRASE);
+    Activity screen = Robolectric.buildActivity(OfflineWifiActivity.class).setup().get();
+
+    screen.findViewById(R.id.offline_wifi_remove).performClick();
+    assertThat(canRejoin()).isTrue();
+
+    ShadowAlertDialog.getLatestAlertDialog().getButton(AlertDialog.BUTTON_POSITIVE).performClick();
+    advanceTime(Duration.ZERO);
+    assertThat(wifi.enabledBySuggestion).isEmpty();
+  }
+
+  /** The network is open, since an app can read a connection's SSID but never its passphrase. */
   @Test
   public void networkWhoseCredentialsTheAppLacksCanBeRejoined() throws Throwable {
+    WifiNetworkSuggestion expected = new WifiNetworkSuggestion.Builder().setSsid("clinic").build();
+    getConnectionInfo().setSSID("clinic");
     joinNetwork(false);
+    advanceTime(Duration.ofMinutes(1));
     leaveNetwork();
 
     ExpectedFailure.verifyFailure(
-        DESCRIPTION, () -> assertThat(canRejoin()).as(DESCRIPTION).isTrue());
+        DESCRIPTION,
+        () -> assertThat(wifi.enabledBySuggestion).as(DESCRIPTION).containsEntry(expected, true));
+
+    saveNetwork("clinic", "");
+    assertThat(wifi.enabledBySuggestion).as("the SSID suffices").containsEntry(expected, true);
+  }
+
+  @SuppressWarnings("deprecation") // No Network exists during association.
+  private ShadowWifiInfo getConnectionInfo() {
+    return shadowOf(app.application.getSystemService(WifiManager.class).getConnectionInfo());
+  }
+
+  /** Android discards the suggestions of an app that loses this operation. */
+  private void setWifiControlMode(int mode) {
+    wifi.disallowed = mode != AppOpsManager.MODE_ALLOWED;
+    wifi.enabledBySuggestion.clear();
+    shadowOf(app.application.getSystemService(AppOpsManager.class))
+        .setMode(
+            "android:change_wifi_state", Process.myUid(), app.application.getPackageName(), mode);
+    advanceTime(Duration.ZERO);
   }
 
   /** Returns the status that the screen shows. */

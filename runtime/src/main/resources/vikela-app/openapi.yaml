@@ -1153,6 +1153,7 @@ components:
         replication: {enum: [pending, confirmed, unconfirmed, single_member], description: "For a note delivered to a facility: one member has it; two have it; it expired with no word from a second; the facility had only one"}
         loss_suspected: {type: boolean, description: "With replication: it is unconfirmed, and a member has lost its disk, no second member is left, or the second receipt is long overdue; or it is single_member, and a disk was lost soon afterwards"}
         cancellable: {type: boolean, description: Whether the note provably has not left this device}
+        retraction_repeatable: {const: true, description: "Its retraction failed and is deleted, so it can be retracted again"}
         resent_as: {type: string, description: The message_id of the note that replaces it}
         in_reply_to: {type: string, description: The message_id of the note that this one answers}
         author: {type: string, description: "Who wrote the note, as stated on the sending device; not verified"}
@@ -1287,7 +1288,7 @@ components:
         language: {type: string}
         assigned_to: {$ref: "#/components/schemas/Audience"}
         assigned: {type: boolean, description: This device fetches and keeps it unasked}
-        withdrawal: {type: object, properties: {publisher: {type: string}, reason: {type: string}}}
+        withdrawal: {type: object, properties: {publisher: {type: string}, reason: {type: string}, later_version_only: {const: true, description: "A later version was withdrawn, which marks no submission of this one"}}}
         content_type: {type: string, description: "By a known extension. Otherwise the content call detects it"}
         conflicts_with: {type: array, items: {type: string}, description: Other live content under this name}
         name: {type: string}

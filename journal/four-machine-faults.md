@@ -97,12 +97,20 @@ Seeds 1 to 6 ran on builds from `fb8234da` on, and found three defects:
 
 ### Results after the two fixes
 
+The violations are those of [the reviewed rules](#review-of-the-changed-rules).
+
 | Commit | Seed | Notes | For the facility | Erasures | Handed over | Gaps | Violations |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | `5c07866a` | 1 | 2,003 | 818 | 325 | 45 | 128 | 0 |
 | `5c07866a` | 2 | 2,037 | 838 | 336 | 36 | 52 | 0, after a correction below |
 | `5c07866a` | 4 | 2,001 | 784 | 346 | 45 | 124 | 0 |
-| `5c07866a` | 7 | 2,166 | 910 | 350 | 56 | 187 | 0 |
+| `5c07866a` | 7 | 2,166 | 910 | 350 | 56 | 187 | **1** |
+
+**In seed 7, [a late receipt made a confirmed note unconfirmed](late-receipt-unconfirms-note.md).** A rule's exception hid that
+until the review. `1b84386e` fixed it.
+
+**Seed 191 at `fce23145` broke the erasure rule for 2 of 2,029 notes, which is open.** The reviewer ran it.
+[A removed member carried sealed copies of notes that she had deleted](removed-member-carries-deleted-note.md).
 
 **Seed 8 at `63c54bdc` had one violation, which is open.** A member deleted a note within a second of its attachments' arrival.
 The sender kept it `pending`, with the attachments `delivered`, although every member had its tombstone. No poll saw them whole,
@@ -117,7 +125,7 @@ At `5c07866a` the disk scan found 6,271 of the 6,480 texts and attachments that 
 
 Each alarm was first traced in its record. The model that made these changes also wrote the rules and the two fixes.
 
-| Alarm | Why it was false |
+| Alarm | The reason given, before the review |
 | --- | --- |
 | A sender had no copy of a `saved` note | It was readdressed, and `inspect` lists its new sealed id. Any unknown id now passes for a note to a reset device. |
 | An attachment was `delivered` before its text | The destination had all of it. Only delivered notes are judged. |
@@ -132,3 +140,35 @@ Each alarm was first traced in its record. The model that made these changes als
 | A note was overtaken, or its taker had no copy | It was for a reset destination, and a deletion or restore removed it before a poll saw its outcome. |
 | A note was overtaken (seed 2 at `5c07866a`) | It was cancelled and deleted between two polls. The cancellation's answer now counts. |
 | A gap came before expiry (0.4.0) | An unfenced image showed it for a note that it once had, which [no device can know](../docs/promises.md#what-no-device-can-know). |
+
+### Review of the changed rules
+
+A second model found six of these 13 changes justified, and six wider than their reason. **One excused a product bug.**
+The early gap breaks promise 3, so that alarm was true: it is a known issue. A third model narrowed the seven rules,
+with no further review. The earlier rules accept the 14 doctored records of `scenarios/exceptions.py`.
+
+| Exception | What it now needs |
+| --- | --- |
+| An unknown id is a readdressed note's copy | A note that can have addressed an earlier incarnation, and a separate id for each |
+| An attachment is `delivered` before its text | A note that no inbox shows; otherwise the attachment is whole at the first showing |
+| A confirmed attachment stays `pending` | A lost disk or a removal for each member that had it whole |
+| A deleted note's attachment stays `saved` | A lifetime that has not certainly passed |
+| A restored sender stays `pending` | `confirmed` before the loss, the note on every member, and less than a third of the lifetime |
+| `confirmed` becomes `unconfirmed` | The exception is deleted. |
+| A note vanished before its outcome was seen | A reset that the sender need not have known of, and no `delivered` |
+
+The rehearsals' records were checked again too:
+
+| Seed | Violations |
+| --- | --- |
+| 1 | One note had 7 copies after its sender's image was restored. This record lacks the images' tokens, which the rule subtracts. |
+| 2 | The revoked handset's note; a restored sender's `pending` note |
+| 3 | One `confirmed` note became `unconfirmed`, as in seed 7. |
+| 4 | The two defects above; a restored sender's `pending` note |
+| 5, 6 | None |
+
+**The two restored senders' notes are not traced.** The members had them, but no poll saw `confirmed` before a restore.
+
+Two doctored records of the reviewer's still pass, because a record cannot tell them from correct ones. A fragment's id passes
+for a readdressed note's copy. A tombstone counts as a holder of each attachment, which may have arrived between two polls.
+Any member's attachment of an expired note may also stay `pending`, which is wider than the manual.

@@ -5,6 +5,8 @@
 **Symptom.** A member received 131,072 of a photo's 150,000 bytes, and lost her disk. When the rest reached her colleagues, the
 sender listed the photo as `delivered`. The facility had all of it only 10 s later, from the copies that wait for a second receipt.
 The note's `replication` was `pending` meanwhile, so a photo that never became whole would end `unconfirmed`.
+A tester then showed it with no fault: a contact ended halfway, and a carrier took the rest to another member. If a member
+deletes the note before the two meet, the photo stays `delivered` although nobody could open it.
 
 **Cause.** An attachment is `delivered` once each fragment has a receipt, and a receipt names neither a member nor a disk.
 

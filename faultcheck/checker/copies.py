@@ -1,8 +1,9 @@
 """Promise 4: the copies of a note or title, in snapshots of all disks."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from math import inf
 
+from .order import may_address_earlier_incarnation, may_have_failed
 from .record import may_have_expired
 
 
@@ -14,13 +15,15 @@ def is_saved_after(record, note, time):
     return note.latest < time and note.get_item(poll["end"]).get("state") == "saved"
 
 
-def may_hold_copy(record, snapshot, node, note):
-    """The copies of a readdressed note have a new id, which `inspect` cannot map to the note."""
-    was_reset = record.list_losses(note.first["destination"], end=snapshot["end"])
+def list_missing_copies(record, snapshot, node, notes):
+    """Each readdressed note needs a separate id, which `inspect` cannot map to the note."""
     tokens = snapshot["disks"][node]["tokens"]
-    return note.first["message_id"] in tokens or bool(
-        was_reset and tokens.keys() - record.notes.keys()
-    )
+    missing = [note for note in notes if note.first["message_id"] not in tokens]
+    readdressed = [
+        n for n in missing if may_address_earlier_incarnation(record, n, snapshot["end"])
+    ]
+    unknown_id_count = len(tokens.keys() - record.notes.keys())
+    return [note for note in missing if note not in readdressed[:unknown_id_count]]
 
 
 def find_excess_copies(record):
@@ -42,10 +45,11 @@ def find_excess_copies(record):
 
 def find_missing_sender_copies(record):
     for snapshot in record.events["snapshot"]:
-        for note in record.notes.values():
-            if is_saved_after(record, note, snapshot["end"]):
-                if not may_hold_copy(record, snapshot, note.node, note):
-                    yield snapshot["end"], note
+        saved = [n for n in record.notes.values() if is_saved_after(record, n, snapshot["end"])]
+        for node in snapshot["disks"]:
+            notes = [note for note in saved if note.node == node]
+            for note in list_missing_copies(record, snapshot, node, notes):
+                yield snapshot["end"], note
 
 
 def list_handed_notes(record):
@@ -68,18 +72,22 @@ def list_handed_notes(record):
 
 def find_missing_handover_copies(record):
     """The taker keeps a copy until the note is shown, expires or becomes undeliverable."""
-    for note, taker, start, end in list_handed_notes(record):
-        for snapshot in record.events["snapshot"]:
-            time = snapshot["end"]
+    handed_notes = list(list_handed_notes(record))
+    for snapshot in record.events["snapshot"]:
+        time = snapshot["end"]
+        end_times_by_taker = defaultdict(dict)
+        for note, taker, start, end in handed_notes:
             if not (
                 time < end
                 or record.list_showings(note, time)
                 or may_have_expired(note, time)
                 or record.list_losses(taker, start, time)
-                or record.may_have_failed(note, inf)
-                or may_hold_copy(record, snapshot, taker, note)
+                or may_have_failed(record, note, inf)
             ):
-                yield note, taker, end, time
+                end_times_by_taker[taker][note] = end
+        for taker, end_times in end_times_by_taker.items():
+            for note in list_missing_copies(record, snapshot, taker, end_times):
+                yield note, taker, end_times[note], time
 
 
 def find_lost_titles(record):

@@ -2,6 +2,7 @@
 
 import functools
 from collections import defaultdict
+from itertools import pairwise
 
 from .record import may_have_expired
 
@@ -50,6 +51,42 @@ def list_predecessors(record, note):
     ]
 
 
+@functools.cache
+def compute_known_incarnation(record, note):
+    """Returns the lowest incarnation of its destination that `note` can have addressed."""
+    incarnations = sorted(
+        {p["incarnation"] for p in record.polls.get(note.first["destination"], [])}
+    )
+    known = incarnations[:1]
+    for earlier in list_predecessors(record, note):
+        item = earlier.get_item(note.earliest)
+        if item.get("state") == "delivered":
+            known += [e.first["device_incarnation"] for e in record.list_showings(earlier)[:1]]
+        elif item.get("reason") == "destination_reset":
+            addressed = compute_known_incarnation(record, earlier)
+            known += [incarnation for incarnation in incarnations if incarnation > addressed][:1]
+    return max(known, default=0)
+
+
+def may_address_earlier_incarnation(record, note, time):
+    """Returns whether the destination's incarnation at `time` can be later than that of `note`."""
+    polls = record.polls.get(note.first["destination"], [])
+    incarnations = {
+        poll["incarnation"] for previous, poll in pairwise(polls) if previous["start"] < time
+    }
+    return max(incarnations, default=0) > compute_known_incarnation(record, note)
+
+
+def may_have_failed(record, note, time):
+    """A deletion or restore can remove a note before a poll has seen it as undeliverable."""
+    items = [item for earliest, _, item in note.versions if earliest < time]
+    return any(item and item["state"] == "undeliverable" for item in items) or (
+        None in items
+        and not note.list_versions(state="delivered")
+        and may_address_earlier_incarnation(record, note, time)
+    )
+
+
 def is_listed_before(other, entry):
     is_earlier = other.node == entry.node and other.first["index"] < entry.first["index"]
     return is_earlier and bool(other.get_item(entry.latest))
@@ -61,7 +98,7 @@ def find_overtaken_notes(record):
         if entries := record.list_showings(note):
             time = min(entry.latest for entry in entries)
             for earlier in list_predecessors(record, note):
-                has_failed = record.may_have_failed(earlier, time)
+                has_failed = may_have_failed(record, earlier, time)
                 is_shown = record.list_showings(earlier, time)
                 if not (is_shown or has_failed or may_have_expired(earlier, time)):
                     yield note, entries, earlier

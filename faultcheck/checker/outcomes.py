@@ -1,9 +1,6 @@
 """Promise 5: each state and age that a device reports is true."""
 
-import functools
-from itertools import pairwise
-
-from .order import list_predecessors
+from .order import may_address_earlier_incarnation
 from .record import may_have_expired
 
 
@@ -23,13 +20,19 @@ def find_false_confirmations(record):
 
 def find_false_attachment_deliveries(record):
     """No inbox lists an attachment before its text is shown, or after its deletion."""
-    for note, version in record.list_note_versions(state="delivered"):
+    for note, version in record.list_note_versions():
+        showings = record.list_showings(note)
+        time = version.latest
+        if version.item["state"] != "delivered":
+            if not showings:
+                continue
+            time = max(time, min(entry.latest for entry in showings))
         for index, attachment in enumerate(version.item.get("attachments", [])):
             holders = {
                 entry.node
-                for entry in record.list_showings(note)
+                for entry in showings
                 for earliest, _, item in entry.list_versions()
-                if earliest < version.latest
+                if earliest < time
                 and (item["kind"] != "message" or item["attachments"][index]["state"] == "complete")
             }
             required_count = 2 if version.item.get("replication") == "confirmed" else 1
@@ -46,36 +49,13 @@ def find_early_expiries(record):
             yield note, version.latest, version.item["state"]
 
 
-@functools.cache
-def compute_known_incarnation(record, note):
-    """Returns the lowest incarnation of its destination that `note` can have addressed."""
-    incarnations = sorted(
-        {p["incarnation"] for p in record.polls.get(note.first["destination"], [])}
-    )
-    known = incarnations[:1]
-    for earlier in list_predecessors(record, note):
-        item = earlier.get_item(note.earliest)
-        if item.get("state") == "delivered":
-            known += [e.first["device_incarnation"] for e in record.list_showings(earlier)[:1]]
-        elif item.get("reason") == "destination_reset":
-            addressed = compute_known_incarnation(record, earlier)
-            known += [incarnation for incarnation in incarnations if incarnation > addressed][:1]
-    return max(known, default=0)
-
-
 def has_failure_cause(record, note, version):
     party, _, cause = version.item["reason"].partition("_")
     node = note.node if party == "sender" else note.first["destination"]
     if cause != "reset":
         kind = {"revoked": "revoke", "replaced": "replace"}.get(cause)
         return record.get_roster_time(kind, node) < version.latest
-    polls = record.polls.get(node, [])
-    incarnations = {
-        poll["incarnation"]
-        for previous, poll in pairwise(polls)
-        if previous["start"] < version.latest
-    }
-    return max(incarnations, default=0) > compute_known_incarnation(record, note)
+    return may_address_earlier_incarnation(record, note, version.latest)
 
 
 def find_false_failures(record):
@@ -87,12 +67,8 @@ def find_false_failures(record):
             yield note, version.latest
 
 
-def count_delivered_attachments(item):
-    return sum(attachment["state"] == "delivered" for attachment in item.get("attachments", []))
-
-
 def find_changed_outcomes(record):
-    """Only a late receipt changes an outcome. That of an attachment calls for a second one."""
+    """Only a late receipt changes an outcome."""
     for note, previous, (_, time, item) in record.list_changes("outbox"):
         if not item:
             continue
@@ -102,8 +78,7 @@ def find_changed_outcomes(record):
         ):
             yield note, time, previous.get("state"), item["state"]
         if previous.get("replication") == "confirmed" != item.get("replication"):
-            if count_delivered_attachments(item) <= count_delivered_attachments(previous):
-                yield note, time, item.get("replication")
+            yield note, time, item.get("replication")
 
 
 def find_overstated_ages(record):

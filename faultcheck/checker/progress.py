@@ -22,16 +22,27 @@ def find_unresolved_notes(record):
     """Once a destination has deleted a note, its missing attachments wait for their expiry."""
     for note, item in list_final_items(record, "outbox"):
         is_deleted = any(e.get_item().get("kind") == "deleted" for e in record.list_showings(note))
-        is_ended = is_deleted or item["state"] == "cancelled"
+        is_expired = note.latest + note.first["ttl_s"] < record.polls[note.node][-1]["start"]
+        is_ended = (is_deleted and not is_expired) or item["state"] == "cancelled"
         if item["state"] == "saved" or "saved" in list_attachment_states(item) and not is_ended:
             yield note, item["state"], list_attachment_states(item)
 
 
+def may_await_lost_receipt(record, note):
+    """A restored sender asks for a lost second receipt only after a third of the lifetime."""
+    confirmations = note.list_versions(replication="confirmed")
+    holders = {entry.node for entry in record.list_showings(note) if entry.get_item()}
+    return (
+        any(record.list_losses(note.node, version.latest) for version in confirmations)
+        and holders.issuperset(record.list_receivers(record.facility, is_final=True))
+        and record.polls[note.node][-1]["start"] < note.latest + note.first["ttl_s"] / 3
+    )
+
+
 def find_missing_second_receipts(record):
-    """A restored sender that has lost one asks again only after a third of the lifetime."""
     for note, item in list_final_items(record, "outbox"):
         if item.get("replication") == "pending" and "saved" not in list_attachment_states(item):
-            if not record.list_losses(note.node, note.latest):
+            if not may_await_lost_receipt(record, note):
                 yield note
 
 
@@ -51,6 +62,17 @@ def find_unreplicated_notes(record):
                 yield note, states, record.list_showings(note)
 
 
+def has_lost_all_holders(record, note, index):
+    """Returns whether each member that had attachment `index` whole has lost its disk or left."""
+    members = record.list_receivers(record.facility, is_final=True)
+    return all(
+        entry.node not in members or record.list_losses(entry.node, version.latest)
+        for entry in record.list_showings(note)
+        for version in entry.list_versions(kind="message")
+        if list_attachment_states(version.item)[index] == "complete"
+    )
+
+
 def may_stay_pending(record, note, index):
     """Nobody can supply the attachment. A member then waits beyond the note's lifetime."""
     receivers = record.list_receivers(note.first["destination"], is_final=True)
@@ -62,7 +84,7 @@ def may_stay_pending(record, note, index):
     # Both disks of a second receipt are lost. Another rule checks that they had the attachment.
     for version in note.list_versions(replication="confirmed"):
         if list_attachment_states(version.item)[index] == "delivered":
-            return True
+            return has_lost_all_holders(record, note, index)
     if may_have_expired(note, record.events["poll"][-1]["end"]):
         return note.first["destination"] == record.facility
     return note.node not in list_enrolled_nodes(record) or record.is_erased(note.node, note.latest)

@@ -124,15 +124,6 @@ class Record:
                 if not self.list_losses(timeline.node, version.earliest, version.latest):
                     yield timeline, previous.item or {}, version
 
-    def may_have_failed(self, note, time):
-        """A deletion or restore can remove a note before a poll has seen it as undeliverable."""
-        was_reset = self.list_losses(note.first["destination"], end=time)
-        return any(
-            item["state"] == "undeliverable" if item else was_reset
-            for earliest, _, item in note.versions
-            if earliest < time
-        )
-
     def may_be_deleted(self, operation, message_id, time=inf):
         calls = self.list_events(operation, id=message_id)
         return any(

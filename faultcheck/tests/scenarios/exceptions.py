@@ -1,0 +1,107 @@
+"""Each doctored record lacks one condition of a rule's exception."""
+
+from faultcheck.checker import copies, order, outcomes, progress
+
+from ..sample import PHOTO
+from . import check_rule
+
+
+def create_attachments(state):
+    return [PHOTO | {"state": state}]
+
+
+def reset_destination(sample, is_known):
+    sample.lose_disk("b")
+    if is_known:
+        sample.send_note("0")
+        sample.show_note("b", "0", device_incarnation=2)
+        sample.report_state("0", "delivered")
+
+
+def hand_over_notes(sample):
+    sample.send_note("1")
+    sample.send_note("2")
+    answer = {"state": "complete", "taker": {"device_id": "carrier"}}
+    sample.add_call("handover", "a", 200, answer=answer)
+
+
+@check_rule(copies.find_missing_sender_copies, (False, 2), (False, 1), (True, 2))
+@check_rule(copies.find_missing_handover_copies, (False, 2), (False, 1), (True, 2))
+def readdress_notes(sample, values):
+    is_reset_known, id_count = values
+    reset_destination(sample, is_reset_known)
+    hand_over_notes(sample)
+    disk = {"tokens": {f"sealed {index}": 1 for index in range(id_count)}}
+    sample.add_snapshot(a=disk, carrier=disk)
+
+
+@check_rule(copies.find_missing_handover_copies, "saved", "delivered")
+def delete_handed_notes(sample, state):
+    hand_over_notes(sample)
+    sample.lose_disk("b")
+    sample.add_snapshot()
+    sample.report_state("1", state)
+    sample.add_poll("a", outbox={"1": None, "2": None})
+
+
+@check_rule(order.find_overtaken_notes, False, True)
+def overtake_deleted_note(sample, is_reset_known):
+    reset_destination(sample, is_reset_known)
+    sample.send_note("1")
+    sample.send_note("2")
+    sample.add_poll("a", outbox={"1": None})
+    sample.show_note("b", "2")
+
+
+@check_rule(outcomes.find_false_attachment_deliveries, "complete", "expired")
+def deliver_attachment_before_text(sample, state):
+    sample.send_note("1", ttl_s=1)
+    sample.report_state("1", "expired_unconfirmed", attachments=create_attachments("delivered"))
+    sample.show_note("b", "1", attachments=create_attachments(state))
+
+
+@check_rule(outcomes.find_changed_outcomes, "confirmed", "unconfirmed")
+def receive_late_attachment_receipt(sample, replication):
+    sample.send_note("1", "ward", attachments=create_attachments("expired_unconfirmed"))
+    sample.report_state("1", "delivered", replication="confirmed")
+    sample.report_state(
+        "1", "delivered", replication=replication, attachments=create_attachments("delivered")
+    )
+
+
+@check_rule(progress.find_pending_attachments, ["m1", "m2"], ["m1"], [])
+def lose_confirmed_attachment(sample, wiped_nodes):
+    sample.send_note("1", "ward")
+    for member in ("m1", "m2"):
+        sample.show_note(member, "1", attachments=create_attachments("complete"))
+    sample.report_state(
+        "1", "delivered", replication="confirmed", attachments=create_attachments("delivered")
+    )
+    for node in wiped_nodes:
+        sample.lose_disk(node)
+    sample.show_note("m1", "1", index=1, attachments=create_attachments("pending"))
+
+
+@check_rule(progress.find_unresolved_notes, 1000, 5)
+def delete_incomplete_note(sample, ttl_s):
+    sample.send_note("1", ttl_s=ttl_s)
+    sample.show_note("b", "1", "deleted")
+    sample.report_state("1", "delivered", attachments=create_attachments("saved"))
+
+
+@check_rule(
+    progress.find_missing_second_receipts,
+    (1000, "confirmed", ["m1", "m2"]),
+    (60, "confirmed", ["m1", "m2"]),
+    (1000, "pending", ["m1", "m2"]),
+    (1000, "confirmed", ["m1"]),
+)
+def lose_second_receipt(sample, values):
+    ttl_s, replication, members = values
+    sample.send_note("1", "ward", ttl_s=ttl_s)
+    sample.save_backup("a")
+    for member in members:
+        sample.show_note(member, "1")
+    sample.report_state("1", "delivered", replication=replication)
+    sample.lose_disk("a", "restore")
+    sample.report_state("1", "delivered", replication="pending")

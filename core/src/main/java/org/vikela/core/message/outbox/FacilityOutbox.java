@@ -114,7 +114,9 @@ public final class FacilityOutbox {
         && !sentAttachments.lacksSecondReceipt(entry.messageId(), entry.isRecalled())) {
       return Replication.CONFIRMED;
     } else if (row != null) {
-      return entry.age().minimumMicros() <= entry.ttlMicros() && !membership.isWithdrawn()
+      return entry.age().minimumMicros() <= entry.ttlMicros()
+              && !membership.isWithdrawn()
+              && !entry.destination().revoked()
           ? Replication.PENDING
           : Replication.UNCONFIRMED;
     }

@@ -1150,7 +1150,7 @@ components:
         location: {enum: [only_here, unconfirmed, exported, carried], description: "In state saved: no other device holds a copy; one may, but none confirmed it; it is in a file; a device confirmed a copy"}
         taken_by: {type: array, items: {$ref: "#/components/schemas/Member"}, description: "In state saved: the devices that confirmed a stored copy, the latest first"}
         exported_at: {type: string, format: date-time, description: "In state saved: its first export to a file"}
-        replication: {enum: [pending, confirmed, unconfirmed, single_member], description: "For a note delivered to a facility: one member has it; two have it; it expired with no word from a second; the facility had only one"}
+        replication: {enum: [pending, confirmed, unconfirmed, single_member], description: "For a note delivered to a facility: one member has it; two have it; it expired, its sender was revoked or replaced, or the facility was closed, with no word from a second; the facility had only one"}
         loss_suspected: {type: boolean, description: "With replication: it is unconfirmed, and a member has lost its disk, no second member is left, or the second receipt is long overdue; or it is single_member, and a disk was lost soon afterwards"}
         cancellable: {type: boolean, description: Whether the note provably has not left this device}
         retraction_repeatable: {const: true, description: "Its retraction failed and is deleted, so it can be retracted again"}

@@ -154,6 +154,16 @@ class MissingHistoryTest extends CheckFixture {
         .allSatisfy(run -> assertIncomplete(run.checkRun(), "1 machines with no output"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"._host.disks", "._host.part"})
+  void ignoresMacOsSidecarFiles(String fileName) throws IOException {
+    List<Path> outputs = history.writeOutputs(directory, 2);
+    byte[] sidecar = {0, 5, 0x16, 7, 0, 2, 0, 0, 0x0e, (byte) 0xb0};
+    Files.write(outputs.get(0).resolve("history").resolve(fileName), sidecar);
+
+    assertThat(HistoryBuilder.checkOutputs(outputs).exitCode()).isZero();
+  }
+
   private static void assertIncomplete(RunVerdict verdict, String expectedMessage) {
     assertThat(verdict.digest()).contains(expectedMessage, "INCOMPLETE: 0 violations");
     assertThat(verdict.exitCode()).isOne();

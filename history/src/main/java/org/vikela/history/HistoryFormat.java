@@ -1,7 +1,10 @@
 package org.vikela.history;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.vikela.history.codec.RecordCodec;
 
 /**
@@ -72,6 +75,17 @@ public final class HistoryFormat {
   /** Returns the history directory inside a run's output directory. */
   public static Path resolveDirectory(Path outputDirectory) {
     return outputDirectory.resolve("history");
+  }
+
+  /** Returns the files with {@code suffix}, sorted, without the {@code ._*} sidecars of macOS. */
+  static List<Path> listFiles(Path directory, String suffix) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .filter(file -> file.toString().endsWith(suffix))
+          .filter(file -> !file.toFile().getName().startsWith("._"))
+          .sorted()
+          .toList();
+    }
   }
 
   /** Throws {@link IllegalArgumentException} unless this release reads {@code version}. */

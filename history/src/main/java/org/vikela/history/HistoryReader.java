@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** Streams the records of part files, one block in memory at a time. */
 public final class HistoryReader {
@@ -25,11 +24,8 @@ public final class HistoryReader {
 
   /** Returns the part files of {@code historyDirectory}, sorted by name. */
   public static List<Path> listParts(Path historyDirectory) {
-    try (Stream<Path> files = Files.list(historyDirectory)) {
-      return files
-          .filter(file -> file.toString().endsWith(HistoryFormat.PART_SUFFIX))
-          .sorted()
-          .toList();
+    try {
+      return HistoryFormat.listFiles(historyDirectory, HistoryFormat.PART_SUFFIX);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -6,12 +6,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The random id of a replayer's disks in one run. Files beside a machine's history or reduction
@@ -37,7 +35,7 @@ public record ReplayerDisk(int replayer, String id) {
   public static Set<ReplayerDisk> readDisks(Path directory) {
     Set<ReplayerDisk> disks = new HashSet<>();
     try {
-      for (Path file : listFiles(directory)) {
+      for (Path file : HistoryFormat.listFiles(directory, FILE_SUFFIX)) {
         for (String line : Files.readAllLines(file)) {
           Matcher fields = LINE.matcher(line);
           if (!fields.matches()) {
@@ -54,14 +52,8 @@ public record ReplayerDisk(int replayer, String id) {
   }
 
   public static void deleteFiles(Path directory) throws IOException {
-    for (Path file : listFiles(directory)) {
+    for (Path file : HistoryFormat.listFiles(directory, FILE_SUFFIX)) {
       Files.delete(file);
-    }
-  }
-
-  private static List<Path> listFiles(Path directory) throws IOException {
-    try (Stream<Path> files = Files.list(directory)) {
-      return files.filter(file -> file.toString().endsWith(FILE_SUFFIX)).toList();
     }
   }
 }

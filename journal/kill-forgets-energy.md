@@ -5,11 +5,11 @@ unpaced run can be days.
 
 **Cause.** Ledgers reached the disk only with the checkpoint, once a second.
 
-**Fix.** Ahead of a step, the replayer appends the device's state to a log beside the checkpoint, if it has a newer
-hourly state or its battery gauge has moved by over 1 J. Each entry carries the history since the previous one, so a
+**Fix.** Ahead of a step, the replayer appends the device's state to a log beside the checkpoint. At first it
+[omitted most steps](resumed-clock-hides-erased-notes.md). Each entry carries the history since the previous one, so a
 state is never recovered without the charge periods that it has closed. A checkpoint empties the log.
 
-**Cost.** One unsynced write for such a step; its time was not measured. A power loss or a full disk can still cut the
+**Cost.** One unsynced write for each step; its time was not measured. A power loss or a full disk can still cut the
 log short, and the run then resumes from the checkpoint as before. Energy since a device's last hourly state counts as
 transfer energy, and its silence in that time is not counted.
 

@@ -22,9 +22,6 @@ import org.vikela.scenario.FaultKind;
 final class StepLog {
   private static final long NO_OUTAGE = Long.MAX_VALUE;
 
-  /** Keeps most steps from writing to the {@link CheckpointLog}. */
-  private static final double MAX_UNLOGGED_JOULES = 1;
-
   private final SyncPolicy syncPolicy;
 
   /** The operations whose commits a power loss could undo; see {@link SyncPolicy}. */
@@ -32,8 +29,6 @@ final class StepLog {
 
   private long timeMicros = -1;
   private double remainingJoules;
-  private double loggedJoules;
-  private long loggedStateMicros;
   private long outageStartMicros = NO_OUTAGE;
 
   StepLog(SyncPolicy syncPolicy) {
@@ -48,14 +43,12 @@ final class StepLog {
     return previousMicros;
   }
 
-  /** Appends the recovered {@code state} to {@code log}, if it or the battery gauge has changed. */
+  /**
+   * Appends the recovered {@code state} to {@code log}, so that a restart resumes after the latest
+   * request.
+   */
   synchronized void logProgress(DeviceState state, RunSettings settings, CheckpointLog log) {
-    if (state.timeMicros() != loggedStateMicros
-        || Math.abs(remainingJoules - loggedJoules) > MAX_UNLOGGED_JOULES) {
-      loggedStateMicros = state.timeMicros();
-      loggedJoules = remainingJoules;
-      log.appendEntry(recoverState(state, settings), findOutageStartMicros().orElse(-1));
-    }
+    log.appendEntry(recoverState(state, settings), findOutageStartMicros().orElse(-1));
   }
 
   synchronized void beginOutage(long startMicros) {

@@ -159,6 +159,20 @@ class ReplayerRecoveryTest {
   }
 
   @Test
+  void deviceResumesAfterItsLastStepEvenIfThatStepSpentNoEnergy() throws IOException {
+    Instance home = startHome();
+    long stepMicros = advanceDevice(home, 1).timeMicros() + Micros.PER_SECOND;
+    HandsetRequest step =
+        new HandsetRequest(
+            1, stepMicros, new Reading(0, 0, 6_000, 1), false, false, List.of(), List.of());
+    assertThat(home.components().devices().stepHandsets(List.of(step))).isNotDone();
+
+    assertThat(startHome().components().scheduler().getCheckpoint(1).getResumeMicros())
+        .as("resume time after an idle step")
+        .isGreaterThan(stepMicros);
+  }
+
+  @Test
   void ledgerAndItsHistorySurviveTwoKillsAndATornLog() throws IOException {
     Instance home = startHome();
     HistoryRecord period = new HistoryRecord.EnergyPeriod(1, 0, Micros.PER_HOUR, 2_000, 30);

@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.FaultyStore;
 import org.vikela.core.testing.TestRadio;
 
@@ -213,6 +214,20 @@ class BurnTest {
   @Test
   void reportsReachTheSuccessorOfARevokedHeadquarters() {
     assertThat(runSeed(706)).isNotEmpty();
+  }
+
+  /** In this seed the only device that got the revocation of headquarters loses its store. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @ExpectedToFail(message = "headquarters has no new report from a device that it has just met")
+  void reportsArriveAfterTheRevocationOfHeadquartersIsLost(boolean reboots) {
+    assertThat(reboots ? runSeed(4_775, true) : runSeedWithoutReboot(4_775)).isNotEmpty();
+  }
+
+  /** In this seed a restored member's load once required a commit, which its full store refused. */
+  @Test
+  void memberWithUnsharedFragmentsLoadsOnAFullStore() {
+    assertThat(FacilityRun.runSeed(4_932)).containsKey("restored with the counter");
   }
 
   /** In each seed the original of a cloned destination once showed both forms of a note. */

@@ -88,14 +88,19 @@ final class SharedFragments implements SharedItems {
 
   /**
    * Release 0.4.0 left out of the feed what a member had sent before she joined. A checkpoint under
-   * her own index records that this has been added.
+   * her own index records that this has been added. Both join the next commit and cause none, so
+   * that a store that refuses commits still loads.
    */
   private void shareOwnFragments(int facility) {
     int selfIndex = membership.getSelf().index();
     Feed feed = new Feed(facility, FRAGMENT_CODE);
     if (changeLog.readCheckpoint(feed, selfIndex).length == 0
         && transaction.getFreeBytes() >= CopyBuffer.FRAGMENT_RESERVE_BYTES) {
-      fragments.listOwnKeys(facility).forEach(key -> changeLog.appendChange(feed, key));
+      transaction.callDeferred(
+          () -> {
+            fragments.listOwnKeys(facility).forEach(key -> changeLog.appendChange(feed, key));
+            return feed;
+          });
       changeLog.saveCheckpoint(feed, selfIndex, new byte[1]);
     }
   }

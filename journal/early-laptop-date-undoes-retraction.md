@@ -9,8 +9,7 @@ apply.
 arrived after it is quarantined. The check repeats if a peer reports an earlier cutoff.
 
 **Cost.** A row, and a few bytes in a session, for each revocation. A thief's retraction applies if it arrives between
-`revoke` and a `push` over five minutes later, since an early date looks the same. After a restore that forgets the
-revocation, it applies until a peer supplies that again.
+`revoke` and a `push` over five minutes later, since an early date looks the same.
 
 **Test.** `RevocationTest.earlyDateOfTheAuthorityUndoesNoRetraction` and
 `retractionAfterThePushToAnotherDeviceCeasesToApply`.

@@ -6,11 +6,9 @@
 
 **Cause.** A post that gets 502 may have been saved, so a retraction marks its form.
 
-**Partial fix.** A HEAD request precedes a form's post, which is not made after a 502, a 504 or a network error. If only
-the post fails, a server that saved the form gives the same answers as one that did not. The mark then stays, since an
-unchecked record of a retracted referral is worse.
+**Failed attempt.** A HEAD request preceded each post. It [held back forms](failing-head-blocks-forms.md), and was
+removed. A server that saved the form can give the same answers as one that did not. The mark stays, since an unchecked
+record of a retracted referral is worse.
 
-**Cost.** One more request for each form.
-
-**Test.** `OpenRosaServerTest.formThatIsRetractedDuringAGatewayOutageIsNotMarked`;
-`formThatIsRetractedDuringAnOutageOfOnlyPostsIsNotMarked` is expected to fail.
+**Test.** `OpenRosaServerTest.formThatIsRetractedDuringAGatewayOutageIsNotMarked` and
+`formThatIsRetractedDuringAnOutageOfOnlyPostsIsNotMarked` are expected to fail.

@@ -446,7 +446,7 @@ public final class Membership {
   }
 
   private void notifyWithdrawal(Member entry) {
-    withdrawnHandsets.recordEntry(entry);
+    withdrawnHandsets.recordEntry(entry, signed -> withdrawalTimes.getCutoff(signed).wallMillis());
     if (mayWithdrawPublisher(entry)) {
       cutoffListeners.forEach(listener -> listener.accept(entry));
     }

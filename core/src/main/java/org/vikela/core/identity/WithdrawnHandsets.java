@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.ObjLongConsumer;
+import java.util.function.ToLongFunction;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.platform.CounterRecord;
 import org.vikela.core.wire.ByteReader;
@@ -17,16 +17,32 @@ import org.vikela.core.wire.ByteWriter;
 public final class WithdrawnHandsets {
   private static final int MAX_RECORD_BYTES = 512;
 
-  /** No record has more entries, since each takes at least 7 bytes. */
-  private static final int MAX_ENTRY_COUNT = MAX_RECORD_BYTES / 7;
+  /** No record has more entries, since each takes at least 8 bytes. */
+  private static final int MAX_ENTRY_COUNT = MAX_RECORD_BYTES / 8;
 
   /**
    * One withdrawal.
    *
    * @param keyPrefix 4 bytes of the handset's key, which identify it in every branch of the roster
    * @param revokedMillis the revocation's date; 0 for a replacement or an undated revocation
+   * @param cutoffCode 1 plus the milliseconds from that date to the cutoff; 0 if that is unknown
    */
-  private record Entry(int version, int index, int keyPrefix, long revokedMillis) {}
+  private record Entry(int version, int index, int keyPrefix, long revokedMillis, long cutoffCode) {
+    long getCutoffMillis() {
+      return cutoffCode == 0 ? Long.MAX_VALUE : revokedMillis + cutoffCode - 1;
+    }
+
+    Entry withCutoff(long cutoffMillis) {
+      long code =
+          cutoffMillis == Long.MAX_VALUE ? 0 : Math.max(0, cutoffMillis - revokedMillis) + 1;
+      return new Entry(version, index, keyPrefix, revokedMillis, code);
+    }
+  }
+
+  /** Receives a revocation. An unknown {@code cutoffMillis} is {@link Long#MAX_VALUE}. */
+  public interface RevocationVisitor {
+    void visitRevocation(Member handset, long revokedMillis, long cutoffMillis);
+  }
 
   private final Kernel kernel;
   private final Roster roster;
@@ -43,12 +59,13 @@ public final class WithdrawnHandsets {
               record.readBounded(Member.MAX_VERSION),
               record.readBounded(Member.MAX_VERSION),
               record.readInt(),
+              record.readVarint(),
               record.readVarint()));
     }
     kernel.addCommitListener(this::saveRecord);
     // Release 0.4.0, or a crash after the commit, leaves a stored revocation unrecorded.
     log.listRevocationVersions(WithdrawnHandsets.MAX_ENTRY_COUNT)
-        .forEach(version -> recordEntry(log.getMember(version)));
+        .forEach(version -> recordEntry(log.getMember(version), withdrawal -> Long.MAX_VALUE));
     saveRecord();
   }
 
@@ -64,7 +81,7 @@ public final class WithdrawnHandsets {
    * Passes each handset whose dated revocation only the counter has, and that date, to {@code
    * visitor}.
    */
-  public void visitForgottenRevocations(ObjLongConsumer<Member> visitor) {
+  public void visitForgottenRevocations(RevocationVisitor visitor) {
     for (WithdrawnHandsets.Entry entry : entries) {
       roster.listEntries(entry.index()).stream()
           .map(RosterEntry::getMember)
@@ -72,7 +89,9 @@ public final class WithdrawnHandsets {
           .findFirst()
           .filter(
               handset -> entry.revokedMillis() > 0 && !roster.applyRevocation(handset).revoked())
-          .ifPresent(handset -> visitor.accept(handset, entry.revokedMillis()));
+          .ifPresent(
+              handset ->
+                  visitor.visitRevocation(handset, entry.revokedMillis(), entry.getCutoffMillis()));
     }
   }
 
@@ -83,7 +102,7 @@ public final class WithdrawnHandsets {
         && !roster.applyRevocation(handset).revoked();
   }
 
-  void recordEntry(Member entry) {
+  void recordEntry(Member entry, ToLongFunction<RosterEntry> cutoffFinder) {
     int generation = Membership.getWithdrawnGeneration(entry);
     Member handset =
         generation < 0 || entry.isFacility()
@@ -92,7 +111,7 @@ public final class WithdrawnHandsets {
     if (handset != null) {
       RosterEntry withdrawal = roster.findFirstWithdrawal(entry.index(), generation);
       if (withdrawal != null) {
-        addHandset(handset, withdrawal);
+        addHandset(handset, withdrawal, cutoffFinder);
       }
     }
   }
@@ -105,7 +124,8 @@ public final class WithdrawnHandsets {
     return entry.index() == handset.index() && entry.keyPrefix() == getKeyPrefix(handset);
   }
 
-  private void addHandset(Member handset, RosterEntry withdrawal) {
+  private void addHandset(
+      Member handset, RosterEntry withdrawal, ToLongFunction<RosterEntry> cutoffFinder) {
     long signedMillis = withdrawal.getSigningWallMillis();
     boolean datedRevocation = withdrawal.getMember().revoked() && signedMillis != Long.MAX_VALUE;
     Entry entry =
@@ -113,11 +133,21 @@ public final class WithdrawnHandsets {
             withdrawal.getMember().version(),
             handset.index(),
             getKeyPrefix(handset),
-            datedRevocation ? Math.max(1, signedMillis) : 0);
-    if (!entries.contains(entry)) {
-      entries.add(entry);
-      saved = false;
+            datedRevocation ? Math.max(1, signedMillis) : 0,
+            0);
+    long cutoffMillis = datedRevocation ? cutoffFinder.applyAsLong(withdrawal) : Long.MAX_VALUE;
+    for (int index = 0; index < entries.size(); index++) {
+      Entry known = entries.get(index);
+      if (known.withCutoff(Long.MAX_VALUE).equals(entry)) {
+        if (cutoffMillis < known.getCutoffMillis()) {
+          entries.set(index, entry.withCutoff(cutoffMillis));
+          saved = false;
+        }
+        return;
+      }
     }
+    entries.add(entry.withCutoff(cutoffMillis));
+    saved = false;
   }
 
   /** Replaces the record with the latest entries that fit. */
@@ -143,6 +173,7 @@ public final class WithdrawnHandsets {
     for (Entry entry : entries) {
       record.writeVarint(entry.version()).writeVarint(entry.index());
       record.writeInt(entry.keyPrefix()).writeVarint(entry.revokedMillis());
+      record.writeVarint(entry.cutoffCode());
     }
     return record.toByteArray();
   }

@@ -127,6 +127,32 @@ class FacilityRecallTest extends FacilityFixture {
   }
 
   @Test
+  void resendToAMemberIsNoRepeatOfARetractedFacilityNote() {
+    assertResendIsNoRepeat(CLINIC, dayNurse.getDeviceId());
+  }
+
+  @Test
+  void resendToAFacilityIsNoRepeatOfItsMembersRetractedNote() {
+    assertResendIsNoRepeat(dayNurse.getDeviceId(), CLINIC);
+  }
+
+  private void assertResendIsNoRepeat(String firstDestination, String secondDestination) {
+    NoteRequest first =
+        new NoteRequest(firstDestination, new byte[1], Priority.URGENT, Micros.DAY, "", "first");
+    long firstId = worker.call(services -> services.messages().send(first)).messageId();
+    network.runSessions(worker, dayNurse);
+    retractNote(worker, firstId, "wrong destination");
+    NoteRequest second =
+        new NoteRequest(secondDestination, new byte[1], Priority.URGENT, Micros.DAY, "", "second")
+            .withReferences(null, firstId);
+
+    long secondId = worker.call(services -> services.messages().send(second)).messageId();
+    network.runSessions(worker, dayNurse);
+
+    assertThat(getMessage(dayNurse, secondId).repeatedMessageId()).isNull();
+  }
+
+  @Test
   void onlyTheSenderRetractsANote() {
     long messageId = sendNote("referral");
     network.runSessions(worker, dayNurse, nightNurse);

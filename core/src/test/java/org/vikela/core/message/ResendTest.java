@@ -151,6 +151,23 @@ class ResendTest extends NoteFixture {
   }
 
   @Test
+  void resendRepeatsTheLastNoteToItsDestinationDespiteARetractionElsewhere() {
+    long firstId = deliverNote(createCarrierRequest("first"));
+    TestApp.retractNote(sender, firstId, "reason");
+    long secondId = deliverNote(createRequest("second").withReferences(null, firstId));
+    long thirdId = deliverNote(createCarrierRequest("third").withReferences(null, secondId));
+
+    long fourthId = deliverNote(createRequest("fourth").withReferences(null, thirdId));
+
+    assertThat(TestApp.getMessage(destination, fourthId).repeatedMessageId()).isEqualTo(secondId);
+  }
+
+  private NoteRequest createCarrierRequest(String key) {
+    return new NoteRequest(
+        carrier.getDeviceId(), new byte[1], Priority.URGENT, Micros.DAY, "", key);
+  }
+
+  @Test
   void retractionIsRepeatedOnlyIfItFailedAndIsDeleted() {
     long messageId = deliverNote(createRequest("first"));
     long failedId = TestApp.retractNote(sender, messageId, "wrong dose");

@@ -213,6 +213,40 @@ class RevocationTest extends NoteFixture {
   }
 
   @Test
+  void restoreAppliesNoRetractionFromAfterTheCutoff() {
+    long messageId = TestApp.sendNote(sender, destination, "referral");
+    network.runSessions(sender, destination);
+    authority.revokeDevice(sender, carrier);
+    network.runFor(Micros.HOUR);
+    TestApp.retractNote(sender, messageId, "");
+    network.runSessions(sender, destination);
+    MemoryStore snapshot = destination.getStore().takeSnapshot();
+    network.runSessions(carrier, destination);
+
+    restoreAndBoot(destination, snapshot);
+
+    assertThat(TestApp.getMessage(destination, messageId).retractionId()).isNull();
+  }
+
+  @Test
+  void restoreUndoesNoRetractionFromBeforeTheCutoff() {
+    long messageId = TestApp.sendNote(sender, destination, "referral");
+    network.runSessions(sender, destination);
+    long laptopMillis = destination.getWallMillis();
+    network.runFor(Micros.DAY);
+    long retractionId = TestApp.retractNote(sender, messageId, "");
+    network.runSessions(sender, destination);
+    MemoryStore snapshot = destination.getStore().takeSnapshot();
+    network.runFor(Micros.MINUTE);
+    authority.getAuthority().setWallClock(() -> laptopMillis);
+    authority.revokeDevice(sender, destination);
+
+    restoreAndBoot(destination, snapshot);
+
+    assertThat(TestApp.getMessage(destination, messageId).retractionId()).isEqualTo(retractionId);
+  }
+
+  @Test
   void restoreKeepsTheQuarantineForAnotherBranchsRevocation() {
     authority.revokeDevice(thirdCarrier, destination);
     MemoryStore snapshot = destination.getStore().takeSnapshot();

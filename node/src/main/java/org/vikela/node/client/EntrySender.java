@@ -100,9 +100,6 @@ final class EntrySender {
       return system.sendEntry(pinned, files);
     }
     boolean attemptedEarlier = history.wasAttempted(position);
-    if (!attemptedEarlier && system instanceof OpenRosaServer server) {
-      server.requireReachable();
-    }
     history.setAttempted(position, true);
     cursor.savePosition();
     try {

@@ -226,7 +226,9 @@ public final class Forwarder implements InboxReader.Handler {
     EntrySender.Result result =
         sender.sendWithRetries(entry, () -> filesSent.set(sender.sendEntry(entry, files)));
     if (result.refusal().isPresent()) {
-      return setAside(entry, result.refusal().get());
+      JsonNode marked = setAside(entry, result.refusal().get());
+      notices.sendOrDeferWithdrawal(entry);
+      return marked;
     } else if (!result.accepted()) {
       JsonNode current = inbox.findEntry(Position.of(entry)).orElse(entry);
       handleIfDeleted(current);

@@ -84,6 +84,16 @@ final class NoticeSender {
     return !isFormWithdrawn(entry) || attemptNotice(entry, FORM_WITHDRAWAL);
   }
 
+  /**
+   * Makes one attempt for a set-aside {@code entry}, which the system may have saved. A notice that
+   * fails is retried with the refused ones, so it delays no later entry.
+   */
+  void sendOrDeferWithdrawal(JsonNode entry) throws IOException, InterruptedException {
+    if (system instanceof Webhook && !attemptWithdrawal(entry)) {
+      recordResult(entry, FORM_WITHDRAWAL, true);
+    }
+  }
+
   /** Returns whether a notice is being repeated until it is accepted or refused. */
   boolean isRetrying() {
     return retrying;

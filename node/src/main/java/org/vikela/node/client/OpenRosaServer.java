@@ -105,18 +105,6 @@ public final class OpenRosaServer implements RecordsSystem {
     client.close();
   }
 
-  /**
-   * Fails if a gateway answers HEAD with 502 or 504, after which a post's outcome would be unknown.
-   */
-  void requireReachable() throws IOException {
-    negotiateAuthentication();
-    ServerAnswer answer = client.executeRequest(createRequest("HEAD", SUBMISSION_PATH).build());
-    if (answer.getStatus() == HttpStatus.SC_BAD_GATEWAY
-        || answer.getStatus() == HttpStatus.SC_GATEWAY_TIMEOUT) {
-      answer.requireSuccess();
-    }
-  }
-
   private void negotiateAuthentication() throws IOException {
     if (!probed) {
       client.negotiateAuthentication(createRequest("HEAD", SUBMISSION_PATH).build());

@@ -17,7 +17,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.client.MockServer.Answer;
+import org.vikela.node.client.MockServer.Call;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 import org.vikela.runtime.http.Json;
@@ -127,6 +129,59 @@ class ForwarderFollowUpTest {
     clinic.client().deleteResource(firstPath);
 
     assertThat(forwardInbox("cursor", 204)).containsExactly("form_withdrawal");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {204, 422, 500})
+  void submissionThatIsSetAsideGetsAWithdrawalFromDuringItsRetries(int noticeStatus)
+      throws Exception {
+    String formPath = deliverSubmission();
+    amina.deliverNote("clinic", "later");
+    server.responder =
+        call -> {
+          if (server.calls.size() == 1) {
+            clinic.client().deleteResource(formPath);
+          }
+          int entryStatus = call.body().equals(server.calls.get(0).body()) ? 500 : 204;
+          return new Answer(call.body().contains("form_withdrawal") ? noticeStatus : entryStatus);
+        };
+
+    try (Webhook webhook = new Webhook(server.createClient("", "/"))) {
+      MockServer.createForwarder(clinic, program.getDirectory().resolve("cursor"), webhook)
+          .readAvailable();
+    }
+
+    assertThat(server.calls).anyMatch(call -> call.body().contains("form_withdrawal"));
+    assertThat(forwardInbox("cursor", 204).contains("form_withdrawal"))
+        .isEqualTo(noticeStatus != 204);
+  }
+
+  @Test
+  void failingHeadBlocksNoForm() throws Exception {
+    assertFormIsPostedDespiteFailingHead("");
+  }
+
+  @Test
+  @ExpectedToFail(message = "requests while HEAD fails")
+  void failingHeadBlocksNoFormWithCredentials() throws Exception {
+    assertFormIsPostedDespiteFailingHead("user:password@");
+  }
+
+  private void assertFormIsPostedDespiteFailingHead(String userInfo) throws Exception {
+    deliverSubmission();
+    // HEAD recovers, so that a forwarder that waits for it ends.
+    server.responder =
+        call ->
+            new Answer(call.method().equals("POST") ? 201 : server.calls.size() < 4 ? 502 : 204);
+
+    try (OpenRosaServer system = new OpenRosaServer(server.createClient(userInfo, ""))) {
+      MockServer.createForwarder(clinic, program.getDirectory().resolve("cursor"), system)
+          .readAvailable();
+    }
+
+    assertThat(server.calls.stream().limit(3).map(Call::method))
+        .as("requests while HEAD fails")
+        .contains("POST");
   }
 
   @Test

@@ -77,11 +77,7 @@ public final class InboxLog {
         });
     InboxRepair.repairDamage(transaction, rows, contents);
     if (kernel.isFencedAtBoot()) {
-      membership
-          .getWithdrawnHandsets()
-          .visitForgottenRevocations(
-              (handset, revokedMillis) ->
-                  editor.quarantineUnhandledNotes(handset, revokedMillis, Long.MAX_VALUE));
+      membership.getWithdrawnHandsets().visitForgottenRevocations(editor::quarantineUnhandledNotes);
     }
   }
 

@@ -347,17 +347,20 @@ public final class Outbox {
       NoteRequest request, @Nullable Long inReplyTo, Member destination) {
     Long resendOf = request.resendOf();
     SentNote note = resendOf == null ? null : requireNote("resend_of", resendOf);
-    // The destination has discarded a retracted note, so its resend is a new request.
-    NoteEnvelope original =
-        note == null || hasRetractedRequest(note, destination) ? null : log.readEnvelope(note);
-    if (original != null
+    SentNote source = note == null ? null : findDigestSource(note, destination);
+    NoteEnvelope original = note == null ? null : log.readEnvelope(note);
+    if (source != null
+        && original != null
         && original.requestDigest() != null
         && original.content() != null
         && request
             .withReferences(inReplyTo, resendOf)
             .getContent()
             .isRepeatOf(original.content())) {
-      return original.requestDigest();
+      NoteEnvelope envelope = log.readEnvelope(source);
+      return envelope == null || envelope.requestDigest() == null
+          ? original.requestDigest()
+          : envelope.requestDigest();
     }
     String key = request.idempotencyKey();
     return key == null
@@ -365,15 +368,26 @@ public final class Outbox {
         : request.getContent().computeDigest(new ByteWriter().writeString(key));
   }
 
-  /** A cancelled or redirected resend gets no retraction, so the note that it resends decides. */
-  private boolean hasRetractedRequest(SentNote note, Member destination) {
-    OutboxEntry entry = log.toEntry(note);
-    while (entry != null
-        && (entry.state() == OutboxState.CANCELLED
-            || entry.destination().index() != destination.index())) {
-      entry = log.findResentEntry(entry);
+  /**
+   * Returns the last note to {@code destination} in the resend chain if {@code note} repeats it,
+   * and otherwise {@code note}. Returns null if a note that its inbox may have was retracted since,
+   * as the resend is then a new request.
+   */
+  private @Nullable SentNote findDigestSource(SentNote note, Member destination) {
+    for (OutboxEntry entry = log.toEntry(note); entry != null; entry = log.findResentEntry(entry)) {
+      if (entry.state() == OutboxState.CANCELLED) {
+        continue;
+      }
+      boolean sameDestination = entry.destination().index() == destination.index();
+      // A facility shares each member's inbox, and its members change.
+      if (entry.retractionId() != null
+          && (sameDestination || destination.isFacility() || entry.destination().isFacility())) {
+        return null;
+      } else if (sameDestination) {
+        return log.isRepeat(entry.index(), note.index()) ? log.findByIndex(entry.index()) : note;
+      }
     }
-    return entry != null && entry.retractionId() != null;
+    return note;
   }
 
   private OutboxEntry repeatAnswer(NoteRequest request, SentNote earlier) {

@@ -16,6 +16,7 @@ import org.vikela.core.message.api.NoteEvent;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.CommitCounter;
+import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
@@ -100,6 +101,25 @@ class ReaddressedRepeatTest extends NoteFixture {
     assertThat(TestAttachments.listSent(sender, messageId).items())
         .extracting(AttachmentList.Item::state)
         .containsExactly(AttachmentState.DELIVERED);
+  }
+
+  @Test
+  void deliveredNoteIsNotReaddressedToARestoredDestination() {
+    MemoryStore backup = destination.getStore().takeSnapshot();
+    long messageId = sendNote("first");
+    network.runSessions(sender, carrier, destination);
+    sendNoteWithoutSpareTokens("second", Micros.DAY);
+    readdressToCopy();
+    network.runSessions(sender, carrier);
+    assertThat(resealings).extracting(NoteEvent.NoteResealed::messageId).contains(messageId);
+    assertThat(TestApp.getState(sender, messageId)).isEqualTo(OutboxState.DELIVERED);
+
+    restoreAndBoot(destination, backup);
+    network.runSessions(sender, destination, sender);
+
+    assertThat(TestApp.readTexts(destination)).contains("second").doesNotContain("first");
+    assertThat(TestApp.readInbox(destination)).extracting(InboxEntry::message).doesNotContainNull();
+    assertThat(TestApp.getState(sender, messageId)).isEqualTo(OutboxState.DELIVERED);
   }
 
   /** The offer of a third note, which has spare tokens, fetches the news of the copy's fence. */

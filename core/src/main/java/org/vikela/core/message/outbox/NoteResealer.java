@@ -139,7 +139,7 @@ final class NoteResealer {
       SentNote note = log.findById(backlog.next());
       backlog.remove();
       Copy copy = note == null ? null : buffer.findCopy(note.hash().messageId());
-      if (note != null && copy != null && note.state() != OutboxState.CANCELLED) {
+      if (note != null && copy != null && isReaddressable(note)) {
         notes.add(note);
         byteCount += copy.getSizeBytes();
       }
@@ -198,7 +198,7 @@ final class NoteResealer {
     for (Copy copy : buffer.getOwnCopies(destination.index())) {
       SentNote note = isForResetDestination(copy) ? log.findByHash(copy.getHash()) : null;
       if (note != null
-          && note.state() != OutboxState.CANCELLED
+          && isReaddressable(note)
           && note.header().epoch() == kernel.getEpoch()
           && (!copy.mayHaveLeft()
               || backlog.contains(note.getMessageId())
@@ -210,6 +210,11 @@ final class NoteResealer {
       }
     }
     return new LinkedHashSet<>(idsByIndex.values());
+  }
+
+  /** A note that an earlier form's receipt made delivered can have a copy that never left. */
+  private static boolean isReaddressable(SentNote note) {
+    return note.state() != OutboxState.CANCELLED && note.state() != OutboxState.DELIVERED;
   }
 
   private boolean isForResetDestination(Copy copy) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -23,6 +25,7 @@ import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Facility;
 import org.vikela.core.identity.Roster;
 import org.vikela.core.identity.RosterFile;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.program.Invitation;
 import org.vikela.node.program.Invitations;
 
@@ -41,6 +44,20 @@ class SyncCommandTest {
   @BeforeEach
   void createProgram() throws IOException {
     assertThat(runWithRegister("init", REGISTER)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(message = "leave")
+  void textFormulaWithNoValueIsAnError() throws IOException {
+    assertThat(syncWorkbook("<c r='B2' t='str'><f>C2</f></c>", "")).as(output).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(message = "device_id is empty")
+  void totalUnderAnIgnoredColumnIsNoDevice() throws IOException {
+    String facility = "<c r='B2' t='inlineStr'><is><t>ward</t></is></c>";
+
+    assertThat(syncWorkbook(facility, "<c r='C3'><f>SUM(C2:C2)</f></c>")).as(output).isZero();
   }
 
   @Test
@@ -367,6 +384,26 @@ class SyncCommandTest {
 
   private List<Invitation> readInvitations() throws IOException {
     return new Invitations(directory, Clock.systemUTC()).readInvitations();
+  }
+
+  private int syncWorkbook(String facilityCell, String totalCell) throws IOException {
+    String cell = "<c r='%s' t='inlineStr'><is><t>%s</t></is></c>";
+    String sheet =
+        "<worksheet><sheetData><row r='1'>"
+            + cell.repeat(3).formatted("A1", "device_id", "B1", "facility", "C1", "visits")
+            + "</row><row r='2'>"
+            + cell.formatted("A2", "joy")
+            + facilityCell
+            + "</row><row r='3'>"
+            + totalCell
+            + "</row></sheetData></worksheet>";
+    Path file =
+        Files.copy(Path.of("src/test/resources/register.xlsx"), directory.resolve("test.xlsx"));
+    try (FileSystem archive = FileSystems.newFileSystem(file)) {
+      Files.writeString(archive.getPath("xl/worksheets/sheet1.xml"), sheet);
+      Files.writeString(archive.getPath("xl/worksheets/sheet2.xml"), sheet);
+    }
+    return runProgram("sync", "--csv", file.toString());
   }
 
   private int runWithRegister(String command, String register, String... options)

@@ -33,6 +33,25 @@ class AlertTest {
   private final TestDevice outsider = fixture.getDevice(3);
 
   @Test
+  @ExpectedToFail(message = "the restored alert")
+  void forgottenWithdrawalOfAReplacedPublisherLeavesItsAlertUnconfirmed() {
+    long id = sendAlert(Audience.EVERYONE);
+    network.runSessions(publisher, worker, outsider);
+    MemoryStore snapshot = worker.getStore().takeSnapshot();
+    callFiles(publisher, files -> files.getAlerts().withdrawAlert(id, "Wrong dose"));
+    network.runSessions(publisher, worker);
+    TestAuthority authority = new TestAuthority(network);
+    authority.replaceHandset(publisher);
+
+    worker.restoreDisk(snapshot);
+    worker.boot();
+    authority.pushRoster(worker);
+    network.runSessions(outsider, worker);
+
+    assertThat(listAlerts(worker).get(0).unconfirmed()).as("the restored alert").isTrue();
+  }
+
+  @Test
   void restoredAlertIsUnconfirmedUntilItsForgottenWithdrawalReturns() {
     long id = sendAlert(Audience.EVERYONE);
     sendAlert(Audience.EVERYONE);

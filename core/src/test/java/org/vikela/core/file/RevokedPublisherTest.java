@@ -86,6 +86,29 @@ class RevokedPublisherTest {
   }
 
   @Test
+  @ExpectedToFail(message = "revived alerts")
+  void restoreRevivesNoDiscardedEntry() {
+    authority.revokeDevice(stolen);
+    network.runFor(Micros.MINUTE);
+    releaseForgedEntries();
+    network.runSessions(carrier, worker);
+    MemoryStore snapshot = worker.getStore().takeSnapshot();
+    authority.pushRoster(worker);
+    callFiles(worker, files -> assertThat(files.getAlerts().listAlerts()).isEmpty());
+
+    worker.restoreDisk(snapshot);
+    worker.boot();
+    network.runSessions(carrier, worker);
+
+    callFiles(
+        worker,
+        files ->
+            assertThat(files.getAlerts().listAlerts())
+                .as("revived alerts")
+                .allMatch(alert -> alert.unconfirmed()));
+  }
+
+  @Test
   void laterEntriesAreRefusedFromACarriersCard() {
     authority.revokeDevice(stolen, publisher);
     releaseForgedEntries();

@@ -72,6 +72,14 @@ class ForgottenRevocationTest extends FacilityFixture {
   }
 
   @Test
+  @ExpectedToFail(message = "Expecting code to raise a throwable")
+  void restoredHandsetThatWasRevokedRefusesNewNotes() {
+    forgetRevocation(worker, worker);
+
+    assertThatThrownBy(() -> sendNote("referral")).hasMessageContaining("revoked");
+  }
+
+  @Test
   void urgentNoteGoesToACarrierAndNotToTheRevokedMember() {
     forgetRevocation(worker, nightNurse);
     long messageId = sendNote(worker, "referral", Priority.URGENT, Micros.DAY);

@@ -20,7 +20,10 @@ def list_missing_copies(record, snapshot, node, notes):
     tokens = snapshot["disks"][node]["tokens"]
     missing = [note for note in notes if note.first["message_id"] not in tokens]
     readdressed = [
-        n for n in missing if may_address_earlier_incarnation(record, n, snapshot["end"])
+        note
+        for note in missing
+        if record.list_losses(note.first["destination"], end=snapshot["end"])
+        and may_address_earlier_incarnation(record, note, snapshot["end"])
     ]
     unknown_id_count = len(tokens.keys() - record.notes.keys())
     return [note for note in missing if note not in readdressed[:unknown_id_count]]

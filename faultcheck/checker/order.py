@@ -83,6 +83,7 @@ def may_have_failed(record, note, time):
     return any(item and item["state"] == "undeliverable" for item in items) or (
         None in items
         and not note.list_versions(state="delivered")
+        and bool(record.list_losses(note.first["destination"], end=time))
         and may_address_earlier_incarnation(record, note, time)
     )
 

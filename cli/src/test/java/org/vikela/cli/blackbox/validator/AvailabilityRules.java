@@ -54,6 +54,8 @@ record AvailabilityRules(ClientRecord record, NoteIndex notes) {
       case 0 -> !isRefusedRead(failure) || mayBeDown(call, reads);
       case 503 ->
           durationMillis + ClientRecord.CLOCK_TOLERANCE_MILLIS >= STEP_TIMEOUT_MILLIS
+              // A replayer's failure reboots devices whose processes keep running.
+              || failure.detail().contains("the upload was interrupted")
               || mayBeDown(call, reads);
       case 507 ->
           record.selectEvents(Event.DiskMayFill.class).stream()

@@ -3,8 +3,11 @@
 A tester wrote a facility as a formula with a library that stores 0, or no value, as its result. `sync` previewed her
 removal.
 
-**Cause.** From reading: `Workbooks.formatCell` trusts a stored 0, and takes a text type as proof of a result.
+**Cause.** The reader trusted a stored 0, and took the text type as proof of a result.
 
-**Fix.** None was tried.
+**Fix.** A formula with no value is uncalculated, whatever its type. So is one with 0 in a workbook that asks for a
+calculation on loading (`fullCalcOnLoad`), as such libraries' workbooks do. Planning tables share the reader.
 
-**Test.** `SyncCommandTest.textFormulaWithNoValueIsAnError`, which is expected to fail.
+**Cost.** A script that stores a true result of 0 must leave that flag out.
+
+**Test.** `SyncCommandTest.textFormulaWithNoValueIsAnError`, `WorkbooksTest.formulaWithNoStoredResultIsAFailedFormula`.

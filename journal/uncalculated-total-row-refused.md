@@ -2,9 +2,11 @@
 
 A tester put a sum under an ignored column, which release 0.4.0 accepted.
 
-**Cause.** From reading: the mark for an [uncalculated formula](uncalculated-formula-ends-membership.md) makes its row
-count as a device.
+**Cause.** The mark for an [uncalculated formula](uncalculated-formula-ends-membership.md) made its row count as a device.
 
-**Fix.** None was tried.
+**Fix.** A failed formula in an ignored column leaves its row blank. Other values there still count, since such a row
+may be a worker whose id was erased.
 
-**Test.** `SyncCommandTest.totalUnderAnIgnoredColumnIsNoDevice`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `SyncCommandTest.totalUnderAnIgnoredColumnIsNoDevice`.

@@ -25,7 +25,6 @@ import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Facility;
 import org.vikela.core.identity.Roster;
 import org.vikela.core.identity.RosterFile;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.program.Invitation;
 import org.vikela.node.program.Invitations;
 
@@ -47,13 +46,11 @@ class SyncCommandTest {
   }
 
   @Test
-  @ExpectedToFail(message = "leave")
   void textFormulaWithNoValueIsAnError() throws IOException {
     assertThat(syncWorkbook("<c r='B2' t='str'><f>C2</f></c>", "")).as(output).isEqualTo(2);
   }
 
   @Test
-  @ExpectedToFail(message = "device_id is empty")
   void totalUnderAnIgnoredColumnIsNoDevice() throws IOException {
     String facility = "<c r='B2' t='inlineStr'><is><t>ward</t></is></c>";
 

@@ -13,14 +13,19 @@ import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
+import org.jspecify.annotations.Nullable;
 
-/** Reads the attributes of an XLSX sheet that the workbook library does not report. */
+/** Reads the attributes of an XLSX file that the workbook library does not report. */
 final class SheetXml {
   private SheetXml() {}
 
-  /** Returns attribute {@code name} of each element that {@code elementFilter} accepts. */
+  /**
+   * Returns attribute {@code name} of each element that {@code elementFilter} accepts.
+   *
+   * @param sheetId null for the workbook's own part
+   */
   static List<String> readAttributes(
-      Path file, String sheetId, Predicate<XMLStreamReader> elementFilter, String name)
+      Path file, @Nullable String sheetId, Predicate<XMLStreamReader> elementFilter, String name)
       throws IOException {
     try (FileSystem archive = FileSystems.newFileSystem(file)) {
       Path workbook =
@@ -28,12 +33,14 @@ final class SheetXml {
               archive.getPath("/"),
               "",
               xml -> getAttribute(xml, "Type").endsWith("/officeDocument"));
-      Path sheet =
-          resolveRelationship(
-              workbook.resolveSibling(""),
-              String.valueOf(workbook.getFileName()),
-              xml -> getAttribute(xml, "Id").equals(sheetId));
-      return readPartAttributes(sheet, elementFilter, name);
+      Path part =
+          sheetId == null
+              ? workbook
+              : resolveRelationship(
+                  workbook.resolveSibling(""),
+                  String.valueOf(workbook.getFileName()),
+                  xml -> getAttribute(xml, "Id").equals(sheetId));
+      return readPartAttributes(part, elementFilter, name);
     } catch (XMLStreamException | IllegalArgumentException e) {
       throw new IOException(e.getMessage(), e);
     }

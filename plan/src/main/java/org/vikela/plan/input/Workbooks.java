@@ -12,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -50,7 +49,7 @@ public final class Workbooks {
             convertRows(
                 sheet.read(),
                 MergedRanges.readRanges(file, sheet.getId()),
-                listTextFormulas(file, sheet)));
+                FormulaResults.readSheet(file, sheet.getId())));
       }
     } catch (IOException | ExcelReaderException e) {
       throw new ScenarioException(
@@ -60,20 +59,13 @@ public final class Workbooks {
     return texts;
   }
 
-  /** Returns the addresses of the formulas whose stored result is text, which may be empty. */
-  private static Set<String> listTextFormulas(Path file, Sheet sheet) throws IOException {
-    return Set.copyOf(
-        SheetXml.readAttributes(
-            file, sheet.getId(), xml -> "str".equals(xml.getAttributeValue(null, "t")), "r"));
-  }
-
   private static String convertRows(
-      List<Row> rows, List<CellRangeAddress> mergedRanges, Set<String> textFormulas)
+      List<Row> rows, List<CellRangeAddress> mergedRanges, FormulaResults formulas)
       throws IOException {
     int columnCount =
         rows.stream()
                 .flatMap(Row::stream)
-                .filter(cell -> !formatCell(cell, textFormulas).isEmpty())
+                .filter(cell -> !formatCell(cell, formulas).isEmpty())
                 .mapToInt(Cell::getColumnIndex)
                 .max()
                 .orElse(0)
@@ -82,7 +74,7 @@ public final class Workbooks {
     for (Row row : rows) {
       String[] cells = new String[columnCount];
       Arrays.setAll(
-          cells, column -> formatCell(row.getOptionalCell(column).orElse(null), textFormulas));
+          cells, column -> formatCell(row.getOptionalCell(column).orElse(null), formulas));
       cellsByRow.put(row.getRowNum() - 1, cells);
     }
     mergedRanges.forEach(range -> fillRange(cellsByRow, range));
@@ -131,16 +123,14 @@ public final class Workbooks {
     }
   }
 
-  private static String formatCell(@Nullable Cell cell, Set<String> textFormulas) {
+  private static String formatCell(@Nullable Cell cell, FormulaResults formulas) {
     if (cell == null) {
       return "";
     }
     if (cell.getType() == CellType.ERROR) {
       return cell.getRawValue();
     }
-    if (cell.getType() == CellType.FORMULA
-        && cell.getValue() == null
-        && !textFormulas.contains(cell.getAddress().toString())) {
+    if (cell.getType() == CellType.FORMULA && formulas.lacksResult(cell)) {
       return UNCALCULATED_FORMULA;
     }
     return cell.getValue() instanceof BigDecimal number

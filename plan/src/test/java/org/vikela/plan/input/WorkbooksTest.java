@@ -23,11 +23,27 @@ class WorkbooksTest {
       value = {
         "<c r='B1'><f>A1</f><v/></c> | id,#UNCALCULATED!",
         "<c r='B1'><f>A1</f></c> | id,#UNCALCULATED!",
+        "<c r='B1' t='str'><f>A1</f></c> | id,#UNCALCULATED!",
+        "<c r='B1'><f>A1</f><v>0</v></c> | id,#UNCALCULATED!",
+        "<c r='B1'><v>0</v></c> | id,0",
         "<c r='B1' t='str'><f>A2</f><v/></c> | id",
         "<c r='B1' t='str'><f>A1</f><v>id</v></c> | id,id"
       })
   void formulaWithNoStoredResultIsAFailedFormula(String cell, String expected) throws IOException {
     assertThat(convertSheet("General", List.of(), "id," + cell)).containsExactly(expected);
+  }
+
+  @Test
+  void zeroIsAResultOnceTheWorkbookIsCalculated() throws IOException {
+    convertSheet("General", List.of(), "id,<c r='B1'><f>A2</f><v>0</v></c>");
+    Path file = directory.resolve("test.xlsx");
+    try (FileSystem archive = FileSystems.newFileSystem(file)) {
+      Path part = archive.getPath("xl/workbook.xml");
+      Files.writeString(part, Files.readString(part).replace("fullCalcOnLoad=\"1\"", ""));
+    }
+
+    assertThat(Workbooks.convertSheets(file).values().iterator().next().lines())
+        .containsExactly("id,0");
   }
 
   @Test

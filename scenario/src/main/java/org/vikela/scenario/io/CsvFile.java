@@ -82,7 +82,7 @@ final class CsvFile {
         return;
       }
       CsvRow row = new CsvRow(this, header, fields, rowIndex);
-      if (!row.isBlank()) {
+      if (!row.isBlank(schema)) {
         consumer.accept(row);
         rowIndex++;
       }

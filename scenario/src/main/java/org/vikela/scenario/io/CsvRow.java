@@ -46,7 +46,7 @@ public final class CsvRow {
     int index = header.columns().indexOf(column);
     String text =
         index < 0 || index >= fields.getFieldCount() ? "" : fields.getField(index).strip();
-    if (text.startsWith("#") && FORMULA_ERROR.matcher(text).matches()) {
+    if (isFailedFormula(text)) {
       throw createError("%s '%s' is a failed formula".formatted(column, text));
     }
     return text;
@@ -137,8 +137,21 @@ public final class CsvRow {
         file.getPath(), header.lineNumber() + fields.getStartingLineNumber(), problem);
   }
 
-  boolean isBlank() {
-    return isBlankFrom(0);
+  /** A failed formula in an ignored column, such as an uncalculated total, is no value. */
+  boolean isBlank(CsvSchema schema) {
+    List<String> columns = header.columns();
+    for (int index = 0; index < Math.min(columns.size(), fields.getFieldCount()); index++) {
+      String text = fields.getField(index).strip();
+      if (!text.isEmpty()
+          && (!isFailedFormula(text) || schema.getAllColumns().contains(columns.get(index)))) {
+        return false;
+      }
+    }
+    return isBlankFrom(columns.size());
+  }
+
+  private static boolean isFailedFormula(String text) {
+    return text.startsWith("#") && FORMULA_ERROR.matcher(text).matches();
   }
 
   /** Rejects rows whose fields may be misaligned or may have absorbed the following rows. */

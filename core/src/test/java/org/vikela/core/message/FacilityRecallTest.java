@@ -8,6 +8,7 @@ import static org.vikela.core.testing.TestApp.retractNote;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -134,6 +135,53 @@ class FacilityRecallTest extends FacilityFixture {
   @Test
   void resendToAFacilityIsNoRepeatOfItsMembersRetractedNote() {
     assertResendIsNoRepeat(dayNurse.getDeviceId(), CLINIC);
+  }
+
+  @Test
+  void resendToAMemberUnknownToTheSenderIsNoRepeatOfARetractedFacilityNote() {
+    addMember(newNurse);
+    long firstId = resendNote(CLINIC, null);
+    retractNote(worker, firstId, "wrong destination");
+    long secondId = resendNote(newNurse.getDeviceId(), firstId);
+
+    network.runSessions(worker, newNurse);
+
+    assertThat(getMessage(newNurse, firstId).repeatedMessageId()).isNull();
+    assertThat(getMessage(newNurse, secondId).repeatedMessageId()).isNull();
+  }
+
+  @Test
+  void resendToAFacilityIsARepeatDespiteARetractionAtANonMember() {
+    assertReturnIsRepeat(newNurse.getDeviceId(), CLINIC);
+  }
+
+  @Test
+  void resendToAMemberIsARepeatDespiteARetractionAtAnotherFacility() {
+    authority.createFacility("hospital", newNurse, secondCarrier);
+    assertReturnIsRepeat("hospital", dayNurse.getDeviceId());
+  }
+
+  private void assertReturnIsRepeat(String otherDestination, String lastDestination) {
+    long firstId = resendNote(CLINIC, null);
+    network.runSessions(carrier, dayNurse);
+    long secondId = resendNote(otherDestination, firstId);
+    retractNote(worker, secondId, "wrong destination");
+
+    long thirdId = resendNote(lastDestination, secondId);
+    network.runSessions(worker, dayNurse);
+
+    assertThat(getMessage(dayNurse, thirdId).repeatedMessageId()).isEqualTo(firstId);
+  }
+
+  /** Sends a note with a new idempotency key, gives it to the carrier, and returns its id. */
+  private long resendNote(String destination, @Nullable Long resendOf) {
+    NoteRequest request =
+        new NoteRequest(
+                destination, new byte[1], Priority.URGENT, Micros.DAY, "", "key-" + resendOf)
+            .withReferences(null, resendOf);
+    long messageId = worker.call(services -> services.messages().send(request)).messageId();
+    network.runSessions(worker, carrier);
+    return messageId;
   }
 
   private void assertResendIsNoRepeat(String firstDestination, String secondDestination) {

@@ -1,12 +1,17 @@
 package org.vikela.core.message.outbox;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.Facility;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
@@ -374,20 +379,39 @@ public final class Outbox {
    * as the resend is then a new request.
    */
   private @Nullable SentNote findDigestSource(SentNote note, Member destination) {
+    Set<Integer> recipients = listKnownRecipients(destination);
+    SentNote source = note;
     for (OutboxEntry entry = log.toEntry(note); entry != null; entry = log.findResentEntry(entry)) {
       if (entry.state() == OutboxState.CANCELLED) {
         continue;
       }
-      boolean sameDestination = entry.destination().index() == destination.index();
-      // A facility shares each member's inbox, and its members change.
-      if (entry.retractionId() != null
-          && (sameDestination || destination.isFacility() || entry.destination().isFacility())) {
+      boolean retracted = entry.retractionId() != null;
+      if (Collections.disjoint(recipients, listKnownRecipients(entry.destination()))) {
+        // This roster may lack a new member, so only an earlier valid note justifies the digest.
+        if (retracted && (destination.isFacility() || entry.destination().isFacility())) {
+          source = null;
+        }
+      } else if (retracted) {
         return null;
-      } else if (sameDestination) {
-        return log.isRepeat(entry.index(), note.index()) ? log.findByIndex(entry.index()) : note;
+      } else if (entry.destination().index() == destination.index()) {
+        return log.isRepeat(entry.index(), note.index()) ? log.findByIndex(entry.index()) : source;
+      } else if (source == null && log.isRepeat(entry.index(), note.index())) {
+        source = log.findByIndex(entry.index());
       }
     }
-    return note;
+    return source;
+  }
+
+  /** Returns the index of {@code destination}, and those of its present and former members. */
+  private Set<Integer> listKnownRecipients(Member destination) {
+    Set<Integer> indexes = new TreeSet<>(List.of(destination.index()));
+    for (RosterEntry entry : membership.getRoster().listEntries(destination.index())) {
+      Facility facility = entry.getMember().facility();
+      if (facility != null) {
+        indexes.addAll(facility.memberIndexes());
+      }
+    }
+    return indexes;
   }
 
   private OutboxEntry repeatAnswer(NoteRequest request, SentNote earlier) {

@@ -2,6 +2,7 @@ package org.vikela.core.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -14,7 +15,10 @@ import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.NoteEvent;
 import org.vikela.core.message.api.OutboxState;
+import org.vikela.core.message.buffer.Copy;
+import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.message.relay.Relay;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.TestApp;
@@ -51,7 +55,7 @@ class ReaddressedRepeatTest extends NoteFixture {
     }
     long secondId = sendNoteWithoutSpareTokens("second", Micros.DAY);
 
-    readdressToCopy();
+    readdressAsRelease040();
     deliverToOriginal(firstId);
 
     assertThat(TestApp.readInbox(destination))
@@ -69,7 +73,7 @@ class ReaddressedRepeatTest extends NoteFixture {
     long messageId = sendNote("first");
     network.runSessions(sender, carrier, destination);
     sendNoteWithoutSpareTokens("second", Micros.DAY);
-    readdressToCopy();
+    readdressAsRelease040();
     destination.getStore().scheduleCrash(boundaryIndex);
     network.runSessions(sender, destination);
     if (destination.isRunning()) {
@@ -92,7 +96,7 @@ class ReaddressedRepeatTest extends NoteFixture {
     network.runSessions(sender, carrier, destination);
     sendNoteWithoutSpareTokens("second", Micros.DAY);
 
-    readdressToCopy();
+    readdressAsRelease040();
     deliverToOriginal(messageId);
 
     assertThat(TestAttachments.listReceived(destination))
@@ -109,7 +113,7 @@ class ReaddressedRepeatTest extends NoteFixture {
     long messageId = sendNote("first");
     network.runSessions(sender, carrier, destination);
     sendNoteWithoutSpareTokens("second", Micros.DAY);
-    readdressToCopy();
+    readdressAsRelease040();
     network.runSessions(sender, carrier);
     assertThat(resealings).extracting(NoteEvent.NoteResealed::messageId).contains(messageId);
     assertThat(TestApp.getState(sender, messageId)).isEqualTo(OutboxState.DELIVERED);
@@ -122,10 +126,52 @@ class ReaddressedRepeatTest extends NoteFixture {
     assertThat(TestApp.getState(sender, messageId)).isEqualTo(OutboxState.DELIVERED);
   }
 
+  @Test
+  void unconfirmedNoteThatLeftIsNotReaddressedToARestoredDestination() {
+    MemoryStore backup = destination.getStore().takeSnapshot();
+    long messageId = sendNote("first");
+    network.runSessions(sender, carrier, destination);
+    assertThat(TestApp.readTexts(destination)).containsExactly("first");
+    sendNoteWithoutSpareTokens("second", Micros.DAY);
+    readdressToCopy();
+    assertThat(resealings).extracting(NoteEvent.NoteResealed::messageId).contains(messageId);
+
+    restoreAndBoot(destination, backup);
+    network.runSessions(sender, destination, sender);
+    sendNote("later");
+    network.runSessions(sender, destination);
+
+    assertThat(TestApp.readTexts(destination))
+        .endsWith("later")
+        .doesNotContain("first", TestApp.GAP);
+    assertThat(TestApp.getState(sender, messageId)).isEqualTo(OutboxState.UNDELIVERABLE);
+  }
+
   /** The offer of a third note, which has spare tokens, fetches the news of the copy's fence. */
   private void readdressToCopy() {
     sendNote("third");
     network.runSessions(sender, secondCarrier);
+  }
+
+  /** Release 0.4.0 treats a new form as one that never left, whatever became of the first. */
+  private void readdressAsRelease040() {
+    readdressToCopy();
+    sender.read(
+        services -> {
+          try {
+            Field relayField = Messages.class.getDeclaredField("relay");
+            Field mayHaveLeft = Copy.class.getDeclaredField("mayHaveLeft");
+            relayField.setAccessible(true);
+            mayHaveLeft.setAccessible(true);
+            CopyBuffer buffer = ((Relay) relayField.get(services.messages())).buffer();
+            for (Copy copy : buffer.getOwnCopies(destination.getIndex()).subList(0, 2)) {
+              mayHaveLeft.setBoolean(copy, false);
+            }
+          } catch (ReflectiveOperationException e) {
+            throw new LinkageError("cannot clear Copy.mayHaveLeft", e);
+          }
+          return services;
+        });
   }
 
   /** The original fences itself in the first session, so the sender readdresses once more. */

@@ -159,7 +159,8 @@ public final class Copy implements RoutedNote {
     return mayHaveLeft;
   }
 
-  void markRead() {
+  /** Records that this body, or an earlier sealed form of its note, was read. */
+  public void markRead() {
     mayHaveLeft = true;
   }
 

@@ -180,10 +180,12 @@ final class NoteResealer {
       SealedNote sealed =
           cipher.seal(header, destination, createEnvelope(note, log.readContent(note)));
       note.withSealedForm(sealed).saveWithIndex(transaction::put);
-      replaceCopy(
-          note,
-          sealed,
-          Objects.requireNonNull(buffer.findCopy(note.hash().messageId())).getTokenCount());
+      Copy previous = Objects.requireNonNull(buffer.findCopy(note.hash().messageId()));
+      replaceCopy(note, sealed, previous.getTokenCount());
+      // If the fence was a copy's, the original may show the previous form before its own fence.
+      if (previous.mayHaveLeft()) {
+        Objects.requireNonNull(buffer.findCopy(sealed.getMessageId())).markRead();
+      }
     }
     stream.save(transaction::put);
   }
@@ -193,7 +195,6 @@ final class NoteResealer {
    * the reset. A note of an earlier epoch may have left on a branch that a restore has erased.
    */
   private Set<Long> listUnshownIds(Member destination) {
-    Set<Long> backlog = backlogs.getOrDefault(destination.index(), Set.of());
     Map<Long, Long> idsByIndex = new TreeMap<>();
     for (Copy copy : buffer.getOwnCopies(destination.index())) {
       SentNote note = isForResetDestination(copy) ? log.findByHash(copy.getHash()) : null;
@@ -201,7 +202,6 @@ final class NoteResealer {
           && isReaddressable(note)
           && note.header().epoch() == kernel.getEpoch()
           && (!copy.mayHaveLeft()
-              || backlog.contains(note.getMessageId())
               || incarnations.wasFencedBefore(
                   destination.index(),
                   note.getSavedMicros(),

@@ -9,8 +9,7 @@ apply.
 arrived after it is quarantined. The check repeats if a peer reports an earlier cutoff.
 
 **Cost.** A row, and a few bytes in a session, for each revocation. A thief's retraction applies if it arrives between
-`revoke` and a `push` over five minutes later, since an early date looks the same.
+`revoke` and a `push` after the laptop's reboot, since [an early date looks the same](laptop-minutes-behind-deletes-titles.md).
 
 **Test.** `RevocationTest.earlyDateOfTheAuthorityUndoesNoRetraction` and
-`retractionAfterThePushToAnotherDeviceCeasesToApply`.
-`retractionBeforeALateFirstPushCeasesToApply` is expected to fail.
+`retractionAfterThePushToAnotherDeviceCeasesToApply`, and `retractionBeforeALateFirstPushCeasesToApply`.

@@ -5,14 +5,11 @@
 **Cause.** The cutoff was the date in the roster entry, which comes from one clock.
 
 **Fix.** The cutoff is the moment at which a device first had the entry, [measured by age clocks](wrong-date-defeats-publisher-revocation.md).
-The entry's date counts only if it is at most five minutes earlier. A device that refuses a page tells the sender its
+The laptop's uptime can [prove an earlier one](laptop-minutes-behind-deletes-titles.md). A device that refuses a page tells the sender its
 cutoff, so that a later `push` in another village does not leave two catalogs. Sending the laptop's present date with
 `push` was rejected: the clock may be corrected in between, and a replacement handset needs no push. A first version let
 informed devices send the pages that they had kept as undated; one that had heard late would have validated a thief's.
 
-**Cost.** What a stolen publisher hands on between `revoke` and a later `push` stays valid. A laptop that is up to five
-minutes behind can still cost the entries of that many minutes before the revocation.
+**Cost.** What a stolen publisher hands on between `revoke` and `push` stays valid, if the laptop reboots in between.
 
 **Test.** `RevocationDateTest.earlyDateOfTheAuthorityDeletesNoTitle` and `carrierThatGetsALaterPushLearnsOfTheFirstOne`.
-`authorityThatIsMinutesBehindDeletesNoTitle` is expected to fail: devices see the same when a thief publishes between
-`revoke` and a prompt `push`.

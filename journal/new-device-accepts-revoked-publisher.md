@@ -8,8 +8,9 @@ A tester enrolled a handset after a revocation. An uninformed peer gave it the t
 that date and passes no such age on, because [the date may be wrong](laptop-clock-deletes-library.md). A peer that gets
 the refusal and had the revocation earlier answers with its age, which ends this. So do seven days.
 
-**Cost.** With an early date and no informed peer, a new device gets genuine titles up to a week late. A second `push`
-is not provisional, as it looks like the first one.
+**Cost.** With an early date and no informed peer, a new device gets genuine titles up to a week late. So does one
+that gets a `push` [with no measured age](laptop-minutes-behind-deletes-titles.md).
 
 **Test.** `RevocationDateTest.deviceThatWasEnrolledAfterTheRevocationRefusesLaterEntries` and
-`earlyDateOfTheAuthorityOnlyDelaysANewDevicesTitle`. `deviceThatGetsALaterPushRefusesLaterEntries` is expected to fail.
+`earlyDateOfTheAuthorityOnlyDelaysANewDevicesTitle`; for a push, `deviceThatGetsALaterPushRefusesLaterEntries` and
+`deviceThatGetsAPushAfterTheAuthoritysRebootRefusesLaterEntries`.

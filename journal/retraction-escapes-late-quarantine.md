@@ -8,6 +8,6 @@ the records system.
 **Fix.** Such a retraction is quarantined and ceases to apply, as if it had arrived after the revocation.
 
 **Cost.** A genuine one, if it is unread and not forwarded, needs acceptance too.
-[A date that is over five minutes old does not count](early-laptop-date-undoes-retraction.md).
+[The date alone does not count](early-laptop-date-undoes-retraction.md).
 
 **Test.** `RevocationTest.retractionBetweenARevocationsDateAndItsArrivalNeedsAcceptance`

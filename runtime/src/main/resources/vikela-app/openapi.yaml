@@ -950,6 +950,11 @@ paths:
     put:
       operationId: importRoster
       summary: Import a signed roster.bin. Its new entries spread at contacts.
+      description: The uploader's clocks tell the age of the revocations that it has signed since its boot.
+      parameters:
+        - {name: wall_ms, in: query, description: Unix time, schema: {type: integer, minimum: 0}}
+        - {name: boot_id, in: query, description: The XOR of the halves of Linux's boot id, schema: {type: integer, format: int64}}
+        - {name: uptime_us, in: query, description: The time since that boot, schema: {type: integer, minimum: 0}}
       requestBody:
         required: true
         content: {application/octet-stream: {}}

@@ -14,7 +14,7 @@ import org.vikela.core.platform.Reading;
  * The monotonic clock of a real node. On Linux it is the time since boot, which counts suspend and
  * continues across processes. Elsewhere it is the JVM's clock, with no boot id. Thread-safe.
  */
-final class BootClock {
+public final class BootClock {
   /** A wall clock that departs from the JVM's by this much may have counted a suspend. */
   private static final long RESYNC_SKEW_MICROS = 100 * Micros.MILLISECOND;
 
@@ -30,7 +30,7 @@ final class BootClock {
   private long syncedProcessMicros;
   private long syncedWallOffsetMicros;
 
-  BootClock() {
+  public BootClock() {
     this(Path.of("/proc"), () -> TimeUnit.NANOSECONDS.toMicros(System.nanoTime()));
   }
 
@@ -47,11 +47,11 @@ final class BootClock {
             : Reading.UNKNOWN_BOOT_ID;
   }
 
-  long getBootId() {
+  public long getBootId() {
     return bootId;
   }
 
-  synchronized long getMicros() {
+  public synchronized long getMicros() {
     long nowMicros = processMicros.getAsLong();
     long wallOffsetMicros = System.currentTimeMillis() * Micros.MILLISECOND - nowMicros;
     if (bootId != Reading.UNKNOWN_BOOT_ID

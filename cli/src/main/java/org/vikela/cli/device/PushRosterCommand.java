@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import org.vikela.cli.client.ClientCommand;
 import org.vikela.node.client.DeviceClient;
 import org.vikela.node.program.ProgramDirectory;
+import org.vikela.node.program.RosterPusher;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -22,7 +23,7 @@ final class PushRosterCommand extends ClientCommand {
   protected int runCommand(DeviceClient client) throws IOException {
     Path file = Files.isDirectory(roster) ? ProgramDirectory.getRosterFile(roster) : roster;
     printResult(
-        client.uploadFile("PUT", "/v1/roster", file),
+        RosterPusher.uploadRoster(client, file),
         result -> "The device has roster version " + result.path("version").asInt() + ".");
     return 0;
   }

@@ -63,6 +63,16 @@ public record Member(
     return !isFacility() && revoked;
   }
 
+  /** Returns whether this is the entry of a replacement handset, or an edit of it. */
+  boolean isReplacement() {
+    return !revoked && generation > 0;
+  }
+
+  /** Returns whether this entry proves that a handset was revoked or replaced. */
+  boolean isWithdrawal() {
+    return isDeviceRevocation() || isReplacement();
+  }
+
   /** Returns the incarnation of this handset until it fences itself. */
   public long getFirstIncarnation() {
     return getFirstIncarnationOf(generation);

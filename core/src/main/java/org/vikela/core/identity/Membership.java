@@ -284,7 +284,7 @@ public final class Membership {
     return roster.getRevocations().iterateEntries();
   }
 
-  /** Verifies and stores {@code entry} if its version is new, or if it revokes another handset. */
+  /** Verifies and stores {@code entry} if its version is new, or it withdraws another handset. */
   public void acceptEntry(RosterEntry entry) {
     acceptEntry(entry, new FieldReader(new byte[0]));
   }
@@ -294,7 +294,8 @@ public final class Membership {
     int version = entry.getMember().version();
     if (!log.hasEntry(version)) {
       requireSignature(entry.isSignedBy(log.getProgramKeys()), "roster entry " + version);
-      saveEntry(entry, senderFields);
+      recordArrival(entry, senderFields);
+      saveEntry(entry);
     } else if (log.isNewForkedRevocation(entry)) {
       requireSignature(entry.isSignedBy(log.getProgramKeys()), "roster entry " + version);
       recordArrival(entry, senderFields);
@@ -323,20 +324,7 @@ public final class Membership {
    */
   public void requireSameEntries(RosterLog other, int firstVersion, int entryCount) {
     requireSameProgram(other);
-    int lastVersion = Math.min(other.getVersion(), firstVersion + entryCount - 1);
-    for (int version = firstVersion; version <= lastVersion; version++) {
-      if (log.hasEntry(version) && !log.getEntry(version).isSameChange(other.getEntry(version))) {
-        throw new RequestRejectedException(
-            Reason.CONFLICT,
-            String.format(
-                Locale.ROOT,
-                "the rosters have forked, so nothing was imported: version %d is a change to '%s' in this roster, and another change, to '%s', on the device. "
-                    + "Restore the roster.bin from which the device got its changes, and repeat yours there",
-                version,
-                other.getMember(version).enrolment().deviceId(),
-                log.getMember(version).enrolment().deviceId()));
-      }
-    }
+    log.requireSameEntries(other, firstVersion, entryCount);
   }
 
   /**
@@ -344,11 +332,20 @@ public final class Membership {
    * take several transactions, and returns whether the import is complete.
    */
   public boolean importEntries(RosterLog newer, int maxEntryCount) {
+    return importEntries(newer, maxEntryCount, ClockStamp.UNKNOWN);
+  }
+
+  /** Imports a roster from a machine whose clocks read {@code uploadStamp}. */
+  public boolean importEntries(RosterLog newer, int maxEntryCount, ClockStamp uploadStamp) {
     requireSameProgram(newer);
     int lastVersion = Math.min(newer.getVersion(), getVersion() + maxEntryCount);
     for (int version = getVersion() + 1; version <= lastVersion; version++) {
       if (!log.hasEntry(version)) {
-        saveEntry(newer.getEntry(version), new FieldReader(new byte[0]));
+        RosterEntry entry = newer.getEntry(version);
+        if (hasCutoff(entry.getMember())) {
+          withdrawalTimes.recordImport(entry, uploadStamp);
+        }
+        saveEntry(entry);
       }
     }
     GroupKey key = newer.findGroupKey();
@@ -463,8 +460,7 @@ public final class Membership {
     }
   }
 
-  private void saveEntry(RosterEntry entry, FieldReader senderFields) {
-    recordArrival(entry, senderFields);
+  private void saveEntry(RosterEntry entry) {
     log.saveEntry(entry);
     Member member = entry.getMember();
     notifyWithdrawal(member);

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.platform.Reading;
 
 /** The holder of the programme key, who adds, replaces and revokes devices and facilities. */
 public final class ProgramAuthority {
@@ -23,6 +24,8 @@ public final class ProgramAuthority {
   private final Map<String, Village> villages = new HashMap<>();
   private @Nullable GroupKey groupKey;
   private @Nullable LongSupplier wallClock;
+  private long bootId = Reading.UNKNOWN_BOOT_ID;
+  private LongSupplier monotonicClock = () -> 0;
   private int lastWithdrawalVersion;
 
   /** Starts an empty roster. */
@@ -50,6 +53,16 @@ public final class ProgramAuthority {
    */
   public ProgramAuthority setWallClock(LongSupplier wallClock) {
     this.wallClock = wallClock;
+    return this;
+  }
+
+  /**
+   * Sets the source of {@link Reading#monotonicMicros} for the entries that {@link #setWallClock}
+   * dates. Without it, such an entry takes effect only when the first device gets it.
+   */
+  public ProgramAuthority setBootClock(long bootId, LongSupplier monotonicClock) {
+    this.bootId = bootId;
+    this.monotonicClock = monotonicClock;
     return this;
   }
 
@@ -277,7 +290,11 @@ public final class ProgramAuthority {
                 != null;
     appendEntry(
         (endsPublishing || member.revoked()) && wallClock != null
-            ? RosterEntry.signWithTime(member, keys, wallClock.getAsLong(), programKeys)
+            ? RosterEntry.signWithTime(
+                member,
+                keys,
+                new ClockStamp(wallClock.getAsLong(), bootId, monotonicClock.getAsLong()),
+                programKeys)
             : RosterEntry.sign(member, keys, programKeys));
     return member;
   }

@@ -10,14 +10,19 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.wire.ByteReader;
 
 /**
- * The revoked handsets of every branch of the roster. Two copies of a programme directory can sign
- * different entries under one version, and give one index to two devices, so only its key
- * identifies a handset across branches.
+ * The revoked and replaced handsets of every branch of the roster. Two copies of a programme
+ * directory can sign different entries under one version, and give one index to two devices, so
+ * only its key identifies a handset across branches. A replacement lacks the previous key, so it
+ * applies by device id.
  */
 final class Revocations {
   /** {@code forkedEntry} is null if the log has the revocation at {@code version}. */
   private record Revocation(
-      int generation, long keyId, int version, @Nullable RosterEntry forkedEntry) {}
+      boolean replacement,
+      int generation,
+      long id,
+      int version,
+      @Nullable RosterEntry forkedEntry) {}
 
   private final RosterLog log;
   private final @Nullable Revocations base;
@@ -31,7 +36,12 @@ final class Revocations {
     digest = base == null ? 0 : base.digest;
   }
 
-  static long getKeyId(PublicKeys keys) {
+  /** Identifies a withdrawal. A handset's enrolment as a replacement and its revocation differ. */
+  static long getId(Member withdrawal, PublicKeys keys) {
+    return withdrawal.isReplacement() ? Long.reverse(getKeyId(keys)) : getKeyId(keys);
+  }
+
+  private static long getKeyId(PublicKeys keys) {
     return new ByteReader(keys.signingKey()).readLong();
   }
 
@@ -52,18 +62,36 @@ final class Revocations {
   boolean containsHandset(Member handset, PublicKeys keys) {
     return listRevocations(handset.index()).stream()
         .anyMatch(
-            known -> known.generation() == handset.generation() && known.keyId() == getKeyId(keys));
+            known ->
+                known.generation() == handset.generation() && known.id() == getId(handset, keys));
   }
 
   /** Returns the revocation of {@code handset}, which must be an entry of the log. */
   @Nullable RosterEntry findEntry(Member handset) {
     for (Revocation revocation : listRevocations(handset.index())) {
-      if (revocation.generation() == handset.generation()
-          && revocation.keyId() == getKeyId(log.getKeys(handset.version()))) {
+      if (!revocation.replacement()
+          && revocation.generation() == handset.generation()
+          && revocation.id() == getKeyId(log.getKeys(handset.version()))) {
         return getEntry(revocation);
       }
     }
     return null;
+  }
+
+  /** Returns the first entry of another branch that replaces {@code handset}. */
+  @Nullable RosterEntry findForkedReplacement(Member handset) {
+    RosterEntry first = null;
+    for (Revocation revocation : listRevocations(handset.index())) {
+      RosterEntry entry = revocation.forkedEntry();
+      if (entry != null
+          && revocation.replacement()
+          && revocation.generation() > handset.generation()
+          && (first == null || revocation.generation() < first.getMember().generation())
+          && entry.getMember().enrolment().deviceId().equals(handset.enrolment().deviceId())) {
+        first = entry;
+      }
+    }
+    return first;
   }
 
   /** Returns the present revocations, the highest version first, and reads each on demand. */
@@ -73,9 +101,7 @@ final class Revocations {
       layer.revocationsByIndex.values().forEach(all::addAll);
     }
     all.sort(
-        Comparator.comparingInt(Revocation::version)
-            .thenComparingLong(Revocation::keyId)
-            .reversed());
+        Comparator.comparingInt(Revocation::version).thenComparingLong(Revocation::id).reversed());
     return all.stream().distinct().map(this::getEntry).iterator();
   }
 
@@ -83,9 +109,14 @@ final class Revocations {
     if (!containsHandset(member, keys)) {
       List<Revocation> revocations = new ArrayList<>(listRevocations(member.index()));
       revocations.add(
-          new Revocation(member.generation(), getKeyId(keys), member.version(), forkedEntry));
+          new Revocation(
+              member.isReplacement(),
+              member.generation(),
+              getId(member, keys),
+              member.version(),
+              forkedEntry));
       revocationsByIndex.put(member.index(), revocations);
-      digest += getKeyId(keys);
+      digest += getId(member, keys);
     }
   }
 

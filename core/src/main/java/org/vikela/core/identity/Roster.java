@@ -64,7 +64,7 @@ public final class Roster {
       Member member = log.getMember(version);
       addMember(member);
       addToVillage(member);
-      if (member.isDeviceRevocation()) {
+      if (member.isWithdrawal()) {
         revocations.addLogEntry(member);
       }
     }
@@ -99,14 +99,23 @@ public final class Roster {
     return new MemberList();
   }
 
-  /** Returns the latest entry of a device, which may be a revocation. */
+  /**
+   * Returns the latest entry of a device, which may be a revocation. A handset that only another
+   * branch has replaced counts as revoked, since this branch lacks its successor.
+   */
   public @Nullable Member findMember(int index) {
     int version = findValue(roster -> roster.latestVersions, index);
     if (version == LongIntMap.ABSENT || index == RosterEntry.SETTINGS_INDEX) {
       return null;
     }
     Member facility = findFacility(index);
-    return facility != null ? facility : applyRevocation(log.getMember(version));
+    if (facility != null) {
+      return facility;
+    }
+    Member latest = log.getMember(version);
+    return revocations.findForkedReplacement(latest) == null
+        ? applyRevocation(latest)
+        : markRevoked(latest);
   }
 
   public @Nullable Member findMember(String deviceId) {
@@ -183,6 +192,9 @@ public final class Roster {
   /** Returns the signed entry that states {@code member}; a revocation may be another branch's. */
   public RosterEntry getSignedEntry(Member member) {
     RosterEntry revocation = member.revoked() ? revocations.findEntry(member) : null;
+    if (revocation == null && member.revoked() && !log.getMember(member.version()).revoked()) {
+      revocation = revocations.findForkedReplacement(member);
+    }
     return revocation != null ? revocation : log.getEntry(member.version());
   }
 
@@ -192,15 +204,17 @@ public final class Roster {
 
   /** Returns the log's {@code entry}, marked as revoked if any branch has revoked its handset. */
   Member applyRevocation(Member entry) {
-    return entry.revoked() || revocations.findEntry(entry) == null
-        ? entry
-        : new Member(
-            entry.version(),
-            entry.index(),
-            entry.villageIndex(),
-            entry.generation(),
-            true,
-            entry.enrolment());
+    return entry.revoked() || revocations.findEntry(entry) == null ? entry : markRevoked(entry);
+  }
+
+  private static Member markRevoked(Member entry) {
+    return new Member(
+        entry.version(),
+        entry.index(),
+        entry.villageIndex(),
+        entry.generation(),
+        true,
+        entry.enrolment());
   }
 
   /** Returns the latest entry of one handset of a device that {@code filter} accepts. */
@@ -234,7 +248,11 @@ public final class Roster {
       }
       version = findPreviousVersion(version);
     }
-    return end == null ? null : getSignedEntry(end);
+    if (end != null) {
+      return getSignedEntry(end);
+    }
+    Member handset = findHandset(index, generation, entry -> true);
+    return handset == null ? null : revocations.findForkedReplacement(handset);
   }
 
   /** Indexes a new entry; entries may come in any order. */

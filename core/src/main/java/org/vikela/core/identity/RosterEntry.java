@@ -3,6 +3,7 @@ package org.vikela.core.identity;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.vikela.core.platform.Reading;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.FieldReader;
@@ -22,6 +23,8 @@ public final class RosterEntry {
   private static final int WRAPPED_SEEDS_TAG = 2;
   private static final int SETTINGS_TAG = 3;
   private static final int SIGNING_TIME_TAG = 4;
+  private static final int SIGNING_BOOT_ID_TAG = 5;
+  private static final int SIGNING_UPTIME_TAG = 6;
 
   private final Member member;
   private final PublicKeys keys;
@@ -37,11 +40,15 @@ public final class RosterEntry {
     return signWithFields(member, keys, new FieldWriter(), programKeys);
   }
 
-  /** Signs a device's entry that states the authority's date, {@code wallMillis}. */
+  /** Signs a device's entry that states the authority's clocks. */
   static RosterEntry signWithTime(
-      Member member, PublicKeys keys, long wallMillis, PrivateKeys programKeys) {
-    return signWithFields(
-        member, keys, new FieldWriter().writeLong(SIGNING_TIME_TAG, wallMillis), programKeys);
+      Member member, PublicKeys keys, ClockStamp stamp, PrivateKeys programKeys) {
+    FieldWriter fields = new FieldWriter().writeLong(SIGNING_TIME_TAG, stamp.wallMillis());
+    if (stamp.bootId() != Reading.UNKNOWN_BOOT_ID) {
+      fields.writeLong(SIGNING_BOOT_ID_TAG, stamp.bootId());
+      fields.writeLong(SIGNING_UPTIME_TAG, stamp.monotonicMicros());
+    }
+    return signWithFields(member, keys, fields, programKeys);
   }
 
   /** Signs a facility's entry, with its key wrapped for each of {@code memberKeys}. */
@@ -119,6 +126,14 @@ public final class RosterEntry {
   /** Returns the date of a revocation or a publisher's replacement, or {@link Long#MAX_VALUE}. */
   public long getSigningWallMillis() {
     return getFields().getLong(SIGNING_TIME_TAG, Long.MAX_VALUE);
+  }
+
+  ClockStamp getSigningStamp() {
+    FieldReader fields = getFields();
+    return new ClockStamp(
+        getSigningWallMillis(),
+        fields.getLong(SIGNING_BOOT_ID_TAG, Reading.UNKNOWN_BOOT_ID),
+        fields.getLong(SIGNING_UPTIME_TAG, 0));
   }
 
   /** Ignores the signing time, so that a change can be repeated in a restored roster. */

@@ -2,9 +2,12 @@ package org.vikela.core.identity;
 
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.kernel.RequestRejectedException;
+import org.vikela.core.kernel.RequestRejectedException.Reason;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.platform.Table;
 import org.vikela.core.wire.ByteWriter;
@@ -19,7 +22,7 @@ public final class StoredRosterLog implements RosterLog {
 
   private static final byte[] GROUP_KEY_ROW = {1};
 
-  /** Precedes a handset's key id, in the key of its revocation from another branch. */
+  /** Precedes {@link Revocations#getId}, in the key of a withdrawal from another branch. */
   private static final byte FORKED_REVOCATION_PREFIX = 3;
 
   private static final int MAX_CACHED_MEMBERS = 4_096;
@@ -34,6 +37,9 @@ public final class StoredRosterLog implements RosterLog {
 
   /** The subset of {@link #storedVersions} that revokes devices. */
   private final BitSet storedRevocations = new BitSet();
+
+  /** The subset of {@link #storedVersions} that revokes or replaces handsets. */
+  private final BitSet storedWithdrawals = new BitSet();
 
   private final Map<Integer, Member> cachedMembers = new LinkedHashMap<>(2, 0.75f, true);
   private @Nullable GroupKey groupKey;
@@ -142,6 +148,24 @@ public final class StoredRosterLog implements RosterLog {
             .filter(stored -> stored > version);
   }
 
+  void requireSameEntries(RosterLog other, int firstVersion, int entryCount) {
+    int lastVersion = Math.min(other.getVersion(), firstVersion + entryCount - 1);
+    for (int entryVersion = firstVersion; entryVersion <= lastVersion; entryVersion++) {
+      if (hasEntry(entryVersion)
+          && !getEntry(entryVersion).isSameChange(other.getEntry(entryVersion))) {
+        throw new RequestRejectedException(
+            Reason.CONFLICT,
+            String.format(
+                Locale.ROOT,
+                "the rosters have forked, so nothing was imported: version %d is a change to '%s' in this roster, and another change, to '%s', on the device. "
+                    + "Restore the roster.bin from which the device got its changes, and repeat yours there",
+                entryVersion,
+                other.getMember(entryVersion).enrolment().deviceId(),
+                getMember(entryVersion).enrolment().deviceId()));
+      }
+    }
+  }
+
   void saveEntry(RosterEntry entry) {
     transaction.put(ENTRIES, encodeKey(entry.getMember().version()), entry.getEncoded());
     int previousVersion = version;
@@ -150,11 +174,11 @@ public final class StoredRosterLog implements RosterLog {
   }
 
   /**
-   * Returns whether {@code entry}, whose version is stored, is a new revocation of another branch.
+   * Returns whether {@code entry}, whose version is stored, is a new withdrawal of another branch.
    */
   boolean isNewForkedRevocation(RosterEntry entry) {
     Member member = entry.getMember();
-    return member.isDeviceRevocation()
+    return member.isWithdrawal()
         && !roster.getRevocations().containsHandset(member, entry.getKeys())
         && (member.version() <= version || !getEntry(member.version()).isSameChange(entry));
   }
@@ -163,7 +187,7 @@ public final class StoredRosterLog implements RosterLog {
     ByteWriter key = new ByteWriter().writeByte(FORKED_REVOCATION_PREFIX);
     transaction.put(
         STATE,
-        key.writeLong(Revocations.getKeyId(entry.getKeys())).toByteArray(),
+        key.writeLong(Revocations.getId(entry.getMember(), entry.getKeys())).toByteArray(),
         entry.getEncoded());
     roster.getRevocations().addForkedEntry(entry);
   }
@@ -186,6 +210,7 @@ public final class StoredRosterLog implements RosterLog {
       revocationVersion = Math.max(revocationVersion, member.version());
     }
     storedRevocations.set(member.version() - baseVersion, member.isDeviceRevocation());
+    storedWithdrawals.set(member.version() - baseVersion, member.isWithdrawal());
     cacheMember(member);
     roster.addMember(member);
     while (hasEntry(version + 1)) {
@@ -196,7 +221,7 @@ public final class StoredRosterLog implements RosterLog {
   /** Omits detached entries, so that equal versions of one branch have equal digests. */
   private void indexRevocationsAfter(int previousVersion) {
     for (int entryVersion = previousVersion + 1; entryVersion <= version; entryVersion++) {
-      if (storedRevocations.get(entryVersion - baseVersion)) {
+      if (storedWithdrawals.get(entryVersion - baseVersion)) {
         roster.getRevocations().addLogEntry(getMember(entryVersion));
       }
     }

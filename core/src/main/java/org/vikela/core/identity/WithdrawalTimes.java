@@ -2,19 +2,23 @@ package org.vikela.core.identity;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Age;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Transaction;
+import org.vikela.core.platform.Reading;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.FieldWriter;
 
 /**
- * When each revocation, and each publisher's replacement, took effect: when a device first had the
- * entry. Peers pass on the time since then, which no wall clock affects, and the longest one wins.
+ * When each revocation, and each publisher's replacement, took effect: the earliest moment at which
+ * monotonic clocks prove that the entry existed. Its date may come from a wrong clock, and would
+ * then delete genuine titles on every device. Peers pass on the time since that moment, and the
+ * longest one wins.
  */
 public final class WithdrawalTimes {
   /** Precedes the last 8 bytes of the entry's signature, in the key of its row. */
@@ -36,12 +40,6 @@ public final class WithdrawalTimes {
   private static final long AGE_TOLERANCE_MICROS = 5 * Micros.SECOND;
 
   private static final long DRIFT_DIVISOR = 1_000;
-
-  /**
-   * An entry takes effect from its date if that is this recent at its arrival. An older date may
-   * come from a wrong clock, and would delete genuine titles on every device.
-   */
-  private static final long MAX_BACKDATING_MILLIS = 5 * Micros.MINUTE / Micros.MILLISECOND;
 
   /** Keeps sums of ages far from overflow. */
   private static final long MAX_AGE_MICROS = 36_500 * Micros.DAY;
@@ -106,13 +104,30 @@ public final class WithdrawalTimes {
     new FieldWriter(message).writeVarint(AGE_TAG, cutoff.age().minimumMicros());
   }
 
+  /** Times a {@code withdrawal} of a roster whose uploader's clocks read {@code uploadStamp}. */
+  void recordImport(RosterEntry withdrawal, ClockStamp uploadStamp) {
+    OptionalLong age = measureAge(withdrawal, uploadStamp);
+    if (hasRow(withdrawal)) {
+      recordAge(withdrawal, age.orElse(0));
+    } else {
+      saveRow(withdrawal, limitAge(age.orElse(0)), !age.isPresent());
+    }
+  }
+
   /** Returns whether the cutoff is new or earlier. Only a peer supplies {@code senderFields}. */
   boolean recordArrival(RosterEntry withdrawal, FieldReader senderFields) {
-    boolean known = hasRow(withdrawal);
-    long statedMicros =
-        senderFields.getVarint(AGE_TAG, known ? 0 : computeBackdatingMicros(withdrawal));
-    long ageMicros = Math.max(0, Math.min(MAX_AGE_MICROS, statedMicros));
-    Cutoff previous = known ? getCutoff(withdrawal) : null;
+    long measuredMicros =
+        hasRow(withdrawal) ? 0 : measureAge(withdrawal, ClockStamp.UNKNOWN).orElse(0);
+    return recordAge(withdrawal, Math.max(measuredMicros, senderFields.getVarint(AGE_TAG, 0)));
+  }
+
+  private static long limitAge(long ageMicros) {
+    return Math.min(MAX_AGE_MICROS, ageMicros);
+  }
+
+  private boolean recordAge(RosterEntry withdrawal, long statedMicros) {
+    long ageMicros = limitAge(statedMicros);
+    Cutoff previous = hasRow(withdrawal) ? getCutoff(withdrawal) : null;
     if (previous != null && ageMicros <= previous.age().minimumMicros()) {
       return false;
     }
@@ -137,14 +152,24 @@ public final class WithdrawalTimes {
     boolean knownAtStart = entry.version() <= identity.roster().getVersion();
     boolean ownEnrolment = entry.index() == self.index() && entry.generation() == self.generation();
     long uptimeMicros = knownAtStart ? clock.getAgeMicros() - clock.getStartAgeMicros() : 0;
-    saveRow(withdrawal, Math.max(uptimeMicros, computeBackdatingMicros(withdrawal)), !ownEnrolment);
+    // This handset's own entry was signed before it started.
+    ClockStamp enrolmentStamp =
+        identity.roster().getLog().getEntry(self.version()).getSigningStamp();
+    long minimumMicros =
+        uptimeMicros + enrolmentStamp.findMicrosSince(withdrawal.getSigningStamp()).orElse(0);
+    OptionalLong age = measureAge(withdrawal, ClockStamp.UNKNOWN);
+    saveRow(withdrawal, Math.max(minimumMicros, age.orElse(0)), !ownEnrolment && !age.isPresent());
     commitPending = true;
   }
 
-  private long computeBackdatingMicros(RosterEntry withdrawal) {
-    long wallMillis = clock.getReading().wallMillis();
-    long ageMillis = wallMillis - Math.min(wallMillis, withdrawal.getSigningWallMillis());
-    return ageMillis <= MAX_BACKDATING_MILLIS ? ageMillis * Micros.MILLISECOND : 0;
+  /** Returns the entry's age if this device, or {@code otherStamp}, has its signer's boot id. */
+  private OptionalLong measureAge(RosterEntry withdrawal, ClockStamp otherStamp) {
+    Reading now = clock.getReading();
+    ClockStamp signed = withdrawal.getSigningStamp();
+    OptionalLong age =
+        new ClockStamp(now.wallMillis(), now.bootId(), now.monotonicMicros())
+            .findMicrosSince(signed);
+    return age.isPresent() ? age : otherStamp.findMicrosSince(signed);
   }
 
   private boolean hasRow(RosterEntry withdrawal) {

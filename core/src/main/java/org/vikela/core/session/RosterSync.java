@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.GroupKey;
+import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.identity.RosterLog;
@@ -130,9 +131,11 @@ final class RosterSync implements Conversation {
     }
   }
 
-  /** A withdrawn handset is not trusted about the time of its withdrawal. */
+  /** A withdrawn handset is not trusted about the time of its withdrawal; its successor is. */
   private void acceptEntry(RosterEntry entry, ByteReader senderFields) {
-    if (entry.getMember().withdrawsHandset(session.getPeer())) {
+    Member member = entry.getMember();
+    Member peer = session.getPeer();
+    if (member.withdrawsHandset(peer) && member.generation() >= peer.generation()) {
       membership.acceptEntry(entry);
     } else {
       FieldReader fields = new FieldReader(senderFields);

@@ -15,7 +15,9 @@ import org.vikela.core.file.FileFixture.TestFile;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileInfo;
 import org.vikela.core.file.model.FileState;
+import org.vikela.core.identity.PrivateKeys;
 import org.vikela.core.identity.ProgramAuthority;
+import org.vikela.core.identity.ProgramSettings;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.platform.Table;
 import org.vikela.core.testing.ExpectedToFail;
@@ -166,7 +168,6 @@ class RevocationDateTest {
   }
 
   @Test
-  @ExpectedToFail(message = "titles after the revocation")
   void authorityThatIsMinutesBehindDeletesNoTitle() {
     authority
         .getAuthority()
@@ -268,7 +269,6 @@ class RevocationDateTest {
   }
 
   @Test
-  @ExpectedToFail(message = "titles after a second push")
   void deviceThatGetsALaterPushRefusesLaterEntries() {
     TestFile forged = forgeTitleAfterRevocation();
     authority.pushRoster(worker);
@@ -276,6 +276,92 @@ class RevocationDateTest {
     network.runSessions(worker, carrier);
 
     assertThat(listIds(worker)).as("titles after a second push").doesNotContain(forged.id());
+  }
+
+  @Test
+  void lateFirstPushDiscardsTheEntriesSinceTheRevocation() {
+    TestFile genuine = fixture.publishFile(stolen, 100);
+    network.runSessions(stolen, carrier);
+    authority.revokeDevice(stolen);
+    TestFile forged = forgeTitle(stolen);
+
+    authority.pushRoster(publisher);
+    network.runSessions(publisher, carrier);
+
+    assertThat(listIds(carrier)).doesNotContain(forged.id());
+    FileFixture.assertContent(carrier, genuine);
+  }
+
+  @Test
+  void deviceThatGetsAPushAfterTheAuthoritysRebootRefusesLaterEntries() {
+    TestFile forged = forgeTitleAfterRevocation();
+    authority.pushRosterAfterReboot(worker);
+
+    network.runSessions(worker, carrier);
+
+    assertThat(listIds(worker)).doesNotContain(forged.id());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 1_440})
+  void earlyDateOfARebootedAuthorityOnlyDelaysATitle(int lagMinutes) {
+    TestFile genuine = fixture.publishFile(stolen, 100);
+    network.runSessions(stolen, carrier);
+    network.runFor(Micros.MINUTE);
+    setAuthorityLag(lagMinutes * Micros.MINUTE);
+    authority.revokeDevice(stolen);
+
+    authority.pushRosterAfterReboot(carrier);
+    authority.pushRosterAfterReboot(worker);
+    network.runSessions(worker, carrier);
+    network.runFor(8 * Micros.DAY);
+    network.runSessions(worker, carrier);
+
+    FileFixture.assertContent(carrier, genuine);
+    assertThat(listIds(worker)).contains(genuine.id());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 1_440})
+  void replacementHandsetTimesTheRevocationWhateverTheAuthoritysDate(int lagMinutes) {
+    setAuthorityLag(lagMinutes * Micros.MINUTE);
+    TestFile genuine = fixture.publishFile(stolen, 100);
+    network.runSessions(stolen, carrier);
+    authority.revokeDevice(stolen);
+    TestFile forged = forgeTitle(stolen);
+    authority.replaceHandset(stolen);
+
+    network.runSessions(stolen, carrier);
+
+    assertThat(listIds(carrier)).doesNotContain(forged.id());
+    FileFixture.assertContent(carrier, genuine);
+  }
+
+  @Test
+  void replacementOnAnotherBranchDiscardsOnlyLaterEntries() {
+    TestAuthority other = new TestAuthority(network);
+    other.getAuthority().setSettings(new ProgramSettings(3_600));
+    other.pushRoster(carrier, stolen);
+    TestFile genuine = fixture.publishFile(stolen, 100);
+    network.runSessions(stolen, carrier);
+    authority
+        .getAuthority()
+        .replace(
+            stolen.getIdentity().getMember().enrolment(),
+            new PrivateKeys(new byte[32]).getPublicKeys());
+    authority.pushRoster(publisher);
+    TestFile forged = forgeTitle(stolen);
+
+    network.runSessions(publisher, carrier);
+
+    assertThat(listIds(carrier)).doesNotContain(forged.id());
+    FileFixture.assertContent(carrier, genuine);
+  }
+
+  private void setAuthorityLag(long lagMicros) {
+    authority
+        .getAuthority()
+        .setWallClock(() -> publisher.getWallMillis() - lagMicros / Micros.MILLISECOND);
   }
 
   private TestFile forgeTitleAfterReplacement() {

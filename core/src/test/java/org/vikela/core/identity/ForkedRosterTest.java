@@ -8,6 +8,9 @@ import org.vikela.core.Services;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.InboxEntry;
+import org.vikela.core.message.api.OutboxState;
+import org.vikela.core.message.api.Priority;
+import org.vikela.core.message.api.SenderStatus;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
@@ -100,6 +103,89 @@ class ForkedRosterTest {
   }
 
   @Test
+  void otherBranchRefusesAReplacedHandsetAndTellsIt() {
+    renameDevice(worker, clinic, carrier, lost);
+    signReplacement();
+    restored.pushRoster(worker);
+    long messageId = TestApp.sendNote(clinic, lost, "referral");
+    TestApp.sendNote(lost, clinic, "forged");
+
+    network.runSessions(worker, carrier, clinic);
+    clinic.boot();
+    network.runSessions(clinic, lost, clinic);
+
+    assertThat(new TestInbox(clinic).listKinds()).isEmpty();
+    assertThat(new TestInbox(lost).listKinds()).isEmpty();
+    assertThat(getMembership(lost).isWithdrawn()).isTrue();
+    assertThat(TestApp.getState(clinic, messageId)).isEqualTo(OutboxState.UNDELIVERABLE);
+    assertThat(getMembership(clinic).getRevocationDigest())
+        .isEqualTo(getMembership(worker).getRevocationDigest());
+  }
+
+  @Test
+  void otherBranchShowsACarriedNoteOfAReplacedHandset() {
+    renameDevice(worker, clinic, carrier, lost);
+    TestApp.sendNote(lost, clinic, "referral", Priority.URGENT);
+    network.runSessions(clinic, carrier, lost);
+    signReplacement();
+    restored.pushRoster(worker);
+
+    network.runSessions(worker, clinic, carrier);
+
+    assertThat(new TestInbox(clinic).listKinds()).containsExactly(InboxEntry.Kind.MESSAGE);
+    assertThat(TestApp.readInbox(clinic).get(0).senderStatus()).isEqualTo(SenderStatus.REPLACED);
+  }
+
+  @Test
+  void restoredDeviceRefusesAHandsetThatAnotherBranchReplaced() {
+    renameDevice(worker, clinic, lost);
+    MemoryStore snapshot = clinic.getStore().takeSnapshot();
+    signReplacement();
+    restored.pushRoster(worker);
+    network.runSessions(worker, clinic);
+    clinic.restoreDisk(snapshot);
+    clinic.boot();
+    network.runSessions(lost, clinic);
+    TestApp.sendNote(lost, clinic, "forged");
+
+    network.runSessions(lost, clinic);
+
+    assertThat(new TestInbox(clinic).listKinds()).isEmpty();
+  }
+
+  @Test
+  void replacementCanBeRepeatedOnTheOtherBranch() {
+    renameDevice(worker, clinic);
+    signReplacement();
+    restored.pushRoster(worker);
+    network.runSessions(worker, clinic);
+    original.replaceHandset(lost);
+    TestApp.sendNote(lost, clinic, "referral");
+
+    network.runSessions(lost, clinic, lost);
+
+    assertThat(new TestInbox(clinic).listKinds()).containsExactly(InboxEntry.Kind.MESSAGE);
+    assertThat(listRevokedIds(clinic)).isEmpty();
+    assertThat(getMembership(lost).isWithdrawn()).isFalse();
+    assertThat(getMembership(lost).getRevocationDigest())
+        .isEqualTo(getMembership(clinic).getRevocationDigest());
+  }
+
+  @Test
+  void replacementSparesAnotherDeviceAtTheSameIndex() {
+    original.enrollDevice(DeviceSettings.DEFAULT);
+    renameDevice(worker, clinic);
+    Enrolment other = new Enrolment("other", "Other", "village-0", false);
+    restored.getAuthority().enroll(other, createKeys(1));
+    restored.getAuthority().replace(other, createKeys(2));
+    restored.pushRoster(worker);
+
+    network.runSessions(worker, clinic);
+
+    assertThat(listRevokedIds(clinic)).isEmpty();
+  }
+
+  @Test
   @ExpectedToFail(message = "the handset on the other branch")
   void replacementSpreads() {
     renameDevice(worker, clinic);
@@ -118,6 +204,15 @@ class ForkedRosterTest {
         .getAuthority()
         .editMember(new Enrolment(device.getDeviceId(), "Renamed", "village-0", true));
     original.pushRoster(informed);
+  }
+
+  /** Replaces {@link #lost} in the restored roster, and leaves its old handset running. */
+  private void signReplacement() {
+    restored.getAuthority().replace(lost.getIdentity().getMember().enrolment(), createKeys(1));
+  }
+
+  private static PublicKeys createKeys(int seed) {
+    return new PrivateKeys(Hashes.computeSha256(new byte[] {(byte) seed})).getPublicKeys();
   }
 
   private static Membership getMembership(TestDevice device) {

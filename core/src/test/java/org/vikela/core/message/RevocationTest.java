@@ -263,8 +263,17 @@ class RevocationTest extends NoteFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "the thief's retraction")
   void retractionBeforeALateFirstPushCeasesToApply() {
+    assertLatePushEndsRetraction(() -> authority.pushRoster(destination));
+  }
+
+  @Test
+  @ExpectedToFail(message = "the thief's retraction")
+  void retractionBeforeTheFirstPushOfARebootedAuthorityCeasesToApply() {
+    assertLatePushEndsRetraction(() -> authority.pushRosterAfterReboot(destination));
+  }
+
+  private void assertLatePushEndsRetraction(Runnable push) {
     long messageId = TestApp.sendNote(sender, destination, "referral");
     network.runSessions(sender, destination);
     authority.revokeDevice(sender);
@@ -273,7 +282,7 @@ class RevocationTest extends NoteFixture {
     network.runSessions(sender, destination);
     network.runFor(Micros.MINUTE);
 
-    authority.pushRoster(destination);
+    push.run();
 
     assertThat(TestApp.getMessage(destination, messageId).retractionId())
         .as("the thief's retraction")

@@ -2,6 +2,7 @@ package org.vikela.core.testing;
 
 import java.util.stream.Stream;
 import org.vikela.core.Services;
+import org.vikela.core.identity.ClockStamp;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Hashes;
 import org.vikela.core.identity.Identity;
@@ -15,6 +16,8 @@ import org.vikela.core.wire.ByteWriter;
 
 /** Changes the roster of a {@link TestNetwork}. A change spreads from the device that is told. */
 public final class TestAuthority {
+  private static final long BOOT_ID = 1;
+
   private final TestNetwork network;
   private final ProgramAuthority authority;
 
@@ -24,13 +27,13 @@ public final class TestAuthority {
         network
             .getProgram()
             .createAuthority()
-            .setWallClock(
-                () -> TestDevice.WALL_EPOCH_MILLIS + network.getNowMicros() / Micros.MILLISECOND);
+            .setWallClock(this::getWallMillis)
+            .setBootClock(BOOT_ID, network::getNowMicros);
   }
 
   public void revokeDevice(TestDevice device, TestDevice informed) {
-    Roster roster = revokeDevice(device);
-    informed.call(services -> importRoster(services, roster));
+    authority.revoke(device.getDeviceId());
+    pushRoster(informed);
   }
 
   /** Returns the roster with the revocation, which no device has yet. */
@@ -78,9 +81,21 @@ public final class TestAuthority {
 
   public void pushRoster(TestDevice... informed) {
     Roster roster = authority.getRoster();
+    ClockStamp stamp = new ClockStamp(getWallMillis(), BOOT_ID, network.getNowMicros());
     for (TestDevice device : informed) {
-      device.call(services -> importRoster(services, roster));
+      device.call(
+          services ->
+              services.membership().importEntries(roster.getLog(), Member.MAX_VERSION, stamp));
     }
+  }
+
+  /** Pushes as a laptop does that has rebooted since it signed, and so measures no entry's age. */
+  public void pushRosterAfterReboot(TestDevice informed) {
+    informed.call(services -> importRoster(services, authority.getRoster()));
+  }
+
+  private long getWallMillis() {
+    return TestDevice.WALL_EPOCH_MILLIS + network.getNowMicros() / Micros.MILLISECOND;
   }
 
   private PrivateKeys createKeys() {

@@ -228,8 +228,7 @@ public final class ProgramDirectory implements Closeable {
 
   /** Returns a signer that continues the roster. Its changes are not saved. */
   public ProgramAuthority loadAuthority() throws IOException {
-    return new ProgramAuthority(readProgramKeys(directory), readRoster())
-        .setWallClock(System::currentTimeMillis);
+    return AuthorityClock.setClocks(new ProgramAuthority(readProgramKeys(directory), readRoster()));
   }
 
   void saveRoster(byte[] roster) throws IOException {

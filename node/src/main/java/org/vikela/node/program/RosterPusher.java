@@ -25,6 +25,10 @@ public final class RosterPusher {
     this.eventLog = eventLog;
   }
 
+  public static JsonNode uploadRoster(DeviceClient client, Path rosterFile) throws IOException {
+    return client.uploadFile("PUT", "/v1/roster?" + AuthorityClock.formatQuery(), rosterFile);
+  }
+
   /** Runs until the thread is interrupted. */
   public void pushChanges() throws InterruptedException {
     while (true) {
@@ -49,8 +53,7 @@ public final class RosterPusher {
     FileVersion version = FileVersion.readVersion(rosterFile);
     if (!version.equals(pushedVersion)) {
       URI url = device.readUrl().orElseThrow(() -> new IOException("it has never started"));
-      JsonNode result =
-          new DeviceClient(url, device.readToken()).uploadFile("PUT", "/v1/roster", rosterFile);
+      JsonNode result = uploadRoster(new DeviceClient(url, device.readToken()), rosterFile);
       pushedVersion = version;
       eventLog.accept(
           "Pushed roster version " + result.path("version").asInt() + " to " + device.path());

@@ -6,13 +6,16 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.vikela.core.identity.ClockStamp;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Roster;
 import org.vikela.core.identity.RosterFile;
 import org.vikela.core.identity.RosterLog;
+import org.vikela.core.platform.Reading;
 import org.vikela.core.wire.MalformedDataException;
 import org.vikela.runtime.api.common.RosterJson;
 import org.vikela.runtime.driver.DeviceAccess;
+import org.vikela.runtime.http.Fields;
 import org.vikela.runtime.http.HttpException;
 import org.vikela.runtime.http.Json;
 import org.vikela.runtime.http.Request;
@@ -38,6 +41,7 @@ final class RosterHandlers {
   }
 
   static Response importRoster(Request request) throws IOException {
+    ClockStamp uploadStamp = parseStamp(request.parseQuery());
     RosterLog roster = readRoster(request);
     DeviceAccess device = request.getDevice();
     for (int version = 1; version <= roster.getVersion(); version += PAGE_ENTRY_COUNT) {
@@ -51,10 +55,24 @@ final class RosterHandlers {
     boolean complete = false;
     while (!complete) {
       complete =
-          device.call(services -> services.membership().importEntries(roster, PAGE_ENTRY_COUNT));
+          device.call(
+              services ->
+                  services.membership().importEntries(roster, PAGE_ENTRY_COUNT, uploadStamp));
     }
     int version = device.query(services -> services.membership().getVersion());
     return Response.fromJson(Status.OK, Json.createObject().put("version", version));
+  }
+
+  private static ClockStamp parseStamp(Fields query) {
+    try {
+      return new ClockStamp(
+          query.findInteger("wall_ms", 0).orElse(0L),
+          // findInteger would round it to 53 bits.
+          query.findText("boot_id").map(Long::parseLong).orElse(Reading.UNKNOWN_BOOT_ID),
+          query.findInteger("uptime_us", 0).orElse(0L));
+    } catch (NumberFormatException e) {
+      throw HttpException.createBadRequest("boot_id must be a signed 64-bit integer");
+    }
   }
 
   private static RosterLog readRoster(Request request) throws IOException {

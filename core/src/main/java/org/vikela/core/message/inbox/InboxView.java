@@ -176,9 +176,7 @@ public final class InboxView {
     } else if (handset == null || latest == null || !membership.isStandingKnown(stream.sender())) {
       return SenderStatus.UNVERIFIED;
     }
-    return handset.generation() < latest.generation()
-        ? SenderStatus.REPLACED
-        : SenderStatus.ENROLLED;
+    return latest.withdrawsHandset(handset) ? SenderStatus.REPLACED : SenderStatus.ENROLLED;
   }
 
   private static InboxEntry.Kind getKind(InboxReplica entry, boolean hasContent) {

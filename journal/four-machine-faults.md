@@ -93,7 +93,7 @@ Seeds 1 to 6 ran on builds from `fb8234da` on, and found three defects:
 | --- | --- | --- |
 | 2 | [A revoked handset's note stayed `pending`](withdrawn-sender-stays-pending.md) | Fixed |
 | 4 | [A listing was `confirmed` for a photo that one member had](outbox-listing-mixes-two-instants.md) | Fixed |
-| 4 | [A photo was `delivered` before it was whole](split-attachment-reported-delivered.md) | **Open.** Its rule is unchanged, so a run can fail on it. |
+| 4 | [A photo was `delivered` before it was whole](split-attachment-reported-delivered.md) | Fixed after the runs below |
 
 ### Results after the two fixes
 

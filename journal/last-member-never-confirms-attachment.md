@@ -1,11 +1,13 @@
-# A note stays `pending` although the only remaining member has its photo
-
-**It is not fixed, and no fix was tried.** Release 0.4.0 does the same.
+# A note stayed `pending` although the only remaining member had its photo
 
 - **Found:** by a tester. A note had the second receipt for its text, and its photo was on one of two members, when either
-  was removed. It stayed `pending`, kept its fragments and could not be deleted. By the code, it is `loss_suspected` at expiry.
-- **Cause:** the photo waits for a second receipt, which one member cannot give. Only the note's sole receipt covers it,
-  and `FacilityOutbox.reportReplicated` ignores that once the text is confirmed.
-- **A fix needs both ends.** The sender no longer offers the text, so the member must also answer the offer of a fragment
-  that she has with a sole receipt. The sender must apply it without downgrading a note that is `confirmed` in full.
-- **Test:** `FacilityRosterChangeTest.lastMemberSettlesNoteWhoseAttachmentSheHas`, which is expected to fail.
+  was removed. It stayed `pending`, could not be deleted, and would have warned of a loss at expiry.
+- **Cause:** Only the note's sole receipt can cover such a photo. A member sent that in answer to the text, which nobody
+  offered any more. Its rumor has the id prefix of the text's second receipt, so peers did not request it, and the sender
+  ignored it for a confirmed text.
+- **Fix:** The only member also answers the offer of a fragment with it; her
+  [completion receipt](split-attachment-reported-delivered.md) identifies the note. For a facility of one member, a device
+  requests a rumor with a known prefix until it has the sole receipt. The sender applies it if an attachment lacks its second receipt.
+- **Cost:** Such a facility's earlier second receipts can be sent twice. The fragments stay until the note is deleted or
+  expires, as after any sole receipt, because that may precede an attachment that was added later.
+- **Test:** `FacilityRosterChangeTest.lastMemberSettlesNoteWhoseAttachmentSheHas`, and the four tests after it.

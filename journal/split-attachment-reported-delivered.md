@@ -1,17 +1,16 @@
-# A facility's attachment is `delivered` although it was never whole
+# A facility's attachment was `delivered` although it was never whole
 
-**Found by** [the outside check](four-machine-faults.md#the-repeat-on-one-machine), seed 4. **It is not fixed.**
-
-**Symptom.** A member received 131,072 of a photo's 150,000 bytes, and lost her disk. When the rest reached her colleagues, the
-sender listed the photo as `delivered`. The facility had all of it only 10 s later, from the copies that wait for a second receipt.
-The note's `replication` was `pending` meanwhile, so a photo that never became whole would end `unconfirmed`.
-A tester then showed it with no fault: a contact ended halfway, and a carrier took the rest to another member. If a member
-deletes the note before the two meet, the photo stays `delivered` although nobody could open it.
-
-**Cause.** An attachment is `delivered` once each fragment has a receipt, and a receipt names neither a member nor a disk.
-
-**Options, neither built.** The receipts are the same whether or not the first member kept her disk, so the sender alone cannot tell.
-It could wait for the attachment's second receipt, but then a photo that one member has whole would look undelivered.
-A fix needs a third kind of receipt, which one member signs for a whole attachment, and release 0.4.0 would send none.
-
-**Test.** `SplitAttachmentTest`, which is expected to fail.
+- **Found:** by [the outside check](four-machine-faults.md#the-repeat-on-one-machine), seed 4. A member received 131,072 of a
+  photo's 150,000 bytes and lost her disk, and the rest reached her colleagues. A tester then showed it with no fault: a
+  contact ended halfway, and a carrier took the rest to another member. After a deletion, nobody could ever open the photo.
+- **Cause:** An attachment was `delivered` once each fragment had a receipt, which names neither a member nor a disk.
+- **Fix:** A member signs a completion receipt when she has a whole attachment with the right hash. It spreads like an urgent
+  receipt, and accompanies each answer about one of the fragments, so a restored sender gets it again. Only it or the second
+  receipt confirms the last of several fragments. It moves no token and deletes no copy.
+- **Rejected:** Waiting for the second receipt alone hides a photo that one member has. Exempting facilities of one member
+  keeps the bug for a sender that has not heard of a wipe or of a second member.
+- **Cost:** Rumor topic 5 and table 52; one signature and about 90 bytes for each attachment and member. Release 0.4.0 neither
+  signs nor carries these receipts, and its fragment receipts are equal for a whole and a split photo. Through such devices
+  an attachment is `saved` until its second receipt, and ends `expired_unconfirmed` at a facility of one member.
+  Attachments that were `delivered` before an upgrade stay so.
+- **Test:** `SplitAttachmentTest`. The burn test now requires that one disk has had all of a `delivered` attachment.

@@ -24,9 +24,6 @@ import org.vikela.core.testing.TestDevice;
 final class FacilityAttachmentChecker {
   private final World world;
 
-  /** The indexes of the fragments that any member has had. */
-  private final Map<AttachmentId, Set<Integer>> storedIndexes = new HashMap<>();
-
   /** The attachments that two disks have had at the same time, whole or as a tombstone. */
   private final Set<AttachmentId> replicatedIds = new HashSet<>();
 
@@ -41,9 +38,7 @@ final class FacilityAttachmentChecker {
     for (AttachmentId id : listIds(note)) {
       int holderCount = 0;
       for (TestDevice member : members) {
-        List<Integer> indexes = listStoredIndexes(member, note, id);
-        storedIndexes.computeIfAbsent(id, key -> new HashSet<>()).addAll(indexes);
-        boolean whole = indexes.size() == countFragments(note, id);
+        boolean whole = countStoredFragments(member, note, id) == countFragments(note, id);
         if (whole) {
           wholeCommits.computeIfAbsent(id, key -> new HashSet<>()).add(world.disks.getHead(member));
         }
@@ -99,8 +94,8 @@ final class FacilityAttachmentChecker {
   }
 
   /**
-   * Checks that members have had each delivered attachment of {@code note}. If it is {@code
-   * confirmed}, two must have had each one that did not fail.
+   * Checks that one member has had all of each delivered attachment of {@code note}. If it is
+   * {@code confirmed}, two must have had each one that did not fail.
    */
   void checkSent(FacilityNote note, boolean confirmed, Messages messages) {
     NoteContent content = messages.findOutboxContent(note.messageId);
@@ -115,10 +110,8 @@ final class FacilityAttachmentChecker {
 
   void checkSentItem(FacilityNote note, boolean confirmed, AttachmentList.Item item) {
     world.assertTrue(
-        item.state() != AttachmentState.DELIVERED
-            || storedIndexes.getOrDefault(item.id(), Set.of()).size()
-                == countFragments(note, item.id()),
-        "no member has had a fragment of a delivered attachment",
+        item.state() != AttachmentState.DELIVERED || wholeCommits.containsKey(item.id()),
+        "no member has had all of a delivered attachment",
         note,
         item);
     if (confirmed) {

@@ -137,7 +137,7 @@ class FacilityCheckerTest {
     AttachmentList.Item item =
         replaceComponent(AttachmentList.Item.class, saved, "state", AttachmentState.DELIVERED);
     FacilityAttachmentChecker checker = run.checker.attachments;
-    assertViolation("no member has had a fragment", () -> checker.checkSentItem(note, false, item));
+    assertViolation("no member has had all of", () -> checker.checkSentItem(note, false, item));
 
     network.runSessions(sender, member);
     world.restoreDisk(member, new MemoryStore());

@@ -26,7 +26,6 @@ class FacilityRosterChangeTest extends FacilityFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "a note whose attachment the only member has")
   void lastMemberSettlesNoteWhoseAttachmentSheHas() {
     long messageId = deliverAttachmentToOneMember();
 
@@ -36,6 +35,50 @@ class FacilityRosterChangeTest extends FacilityFixture {
     assertThat(findReplication(worker, messageId))
         .as("a note whose attachment the only member has")
         .isEqualTo(Replication.SINGLE_MEMBER);
+  }
+
+  @Test
+  void lastMemberSettlesNoteWhoseAttachmentACarrierBrings() {
+    long messageId = deliverAttachmentToOneMember();
+    removeMember(dayNurse, worker, carrier, nightNurse);
+
+    network.runSessions(worker, carrier, nightNurse, carrier, worker);
+    worker.boot();
+
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.SINGLE_MEMBER);
+  }
+
+  @Test
+  void lastMemberDoesNotSettleNoteWhoseAttachmentSheLacks() {
+    long messageId = deliverAttachmentToOneMember();
+    nightNurse.getStore().setMaxFreeBytes(8 << 20);
+    removeMember(dayNurse, worker, nightNurse);
+
+    network.runSessions(worker, nightNurse, worker);
+
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.PENDING);
+  }
+
+  @Test
+  void lastMemberDoesNotSettleNoteWhoseTextSheLacks() {
+    long messageId = deliverAttachmentToOneMember();
+    removeMember(nightNurse, worker, dayNurse);
+    wipeDevice(dayNurse);
+
+    network.runSessions(worker, dayNurse, worker, dayNurse);
+
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.PENDING);
+  }
+
+  @Test
+  void lastMemberConfirmsNoteThatTwoMembersHad() {
+    long messageId = deliverAttachmentToOneMember();
+    network.runSessions(dayNurse, nightNurse);
+    removeMember(nightNurse, worker, dayNurse);
+
+    network.runSessions(worker, dayNurse, worker);
+
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
   }
 
   @Test

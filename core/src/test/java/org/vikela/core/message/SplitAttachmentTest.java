@@ -3,34 +3,119 @@ package org.vikela.core.message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.AttachmentList;
 import org.vikela.core.message.api.AttachmentState;
-import org.vikela.core.testing.ExpectedToFail;
+import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestInbox;
 
 /** The fragments of one attachment reach different members of a facility. */
 class SplitAttachmentTest extends FacilityFixture {
-  @Test
-  @ExpectedToFail(message = "a photo that the facility has never had whole")
-  void deliveredAttachmentHasBeenWholeAtTheFacility() {
-    long messageId =
-        TestAttachments.sendReferral(
-            worker, CLINIC, TestAttachments.createPhoto("wound.jpg", 900_000));
-    network.getRadio().openLink(worker, dayNurse);
-    network.runUntil(() -> getSentPhoto(messageId).transferredBytes() > 0, Micros.HOUR);
-    network.getRadio().endContact(worker, dayNurse);
-    network.runUntilLinksClose();
-    assertPhotoIncomplete(dayNurse);
-    wipeDevice(dayNurse);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliveredAttachmentHasBeenWholeAtTheFacility(boolean wiped) {
+    long messageId = sendPartOfPhoto();
+    if (wiped) {
+      wipeDevice(dayNurse);
+    }
 
     network.runSessions(worker, carrier, nightNurse, carrier, worker);
+    worker.boot();
 
     assertPhotoIncomplete(nightNurse);
     assertThat(getSentPhoto(messageId).state())
         .as("a photo that the facility has never had whole")
         .isEqualTo(AttachmentState.SAVED);
+  }
+
+  @Test
+  void splitAttachmentIsDeliveredOnceItsMembersHaveMet() {
+    long messageId = sendPartOfPhoto();
+
+    network.runSessions(worker, carrier, nightNurse, dayNurse, carrier, worker);
+
+    assertThat(getSentPhoto(messageId).state()).isEqualTo(AttachmentState.DELIVERED);
+  }
+
+  @Test
+  void splitAttachmentOfADeletedNoteExpires() {
+    long messageId = sendPartOfPhoto();
+    network.runSessions(worker, carrier, nightNurse, carrier, worker);
+    new TestInbox(dayNurse).deleteEntry(1);
+
+    network.runSessions(dayNurse, nightNurse, worker, dayNurse);
+    network.runFor(4 * Micros.DAY);
+
+    assertThat(getSentPhoto(messageId).state()).isEqualTo(AttachmentState.EXPIRED_UNCONFIRMED);
+  }
+
+  @Test
+  void attachmentThatIsSplitBetweenTwoDisksOfTheOnlyMemberIsNotDelivered() {
+    removeMember(nightNurse, worker, dayNurse);
+    long messageId = sendPartOfPhoto();
+    wipeDevice(dayNurse);
+
+    network.runSessions(worker, dayNurse, worker);
+
+    assertThat(getSentPhoto(messageId).state()).isEqualTo(AttachmentState.SAVED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void carrierReturnsTheCompletionReceiptOfOneMember(boolean onlyMember) {
+    if (onlyMember) {
+      removeMember(nightNurse, worker, carrier, dayNurse);
+    }
+    long messageId = sendPhoto();
+
+    network.runSessions(worker, carrier, dayNurse);
+    network.runSessions(carrier, worker);
+    worker.boot();
+
+    assertThat(getSentPhoto(messageId).state()).isEqualTo(AttachmentState.DELIVERED);
+    assertThat(getSentPhoto(messageId).transferredBytes()).isEqualTo(900_000);
+  }
+
+  @Test
+  void completionReceiptSurvivesItsMembersRestart() {
+    long messageId = sendPhoto();
+    network.runSessions(worker, carrier, dayNurse);
+    dayNurse.boot();
+
+    network.runSessions(worker, dayNurse);
+
+    assertThat(getSentPhoto(messageId).state()).isEqualTo(AttachmentState.DELIVERED);
+  }
+
+  @Test
+  void restoredSenderGetsTheCompletionReceiptAgain() {
+    long messageId = sendPhoto();
+    MemoryStore snapshot = worker.getStore().takeSnapshot();
+    network.runSessions(worker, dayNurse, worker);
+    NoteFixture.restoreAndBoot(worker, snapshot);
+
+    network.runSessions(worker, dayNurse);
+
+    assertThat(getSentPhoto(messageId).state()).isEqualTo(AttachmentState.DELIVERED);
+  }
+
+  private long sendPhoto() {
+    return TestAttachments.sendReferral(
+        worker, CLINIC, TestAttachments.createPhoto("wound.jpg", 900_000));
+  }
+
+  private long sendPartOfPhoto() {
+    long messageId = sendPhoto();
+    network.getRadio().openLink(worker, dayNurse);
+    network.runUntil(() -> getSentPhoto(messageId).transferredBytes() > 0, Micros.HOUR);
+    network.getRadio().endContact(worker, dayNurse);
+    network.runUntilLinksClose();
+    assertPhotoIncomplete(dayNurse);
+    return messageId;
   }
 
   private AttachmentList.Item getSentPhoto(long messageId) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ public final class SentAttachments {
   private final Membership membership;
   private final int selfIndex;
   private final AttachmentStore store;
+  private LongPredicate facilityNoteFilter = messageId -> false;
 
   SentAttachments(Kernel kernel, Membership membership, AttachmentStore store) {
     transaction = kernel.getTransaction();
@@ -41,6 +43,11 @@ public final class SentAttachments {
     this.membership = membership;
     selfIndex = membership.getSelf().index();
     this.store = store;
+  }
+
+  /** Sets the test for the ids of the notes whose attachments need a completion receipt. */
+  public void setFacilityNoteFilter(LongPredicate filter) {
+    facilityNoteFilter = filter;
   }
 
   /**
@@ -204,10 +211,26 @@ public final class SentAttachments {
           transaction.put(
               MessageTables.SENT_FRAGMENT, sent.encodeKey(), sent.withReceipt().encode());
           Slot slot = set.slots.get(sent.position());
-          if (slot != null && !secondReceiptRequired) {
+          if (slot != null && !secondReceiptRequired && !needsCompletionReceipt(set, slot)) {
             slot.confirmed.set(sent.index());
           }
         });
+  }
+
+  /**
+   * A facility's fragment receipts can be from different disks, so they never confirm the last of
+   * several fragments.
+   */
+  private boolean needsCompletionReceipt(AttachmentSet set, Slot slot) {
+    int fragmentCount = Fragment.countFragments(slot.descriptor);
+    return fragmentCount > 1
+        && slot.confirmed.cardinality() == fragmentCount - 1
+        && facilityNoteFilter.test(set.messageId);
+  }
+
+  /** Records that one member has had a whole attachment, which confirms each of its fragments. */
+  public void reportComplete(long messageId, int position) {
+    confirmAttachment(messageId, position, false);
   }
 
   /** Deletes the row of a sealed form that has no copy, unless its receipt may still arrive. */
@@ -220,10 +243,14 @@ public final class SentAttachments {
 
   /** Records that two members have an attachment, which also confirms each of its fragments. */
   public void reportReplicated(long messageId, int position) {
+    confirmAttachment(messageId, position, true);
+  }
+
+  private void confirmAttachment(long messageId, int position, boolean replicated) {
     AttachmentSet set = store.findSet(selfIndex, messageId);
     Slot slot = set == null ? null : set.slots.get(position);
-    if (set != null && slot != null && !slot.replicated) {
-      slot.replicated = true;
+    if (set != null && slot != null && !(replicated ? slot.replicated : slot.isConfirmed())) {
+      slot.replicated |= replicated;
       slot.confirmed.set(0, Fragment.countFragments(slot.descriptor));
       store.saveSet(set);
     }

@@ -24,7 +24,10 @@ final class Slot {
   /** The fragments whose plain text is on this device. */
   final BitSet stored = new BitSet();
 
-  /** At the sender, the fragments with a receipt. */
+  /**
+   * At the sender, the fragments with a receipt. For a facility, the last needs a completion
+   * receipt.
+   */
   final BitSet confirmed = new BitSet();
 
   /** Whether stored fragments were lost, or were deleted for a wrong hash. */

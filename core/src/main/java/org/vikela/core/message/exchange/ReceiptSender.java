@@ -17,6 +17,7 @@ import org.vikela.core.message.note.Placeholder;
 import org.vikela.core.message.note.ReceiptHash;
 import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.message.note.StreamId;
+import org.vikela.core.message.relay.CompletionReceipts;
 import org.vikela.core.message.relay.Receipts;
 import org.vikela.core.message.relay.Relay;
 import org.vikela.core.message.relay.Reply;
@@ -32,6 +33,7 @@ final class ReceiptSender {
   private final CopyBuffer buffer;
   private final Receipts receipts;
   private final SecondReceipts secondReceipts;
+  private final CompletionReceipts completions;
   private final PlaceholderStore placeholders;
   private final Set<Long> sentPlaceholderIds = new HashSet<>();
   private final Set<Long> sentIds = new HashSet<>();
@@ -43,6 +45,7 @@ final class ReceiptSender {
     placeholders = buffer.getPlaceholders();
     receipts = relay.receipts();
     secondReceipts = relay.secondReceipts();
+    completions = relay.completions();
   }
 
   /**
@@ -94,6 +97,19 @@ final class ReceiptSender {
   /** Sends a member's second receipt with the tokens that take it to the sender. */
   void sendOwnSecondReceipt(Rumor second) {
     sendRumor(secondReceipts, second, Receipts.getInitialTokenCount(second));
+  }
+
+  /**
+   * Sends the completion receipts with the key tag of {@code idPrefix}, and returns those that are
+   * new in this session. A {@code member} adds the tokens that take them to the sender.
+   */
+  List<Rumor> sendCompletionReceipts(int idPrefix, boolean member) {
+    List<Rumor> rumors = completions.listRumors(idPrefix);
+    rumors.removeIf(rumor -> sentIds.contains(rumor.getId()));
+    for (Rumor rumor : rumors) {
+      sendRumor(completions, rumor, member ? Receipts.getInitialTokenCount(rumor) : 0);
+    }
+    return rumors;
   }
 
   /** Sends each of {@code candidates} once in a session. */

@@ -119,7 +119,7 @@ final class RumorExchange {
     for (int index = 0; index < count; index++) {
       Rumor known = log.findByPrefix(message.readInt());
       int tokenCount = message.readBounded(Rumor.MAX_TOKENS);
-      if (known == null) {
+      if (known == null || topic.mayHaveSuccessor(known)) {
         missing.set(index);
       } else {
         known.markKnownBy(peerIndex);

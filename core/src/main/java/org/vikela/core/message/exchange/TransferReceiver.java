@@ -195,9 +195,7 @@ final class TransferReceiver {
 
   private Reply answerDirectOffer(long messageId, boolean forFacility) {
     Reply reply =
-        forFacility
-            ? intake.answerFacilityOffer(messageId, receiptSender::sendOwnSecondReceipt)
-            : intake.answerDirectOffer(messageId);
+        forFacility ? answerFacilityOffer(messageId) : intake.answerDirectOffer(messageId);
     Rumor receipt = intake.findReceipt(messageId);
     if (receipt != null) {
       cursors.onNoteBrought(receipt.getTarget());
@@ -209,9 +207,16 @@ final class TransferReceiver {
     return reply;
   }
 
+  private Reply answerFacilityOffer(long messageId) {
+    List<Rumor> completions =
+        receiptSender.sendCompletionReceipts(IdIndex.getPrefix(messageId), true);
+    return intake.answerFacilityOffer(messageId, completions, receiptSender::sendOwnSecondReceipt);
+  }
+
   /** A receipt is preferred to a report, as it is smaller and may reach the sender. */
   private Reply declineIfCovered(Reply reply, int prefix) {
     receiptSender.sendReceiptOfHeldNote(prefix, reply);
+    receiptSender.sendCompletionReceipts(prefix, false);
     receiptSender.sendKnownSecondReceipt(prefix, reply);
     return reply.isAcceptance() && cursors.sendCoveringReport(prefix) ? Reply.COVERED : reply;
   }
@@ -229,6 +234,10 @@ final class TransferReceiver {
         intake.receiveNote(
             body.note(), body.age(), body.stampMicros(), body.urgent(), 0, peerIndex);
     StreamId stream = body.note().header().stream();
+    if (body.note().header().isFragment()) {
+      receiptSender.sendCompletionReceipts(
+          IdIndex.getPrefix(body.note().getMessageId()), intake.isForThisDevice(stream));
+    }
     if (reply.isRefusal() && intake.isForThisDevice(stream)) {
       freeSpace.recordRefusal(peerIndex);
     }

@@ -14,7 +14,8 @@ import org.vikela.core.wire.ByteWriter;
  * Ed25519 signature of those.
  *
  * <p>A <i>sole receipt</i> has another signature purpose. It states that the only member has a
- * note, whose first receipt may be from a disk that the facility has lost.
+ * note, whose first receipt may be from a disk that the facility has lost. A <i>completion
+ * receipt</i> has a third purpose, and states that one member has had a whole attachment.
  */
 public record SecondReceipt(byte[] receipt, int facility, int signer, byte[] signature) {
   /** A second receipt is issued, and awaited, for up to this long after its note's expiry. */
@@ -22,6 +23,7 @@ public record SecondReceipt(byte[] receipt, int facility, int signer, byte[] sig
 
   private static final String PURPOSE = "vikela second receipt";
   private static final String SOLE_PURPOSE = "vikela sole receipt of incarnation ";
+  private static final String COMPLETION_PURPOSE = "vikela completion receipt";
 
   /** Returns how long after its expiry the copies of a note with {@code lifetimeMicros} stay. */
   public static long computeGraceMicros(long lifetimeMicros) {
@@ -36,6 +38,11 @@ public record SecondReceipt(byte[] receipt, int facility, int signer, byte[] sig
   public static SecondReceipt signAsSole(
       Membership membership, long incarnation, int facility, byte[] receipt) {
     return signFor(SOLE_PURPOSE + incarnation, membership, facility, receipt);
+  }
+
+  public static SecondReceipt signAsCompletion(
+      Membership membership, int facility, AttachmentReceipt attachment) {
+    return signFor(COMPLETION_PURPOSE, membership, facility, attachment.encode());
   }
 
   private static SecondReceipt signFor(
@@ -72,6 +79,11 @@ public record SecondReceipt(byte[] receipt, int facility, int signer, byte[] sig
   public boolean isValidAsSole(Membership membership, long signerIncarnation) {
     return membership.listRecipients(facility).size() == 1
         && isSignedFor(SOLE_PURPOSE + signerIncarnation, membership);
+  }
+
+  /** Returns whether it is a completion receipt of a present member's present handset. */
+  public boolean isValidAsCompletion(Membership membership) {
+    return isSignedFor(COMPLETION_PURPOSE, membership);
   }
 
   private boolean isSignedFor(String purpose, Membership membership) {

@@ -30,6 +30,13 @@ public interface Topic {
   /** Verifies {@code rumor}, acts on it and adds it to the log, unless it is known or invalid. */
   void accept(Rumor rumor, int ageSeconds);
 
+  /**
+   * Returns whether an offer with the id prefix of {@code known} may be of another needed rumor.
+   */
+  default boolean mayHaveSuccessor(Rumor known) {
+    return false;
+  }
+
   default void dropExpired() {
     getLog().dropExpired();
   }

@@ -70,6 +70,12 @@ public final class FacilityOutbox {
         TieredTable.forLog(
             transaction, MessageTables.REPLICATION, MessageTables.PACKED_REPLICATION);
     pending.setRetentionFilter(this::isRetainable);
+    sentAttachments.setFacilityNoteFilter(this::isFacilityNote);
+  }
+
+  private boolean isFacilityNote(long messageId) {
+    SentNote note = log.findById(messageId);
+    return note != null && membership.findFacility(note.header().stream().destination()) != null;
   }
 
   /**
@@ -224,7 +230,7 @@ public final class FacilityOutbox {
     SentNote note = log.findByHash(hash);
     if (note != null
         && note.header().stream().destination() == facility
-        && !Arrays.equals(replications.findRow(note.encodeKey()), CONFIRMED)) {
+        && shouldReplaceRow(note, sole)) {
       transaction.put(
           MessageTables.REPLICATION, note.encodeKey(), sole ? SINGLE_MEMBER : CONFIRMED);
       if (!sole) {
@@ -236,6 +242,33 @@ public final class FacilityOutbox {
     Copy copy = buffer.findCopy(hash.messageId());
     if (copy != null && copy.getDestination() == facility) {
       pending.discardCopy(hash);
+    }
+  }
+
+  /**
+   * A second receipt outranks a {@code sole} one, unless an attachment of {@code note} awaits a
+   * second receipt that the only member cannot issue.
+   */
+  private boolean shouldReplaceRow(SentNote note, boolean sole) {
+    byte[] row = replications.findRow(note.encodeKey());
+    if (Arrays.equals(row, CONFIRMED)) {
+      return sole && needsSoleReceipt(note);
+    }
+    return sole || row == null || !needsSoleReceipt(note);
+  }
+
+  private boolean needsSoleReceipt(SentNote note) {
+    return !hasSeveralMembers(note.header().stream().destination())
+        && sentAttachments.lacksSecondReceipt(note.getMessageId(), log.toEntry(note).isRecalled());
+  }
+
+  /** Applies a verified completion receipt, unless it would make its note unconfirmed again. */
+  public void reportComplete(AttachmentReceipt receipt, int facility) {
+    OutboxEntry entry = log.findEntry(receipt.messageId());
+    if (entry != null
+        && entry.destination().index() == facility
+        && findReplication(entry) != Replication.CONFIRMED) {
+      sentAttachments.reportComplete(receipt.messageId(), receipt.position());
     }
   }
 

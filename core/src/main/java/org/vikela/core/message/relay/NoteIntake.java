@@ -1,6 +1,7 @@
 package org.vikela.core.message.relay;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -78,12 +79,14 @@ public final class NoteIntake {
    * Answers the offer of a note or fragment for a facility of this device. A known receipt may be
    * another member's, so only what this member has stored decides.
    *
+   * @param completions the completion receipts that identify the note of an offered fragment
    * @param secondReceiptConsumer gets the second receipt, if the note has one
    */
-  public Reply answerFacilityOffer(long messageId, Consumer<Rumor> secondReceiptConsumer) {
+  public Reply answerFacilityOffer(
+      long messageId, List<Rumor> completions, Consumer<Rumor> secondReceiptConsumer) {
     SharedEntries.Delivery delivery = relay.shared().entries().findDelivery(messageId);
     if (delivery == null) {
-      return answerFragmentOffer(messageId, secondReceiptConsumer);
+      return answerFragmentOffer(messageId, completions, secondReceiptConsumer);
     }
     relay.receipts().issueReceipt(delivery.header(), delivery.receipt());
     if (delivery.replicated()) {
@@ -116,8 +119,17 @@ public final class NoteIntake {
    * Also answers for a note that this member lacks, as an offer does not say which of the two it
    * is.
    */
-  private Reply answerFragmentOffer(long sealedId, Consumer<Rumor> secondReceiptConsumer) {
-    relay.shared().fragments().listSecondReceipts(sealedId).forEach(secondReceiptConsumer);
+  private Reply answerFragmentOffer(
+      long sealedId, List<Rumor> completions, Consumer<Rumor> secondReceiptConsumer) {
+    List<Rumor> secondReceipts = relay.shared().fragments().listSecondReceipts(sealedId);
+    secondReceipts.forEach(secondReceiptConsumer);
+    if (secondReceipts.isEmpty()) {
+      // Nobody offers a text that has its second receipt.
+      for (Rumor completion : completions) {
+        issueSoleReceiptIfDue(CompletionReceipts.decodeAttachment(completion).messageId())
+            .ifPresent(secondReceiptConsumer);
+      }
+    }
     return createDirectReply(sealedId, relay.shared().fragments().findReceipt(sealedId));
   }
 
@@ -328,14 +340,18 @@ public final class NoteIntake {
   }
 
   private void issueSoleReceiptIfDue(StreamId stream, long messageId) {
-    SharedEntries.Delivery delivery =
-        stream.destination() != selfIndex
-                && membership.listRecipients(stream.destination()).size() == 1
-            ? relay.shared().entries().findDelivery(messageId)
-            : null;
-    if (delivery != null && isSoleReceiptDue(delivery.header(), messageId)) {
-      relay.secondReceipts().issueSoleReceipt(delivery.header(), delivery.receipt());
+    if (stream.destination() != selfIndex
+        && membership.listRecipients(stream.destination()).size() == 1) {
+      issueSoleReceiptIfDue(messageId);
     }
+  }
+
+  private Optional<Rumor> issueSoleReceiptIfDue(long messageId) {
+    return Optional.ofNullable(relay.shared().entries().findDelivery(messageId))
+        .filter(delivery -> isSoleReceiptDue(delivery.header(), messageId))
+        .map(
+            delivery ->
+                relay.secondReceipts().issueSoleReceipt(delivery.header(), delivery.receipt()));
   }
 
   /** A sole receipt also covers the attachments, whose own receipts may be from a lost disk. */

@@ -32,6 +32,7 @@ public record Relay(
     Incarnations incarnations,
     Receipts receipts,
     SecondReceipts secondReceipts,
+    CompletionReceipts completions,
     FacilityItems shared,
     ResetNotices notices,
     AttachmentRequests attachmentRequests,
@@ -71,8 +72,10 @@ public record Relay(
     inbox
         .getLog()
         .addDeletionListener(entry -> eraseNoteData(entry, selfIndex, outbox, attachments));
+    CompletionReceipts completions =
+        new CompletionReceipts(kernel, membership, receipts, outbox.getFacilities(), changes);
     SharedFragments sharedFragments =
-        new SharedFragments(kernel, membership, fragments, changeLog, secondReceipts);
+        new SharedFragments(kernel, membership, fragments, changeLog, secondReceipts, completions);
     FacilityItems shared =
         new FacilityItems(
             changeLog,
@@ -100,6 +103,7 @@ public record Relay(
             incarnations,
             receipts,
             secondReceipts,
+            completions,
             shared,
             notices,
             requests,
@@ -150,6 +154,6 @@ public record Relay(
   }
 
   public List<Topic> listTopics() {
-    return List.of(receipts, attachmentRequests, notices, repairs, secondReceipts);
+    return List.of(receipts, attachmentRequests, notices, repairs, completions, secondReceipts);
   }
 }

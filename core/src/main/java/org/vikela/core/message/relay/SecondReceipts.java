@@ -84,6 +84,16 @@ public final class SecondReceipts implements Topic {
     }
   }
 
+  /** A sole receipt has the id prefix of its note's earlier second receipt. */
+  @Override
+  public boolean mayHaveSuccessor(Rumor known) {
+    SecondReceipt second = SecondReceipt.decode(known.getContent());
+    return membership.listRecipients(second.facility()).size() == 1
+        && AttachmentReceipt.decode(second.receipt()) == null
+        && listRumors(second.receipt()).stream()
+            .noneMatch(rumor -> isValidAsSole(SecondReceipt.decode(rumor.getContent())));
+  }
+
   /** Returns the second receipt that contains the first {@code receipt}. */
   public @Nullable Rumor findRumor(byte[] receipt) {
     List<Rumor> rumors = listRumors(receipt);

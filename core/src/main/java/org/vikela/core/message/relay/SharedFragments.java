@@ -62,6 +62,7 @@ final class SharedFragments implements SharedItems {
   private final ReceivedAttachments fragments;
   private final ChangeLog changeLog;
   private final SecondReceipts secondReceipts;
+  private final CompletionReceipts completions;
 
   /** What a member answers offers from. Once it drops a receipt, it takes that fragment again. */
   private final RumorLog storedReceipts;
@@ -74,11 +75,13 @@ final class SharedFragments implements SharedItems {
       Membership membership,
       ReceivedAttachments fragments,
       ChangeLog changeLog,
-      SecondReceipts secondReceipts) {
+      SecondReceipts secondReceipts,
+      CompletionReceipts completions) {
     this.membership = membership;
     this.fragments = fragments;
     this.changeLog = changeLog;
     this.secondReceipts = secondReceipts;
+    this.completions = completions;
     transaction = kernel.getTransaction();
     storedReceipts = new RumorLog(kernel, MessageTables.STORED_FRAGMENT_RECEIPT, MAX_RECEIPTS);
     membership
@@ -121,6 +124,7 @@ final class SharedFragments implements SharedItems {
     boolean added = outcome == FragmentOutcome.STORED;
     if (!personal) {
       recordFragment(stream.destination(), key, receipt, added);
+      confirmIfWhole(stream.destination(), key, receipt);
       return true;
     }
     ReplyCopy reply = new ReplyRows(transaction).findReply(fragment.messageId());
@@ -218,6 +222,10 @@ final class SharedFragments implements SharedItems {
     byte[] fragmentKey = fragments.importFragment(sender, facility, fragment);
     if (fragmentKey != null) {
       recordFragment(facility, fragmentKey, summary.receipt, true);
+      // If the other member has all of it, a second receipt follows instead.
+      if (!summary.complete && summary.receipt.length > 0) {
+        confirmIfWhole(facility, fragmentKey, summary.receipt);
+      }
     }
     confirmIfReplicated(facility, summary);
     return true;
@@ -248,12 +256,25 @@ final class SharedFragments implements SharedItems {
         && summary.complete
         && fragments.isComplete(id)
         && (summary.recent || isRecent(summary.fragmentKey))) {
-      int keyTag = IdPrefix.getKeyTag(new ByteReader(summary.receipt).readInt());
-      byte[] receipt = new AttachmentReceipt(keyTag, id.messageId(), id.position()).encode();
+      byte[] receipt = createAttachmentReceipt(id, summary.receipt).encode();
       if (!secondReceipts.hasMemberSigned(receipt)) {
         secondReceipts.issueReceipt(id.senderIndex(), facility, receipt, true);
       }
     }
+  }
+
+  private void confirmIfWhole(int facility, byte[] fragmentKey, byte[] fragmentReceipt) {
+    AttachmentId id = ReceivedAttachments.decodeKey(fragmentKey);
+    if (fragments.wasWhole(id)) {
+      completions.issueReceipt(
+          id.senderIndex(), facility, createAttachmentReceipt(id, fragmentReceipt));
+    }
+  }
+
+  private static AttachmentReceipt createAttachmentReceipt(
+      AttachmentId id, byte[] fragmentReceipt) {
+    int keyTag = IdPrefix.getKeyTag(new ByteReader(fragmentReceipt).readInt());
+    return new AttachmentReceipt(keyTag, id.messageId(), id.position());
   }
 
   private boolean isRecent(byte[] fragmentKey) {

@@ -3,6 +3,8 @@ package org.vikela.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,10 +13,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.file.FileInspector;
 import org.vikela.core.identity.Enrolment;
+import org.vikela.node.client.InboxCursor;
+import org.vikela.node.client.InboxReader;
 import org.vikela.node.store.JdbcConnection;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
@@ -52,24 +57,12 @@ class DamagedNodeTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void cursorClientReadsARepairedNoteOnce(boolean readBeforeDamage) throws Exception {
-    TestNode clinic = program.startNode("clinic");
-    TestNode juma = program.startNode("juma", clinic);
-    TestNode amina = program.startNode("amina", clinic);
-    program.changeRoster(
-        authority ->
-            authority.createFacility(
-                new Enrolment("ward", "Ward", "Maseno", false), List.of("clinic", "juma")),
-        clinic,
-        juma,
-        amina);
-    amina.waitForValue("/v1/messages/" + amina.sendNote("ward", NOTE), "/replication", "confirmed");
+    TestNode clinic = startClinicWithFacilityNote();
     List<String> kinds = new ArrayList<>();
     if (readBeforeDamage) {
       kinds.addAll(readInboxKinds(clinic, 0));
     }
-    List.of(amina, juma, clinic).forEach(TestNode::stopNode);
-    program.createScanner("clinic").flipBitOfText("diazepam 1");
-    clinic = program.startNode("clinic");
+    clinic = restartWithDamagedNote(clinic);
     kinds.addAll(readInboxKinds(clinic, kinds.size()));
     clinic.waitForValue("/v1/inbox/1", "/reason", "damaged");
     clinic.stopNode();
@@ -82,6 +75,49 @@ class DamagedNodeTest {
     assertThat(kinds)
         .isEqualTo(readBeforeDamage ? List.of("message") : List.of("gap", "message"))
         .isEqualTo(readInboxKinds(clinic, 0));
+  }
+
+  @Test
+  void eachCursorGetsARepairedNoteOnce(@TempDir Path directory) throws Exception {
+    TestNode clinic = startClinicWithFacilityNote();
+    Path noteCursor = directory.resolve("note.cursor");
+    Path gapCursor = directory.resolve("gap.cursor");
+    Path legacyCursor = directory.resolve("legacy.cursor");
+    assertThat(readKindsWithCursor(clinic, noteCursor, 0)).containsExactly("message");
+    clinic = restartWithDamagedNote(clinic);
+    assertThat(readKindsWithCursor(clinic, gapCursor, 0)).containsExactly("gap");
+    ObjectNode legacy = (ObjectNode) new ObjectMapper().readTree(gapCursor.toFile());
+    Files.writeString(legacyCursor, legacy.without("missing_bodies").toString());
+
+    program.startNode("juma", clinic);
+    clinic.waitForValue("/v1/inbox/search", "/entries/0/kind", "message");
+
+    assertThat(readKindsWithCursor(clinic, noteCursor, 0)).isEmpty();
+    assertThat(readKindsWithCursor(clinic, gapCursor, 0)).containsExactly("message");
+    assertThat(readKindsWithCursor(clinic, legacyCursor, 0)).containsExactly("message");
+    assertThat(readKindsWithCursor(clinic, directory.resolve("after.cursor"), 1))
+        .containsExactly("message");
+    assertThat(readKindsWithCursor(clinic, directory.resolve("new.cursor"), 0))
+        .containsExactly("gap", "message");
+  }
+
+  @Test
+  void noteRepairedWhileSetAsideStaysIntactAfterItsRetry(@TempDir Path directory) throws Exception {
+    TestNode clinic = startClinicWithFacilityNote();
+    Path cursor = directory.resolve("note.cursor");
+    assertThat(readKindsWithCursor(clinic, cursor, 0)).containsExactly("message");
+    ObjectNode marks = Json.createObject();
+    marks.putObject("set_aside").put("reason", "HTTP 400");
+    clinic.client().patchJson("/v1/inbox/1", marks);
+    clinic = restartWithDamagedNote(clinic);
+    assertThat(readInboxKinds(clinic, 0)).containsExactly("gap");
+    program.startNode("juma", clinic);
+    clinic.waitForValue("/v1/inbox/1", "/kind", "message");
+
+    clinic.callApi("POST", "/v1/inbox/1/accept");
+
+    assertThat(readInboxKinds(clinic, 0)).containsExactly("message", "message");
+    assertThat(readKindsWithCursor(clinic, cursor, 0)).containsExactly("message");
   }
 
   @Test
@@ -165,6 +201,40 @@ class DamagedNodeTest {
 
   private Path getStoreFile(String deviceId, String name) {
     return program.getDataDirectory(deviceId).getStoreDirectory().resolve(name);
+  }
+
+  /** The sender, and the other member, who has a copy of the note, are stopped. */
+  private TestNode startClinicWithFacilityNote() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    TestNode juma = program.startNode("juma", clinic);
+    TestNode amina = program.startNode("amina", clinic);
+    program.changeRoster(
+        authority ->
+            authority.createFacility(
+                new Enrolment("ward", "Ward", "Maseno", false), List.of("clinic", "juma")),
+        clinic,
+        juma,
+        amina);
+    amina.waitForValue("/v1/messages/" + amina.sendNote("ward", NOTE), "/replication", "confirmed");
+    List.of(amina, juma).forEach(TestNode::stopNode);
+    return clinic;
+  }
+
+  private TestNode restartWithDamagedNote(TestNode clinic) throws Exception {
+    clinic.stopNode();
+    program.createScanner("clinic").flipBitOfText("diazepam 1");
+    return program.startNode("clinic");
+  }
+
+  private static List<String> readKindsWithCursor(TestNode node, Path cursorFile, long initialIndex)
+      throws IOException, InterruptedException {
+    List<String> kinds = new ArrayList<>();
+    new InboxReader(
+            node.client(),
+            new InboxCursor(cursorFile, initialIndex),
+            entry -> kinds.add(entry.path("kind").asText()))
+        .readAvailable();
+    return kinds;
   }
 
   private static List<String> readInboxKinds(TestNode node, int afterIndex) throws IOException {

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
@@ -69,6 +70,16 @@ public final class InboxCursor {
    */
   record Outcome(Position position, String refusal, boolean marked) {}
 
+  /**
+   * The {@code indexes} of the notes that were handled as damaged or quarantined. Any entry up to
+   * {@code lastUntrackedIndex} may have been one.
+   */
+  private record MissingBodies(long lastUntrackedIndex, Set<Long> indexes) {
+    MissingBodies(long lastUntrackedIndex) {
+      this(lastUntrackedIndex, new TreeSet<>());
+    }
+  }
+
   private record Stored(
       String id,
       String programId,
@@ -82,6 +93,7 @@ public final class InboxCursor {
       byte[] deletedIndexes,
       long reviewedIncarnation,
       Map<String, ObjectNode> postedFields,
+      MissingBodies missingBodies,
       ForwardingHistory.Stored history) {}
 
   private final @Nullable Path file;
@@ -90,6 +102,7 @@ public final class InboxCursor {
   private final Map<Position, Outcome> outcomes = new LinkedHashMap<>();
   private final Map<String, ObjectNode> postedFields = new LinkedHashMap<>();
   private ReviewWindow window;
+  private MissingBodies missingBodies;
   private Set<String> withdrawnForms = Set.of();
   private final BitSet deletedIndexes = new BitSet();
   private long reviewedIncarnation;
@@ -107,6 +120,7 @@ public final class InboxCursor {
     this.file = file;
     position = new Position(initialIndex, UNKNOWN_EPOCH);
     window = new ReviewWindow(initialIndex, initialIndex, 0);
+    missingBodies = new MissingBodies(initialIndex);
     if (file != null && Files.exists(file)) {
       Stored stored = readFile(file);
       id = stored.id;
@@ -115,6 +129,7 @@ public final class InboxCursor {
       postedFields.putAll(stored.postedFields);
       history.loadStored(stored.history);
       window = stored.window;
+      missingBodies = stored.missingBodies;
       deletedIndexes.or(BitSet.valueOf(stored.deletedIndexes));
       reviewedIncarnation = stored.reviewedIncarnation;
       withdrawnForms = stored.withdrawnForms;
@@ -289,6 +304,15 @@ public final class InboxCursor {
     return entry.index <= indexesByEpoch.getOrDefault(entry.epoch, 0L);
   }
 
+  void addMissingBody(long index) {
+    missingBodies.indexes.add(index);
+  }
+
+  /** Returns whether the handled note with {@code index} certainly had its body. */
+  boolean wasBodyHandled(long index) {
+    return index > missingBodies.lastUntrackedIndex && !missingBodies.indexes.contains(index);
+  }
+
   /** Records {@code entry} as handled, and gives the initial index its epoch. */
   void markHandled(Position entry) {
     indexesByEpoch.merge(entry.epoch, entry.index, Math::max);
@@ -332,6 +356,7 @@ public final class InboxCursor {
                   deletedIndexes.toByteArray(),
                   reviewedIncarnation,
                   postedFields,
+                  missingBodies,
                   history.toStored())));
     }
     unsaved = false;
@@ -358,6 +383,7 @@ public final class InboxCursor {
           new byte[0],
           0,
           Map.of(),
+          new MissingBodies(index),
           history.toStored());
     }
     String problem =
@@ -375,6 +401,7 @@ public final class InboxCursor {
       fields.putIfAbsent("deleted_indexes", fields.textNode(""));
       fields.putIfAbsent("reviewed_incarnation", fields.numberNode(0));
       fields.putIfAbsent("posted_fields", MAPPER.createObjectNode());
+      fields.putIfAbsent("missing_bodies", MAPPER.valueToTree(new MissingBodies(index)));
       fields.putIfAbsent("history", MAPPER.valueToTree(history.toStored()));
       return MAPPER.treeToValue(fields, Stored.class);
     } catch (JsonProcessingException e) {

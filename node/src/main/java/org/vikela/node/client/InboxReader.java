@@ -2,6 +2,9 @@ package org.vikela.node.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
+import org.apache.hc.core5.http.HttpStatus;
 import org.vikela.core.kernel.Epochs;
 
 /**
@@ -37,6 +40,9 @@ public final class InboxReader {
     void onPoll() throws IOException;
   }
 
+  /** A listing, and the indexes of its entries that repeat a damaged one. */
+  private record Page(JsonNode listing, Set<Long> repairIndexes) {}
+
   private final DeviceClient client;
   private final InboxCursor cursor;
   private final Handler handler;
@@ -53,7 +59,7 @@ public final class InboxReader {
     JsonNode page;
     do {
       page = readPage(cursor.getPosition(), PAGE_SIZE, 0);
-      handlePage(page);
+      handlePage(findRepairs(page));
     } while (page.path("entries").size() == PAGE_SIZE);
     handler.reviewHandled(true);
   }
@@ -70,7 +76,7 @@ public final class InboxReader {
               "reading the inbox",
               () -> {
                 listener.onPoll();
-                return readPage(cursor.getPosition(), PAGE_SIZE, waitSeconds);
+                return findRepairs(readPage(cursor.getPosition(), PAGE_SIZE, waitSeconds));
               }));
       hasPendingWork = handler.reviewHandled(false);
     }
@@ -118,12 +124,55 @@ public final class InboxReader {
     return page;
   }
 
-  private void handlePage(JsonNode page) throws IOException, InterruptedException {
+  /** A forwarder gets every repair, since the device waits for its mark. */
+  private Page findRepairs(JsonNode listing) throws IOException {
+    Set<Long> repairIndexes = new HashSet<>();
+    for (JsonNode entry : listing.path("entries")) {
+      if (!(handler instanceof Forwarder)
+          && entry.has("accepted_from")
+          && entry.path("kind").asText().equals("message")
+          && isEntryDamaged(entry.path("accepted_from").asLong())) {
+        repairIndexes.add(entry.path("index").asLong());
+      }
+    }
+    return new Page(listing, repairIndexes);
+  }
+
+  private boolean isEntryDamaged(long index) throws IOException {
+    try {
+      return isDamaged(client.getJson("/v1/inbox/" + index));
+    } catch (ApiException e) {
+      if (e.getStatus() != HttpStatus.SC_NOT_FOUND) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private static boolean isDamaged(JsonNode entry) {
+    return entry.path("reason").asText().equals("damaged");
+  }
+
+  /** The device appends a repaired note if any client has read its gap, so this one may have it. */
+  private void handleNewEntry(JsonNode entry, Set<Long> repairIndexes)
+      throws IOException, InterruptedException {
+    long index = entry.path("index").asLong();
+    if (isDamaged(entry) || entry.path("kind").asText().equals("quarantined")) {
+      cursor.addMissingBody(index);
+    }
+    if (!repairIndexes.contains(index)
+        || !cursor.wasBodyHandled(entry.path("accepted_from").asLong())) {
+      handler.handleEntry(cursor.addDeviceFields(entry));
+    }
+  }
+
+  private void handlePage(Page fetched) throws IOException, InterruptedException {
+    JsonNode page = fetched.listing();
     try {
       for (JsonNode entry : page.path("entries")) {
         InboxCursor.Position position = InboxCursor.Position.of(entry);
         if (!cursor.isHandled(position)) {
-          handler.handleEntry(cursor.addDeviceFields(entry));
+          handleNewEntry(entry, fetched.repairIndexes());
         }
         cursor.moveTo(position);
       }

@@ -108,7 +108,7 @@ public final class InboxEditor {
   public InboxEntry recordDamagedListing(long index) {
     InboxRow row = rows.requireRow(index);
     boolean changed = contents.isLost(row.entry()) && !row.listedAsDamaged();
-    return view.createEntry(changed ? rows.markListedAsDamaged(row) : row);
+    return view.createEntry(changed ? rows.setListedAsDamaged(row, true) : row);
   }
 
   /**
@@ -122,6 +122,9 @@ public final class InboxEditor {
         && (forwarders.isAwaitedLocally(row.entry())
             || (row.listedAsDamaged() && !forwarders.isForwardedLocally(row.entry())))) {
       appendSuccessor(row, row.entry());
+    } else if (row != null && row.listedAsDamaged()) {
+      // With this flag, a later acceptance would turn the entry into a gap again.
+      rows.setListedAsDamaged(row, false);
     }
   }
 

@@ -148,8 +148,8 @@ final class InboxRows {
     return updated;
   }
 
-  InboxRow markListedAsDamaged(InboxRow row) {
-    return saveRow(row.index(), row.entry(), row.origin(), row.successorIndex(), true);
+  InboxRow setListedAsDamaged(InboxRow row, boolean listed) {
+    return saveRow(row.index(), row.entry(), row.origin(), row.successorIndex(), listed);
   }
 
   private boolean isListed(long index) {

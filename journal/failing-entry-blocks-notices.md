@@ -9,6 +9,6 @@
 **Fix.** New withdrawals and refused notices get one attempt there too. A withdrawal counts as reported only once all of
 its notices are answered.
 
-**Cost.** If a notice gets 500 too, those before it are repeated, and those after it wait for the next accepted entry.
+**Cost.** None. [A notice that fails too](failing-notice-delays-others.md) has its own fix.
 
 **Test.** `ForwarderFollowUpTest.withdrawalIsPostedWhileTheLastEntryKeepsFailing`

@@ -32,6 +32,7 @@ public final class Forwarder implements InboxReader.Handler {
   private final DeviceInbox inbox;
   private final EntrySender sender;
   private final NoticeSender notices;
+  private final InterimWithdrawals withdrawals;
   private final ForwardingHistory history;
   private final RecordsSystem system;
   private final InboxCursor cursor;
@@ -60,6 +61,7 @@ public final class Forwarder implements InboxReader.Handler {
     sender = new EntrySender(inbox, system, cursor, retrier, this::sendLateFilesOfOthers);
     history = cursor.getHistory();
     notices = new NoticeSender(inbox, sender, system, history, retrier);
+    withdrawals = new InterimWithdrawals(inbox, notices);
   }
 
   @Override
@@ -105,6 +107,7 @@ public final class Forwarder implements InboxReader.Handler {
       }
       markFailed = false;
       lateFilesFound = false;
+      withdrawals.clearAnswers();
       review =
           new InboxReview(
               inbox,
@@ -137,35 +140,31 @@ public final class Forwarder implements InboxReader.Handler {
     if (System.nanoTime() - nextLateFilesNanos < 0) {
       return;
     }
-    // The review that a failing notice interrupts posts the remaining ones itself.
-    boolean postsNotices = !notices.isRetrying();
-    if (postsNotices) {
-      notices.retryRefusedIfDue(false);
-    }
+    notices.retryRefusedIfDue(false);
     Set<String> reportedForms = cursor.getWithdrawnForms();
-    AtomicBoolean noticeFailed = new AtomicBoolean();
     InboxReview fileReview =
         new InboxReview(
             inbox,
             cursor,
-            postsNotices ? notices.refreshWithdrawnForms() : reportedForms,
+            withdrawals.startPass(),
             cursor.getReviewedIncarnation(),
             entry -> {
               if (!Position.of(entry).equals(Position.of(failing)) && sender.isForwardable(entry)) {
                 sendLateFiles(entry, this::attemptRequest);
               }
             },
-            entry -> noticeFailed.set(noticeFailed.get() || !notices.attemptWithdrawal(entry)),
+            withdrawals::attemptWithdrawal,
             entry -> {});
     boolean finished;
     do {
       finished = fileReview.runSlice();
-      if (noticeFailed.get() && !cursor.getWithdrawnForms().isEmpty()) {
+      if (withdrawals.hasFailures() && !cursor.getWithdrawnForms().isEmpty()) {
         cursor.setWithdrawnForms(reportedForms);
       }
       cursor.savePosition();
     } while (!finished);
-    nextLateFilesNanos = System.nanoTime() + fileReview.getPauseNanos();
+    nextLateFilesNanos =
+        System.nanoTime() + (withdrawals.isStopped() ? 0 : fileReview.getPauseNanos());
   }
 
   /** Leaves a request that fails in any way to the next review. */

@@ -30,7 +30,6 @@ final class NoticeSender {
   private final Retrier retrier;
   private final Deque<Notice> dueNotices = new ArrayDeque<>();
   private Map<String, String> withdrawnKeysByHash = Map.of();
-  private boolean retrying;
   private long nextRetryNanos = System.nanoTime();
 
   NoticeSender(
@@ -94,11 +93,6 @@ final class NoticeSender {
     }
   }
 
-  /** Returns whether a notice is being repeated until it is accepted or refused. */
-  boolean isRetrying() {
-    return retrying;
-  }
-
   /**
    * Makes one attempt for each refused notice, and returns whether none is left. Unless {@code
    * toEnd}, it stops after a slice, so that new entries do not wait.
@@ -143,15 +137,10 @@ final class NoticeSender {
   }
 
   private void sendNotice(JsonNode entry, String kind) throws IOException, InterruptedException {
-    retrying = true;
-    try {
-      recordResult(
-          entry,
-          kind,
-          sender.sendWithRetries(entry, () -> postNotice(entry, kind)).refusal().isPresent());
-    } finally {
-      retrying = false;
-    }
+    recordResult(
+        entry,
+        kind,
+        sender.sendWithRetries(entry, () -> postNotice(entry, kind)).refusal().isPresent());
   }
 
   /** Returns whether one attempt was accepted, or refused for its content. */

@@ -226,6 +226,32 @@ class ForwarderFollowUpTest {
         .isEqualTo(noticeStatus != 204);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failingWithdrawalsHoldBackNoOther(boolean lastEntryFails) throws Exception {
+    String formPath = deliverSubmission();
+    sendSubmission(2);
+    sendSubmission(3);
+    forwardInbox("cursor", 204);
+    if (lastEntryFails) {
+      amina.deliverNote("clinic", "failing");
+    }
+    clinic.client().deleteResource(formPath);
+    String lastId = clinic.client().getJson("/v1/inbox/3").path("message_id").asText();
+    server.calls.clear();
+
+    ToIntFunction<String> statusByKind =
+        kind -> {
+          int callCount = server.calls.size();
+          int status = server.calls.get(callCount - 1).body().contains(lastId) ? 204 : 500;
+          return callCount > 10 ? 301 : status;
+        };
+    assertThatThrownBy(() -> forwardInbox("cursor", statusByKind)).hasMessageContaining("301");
+
+    assertThat(server.calls).filteredOn(call -> call.body().contains(lastId)).hasSize(1);
+    assertThat(forwardInbox("cursor", 204)).filteredOn("form_withdrawal"::equals).hasSize(3);
+  }
+
   private void setGapAside() throws Exception {
     clinic.stopNode();
     amina = program.startNode("amina");
@@ -238,11 +264,15 @@ class ForwarderFollowUpTest {
   /** Returns the path of the submission's form. */
   private String deliverSubmission() throws Exception {
     amina = program.startNode("amina", clinic);
+    sendSubmission(1);
+    return clinic.publishFile("referral.xml", FORM.getBytes(UTF_8));
+  }
+
+  private void sendSubmission(int inboxCount) throws Exception {
     amina.sendNote(
         new NoteRequest(
             "clinic", INSTANCE.getBytes(UTF_8), Priority.URGENT, Micros.DAY, "text/xml", null));
-    clinic.waitForValue("/v1/status", "/queues/inbox_count", "1");
-    return clinic.publishFile("referral.xml", FORM.getBytes(UTF_8));
+    clinic.waitForValue("/v1/status", "/queues/inbox_count", String.valueOf(inboxCount));
   }
 
   /** Returns the kinds of the posts, each of which gets {@code status}. */

@@ -12,7 +12,7 @@ const PAGE_SIZE = 20;
 const getSeenKey = (status) => `seenLossCount-${status.incarnation}`;
 
 function createItem(entry) {
-  const id = entry.kind === 'catalog' ? entry.id : formatId(entry.id);
+  const id = ['catalog', 'dropped_notes'].includes(entry.kind) ? entry.id : formatId(entry.id);
   const title = translate(`damage.kind.${entry.kind}`, { id }) || translate('damage.kind.store');
   return createElement('li.item', createRow(
     [createElement('h3', title), createHint(formatTime(entry.detected_at))],

@@ -500,6 +500,7 @@ export const CATALOG = {
     'damage.lost': 'Lost',
     'damage.kind.inbox_entry': 'Inbox note {id}',
     'damage.kind.held_back_note': 'Arriving note {id}',
+    'damage.kind.dropped_notes': 'Waiting notes from {id}. Ask the sender about them.',
     'damage.kind.outbox_note': 'Your note {id}',
     'damage.kind.relayed_note': 'Note {id}, carried for someone else',
     'damage.kind.attachment': 'Photo or file of note {id}',

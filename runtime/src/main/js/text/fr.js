@@ -504,6 +504,7 @@ export const CATALOG = {
     'damage.lost': 'Perdu',
     'damage.kind.inbox_entry': 'Message reçu {id}',
     'damage.kind.held_back_note': 'Message entrant {id}',
+    'damage.kind.dropped_notes': 'Messages en attente de {id}. Contactez l’expéditeur.',
     'damage.kind.outbox_note': 'Votre message {id}',
     'damage.kind.relayed_note': 'Message {id}, transporté pour quelqu’un d’autre',
     'damage.kind.attachment': 'Photo ou fichier du message {id}',

@@ -500,6 +500,7 @@ export const CATALOG = {
     'damage.lost': 'Imepotea',
     'damage.kind.inbox_entry': 'Ujumbe {id} wa kikasha',
     'damage.kind.held_back_note': 'Ujumbe {id} unaoingia',
+    'damage.kind.dropped_notes': 'Jumbe zilizokuwa zikisubiri kutoka kwa {id}. Muulize mtumaji.',
     'damage.kind.outbox_note': 'Ujumbe wako {id}',
     'damage.kind.relayed_note': 'Ujumbe {id}, uliombebea mtu mwingine',
     'damage.kind.attachment': 'Picha au faili ya ujumbe {id}',

@@ -1383,8 +1383,8 @@ components:
       properties:
         index: {type: integer}
         detected_at: {type: string, format: date-time}
-        kind: {enum: [inbox_entry, held_back_note, outbox_note, relayed_note, attachment, file, catalog, roster, draft, store]}
-        id: {type: string, description: "An inbox index, message id, SHA-256, publisher or roster version; empty if unknown"}
+        kind: {enum: [inbox_entry, held_back_note, dropped_notes, outbox_note, relayed_note, attachment, file, catalog, roster, draft, store]}
+        id: {type: string, description: "An inbox index, message id, SHA-256, sender, publisher or roster version; empty if unknown"}
         recoverable: {type: boolean, description: "Whether the device rebuilt the item, or gets it again from a peer"}
     Status:
       type: object

@@ -13,6 +13,8 @@ public record DamagedItem(Kind kind, String id, boolean recoverable) {
     INBOX_ENTRY,
     /** A note that waited for a predecessor. The id is its message id. */
     HELD_BACK_NOTE,
+    /** The held-back notes that a fence dropped. The id is their sender's device id. */
+    DROPPED_NOTES,
     /** The id is the note's message id. */
     OUTBOX_NOTE,
     /** The id is the note's message id. */

@@ -2,18 +2,27 @@ package org.vikela.core.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.Internals;
+import org.vikela.core.kernel.DamageLog;
+import org.vikela.core.kernel.DamagedItem;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.inbox.Inbox;
+import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.MemoryStore;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestDevice;
 
-/** Two histories after which a member is restored from equal backups with a held-back note. */
+/** A member is restored from a backup with a held-back note. */
 class RestoredMemberTest extends FacilityFixture {
   @Test
-  @ExpectedToFail(message = "the last copy of the note")
   void heldBackNoteOfAWipedSenderSurvivesTheMembersRestore() {
     MemoryStore backup = backUpWithHeldBackNote();
     wipeDevice(worker);
@@ -24,10 +33,15 @@ class RestoredMemberTest extends FacilityFixture {
     network.runFor(10 * Micros.DAY);
 
     assertThat(readEntries(dayNurse)).as("the last copy of the note").contains("second");
+    assertThat(listKinds(dayNurse))
+        .containsExactly(InboxEntry.Kind.GAP, InboxEntry.Kind.QUARANTINED);
+    dayNurse.call(services -> services.messages().getInbox().acceptEntry(2));
+    network.runSessions(dayNurse, nightNurse);
+    assertThat(listKinds(nightNurse)).containsExactly(InboxEntry.Kind.GAP, InboxEntry.Kind.MESSAGE);
   }
 
   @Test
-  void restoreShowsNoHeldBackNoteThatWasRetractedSince() {
+  void restoreQuarantinesAHeldBackNoteThatWasRetractedSince() {
     MemoryStore backup = backUpWithHeldBackNote();
     long messageId = Inbox.readHeldBackIds(backup).get(0);
     TestApp.retractNote(worker, messageId, "wrong patient");
@@ -39,8 +53,124 @@ class RestoredMemberTest extends FacilityFixture {
     NoteFixture.restoreAndBoot(dayNurse, backup);
     network.runSessions(worker, dayNurse, nightNurse);
     network.runFor(10 * Micros.DAY);
+    network.runSessions(dayNurse, nightNurse);
 
-    assertThat(readEntries(dayNurse)).isEmpty();
+    assertThat(listKinds(dayNurse))
+        .containsExactly(InboxEntry.Kind.GAP, InboxEntry.Kind.QUARANTINED);
+    assertThat(listKinds(nightNurse))
+        .containsExactly(InboxEntry.Kind.GAP, InboxEntry.Kind.QUARANTINED);
+  }
+
+  @Test
+  void copyFromTheSenderReplacesTheRestoredNote() {
+    restoreWithHeldBackNote();
+
+    network.runSessions(worker, dayNurse);
+    dayNurse.boot();
+    network.runFor(10 * Micros.DAY);
+
+    assertThat(readEntries(dayNurse)).containsExactly("first", "second");
+    assertThat(listKinds(dayNurse)).containsOnly(InboxEntry.Kind.MESSAGE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void entryOfAColleagueReplacesTheRestoredNote(boolean deleted) {
+    restoreWithHeldBackNote();
+    network.runSessions(worker, nightNurse);
+    if (deleted) {
+      nightNurse.call(services -> services.messages().getInbox().deleteEntry(2));
+    }
+
+    network.runSessions(nightNurse, dayNurse);
+    network.runFor(10 * Micros.DAY);
+
+    assertThat(listKinds(dayNurse))
+        .containsExactly(
+            InboxEntry.Kind.MESSAGE, deleted ? InboxEntry.Kind.DELETED : InboxEntry.Kind.MESSAGE);
+    assertThat(countContents(dayNurse)).isEqualTo(deleted ? 1 : 2);
+  }
+
+  @Test
+  void restoredNoteSurvivesARestartAndASecondRestore() {
+    restoreWithHeldBackNote();
+    dayNurse.boot();
+    fenceDevice(dayNurse);
+
+    network.runFor(6 * Micros.DAY);
+    assertThat(listKinds(dayNurse)).isEmpty();
+    network.runFor(2 * Micros.DAY);
+
+    assertThat(listKinds(dayNurse))
+        .containsExactly(InboxEntry.Kind.GAP, InboxEntry.Kind.QUARANTINED);
+  }
+
+  @Test
+  void restoredNoteReplacesTheGapThatItsSuccessorReleased() {
+    sendNote(worker, "first", Priority.ROUTINE, Micros.DAY);
+    discardSpareTokens(copy -> true);
+    sendNote(worker, "second", Priority.ROUTINE, Micros.DAY);
+    network.runSessions(worker, carrier, dayNurse);
+    fenceDevice(dayNurse);
+    discardSpareTokens(copy -> copy.getSequence() == 2);
+    sendNote("third");
+    network.runSessions(worker, secondCarrier, dayNurse);
+
+    network.runFor(3 * Micros.DAY);
+
+    assertThat(readEntries(dayNurse)).containsExactly("GAP 1-1", "GAP 2-2", "third", "second+");
+    assertThat(listKinds(dayNurse)).endsWith(InboxEntry.Kind.MESSAGE, InboxEntry.Kind.QUARANTINED);
+  }
+
+  @Test
+  void removedMemberErasesTheRestoredNote() {
+    restoreWithHeldBackNote();
+    assertThat(countContents(dayNurse)).isEqualTo(1);
+
+    removeMember(dayNurse, dayNurse);
+    network.runFor(Micros.MINUTE);
+
+    assertThat(countContents(dayNurse)).isZero();
+    network.runFor(10 * Micros.DAY);
+    assertThat(listKinds(dayNurse)).isEmpty();
+  }
+
+  @Test
+  void fenceReportsTheSenderOfADroppedPersonalNote() {
+    TestApp.sendNote(worker, dayNurse, "first");
+    discardSpareTokens(copy -> true);
+    TestApp.sendNote(worker, dayNurse, "second");
+    network.runSessions(worker, carrier, dayNurse);
+
+    fenceDevice(dayNurse);
+
+    List<DamageLog.Entry> entries =
+        dayNurse.read(services -> new DamageLog(Internals.getKernel(services)).readEntries(0, 10));
+    assertThat(entries)
+        .extracting(DamageLog.Entry::item)
+        .contains(new DamagedItem(DamagedItem.Kind.DROPPED_NOTES, worker.getDeviceId(), false));
+    assertThat(countContents(dayNurse)).isZero();
+  }
+
+  private static List<InboxEntry.Kind> listKinds(TestDevice member) {
+    return TestApp.readInbox(member).stream().map(InboxEntry::kind).toList();
+  }
+
+  private static int countContents(TestDevice member) {
+    List<byte[]> keys = new ArrayList<>();
+    member.getStore().scan(MessageTables.INBOX_CONTENT, (key, row) -> keys.add(key));
+    return keys.size();
+  }
+
+  private static void fenceDevice(TestDevice device) {
+    device.getCounter().write(CommitCounter.LOST);
+    device.boot();
+  }
+
+  private void restoreWithHeldBackNote() {
+    backUpWithHeldBackNote();
+    fenceDevice(dayNurse);
+    assertThat(Inbox.readHeldBackIds(dayNurse.getStore())).isEmpty();
   }
 
   private MemoryStore backUpWithHeldBackNote() {

@@ -63,8 +63,9 @@ public record InboxEntry(
     /** A note whose content was destroyed by flash damage, here or at its sender. */
     DAMAGED,
     /**
-     * A note from a handset that is revoked, or whose revocation this device may have forgotten. If
-     * a person accepts it, it is appended again as a message.
+     * A note from a handset that is revoked, or whose revocation this device may have forgotten, or
+     * the last copy of a facility note that was held back at a fence. If a person accepts it, it is
+     * appended again as a message.
      */
     QUARANTINED,
     /** Notes that another member of the facility has shown, and that this one lacked. */

@@ -20,6 +20,12 @@ record ArrivedNote(
   private static final int HEADER_TAG = 3;
   private static final int ARRIVED_TAG = 4;
   private static final int AGE_TAG = 5;
+  private static final int RESTORED_TAG = 6;
+
+  /** Returns whether {@code row} belongs to {@link RestoredNotes}. */
+  static boolean isRestored(byte[] row) {
+    return new FieldReader(row).getBoolean(RESTORED_TAG);
+  }
 
   static ArrivedNote decode(byte[] row) {
     FieldReader fields = new FieldReader(row);
@@ -32,13 +38,20 @@ record ArrivedNote(
   }
 
   byte[] encode() {
+    return writeFields().toByteArray();
+  }
+
+  byte[] encodeAsRestored() {
+    return writeFields().writeBoolean(RESTORED_TAG, true).toByteArray();
+  }
+
+  private FieldWriter writeFields() {
     return new FieldWriter()
         .writeLong(SEALED_ID_TAG, sealedId)
         .writeLong(MESSAGE_ID_TAG, messageId)
         .writeBytes(HEADER_TAG, header.write(new ByteWriter()).toByteArray())
         .writeVarint(ARRIVED_TAG, arrivedMicros)
-        .writeBytes(AGE_TAG, arrivalAge.write(new ByteWriter()).toByteArray())
-        .toByteArray();
+        .writeBytes(AGE_TAG, arrivalAge.write(new ByteWriter()).toByteArray());
   }
 
   byte[] encodeKey() {

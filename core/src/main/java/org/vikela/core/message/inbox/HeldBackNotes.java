@@ -10,6 +10,8 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongBiFunction;
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.DamagedItem;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.LostRows;
@@ -17,6 +19,7 @@ import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.NoteEvent;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.message.note.Correspondents;
 import org.vikela.core.message.note.EpochStream;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.NoteHeader;
@@ -37,8 +40,11 @@ final class HeldBackNotes {
   private final Set<Long> sealedIds = new HashSet<>();
   private int heapBytes;
 
-  /** Fencing drops the notes, as they may have been shown already. Their senders keep a copy. */
-  HeldBackNotes(Kernel kernel) {
+  /**
+   * Fencing removes the notes, as they may have been shown already. It passes those of a facility
+   * to {@code restored}, and reports the senders of the others.
+   */
+  HeldBackNotes(Kernel kernel, Membership membership, RestoredNotes restored) {
     transaction = kernel.getTransaction();
     LostRows lostRows = transaction.getLostRows();
     // Content that belongs to no entry would yield a receipt once its gap is released.
@@ -46,13 +52,21 @@ final class HeldBackNotes {
         .listKeys(MessageTables.HELD_BACK)
         .forEach(key -> transaction.delete(MessageTables.INBOX_CONTENT, key));
     boolean contentLost = lostRows.affectsAny(MessageTables.INBOX_CONTENT);
-    for (ArrivedNote note : readNotes(transaction.getCommitted())) {
+    for (ArrivedNote note : readNotes(transaction.getCommitted(), false)) {
       kernel.getClock().observeStamp(note.arrivedMicros());
       indexNote(note);
-      if (kernel.isFencedAtBoot()) {
+      StreamId stream = note.header().stream();
+      boolean damaged =
+          contentLost && transaction.get(MessageTables.INBOX_CONTENT, note.encodeKey()) == null;
+      boolean forFacility = stream.destination() != membership.getSelf().index();
+      if (kernel.isFencedAtBoot() && forFacility && !damaged && restored.hasRoom()) {
+        removeNote(note);
+        restored.addNote(note);
+      } else if (kernel.isFencedAtBoot()) {
         discardNote(note);
-      } else if (contentLost
-          && transaction.get(MessageTables.INBOX_CONTENT, note.encodeKey()) == null) {
+        Member sender = Correspondents.describeMember(membership, stream.sender());
+        lostRows.reportItem(DamagedItem.Kind.DROPPED_NOTES, sender.enrolment().deviceId(), false);
+      } else if (damaged) {
         removeNote(note);
         lostRows.reportItem(
             DamagedItem.Kind.HELD_BACK_NOTE, MessageIds.format(note.messageId()), true);
@@ -60,9 +74,15 @@ final class HeldBackNotes {
     }
   }
 
-  static List<ArrivedNote> readNotes(StoreReader store) {
+  static List<ArrivedNote> readNotes(StoreReader store, boolean restored) {
     List<ArrivedNote> notes = new ArrayList<>();
-    store.scan(MessageTables.HELD_BACK, (key, row) -> notes.add(ArrivedNote.decode(row)));
+    store.scan(
+        MessageTables.HELD_BACK,
+        (key, row) -> {
+          if (ArrivedNote.isRestored(row) == restored) {
+            notes.add(ArrivedNote.decode(row));
+          }
+        });
     return notes;
   }
 

@@ -23,6 +23,7 @@ import org.vikela.core.message.cursor.CursorPublisher;
 import org.vikela.core.message.facility.ChangeLog;
 import org.vikela.core.message.note.CancelledRanges;
 import org.vikela.core.message.note.EpochStream;
+import org.vikela.core.message.note.GracePeriod;
 import org.vikela.core.message.note.HeaderExtension;
 import org.vikela.core.message.note.NoteCipher;
 import org.vikela.core.message.note.NoteEnvelope;
@@ -61,6 +62,7 @@ public final class Inbox {
   private final NoteCipher cipher;
   private final InboxLog log;
   private final HeldBackNotes heldBack;
+  private final RestoredNotes restored;
   private final CursorPublisher publisher;
   private final ReceiptStore receipts;
   private final PredecessorProofs proofs;
@@ -95,7 +97,12 @@ public final class Inbox {
     transaction = kernel.getTransaction();
     corrections = new ExpiryCorrections(transaction);
     log = new InboxLog(kernel, membership, changeLog);
-    heldBack = new HeldBackNotes(kernel);
+    restored = log.getRestoredNotes();
+    heldBack = new HeldBackNotes(kernel, membership, restored);
+    // Damage of unknown extent can revive the held-back row of a note that has an entry.
+    restored.listNotes().stream()
+        .filter(note -> log.getFacilityNotes().findNote(note.messageId()) != null)
+        .forEach(note -> restored.removeNote(note.encodeKey()));
     appender =
         new StreamAppender(
             kernel, membership.getSelf().index(), log, heldBack, this::onNoteAppended);
@@ -104,18 +111,18 @@ public final class Inbox {
     kernel.addAgeListener(() -> scheduleRelease(0));
     membership.addListener(
         member -> {
-          if (member.isFacility() && heldBack.getCount() > 0) {
+          if (member.isFacility() && hasUnreleasedNotes()) {
             scheduleRelease(0);
           }
         });
-    if (heldBack.getCount() > 0) {
+    if (hasUnreleasedNotes()) {
       kernel.requestAnchors();
       scheduleRelease(0);
     }
   }
 
   public static List<Long> readHeldBackIds(StoreReader store) {
-    return HeldBackNotes.readNotes(store).stream()
+    return HeldBackNotes.readNotes(store, false).stream()
         .map(ArrivedNote::sealedId)
         .collect(Collectors.toList());
   }
@@ -217,7 +224,7 @@ public final class Inbox {
 
   private boolean acceptNote(SealedNote sealed, Member sender, Age age, int tokenGiver) {
     NoteHeader header = sealed.header();
-    if (header.sequence() < appender.readCursor(header.getSource(), header.firstSequence())) {
+    if (isBelowCursor(header)) {
       acceptBelowCursor(sealed, sender, age);
       return true;
     }
@@ -330,7 +337,36 @@ public final class Inbox {
 
   private void releaseGaps() {
     nextReleaseMicros = Long.MAX_VALUE;
+    restored.listNotes().forEach(this::releaseRestoredNote);
     releaseNotes(heldBack::listFirstNotes);
+  }
+
+  private boolean hasUnreleasedNotes() {
+    return heldBack.getCount() > 0 || !restored.isEmpty();
+  }
+
+  /** Appends {@code note} as quarantined once no sender or carrier can bring another copy. */
+  private void releaseRestoredNote(ArrivedNote note) {
+    NoteHeader header = note.header();
+    long lifetimeMicros = header.getLifetimeSeconds() * Micros.SECOND;
+    long remainingMicros =
+        lifetimeMicros
+            + GracePeriod.computeMicros(lifetimeMicros)
+            - note.getAge(clock).minimumMicros();
+    long waitMicros = Math.max(remainingMicros, computeWaitMicros(note));
+    if (isFormerMember(header.stream())) {
+      restored.eraseNote(note);
+    } else if (waitMicros > 0) {
+      scheduleRelease(waitMicros);
+    } else if (isBelowCursor(header)) {
+      appender.appendNote(note);
+    } else {
+      appendAfterPredecessors(note);
+    }
+  }
+
+  private boolean isBelowCursor(NoteHeader header) {
+    return header.sequence() < appender.readCursor(header.getSource(), header.firstSequence());
   }
 
   /** A former member's receipt would report a note as delivered that no member has. */

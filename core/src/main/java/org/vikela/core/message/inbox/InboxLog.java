@@ -40,6 +40,7 @@ public final class InboxLog {
   private final Membership membership;
   private final InboxRows rows;
   private final InboxContents contents;
+  private final RestoredNotes restored;
   private final InboxView view;
   private final InboxEditor editor;
   private final Forwarders forwarders;
@@ -58,6 +59,7 @@ public final class InboxLog {
             membership.getSelf().index(),
             row -> recordChange(changeLog, row));
     contents = new InboxContents(transaction);
+    restored = new RestoredNotes(kernel);
     view = new InboxView(kernel.getIncarnation(), membership, rows, contents);
     forwarders = new Forwarders(transaction, contents, membership, changeLog);
     editor = new InboxEditor(kernel, membership, rows, contents, view, forwarders);
@@ -83,6 +85,10 @@ public final class InboxLog {
 
   InboxContents getContents() {
     return contents;
+  }
+
+  RestoredNotes getRestoredNotes() {
+    return restored;
   }
 
   public InboxView getView() {
@@ -226,14 +232,16 @@ public final class InboxLog {
 
   /** Returns whether the note in a position is held back, is in the inbox or has a tombstone. */
   boolean hasArrived(EpochStream source, long sequence) {
-    return contents.containsKey(source.encodeNoteKey(sequence));
+    byte[] key = source.encodeNoteKey(sequence);
+    return contents.containsKey(key) && !restored.containsKey(key);
   }
 
   void saveContent(NoteHeader header, NoteCipher.Plaintext plaintext) {
     ByteWriter row = new ByteWriter(ReceiptHash.RECEIPT_BYTES + plaintext.encoded().length);
+    byte[] key = header.getSource().encodeNoteKey(header.sequence());
+    restored.removeNote(key);
     contents.saveContent(
-        header.getSource().encodeNoteKey(header.sequence()),
-        row.writeRaw(plaintext.receipt()).writeRaw(plaintext.encoded()).toByteArray());
+        key, row.writeRaw(plaintext.receipt()).writeRaw(plaintext.encoded()).toByteArray());
   }
 
   /**
@@ -241,7 +249,8 @@ public final class InboxLog {
    * did, and empty if damage destroyed it.
    */
   byte @Nullable [] findReceipt(NoteHeader header) {
-    return contents.findReceipt(header.getSource().encodeNoteKey(header.sequence()));
+    byte[] key = header.getSource().encodeNoteKey(header.sequence());
+    return restored.containsKey(key) ? null : contents.findReceipt(key);
   }
 
   /** Appends a note whose content is saved; a {@code recovered} one follows its placeholder. */
@@ -251,8 +260,10 @@ public final class InboxLog {
     boolean revocationForgotten = membership.getVersion() < kernel.getRevocationVersion();
     Member handset =
         membership.findHandset(header.stream().sender(), header.stream().senderIncarnation());
+    boolean wasRestored = restored.removeNote(note.encodeKey());
     boolean quarantined =
-        status == SenderStatus.REVOKED
+        wasRestored
+            || status == SenderStatus.REVOKED
             || (handset != null && membership.getWithdrawnHandsets().isRevocationForgotten(handset))
             || (status == SenderStatus.UNVERIFIED && revocationForgotten);
     appendNote(
@@ -273,7 +284,7 @@ public final class InboxLog {
    * Appends another member's note with the result of its {@link #readContent}, or its tombstone.
    */
   void appendReplica(InboxReplica replica, byte @Nullable [] content, boolean recovered) {
-
+    restored.removeNote(replica.encodeContentKey());
     if (replica.isTombstone()) {
       if (hasArrived(replica.source(), replica.sequence())) {
         kernel.getTransaction().requireErasure();

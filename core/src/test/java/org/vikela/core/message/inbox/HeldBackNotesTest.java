@@ -18,7 +18,12 @@ class HeldBackNotesTest {
   private final HeldBackNotes notes =
       new TestNetwork(1)
           .getDevice(0)
-          .read(services -> new HeldBackNotes(Internals.getKernel(services)));
+          .read(
+              services ->
+                  new HeldBackNotes(
+                      Internals.getKernel(services),
+                      services.membership(),
+                      new RestoredNotes(Internals.getKernel(services))));
 
   @Test
   void eachStreamStopsAtFourFifthsOfTheFreeSpaceAndTheTotalIsBounded() {

@@ -14,5 +14,8 @@ before it replaces or withdraws it, so the next version has labels everywhere, a
 its next version is published. Only the direct predecessor counts: counting every lost ancestor would remove a
 programme's labels for good, so a later return to a lost file's version number is not detected.
 
+**No fix is possible for that return.** A device has only the lost file's name, size and hashes, and a submission names
+no hash. So a lost version 1 and a lost version 0 look the same, and only the first makes today's labels false.
+
 **Test.** The tests of `AnswersTest` with `WithoutAContentKey` in their names. That of a return to a lost version is
 expected to fail.

@@ -77,6 +77,30 @@ class AnswersTest {
   @RegisterExtension final TestProgram program = new TestProgram();
 
   @Test
+  void choiceThatIsAHyphenInEveryLanguageIsShownAsOne() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    clinic.publishFile("referral.xml", FORM.replace("Fits", "-").getBytes(UTF_8));
+
+    assertThat(readLines(clinic, "/v1/messages/" + sendXml(clinic, SUBMISSION) + "/answers"))
+        .contains(" Danger signs: Fever, -, x");
+  }
+
+  @Test
+  void tableListHasTheHeadingOfItsGeneratedNote() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    String page = "<page><generated_table_list_label_2/>";
+    String note = "<input ref='generated_table_list_label_2'><label>Mother</label></input>";
+    clinic.publishFile(
+        "referral.xml",
+        FORM.replace("<page>", page).replace("<select1 ", note + "<select1 ").getBytes(UTF_8));
+
+    String messageId = sendXml(clinic, SUBMISSION.replace("<page>", page));
+
+    assertThat(readLines(clinic, "/v1/messages/" + messageId + "/answers"))
+        .startsWith("Mother", " Transport: On foot");
+  }
+
+  @Test
   void answersHaveTheFormsLabelsInTheRequestedLanguage() throws Exception {
     TestNode clinic = program.startNode("clinic");
     String path = "/v1/messages/" + sendXml(clinic, SUBMISSION) + "/answers";

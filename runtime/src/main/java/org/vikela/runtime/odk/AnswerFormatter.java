@@ -67,6 +67,9 @@ record AnswerFormatter(Element root, FormLabels labels, String language) {
       Element element, String path, int repeatNumber, int depth) {
     Control control = getControl(path);
     Optional<String> label = findLabel(control, element, path);
+    if (!label.isPresent()) {
+      label = findTableListLabel(element, path);
+    }
     String title =
         label.orElse(element.getLocalName()) + (repeatNumber > 0 ? " " + repeatNumber : "");
     List<Answers.Item> items = new ArrayList<>();
@@ -91,6 +94,18 @@ record AnswerFormatter(Element root, FormLabels labels, String language) {
       items.addAll(members);
     }
     return items;
+  }
+
+  /** XLSForm converters move the label of a table-list group to a note inside it. */
+  private Optional<String> findTableListLabel(Element group, String groupPath) {
+    return Xml.listChildren(group)
+        .filter(child -> child.getLocalName().startsWith("generated_table_list_label_"))
+        .findFirst()
+        .flatMap(
+            note -> {
+              String path = groupPath + "/" + note.getLocalName();
+              return findLabel(getControl(path), note, path);
+            });
   }
 
   private Control getControl(String path) {

@@ -93,17 +93,29 @@ final class FormLabels {
   Optional<String> findChoiceText(Control control, String value, String language) {
     Itemset itemset = control.itemset;
     if (itemset == null) {
-      return findText(control.choices.get(value), language);
+      return findChoiceLabel(control.choices.get(value), language);
     }
     Set<String> texts = new HashSet<>();
     for (List<String> item : itemsByInstance.getOrDefault(itemset.instanceId(), List.of())) {
       if (getField(item, itemset.valueField()).equals(value)) {
         Label field = itemset.labelField();
-        findText(new Label(getField(item, field.text()), field.translated()), language)
+        findChoiceLabel(new Label(getField(item, field.text()), field.translated()), language)
             .ifPresent(texts::add);
       }
     }
     return texts.size() == 1 ? texts.stream().findFirst() : Optional.empty();
+  }
+
+  /** A hyphen in every language is no missing translation, but a choice such as a test's "-". */
+  private Optional<String> findChoiceLabel(@Nullable Label label, String language) {
+    Optional<String> text = findText(label, language);
+    if (text.isPresent() || label == null || !label.translated()) {
+      return text;
+    }
+    return textsByLanguage.values().stream()
+        .map(texts -> texts.getOrDefault(label.text(), ""))
+        .filter(translation -> !translation.isEmpty())
+        .findFirst();
   }
 
   /** Returns a superset of the results of {@link #findChoiceText} in every language. */

@@ -32,6 +32,17 @@ class InheritanceTest {
   }
 
   @Test
+  void correctionInheritsFromTheWithdrawnTitleOfItsName() {
+    callFiles(publisher, files -> files.withdrawFile(first.id()));
+
+    TestFile corrected = fixture.publishFile(publisher, 100, NAME);
+
+    assertVillages(corrected, "Kisian");
+    assertThat(getListing(publisher, corrected).course()).isEqualTo("Malaria");
+    assertThat(getListing(publisher, first).withdrawal()).isNotNull();
+  }
+
+  @Test
   void newVersionTakesAConcurrentChangeOfTheAssignment() {
     assignFile(otherPublisher, first, "Luanda");
 

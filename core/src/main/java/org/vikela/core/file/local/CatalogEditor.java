@@ -254,12 +254,24 @@ public final class CatalogEditor {
     return options.assignedTo() == null ? null : audiences.toVillageSet(options.assignedTo());
   }
 
-  /** Returns the predecessors, or else the explicitly replaced title, which has ended. */
+  /**
+   * Returns the predecessors, or else the ended titles that are named explicitly or were this
+   * device's last under the name.
+   */
   private List<Predecessor> listInheritanceSources(FileId id, PublishOptions options) {
     List<Predecessor> sources = listPredecessors(id, options);
     if (sources.isEmpty() && options.replaces() != null) {
       Title ended = getTitle(options.replaces());
       ended.getListings().forEach(listing -> sources.add(new Predecessor(ended, listing)));
+    }
+    Title known = catalog.findTitle(id);
+    if (sources.isEmpty() && (known == null || known.getListings().isEmpty())) {
+      for (Title title : catalog.getTitles()) {
+        Listing listing = title.findListing(membership.getSelf().index(), options.name());
+        if (listing != null && listing.replacedBy() == null) {
+          sources.add(new Predecessor(title, listing));
+        }
+      }
     }
     return sources;
   }

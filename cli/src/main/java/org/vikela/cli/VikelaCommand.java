@@ -1,5 +1,6 @@
 package org.vikela.cli;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import org.vikela.cli.analysis.CheckCommand;
@@ -112,9 +113,20 @@ public final class VikelaCommand {
     return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        // Otherwise a text such as "-Vomiting" requests the version, which exits with 0.
+        .setPosixClusteredShortOptionsAllowed(false)
+        .registerConverter(Path.class, VikelaCommand::parsePath)
         .registerConverter(String.class, VikelaCommand::requireDecoded)
         .setParameterExceptionHandler(errorHandler)
         .setExecutionExceptionHandler(errorHandler);
+  }
+
+  /** An unset shell variable must not stand for the working directory. */
+  private static Path parsePath(String argument) {
+    if (argument.isEmpty()) {
+      throw new CommandLine.TypeConversionException("the path is empty");
+    }
+    return Path.of(argument);
   }
 
   /** The JVM puts U+FFFD where it could not decode an argument. */

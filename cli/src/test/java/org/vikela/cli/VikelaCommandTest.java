@@ -20,6 +20,20 @@ class VikelaCommandTest {
 
   @TempDir Path directory;
 
+  @ParameterizedTest
+  @ValueSource(strings = {"-Vomiting", "-high fever"})
+  void textThatStartsLikeTheVersionOrHelpOptionIsAnError(String text) {
+    assertThat(executeCommand("send", "-d", directory.toString(), "--to=clinic", text))
+        .isEqualTo(2);
+    assertThat(errors.toString()).contains(text);
+  }
+
+  @Test
+  void emptyPathIsAnError() {
+    assertThat(executeCommand("publish", "-d", directory.toString(), "")).isEqualTo(2);
+    assertThat(errors.toString()).contains("the path is empty");
+  }
+
   @Test
   void generatesAScenarioAndReplacesItOnlyWithForce() {
     String scenario = directory.toString();

@@ -99,6 +99,21 @@ final class Catalog {
     return resolveTitle(client, title, List.of(Catalog::isLive, Catalog::isWithdrawn));
   }
 
+  /** Returns the live names of {@code title}'s content that the reference does not stand for. */
+  static List<String> listOtherNames(DeviceClient client, Reference title) throws IOException {
+    if (title.name() == null) {
+      return List.of();
+    }
+    return client
+        .getJson("/v1/files")
+        .path("files")
+        .valueStream()
+        .filter(file -> isLive(file) && file.path("sha256").asText().equals(title.sha256()))
+        .map(Catalog::getNameKey)
+        .filter(name -> !name.equals(title.name()))
+        .toList();
+  }
+
   static String getNameKey(JsonNode file) {
     return FileNames.toKey(file.path("name").asText());
   }

@@ -70,7 +70,8 @@ public final class FetchCommand extends ClientCommand {
       printResult(client.getJson("/v1/files"), Catalog::formatCatalog);
       return 0;
     }
-    String path = Catalog.resolveTitle(client, title).getPath();
+    Catalog.Reference reference = Catalog.resolveTitle(client, title);
+    String path = reference.getPath();
     JsonNode file =
         cancel
             ? client.deleteResource(path + "/request")
@@ -83,6 +84,9 @@ public final class FetchCommand extends ClientCommand {
     if (!file.has("content_path")) {
       printResult(file, Catalog::formatFile);
       return 1;
+    }
+    if (reference.name() != null && file.path("sha256").asText().equals(reference.sha256())) {
+      ((ObjectNode) file).put("name", reference.name());
     }
     Path target = selectTarget(client, file);
     Downloads.downloadFile(client, file, target);

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -85,12 +86,25 @@ public final class PublishCommand extends ClientCommand {
           client.patchJson(title.getPath(), options.createLabels().put("name", title.name())),
           Catalog::formatFile);
     } else if (withdrawnTitle != null) {
-      Catalog.Reference title = Catalog.resolveTitle(client, withdrawnTitle);
-      String query =
-          Queries.encodeQuery(Json.createObject().put("name", title.name()).put("reason", reason));
-      printResult(client.deleteResource(title.getPath() + query), Catalog::formatFile);
+      withdrawTitle(client, Catalog.resolveTitle(client, withdrawnTitle));
     }
     return 0;
+  }
+
+  private void withdrawTitle(DeviceClient client, Catalog.Reference title) throws IOException {
+    List<String> otherNames = Catalog.listOtherNames(client, title);
+    if (!otherNames.isEmpty()) {
+      String message =
+          "the content stays published as %s, so its holders are not told; --withdraw %s ends every name"
+              .formatted(otherNames, title.sha256());
+      if (reason != null) {
+        throw new IllegalArgumentException("nothing was withdrawn: by this name, " + message);
+      }
+      printNotice(message);
+    }
+    String query =
+        Queries.encodeQuery(Json.createObject().put("name", title.name()).put("reason", reason));
+    printResult(client.deleteResource(title.getPath() + query), Catalog::formatFile);
   }
 
   private void validateOptions() {
@@ -99,6 +113,10 @@ public final class PublishCommand extends ClientCommand {
     } else if ((name != null || replacedTitle != null)
         && (source == null || Files.isDirectory(source))) {
       throw new IllegalArgumentException("--name and --replaces need one FILE");
+    } else if (source == null && (options.hasLifetime() || options.isReinstating())) {
+      throw new IllegalArgumentException("--ttl and --reinstate need a FILE or DIR");
+    } else if (withdrawnTitle != null && !options.createLabels().isEmpty()) {
+      throw new IllegalArgumentException("--withdraw takes no --course, --language or --assign");
     } else if (reason != null && withdrawnTitle == null) {
       throw new IllegalArgumentException("--reason needs --withdraw");
     } else if (updatedTitle != null && options.createLabels().isEmpty()) {

@@ -31,6 +31,42 @@ class LibraryCommandsTest {
   private final StringWriter output = new StringWriter();
 
   @Test
+  void reasonIsRefusedIfAnotherNameKeepsTheContentLive() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    clinic.publishFile("scan.pdf", new byte[1]);
+    clinic.publishFile("dosage.pdf", new byte[1]);
+
+    assertThat(runCommand("clinic", "publish", "--withdraw=dosage.pdf", "--reason=Wrong"))
+        .isEqualTo(2);
+    assertThat(output.toString()).contains("scan.pdf");
+    assertThat(runCommand("clinic", "publish", "--withdraw=scan.pdf")).isZero();
+    assertThat(output.toString()).contains("dosage.pdf");
+    assertThat(runCommand("clinic", "publish", "--withdraw=dosage.pdf", "--reason=Wrong")).isZero();
+  }
+
+  @Test
+  void optionThatWouldBeIgnoredIsRefused() throws Exception {
+    program.startNode("clinic").publishFile("a.pdf", new byte[1]);
+
+    assertThat(runCommand("clinic", "publish", "--update=a.pdf", "--course=C", "--ttl=9"))
+        .isEqualTo(2);
+    assertThat(runCommand("clinic", "publish", "--withdraw=a.pdf", "--assign=Kisian")).isEqualTo(2);
+  }
+
+  @Test
+  void fetchSavesUnderTheRequestedName() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    clinic.publishFile("adult.pdf", new byte[1]);
+    clinic.publishFile("child.pdf", new byte[1]);
+
+    for (String name : List.of("adult.pdf", "child.pdf")) {
+      runCommand("clinic", "fetch", name, "--output", directory);
+
+      assertThat(output.toString()).contains("Wrote " + directory.resolve(name));
+    }
+  }
+
+  @Test
   void replacesAcceptsTheNameOfAWithdrawnTitle() throws Exception {
     TestNode clinic = program.startNode("clinic");
     writeFile("dosage.pdf", "50 mg");

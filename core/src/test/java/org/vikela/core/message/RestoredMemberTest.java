@@ -11,13 +11,17 @@ import org.vikela.core.Internals;
 import org.vikela.core.kernel.DamageLog;
 import org.vikela.core.kernel.DamagedItem;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.AttachmentList;
+import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.InboxEntry;
+import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.inbox.Inbox;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
 
 /** A member is restored from a backup with a held-back note. */
@@ -120,6 +124,27 @@ class RestoredMemberTest extends FacilityFixture {
 
     assertThat(readEntries(dayNurse)).containsExactly("GAP 1-1", "GAP 2-2", "third", "second+");
     assertThat(listKinds(dayNurse)).endsWith(InboxEntry.Kind.MESSAGE, InboxEntry.Kind.QUARANTINED);
+  }
+
+  @Test
+  void photoOfARestoredNoteOutlivesALongWaitForItsPredecessor() {
+    sendNote(worker, "first", Priority.ROUTINE, 35 * Micros.DAY);
+    discardSpareTokens(copy -> true);
+    NoteRequest request =
+        new NoteRequest(CLINIC, new byte[1], Priority.URGENT, Micros.DAY, "", null)
+            .withAttachments(List.of(TestAttachments.createPhoto("wound.jpg", 20_000)));
+    worker.call(services -> services.messages().send(request));
+    network.runSessions(worker, carrier, dayNurse);
+    fenceDevice(dayNurse);
+
+    network.runFor(36 * Micros.DAY);
+
+    InboxEntry accepted = dayNurse.call(services -> services.messages().getInbox().acceptEntry(2));
+    AttachmentList attachments =
+        dayNurse.read(services -> services.messages().getAttachments().listReceived(accepted));
+    assertThat(attachments.items())
+        .extracting(AttachmentList.Item::state)
+        .containsExactly(AttachmentState.COMPLETE);
   }
 
   @Test

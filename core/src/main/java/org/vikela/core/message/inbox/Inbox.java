@@ -144,6 +144,13 @@ public final class Inbox {
     return heldBack.listNotes().stream().map(ArrivedNote::header).collect(Collectors.toList());
   }
 
+  /** Returns the headers of the held-back notes and the {@link RestoredNotes}. */
+  public List<NoteHeader> listUnreleasedNotes() {
+    List<NoteHeader> headers = new ArrayList<>(listHeldBack());
+    restored.listNotes().forEach(note -> headers.add(note.header()));
+    return headers;
+  }
+
   /**
    * Returns, for each epoch of a sender, the notes that routine notes wait for and those that
    * urgent ones do. The result is cached until the inbox changes.

@@ -66,7 +66,7 @@ final class Sweeper {
     }
     relay.listTopics().forEach(Topic::dropExpired);
     relay.cursorCache().dropExpired();
-    relay.fragments().dropOrphans(relay.inbox().listHeldBack());
+    relay.fragments().dropOrphans(relay.inbox().listUnreleasedNotes());
     relay.shared().fragments().dropExpiredReceipts();
     cipher.dropExpiredContexts();
   }

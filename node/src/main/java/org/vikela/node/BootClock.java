@@ -1,12 +1,14 @@
 package org.vikela.node;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.platform.Reading;
 
@@ -23,6 +25,7 @@ public final class BootClock {
   private final Path uptimeFile;
   private final LongSupplier processMicros;
   private final long bootId;
+  private final boolean continuous;
 
   /** The clock minus {@link #processMicros}. It never decreases. */
   private long offsetMicros;
@@ -45,6 +48,13 @@ public final class BootClock {
         uptimeMicros.isPresent()
             ? readBootId(procDirectory.resolve("sys/kernel/random/boot_id"))
             : Reading.UNKNOWN_BOOT_ID;
+    continuous =
+        bootId != Reading.UNKNOWN_BOOT_ID && isPhysicalMachine(procDirectory.resolve("cpuinfo"));
+  }
+
+  /** Returns whether the clock counts all time, which that of a paused virtual machine may not. */
+  boolean isContinuous() {
+    return continuous;
   }
 
   public long getBootId() {
@@ -73,6 +83,18 @@ public final class BootClock {
       return OptionalLong.of((long) (seconds * Micros.SECOND));
     } catch (IOException | NumberFormatException e) {
       return OptionalLong.empty();
+    }
+  }
+
+  /** Only x86 has the {@code flags} line, so other processors count as virtual. */
+  private static boolean isPhysicalMachine(Path cpuInfoFile) {
+    try (Stream<String> lines = Files.lines(cpuInfoFile)) {
+      return lines
+          .filter(line -> line.startsWith("flags"))
+          .limit(1)
+          .anyMatch(line -> !line.contains("hypervisor"));
+    } catch (IOException | UncheckedIOException e) {
+      return false;
     }
   }
 

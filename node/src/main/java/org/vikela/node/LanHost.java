@@ -36,7 +36,8 @@ record LanHost(NodeSettings settings, BootClock clock, BatteryNotices batteryNot
         System.currentTimeMillis(),
         radio.getRemainingJoules(),
         radio.getMicrosUntilCharge(),
-        clock.getBootId());
+        clock.getBootId(),
+        clock.isContinuous());
   }
 
   @Override

@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.platform.Reading;
 
@@ -18,10 +20,7 @@ class BootClockTest {
 
   @Test
   void countsASuspendThatTheProcessClockMisses() throws IOException {
-    Path bootIdFile =
-        Files.createDirectories(procDirectory.resolve("sys/kernel/random")).resolve("boot_id");
-    Files.writeString(bootIdFile, "3f1c9a52-7b0e-4d11-9c55-0a6b2e8d4f70\n");
-    Files.writeString(procDirectory.resolve("uptime"), "100.25 380.00\n");
+    writeBootFiles();
     BootClock clock = new BootClock(procDirectory, processMicros::get);
     assertThat(clock.getMicros()).isEqualTo(100_250_000);
 
@@ -39,5 +38,23 @@ class BootClockTest {
 
     assertThat(clock.getMicros()).isEqualTo(Micros.MINUTE);
     assertThat(clock.getBootId()).isEqualTo(Reading.UNKNOWN_BOOT_ID);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"flags : fpu vmx, true", "flags : fpu hypervisor vmx, false", "Features : fp, false"})
+  void isContinuousOnlyOnAPhysicalMachine(String cpuInfo, boolean expected) throws IOException {
+    Files.writeString(procDirectory.resolve("cpuinfo"), "processor : 0\n" + cpuInfo + "\n");
+    assertThat(new BootClock(procDirectory, processMicros::get).isContinuous()).isFalse();
+
+    writeBootFiles();
+
+    assertThat(new BootClock(procDirectory, processMicros::get).isContinuous()).isEqualTo(expected);
+  }
+
+  private void writeBootFiles() throws IOException {
+    Path bootIdFile =
+        Files.createDirectories(procDirectory.resolve("sys/kernel/random")).resolve("boot_id");
+    Files.writeString(bootIdFile, "3f1c9a52-7b0e-4d11-9c55-0a6b2e8d4f70\n");
+    Files.writeString(procDirectory.resolve("uptime"), "100.25 380.00\n");
   }
 }

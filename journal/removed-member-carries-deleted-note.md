@@ -8,6 +8,10 @@
 - **Cause:** she takes the note as an ordinary carrier, and a deletion leaves carried copies. Probably
   [routing the note again on a removal](wiped-member-note-not-rerouted.md) exposed this; it was not bisected.
 - **Attempt, reverted:** `NoteIntake` refused to carry a note that the inbox had. No copy stayed, but where she was the sender's
-  only carrier, the referral never reached the facility. That is worse. Discarding the copy at the deletion would cut the same path.
+  only carrier, the referral never reached the facility. That is worse.
+- **Second attempt, reverted:** The deletion discarded the copy. That cut the same path if she deleted before her next contact.
+- **Why both fail:** At the deletion, her state is the same whether or not she is the only path. Delivery needs the bytes, and
+  erasure forbids them. Only a form that she cannot open would serve both, and sealing for the facility's new key changes
+  the id and the receipt that let the copy travel. That was not built.
 - **Tests:** in `FacilityRosterChangeTest`, `removedMemberKeepsNoCopyOfDeletedNote` is expected to fail.
-  `noteReachesFacilityIfRemovedMemberIsItsOnlyCarrier` failed with the attempt.
+  `noteReachesFacilityIfRemovedMemberIsItsOnlyCarrier` failed with each attempt.

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.Replication;
 import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
+import org.vikela.core.testing.TestInbox;
 
 /** A facility closes or loses a member while a second receipt is pending. */
 class FacilityRosterChangeTest extends FacilityFixture {
@@ -93,9 +96,13 @@ class FacilityRosterChangeTest extends FacilityFixture {
         .isZero();
   }
 
-  @Test
-  void noteReachesFacilityIfRemovedMemberIsItsOnlyCarrier() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noteReachesFacilityIfRemovedMemberIsItsOnlyCarrier(boolean deleted) {
     rerouteNoteThroughRemovedMember();
+    if (deleted) {
+      new TestInbox(dayNurse).deleteEntry(1);
+    }
 
     network.runSessions(dayNurse, nightNurse);
 

@@ -92,6 +92,45 @@ class FacilityAttachmentOutcomeTest extends FacilityFixture {
   }
 
   @Test
+  void attachmentOfAColleagueWhoNeverOfferedItWasNeverExpired() {
+    sendReferral();
+    copyTextOnly(worker, nightNurse);
+    network.runSessions(nightNurse, dayNurse, worker);
+    network.runFor(20 * Micros.DAY);
+    assertThat(getReceivedState(nightNurse)).isEqualTo(AttachmentState.PENDING);
+
+    network.runSessions(dayNurse, nightNurse);
+
+    assertThat(getReceivedState(nightNurse)).isEqualTo(AttachmentState.COMPLETE);
+  }
+
+  @Test
+  void attachmentExpiresOnceEveryColleagueLacksIt() {
+    addMember(newNurse);
+    authority.pushRoster(nightNurse);
+    sendReferral();
+    copyTextOnly(worker, nightNurse);
+    network.runFor(4 * Micros.DAY);
+    network.runSessions(dayNurse, nightNurse);
+    assertThat(getReceivedState(nightNurse)).isEqualTo(AttachmentState.PENDING);
+
+    network.runSessions(nightNurse, newNurse);
+
+    assertThat(getReceivedState(nightNurse)).isEqualTo(AttachmentState.EXPIRED);
+  }
+
+  @Test
+  void attachmentOfTheOnlyMemberExpiresWithItsNote() {
+    removeMember(dayNurse, worker, nightNurse);
+    sendReferral();
+    copyTextOnly(worker, nightNurse);
+
+    network.runFor(4 * Micros.DAY);
+
+    assertThat(getReceivedState(nightNurse)).isEqualTo(AttachmentState.EXPIRED);
+  }
+
+  @Test
   void damagedSealedFormsAreRebuiltForTheSecondMember() {
     long messageId = sendReferral();
     network.runSessions(worker, dayNurse);

@@ -14,12 +14,12 @@ import org.vikela.core.testing.TestAttachments;
 class KnownSendingIssuesTest extends FacilityFixture {
   @Test
   @ExpectedToFail(message = "the earlier state of an attachment that arrived")
-  void attachmentOfAColleagueWhoNeverOfferedItWasNeverExpired() {
+  void attachmentOfAColleagueWhoReturnsAfterThirtyDaysWasNeverExpired() {
     TestAttachments.sendReferral(worker, CLINIC, TestAttachments.createPhoto("wound.jpg", 100));
     nightNurse.getStore().setMaxFreeBytes(8 << 20);
     network.runSessions(nightNurse, worker, dayNurse);
     nightNurse.getStore().setMaxFreeBytes(Long.MAX_VALUE);
-    network.runFor(4 * Micros.DAY);
+    network.runFor(34 * Micros.DAY);
     AttachmentState earlierState = TestAttachments.listReceived(nightNurse).get(0).state();
 
     network.runSessions(dayNurse, nightNurse);

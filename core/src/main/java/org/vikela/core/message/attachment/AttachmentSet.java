@@ -28,6 +28,7 @@ final class AttachmentSet {
   private static final int ARRIVED_TAG = 9;
   private static final int REQUESTED_INCARNATION_TAG = 10;
   private static final int ERASED_COMPLETE_TAG = 11;
+  private static final int EXTENDED_TAG = 12;
 
   final int sender;
   final long messageId;
@@ -49,6 +50,9 @@ final class AttachmentSet {
   int erasedCompleteMask;
 
   boolean undeliverable;
+
+  /** Whether {@link #remainingMicros} was set again after the note's expiry. */
+  boolean extended;
 
   /** At the sender, the destination's incarnation in its latest {@link AttachmentRequest}, or 0. */
   long requestedIncarnation;
@@ -82,6 +86,7 @@ final class AttachmentSet {
     set.arrivedMicros = fields.getVarint(ARRIVED_TAG, 0);
     set.requestedIncarnation = fields.getVarint(REQUESTED_INCARNATION_TAG, 0);
     set.erasedCompleteMask = (int) fields.getVarint(ERASED_COMPLETE_TAG, 0);
+    set.extended = fields.getBoolean(EXTENDED_TAG);
     set.linked = fields.getBoolean(LINKED_TAG);
     set.erased = fields.getBoolean(ERASED_TAG);
     set.sharedCopy = fields.getBoolean(SHARED_COPY_TAG);
@@ -99,6 +104,7 @@ final class AttachmentSet {
             .writeVarint(STAMP_TAG, stampMicros)
             .writeLong(REMAINING_TAG, remainingMicros)
             .writeVarint(ARRIVED_TAG, arrivedMicros)
+            .writeBoolean(EXTENDED_TAG, extended)
             .writeBoolean(LINKED_TAG, linked)
             .writeBoolean(ERASED_TAG, erased)
             .writeBoolean(SHARED_COPY_TAG, sharedCopy)
@@ -147,6 +153,7 @@ final class AttachmentSet {
   void setRemainingMicros(DeviceClock clock, long micros) {
     stampMicros = clock.getAgeMicros();
     remainingMicros = micros;
+    extended = false;
   }
 
   /**
@@ -154,6 +161,11 @@ final class AttachmentSet {
    */
   long getRemainingMicros(DeviceClock clock) {
     return remainingMicros - clock.getAgeSince(stampMicros).minimumMicros();
+  }
+
+  /** Returns a lower bound on the time since the note's expiry. */
+  long getExpiredMicros(DeviceClock clock) {
+    return (extended ? remainingMicros : 0) - getRemainingMicros(clock);
   }
 
   /** Returns whether the sender has added, or will add, an attachment that has no slot yet. */

@@ -20,19 +20,21 @@ import org.vikela.core.message.api.InboxEntry;
 
 /** The attachments of sent and received notes, and what an app sees of them. */
 public final class Attachments {
-  /** Ends the wait for an expired attachment that another member had, whose disk may be lost. */
+  /** Ends the wait for an expired attachment that an absent member may have. */
   private static final long OFFER_TIMEOUT_MICROS = 30 * Micros.DAY;
 
   private final DeviceClock clock;
   private final int selfIndex;
   private final AttachmentStore store;
   private final SentAttachments sent;
+  private final MemberSyncTimes syncTimes;
 
   public Attachments(Kernel kernel, Membership membership) {
     clock = kernel.getClock();
     selfIndex = membership.getSelf().index();
     store = new AttachmentStore(kernel.getTransaction());
     sent = new SentAttachments(kernel, membership, store);
+    syncTimes = new MemberSyncTimes(kernel, membership);
     new AttachmentRepair(kernel.getTransaction(), clock, store).repairDamage();
   }
 
@@ -116,11 +118,15 @@ public final class Attachments {
 
   /**
    * Erases the attachments of a reply's shared copy, and refuses them from other members. Fragments
-   * that are addressed to this device stay, and wait for the reply itself.
+   * that are addressed to this device, or to a facility other than {@code facility}, stay, and wait
+   * for the reply itself.
    */
-  public void eraseSharedCopy(int sender, long messageId) {
+  public void eraseSharedCopy(int sender, long messageId, int facility) {
     AttachmentSet set = store.findSet(sender, messageId);
-    if (set == null || (!set.erased && set.destination != selfIndex)) {
+    if (set == null
+        || (!set.erased
+            && (set.destination == facility
+                || set.destination == AttachmentSet.UNKNOWN_DESTINATION))) {
       refuseAttachments(sender, messageId);
       AttachmentSet tombstone = Objects.requireNonNull(store.findSet(sender, messageId));
       tombstone.sharedCopy = true;
@@ -151,6 +157,7 @@ public final class Attachments {
       set.slots.clear();
       set.linked = true;
       set.erased = true;
+      set.sharedCopy = false;
       store.saveSet(set);
     }
   }
@@ -183,9 +190,8 @@ public final class Attachments {
     boolean pending = live && set.expectsMoreSlots();
     List<AttachmentList.Item> items = new ArrayList<>();
     for (Slot slot : set.slots.values()) {
-      boolean offered = slot.offered && set.getRemainingMicros(clock) > -OFFER_TIMEOUT_MICROS;
       AttachmentState state =
-          outgoing ? getSentState(set, slot, live) : getReceivedState(slot, live || offered);
+          outgoing ? getSentState(set, slot, live) : getReceivedState(set, slot, live);
       pending |= state == AttachmentState.SAVED || state == AttachmentState.PENDING;
       items.add(
           new AttachmentList.Item(
@@ -219,7 +225,7 @@ public final class Attachments {
     return live ? AttachmentState.SAVED : AttachmentState.EXPIRED_UNCONFIRMED;
   }
 
-  private static AttachmentState getReceivedState(Slot slot, boolean live) {
+  private AttachmentState getReceivedState(AttachmentSet set, Slot slot, boolean live) {
     if (slot.descriptor.isOmitted()) {
       return AttachmentState.TOO_LARGE;
     } else if (slot.isStored()) {
@@ -229,6 +235,13 @@ public final class Attachments {
     } else if (slot.damaged) {
       return AttachmentState.DAMAGED;
     }
-    return live ? AttachmentState.PENDING : AttachmentState.EXPIRED;
+    return live || mayComeFromMember(set, slot) ? AttachmentState.PENDING : AttachmentState.EXPIRED;
+  }
+
+  /** Members copy fragments at any age. */
+  private boolean mayComeFromMember(AttachmentSet set, Slot slot) {
+    return set.getRemainingMicros(clock) > -OFFER_TIMEOUT_MICROS
+        && (slot.offered
+            || syncTimes.lacksSyncWithin(set.destination, set.getExpiredMicros(clock)));
   }
 }

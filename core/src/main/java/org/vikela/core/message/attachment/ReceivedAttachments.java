@@ -63,13 +63,14 @@ public final class ReceivedAttachments {
     return storeFragment(
         AttachmentSet.encodeKey(stream.sender(), fragment.messageId()),
         stream.destination(),
+        false,
         fragment,
         handset == null || handset.revoked());
   }
 
   private FragmentOutcome storeFragment(
-      byte[] key, int destination, Fragment fragment, boolean senderRevoked) {
-    AttachmentSet set = findSetFor(key, destination);
+      byte[] key, int destination, boolean sharedCopy, Fragment fragment, boolean senderRevoked) {
+    AttachmentSet set = sharedCopy ? store.findSet(key) : findSetFor(key, destination);
     if (set == null) {
       set = new AttachmentSet(key, destination);
       set.setRemainingMicros(clock, fragment.ttlSeconds() * Micros.SECOND);
@@ -81,7 +82,8 @@ public final class ReceivedAttachments {
       return set.wasWhole(fragment.position())
           ? FragmentOutcome.DUPLICATE
           : FragmentOutcome.NOTE_DELETED;
-    } else if (set.destination != destination
+    } else if (!sharedCopy
+        && set.destination != destination
         && set.destination != membership.getSelf().index()
         && set.destination != AttachmentSet.UNKNOWN_DESTINATION) {
       return FragmentOutcome.REJECTED;
@@ -121,16 +123,16 @@ public final class ReceivedAttachments {
   }
 
   /**
-   * Finds the set for a note or fragment to {@code destination}. A reply to this device takes over
-   * the set of its shared copy, and ignores that copy's erasure.
+   * Finds the set for a note or fragment to {@code destination}. A reply to this device or to its
+   * facility takes over the set of its shared copy, and ignores that copy's erasure.
    */
   private @Nullable AttachmentSet findSetFor(byte[] key, int destination) {
     AttachmentSet set = store.findSet(key);
-    if (set == null || destination != membership.getSelf().index()) {
-      return set;
-    } else if (set.sharedCopy) {
+    if (set == null || set.sharedCopy) {
       return null;
-    } else if (!set.erased && set.destination != destination) {
+    } else if (!set.erased
+        && set.destination != destination
+        && set.destination != membership.getSelf().index()) {
       set.destination = destination;
       store.saveSet(set);
     }
@@ -174,10 +176,15 @@ public final class ReceivedAttachments {
     return keys;
   }
 
-  /** Returns whether the fragment with {@code key} is absent, and its note was not deleted. */
-  public boolean isNeeded(byte[] key) {
+  /**
+   * Returns whether the fragment with {@code key} is absent, and its note was not deleted. An
+   * erased shared copy counts as deleted only for a fragment of that {@code sharedCopy}.
+   */
+  public boolean isNeeded(byte[] key, boolean sharedCopy) {
     AttachmentSet set = store.findSet(key);
-    return set == null || (!set.erased && exportFragment(key) == null);
+    return set == null
+        || (set.sharedCopy && !sharedCopy)
+        || (!set.erased && exportFragment(key) == null);
   }
 
   /** Returns whether the fragment with {@code key} is stored, and of a note to {@code facility}. */
@@ -206,7 +213,7 @@ public final class ReceivedAttachments {
   public boolean isComplete(AttachmentId id) {
     AttachmentSet set = store.findSet(id.senderIndex(), id.messageId());
     Slot slot = set == null ? null : set.slots.get(id.position());
-    return slot == null ? set != null && set.erased : slot.isStored();
+    return slot == null ? set != null && set.erased && !set.sharedCopy : slot.isStored();
   }
 
   /** Returns whether the attachment with {@code id} is whole, or was when its note was deleted. */
@@ -226,6 +233,11 @@ public final class ReceivedAttachments {
         transaction.requireCommit();
       }
     }
+  }
+
+  /** Records that this member has copied all fragments of {@code facility} from another. */
+  public void recordSync(int facility, int memberIndex) {
+    new MemberSyncTimes(kernel, membership).recordSync(facility, memberIndex);
   }
 
   /** Returns whether the fragment with {@code key} expires later than {@code graceMicros} ago. */
@@ -248,13 +260,15 @@ public final class ReceivedAttachments {
    * Stores another member's {@code fragment} and returns its key, if it is new and {@code sender}
    * signed it.
    */
-  public byte @Nullable [] importFragment(int sender, int facility, Fragment fragment) {
+  public byte @Nullable [] importFragment(
+      int sender, int facility, boolean sharedCopy, Fragment fragment) {
     AttachmentSignature signature = fragment.signature();
     return signature != null
             && signature.isValidFor(membership, sender, fragment)
             && storeFragment(
                     AttachmentSet.encodeKey(sender, fragment.messageId()),
                     facility,
+                    sharedCopy,
                     fragment,
                     false)
                 == FragmentOutcome.STORED
@@ -272,7 +286,25 @@ public final class ReceivedAttachments {
       List<AttachmentDescriptor> descriptors,
       long remainingMicros) {
     byte[] key = AttachmentSet.encodeKey(stream.sender(), messageId);
-    AttachmentSet stored = findSetFor(key, stream.destination());
+    linkSet(key, findSetFor(key, stream.destination()), stream, descriptors, remainingMicros);
+  }
+
+  /** Like {@link #linkNote}, for the copy of a reply that the facility of {@code stream} shares. */
+  public void linkSharedCopy(
+      StreamId stream,
+      long messageId,
+      List<AttachmentDescriptor> descriptors,
+      long remainingMicros) {
+    byte[] key = AttachmentSet.encodeKey(stream.sender(), messageId);
+    linkSet(key, store.findSet(key), stream, descriptors, remainingMicros);
+  }
+
+  private void linkSet(
+      byte[] key,
+      @Nullable AttachmentSet stored,
+      StreamId stream,
+      List<AttachmentDescriptor> descriptors,
+      long remainingMicros) {
     if (stored == null ? descriptors.isEmpty() : stored.linked) {
       return;
     }
@@ -297,6 +329,7 @@ public final class ReceivedAttachments {
     // The set of an own note also gives the outbox its states.
     if (destination != selfIndex && set.sender != selfIndex && set.getRemainingMicros(clock) <= 0) {
       set.setRemainingMicros(clock, COPY_TIMEOUT_MICROS);
+      set.extended = true;
     }
   }
 

@@ -1,7 +1,6 @@
 package org.vikela.core.message.exchange;
 
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,7 +41,7 @@ final class MemberSync {
   private final Set<Feed> requestedFeeds = new HashSet<>();
 
   /** The feeds that are read. One that lacks space or energy ends, so that no item is skipped. */
-  private final Map<Feed, SharedItems> openFeeds = new HashMap<>();
+  private final Map<Feed, SharedItems> openFeeds = new LinkedHashMap<>();
 
   private final Map<Feed, FeedSender> senders = new LinkedHashMap<>();
   private int requestedRosterVersion;
@@ -143,6 +142,12 @@ final class MemberSync {
       }
     }
     return false;
+  }
+
+  void onClosed() {
+    if (session.isComplete()) {
+      openFeeds.forEach((feed, items) -> items.onFeedCompleted(feed.facility(), peerIndex));
+    }
   }
 
   long getBacklogBytes() {

@@ -163,6 +163,7 @@ final class PeerExchange implements Conversation {
       protocol.getHandovers().onSessionClosed(handover, senders != null && session.isComplete());
     }
     receiver.onClosed(settlement);
+    memberSync.onClosed();
     if (senders != null) {
       senders.transfers().onClosed(settlement);
       senders.topics().forEach(RumorExchange::onClosed);

@@ -31,4 +31,7 @@ public interface SharedItems {
 
   /** Stores another member's item, and returns false if that must wait for a later session. */
   boolean importItem(int facility, byte[] item);
+
+  /** Called when a session has ended in which {@code memberIndex} had no more items to send. */
+  default void onFeedCompleted(int facility, int memberIndex) {}
 }

@@ -55,6 +55,10 @@ final class SharedFragments implements SharedItems {
           reader.readRaw(ReceivedAttachments.KEY_BYTES),
           reader.readRaw(reader.hasRemaining() ? ReceiptHash.RECEIPT_BYTES : 0));
     }
+
+    boolean isOfSharedCopy() {
+      return receipt.length == 0;
+    }
   }
 
   private final Transaction transaction;
@@ -188,15 +192,22 @@ final class SharedFragments implements SharedItems {
     confirmIfReplicated(facility, summary);
     AttachmentId id = ReceivedAttachments.decodeKey(summary.fragmentKey);
     // A sender that has joined the facility has its fragments without ever importing them.
-    if (id.senderIndex() == membership.getSelf().index()
+    // So has a member with another facility's shared copy of the note.
+    if ((id.senderIndex() == membership.getSelf().index()
+            || new ReplyRows(transaction).findReply(id.messageId()) != null)
         && fragments.isStoredFor(facility, summary.fragmentKey)) {
       recordFragment(facility, summary.fragmentKey, summary.receipt, false);
     }
-    boolean needed = fragments.isNeeded(summary.fragmentKey);
+    boolean needed = fragments.isNeeded(summary.fragmentKey, summary.isOfSharedCopy());
     if (needed && summary.complete) {
       fragments.recordOffer(id);
     }
     return needed;
+  }
+
+  @Override
+  public void onFeedCompleted(int facility, int memberIndex) {
+    fragments.recordSync(facility, memberIndex);
   }
 
   @Override
@@ -219,7 +230,8 @@ final class SharedFragments implements SharedItems {
     if (fragments.isSignerUnknown(sender, fragment)) {
       return false;
     }
-    byte[] fragmentKey = fragments.importFragment(sender, facility, fragment);
+    byte[] fragmentKey =
+        fragments.importFragment(sender, facility, summary.isOfSharedCopy(), fragment);
     if (fragmentKey != null) {
       recordFragment(facility, fragmentKey, summary.receipt, true);
       // If the other member has all of it, a second receipt follows instead.

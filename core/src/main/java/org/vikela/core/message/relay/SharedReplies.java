@@ -187,7 +187,7 @@ public final class SharedReplies implements SharedItems {
     Member signer = reply.findSigner(membership);
     if (signer != null && reply.isSignedBy(membership.getKeys(signer))) {
       NoteContent content = reply.decodeBody(membership, inbox.getView(), null).content();
-      fragments.linkNote(
+      fragments.linkSharedCopy(
           new StreamId(reply.sender(), 0, facility, 0),
           reply.messageId(),
           content.attachments(),
@@ -276,7 +276,7 @@ public final class SharedReplies implements SharedItems {
     if (reply.hasAttachments()
         && outbox.findContent(reply.messageId()) == null
         && !inbox.hasNote(reply.sender(), reply.messageId())) {
-      attachments.eraseSharedCopy(reply.sender(), reply.messageId());
+      attachments.eraseSharedCopy(reply.sender(), reply.messageId(), reply.facility());
     }
   }
 }

@@ -4,10 +4,12 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.vikela.core.file.FileInspector;
 import org.vikela.core.file.model.StoredFile;
 import org.vikela.core.message.MessageInspector;
+import org.vikela.core.message.api.CopyHeader;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.StoredCopy;
 import org.vikela.core.platform.StoreReader;
@@ -40,11 +42,23 @@ public final class InspectCommand implements Callable<Integer> {
     try (ReadOnlyStore recovered =
         new DataDirectory(dataDirectory).openReadOnlyStore(JdbcConnection.PORTS)) {
       StoreReader store = recovered.getReader();
+      Map<Long, CopyHeader> headers = MessageInspector.readHeaders(store);
       for (StoredCopy copy : MessageInspector.listCopies(store)) {
-        messages
-            .addObject()
-            .put("message_id", MessageIds.format(copy.messageId()))
-            .put("tokens", copy.tokenCount());
+        ObjectNode message =
+            messages
+                .addObject()
+                .put("message_id", MessageIds.format(copy.messageId()))
+                .put("tokens", copy.tokenCount());
+        CopyHeader header = headers.get(copy.messageId());
+        if (header != null) {
+          message
+              .putObject("header")
+              .put("sender_index", header.senderIndex())
+              .put("incarnation", header.senderIncarnation())
+              .put("destination_index", header.destinationIndex())
+              .put("sequence", header.sequence())
+              .put("fragment", header.fragment());
+        }
       }
       for (StoredFile file : FileInspector.listFiles(store)) {
         files

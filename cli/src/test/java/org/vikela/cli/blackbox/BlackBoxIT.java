@@ -25,6 +25,10 @@ import picocli.CommandLine;
 /** The promises as HTTP clients see them, while devices and replayers get SIGKILL and SIGSTOP. */
 class BlackBoxIT {
   private static final String RECORD_FILE_NAME = "record.jsonl";
+
+  /** What remains of the load of 28 s when a replacement on an idle machine first answers. */
+  private static final long REPLACEMENT_LOAD_MILLIS = 15_000;
+
   private static final List<String> REQUIRED_STATISTICS =
       List.of(
           "notes_delivered",
@@ -71,7 +75,7 @@ class BlackBoxIT {
             "notes_undeliverable",
             "streams_resumed",
             "snapshots_of_some_devices");
-    // However long the replacement takes to start, the load continues until its effects show.
+    // However long the replacement takes to start, it gets REPLACEMENT_LOAD_MILLIS of load.
     LoadPeriod period = new LoadPeriod(surviving, 2);
     period.setMinEndMillis(Long.MAX_VALUE);
 
@@ -90,9 +94,8 @@ class BlackBoxIT {
           .forever()
           .pollInterval(Duration.ofSeconds(1))
           .ignoreException(NoSuchFileException.class)
-          .until(
-              () -> runs.stream().anyMatch(Future::isDone) || hasStatistics(recordFiles, required));
-      period.setMinEndMillis(System.currentTimeMillis());
+          .until(() -> runs.stream().anyMatch(Future::isDone) || hasInboxRead(recordFiles.get(1)));
+      period.setMinEndMillis(System.currentTimeMillis() + REPLACEMENT_LOAD_MILLIS);
       for (Future<Path> run : runs) {
         run.get();
       }
@@ -103,10 +106,8 @@ class BlackBoxIT {
     assertPromisesHold(recordFiles, required, 2);
   }
 
-  private static boolean hasStatistics(List<Path> recordFiles, List<String> names)
-      throws IOException {
-    RecordValidator validator = new RecordValidator(EventLog.readEvents(recordFiles));
-    return validator.computeStatistics().keySet().containsAll(names);
+  private static boolean hasInboxRead(Path recordFile) throws IOException {
+    return EventLog.readEvents(recordFile).stream().anyMatch(Event.InboxRead.class::isInstance);
   }
 
   private static RunPlan createDeadEndPlan(int hostIndex) {

@@ -43,9 +43,13 @@ final class FlashInspector {
       throw new UncheckedIOException(e);
     }
     Map<String, Integer> tokensByMessageId = new HashMap<>();
+    Map<String, Event.CopyHeader> headersByMessageId = new HashMap<>();
     for (JsonNode copy : json.required("messages")) {
-      tokensByMessageId.merge(
-          copy.required("message_id").asText(), copy.required("tokens").asInt(), Integer::sum);
+      String messageId = copy.required("message_id").asText();
+      tokensByMessageId.merge(messageId, copy.required("tokens").asInt(), Integer::sum);
+      if (copy.has("header")) {
+        headersByMessageId.put(messageId, parseHeader(copy.required("header")));
+      }
     }
     Set<String> completeFiles =
         json.required("files")
@@ -53,6 +57,14 @@ final class FlashInspector {
             .filter(file -> file.required("complete").asBoolean())
             .map(file -> file.required("sha256").asText())
             .collect(Collectors.toSet());
-    return new Event.Flash(tokensByMessageId, completeFiles);
+    return new Event.Flash(tokensByMessageId, headersByMessageId, completeFiles);
+  }
+
+  private static Event.CopyHeader parseHeader(JsonNode header) {
+    return new Event.CopyHeader(
+        header.required("sender_index").asInt(),
+        header.required("incarnation").asLong(),
+        header.required("destination_index").asInt(),
+        header.required("sequence").asLong());
   }
 }

@@ -1,12 +1,14 @@
 package org.vikela.cli.blackbox;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
+import org.vikela.cli.blackbox.log.Event;
 
 /**
- * The time by which one device must report its outcomes. It is measured on the device's clock,
- * which lags the wall clock on a busy machine.
+ * The latest deadline of one device's items; the validator applies each item's own. It is measured
+ * on the device's clock, which lags the wall clock on a busy machine.
  */
 final class OutcomeDeadline {
   /** The devices' clocks at virtual time 0. */
@@ -20,6 +22,7 @@ final class OutcomeDeadline {
   private final String device;
   private long latestTimestampMillis = SCENARIO_START_MILLIS;
   private long untilChargeSeconds;
+  private boolean recoveryEnded;
 
   /** A lower bound of the device's clock at the latest status. */
   private long clockMillis;
@@ -35,7 +38,7 @@ final class OutcomeDeadline {
     return timeMillis;
   }
 
-  /** Reads the status, whose only clock is the countdown to the next charge. */
+  /** Records the status, whose only clock is the countdown to the next charge. */
   boolean hasPassed() throws IOException, InterruptedException {
     RecordingClient.Reply reply =
         context.client().sendRequest(device, "/v1/status", RecordingClient.createRequest());
@@ -43,16 +46,26 @@ final class OutcomeDeadline {
       return false;
     }
     long previousSeconds = untilChargeSeconds;
-    untilChargeSeconds = reply.parseJson().requiredAt("/battery/until_charge_s").asLong();
+    JsonNode status = reply.parseJson();
+    untilChargeSeconds = status.requiredAt("/battery/until_charge_s").asLong();
     long stepMillis = TimeUnit.SECONDS.toMillis(Math.max(0, previousSeconds - untilChargeSeconds));
     clockMillis = Math.max(latestTimestampMillis, clockMillis + stepMillis);
 
     RunPlan plan = context.plan();
     long pacedMillis =
         context.getStartMillis() + (clockMillis - SCENARIO_START_MILLIS) / plan.speed;
+    context
+        .log()
+        .appendEvent(
+            new Event.StatusRead(reply.call(), status.required("epoch").asLong(), pacedMillis));
+    if (!recoveryEnded
+        && pacedMillis - TimeUnit.SECONDS.toMillis(plan.recoverySeconds)
+            >= context.getLoadEndMillis()) {
+      recoveryEnded = true;
+      context.log().appendEvent(new Event.RecoveryEnded(reply.call()));
+    }
     // A lagging device adds its lag to a lifetime, which can then outlast the recovery.
-    return pacedMillis - TimeUnit.SECONDS.toMillis(plan.recoverySeconds)
-            >= context.getLoadEndMillis()
+    return recoveryEnded
         && pacedMillis - EXPIRY_WALL_MILLIS >= context.client().getLastWriteMillis(device);
   }
 }

@@ -1,10 +1,13 @@
 package org.vikela.core.message;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.LostRows;
+import org.vikela.core.message.api.CopyHeader;
 import org.vikela.core.message.api.StoredCopy;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
@@ -26,6 +29,22 @@ public final class MessageInspector {
     }
     Inbox.readHeldBackIds(store).forEach(messageId -> copies.add(new StoredCopy(messageId, 1)));
     return copies;
+  }
+
+  /** Returns the headers of the own and relayed copies, by {@link StoredCopy#messageId}. */
+  public static Map<Long, CopyHeader> readHeaders(StoreReader source) {
+    Map<Long, CopyHeader> headers = new HashMap<>();
+    for (Copy copy : CopyBuffer.readCopies(source)) {
+      headers.put(
+          copy.getMessageId(),
+          new CopyHeader(
+              copy.getSender(),
+              copy.getStream().senderIncarnation(),
+              copy.getDestination(),
+              copy.getSequence(),
+              copy.isFragment()));
+    }
+    return headers;
   }
 
   /** Scans the table of copies or of held-back notes without the rows whose body is lost. */

@@ -37,6 +37,12 @@ public sealed interface Event {
   /** The process of {@code devices} was launched or killed within the interval. */
   record ProcessDown(List<String> devices, long startMillis, long endMillis) implements Event {}
 
+  /** {@code pacedMillis} is a lower bound of the device's clock, converted to wall time. */
+  record StatusRead(Call call, long epoch, long pacedMillis) implements Event {}
+
+  /** The status {@code call} was the first to show a clock past the end of the recovery. */
+  record RecoveryEnded(Call call) implements Event {}
+
   /** The operator may fill the disk of {@code devices} during the run. */
   record DiskMayFill(List<String> devices) implements Event {}
 
@@ -121,8 +127,13 @@ public sealed interface Event {
   /** An error status, or 0 if there was no complete response. */
   record CallFailed(Call call, String request, int status, String detail) implements Event {}
 
-  /** The output of {@code inspect} for one device. */
-  record Flash(Map<String, Integer> tokensByMessageId, Set<String> completeFiles) {}
+  record CopyHeader(int senderIndex, long incarnation, int destinationIndex, long sequence) {}
+
+  /** The output of {@code inspect} for one device. A held-back note has no header. */
+  record Flash(
+      Map<String, Integer> tokensByMessageId,
+      Map<String, CopyHeader> headersByMessageId,
+      Set<String> completeFiles) {}
 
   /** One machine's devices, whose processes were all stopped throughout the interval. */
   record Snapshot(long startMillis, long endMillis, Map<String, Flash> flashByDevice)

@@ -1,7 +1,9 @@
 package org.vikela.cli.blackbox.validator;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -11,6 +13,9 @@ import org.vikela.cli.blackbox.log.Event;
 record AvailabilityRules(ClientRecord record, NoteIndex notes) {
   /** A replayed device refuses a call that has waited four failure timeouts for a step. */
   private static final long STEP_TIMEOUT_MILLIS = 12_000;
+
+  /** The longest pause of a process. */
+  private static final long MAX_FAULT_MILLIS = 6_000;
 
   void checkRules() {
     Map<String, List<Event.InboxRead>> readsByDevice =
@@ -45,7 +50,8 @@ record AvailabilityRules(ClientRecord record, NoteIndex notes) {
 
   /**
    * A slow machine can cause a timeout, and a server may close an idle connection. A refused
-   * connection or a prompt 503 needs a process that is down.
+   * connection or a prompt 503 needs a process that is down, except the 503 of an upload that a
+   * fault interrupted.
    */
   private boolean hasCause(Event.CallFailed failure, List<Event.InboxRead> reads) {
     Event.Call call = failure.call();
@@ -54,14 +60,49 @@ record AvailabilityRules(ClientRecord record, NoteIndex notes) {
       case 0 -> !isRefusedRead(failure) || mayBeDown(call, reads);
       case 503 ->
           durationMillis + ClientRecord.CLOCK_TOLERANCE_MILLIS >= STEP_TIMEOUT_MILLIS
-              // A replayer's failure reboots devices whose processes keep running.
-              || failure.detail().contains("the upload was interrupted")
+              || (isInterruptedUpload(failure) && wasRebootedByFault(call))
               || mayBeDown(call, reads);
       case 507 ->
           record.selectEvents(Event.DiskMayFill.class).stream()
               .anyMatch(disk -> disk.devices().contains(call.device()));
       default -> false;
     };
+  }
+
+  private static boolean isInterruptedUpload(Event.CallFailed failure) {
+    return failure.request().startsWith("POST /v1/files")
+        && failure.detail().contains("the upload was interrupted");
+  }
+
+  /**
+   * A replayer's failure, a pause or a freeze reboots devices whose processes keep running. The
+   * epoch must change across {@code call}, and the device's clock must not have passed the fault.
+   */
+  private boolean wasRebootedByFault(Event.Call call) {
+    List<Event.StatusRead> statuses =
+        record.selectEvents(Event.StatusRead.class).stream()
+            .filter(status -> status.call().device().equals(call.device()))
+            .toList();
+    Optional<Event.StatusRead> before =
+        statuses.stream()
+            .filter(status -> status.call().endMillis() < call.startMillis())
+            .max(Comparator.comparingLong(status -> status.call().endMillis()));
+    Optional<Event.StatusRead> after =
+        statuses.stream()
+            .filter(status -> status.call().startMillis() > call.endMillis())
+            .min(Comparator.comparingLong(status -> status.call().endMillis()));
+    return !before.map(Event.StatusRead::epoch).equals(after.map(Event.StatusRead::epoch))
+        && hasFaultBetween(
+            before.map(Event.StatusRead::pacedMillis).orElse(0L) - MAX_FAULT_MILLIS,
+            call.endMillis());
+  }
+
+  private boolean hasFaultBetween(long startMillis, long endMillis) {
+    return record.selectEvents(Event.FaultInjected.class).stream()
+            .anyMatch(fault -> startMillis <= fault.timeMillis() && fault.timeMillis() <= endMillis)
+        || record.selectEvents(Event.Snapshot.class).stream()
+            .anyMatch(
+                freeze -> startMillis <= freeze.endMillis() && freeze.startMillis() <= endMillis);
   }
 
   /** A note's short timeout can also abort a connection attempt. */

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -59,6 +60,20 @@ final class ClientRecord {
 
   boolean isFinal(Disk disk) {
     return disk.equals(findFinalDisk(disk.device()));
+  }
+
+  Optional<Call> findRecoveryEnd(Disk disk) {
+    return selectEvents(Event.RecoveryEnded.class).stream()
+        .map(Event.RecoveryEnded::call)
+        .filter(call -> findDisk(call).equals(disk))
+        .findFirst();
+  }
+
+  /** Whether {@code call} ended with or after its device's {@link Event.RecoveryEnded}. */
+  boolean isAfterRecovery(Call call) {
+    return findRecoveryEnd(findDisk(call))
+        .filter(end -> end.endMillis() <= call.endMillis())
+        .isPresent();
   }
 
   /** Whether an item first sent at {@code sentMillis} can have expired by {@code seenMillis}. */

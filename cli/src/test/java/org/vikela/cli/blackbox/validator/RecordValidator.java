@@ -29,6 +29,7 @@ public final class RecordValidator {
     new OutboxRules(record, notes).checkRules();
     new SnapshotRules(record, notes, files).checkRules();
     new AvailabilityRules(record, notes).checkRules();
+    new DeadlineRules(record, notes, catalogs).checkRules();
     return record.listViolations();
   }
 

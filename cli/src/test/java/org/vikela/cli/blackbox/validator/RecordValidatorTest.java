@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.vikela.cli.blackbox.log.Event;
+import org.vikela.cli.blackbox.log.Event.CopyHeader;
 import org.vikela.cli.blackbox.log.Event.Epochs;
 import org.vikela.cli.blackbox.log.Event.InboxEntry;
 import org.vikela.cli.blackbox.log.Event.StatedAge;
@@ -63,7 +64,11 @@ class RecordValidatorTest {
             sample ->
                 sample.setTitleTtl(9).setCatalog("a", 20, "expired", "none").setContent(409, ""),
             RecordValidatorTest::loseUnreadDisk,
-            freezeAfterReset(Map.of("id1", 1, "resealed2", 1, "resealed3", 1)),
+            freezeAfterReset(new CopyHeader(0, 0, 1, 3)),
+            interruptUpload(17, 17, 2),
+            // The device's clock stood still until its replayer restarted.
+            interruptUpload(7, 7, 2),
+            resolveAfterRecovery(10, EXPIRED),
             failCall(9, 0, "HttpTimeoutException"),
             failCall(21, 0, REFUSED),
             failCall(9, 0, REFUSED).andThen(killDevice("b", 7)),
@@ -72,6 +77,17 @@ class RecordValidatorTest {
                 .andThen(sample -> sample.addEvent(new Event.DiskMayFill(List.of("b")))));
     assertThat(variations)
         .allSatisfy(variation -> assertThat(findBrokenRules(variation)).isEmpty());
+  }
+
+  @Test
+  void statisticsOmitWhatFollowsTheRecovery() {
+    SampleRecord sample = skipNotesOnNewDisk(new SampleRecord()).setInbox(6, 0, FIRST, GAP);
+    String[] names = {"gaps", "gaps_at_expiry", "streams_resumed", "content_status_200"};
+    assertThat(new RecordValidator(sample.listEvents()).computeStatistics()).containsKeys(names);
+
+    sample.setRecoveryEnd("b", 8).addEvent(new Event.RecoveryEnded(createCall("b", 5)));
+    assertThat(new RecordValidator(sample.listEvents()).computeStatistics())
+        .doesNotContainKeys(names);
   }
 
   @Test
@@ -94,13 +110,46 @@ class RecordValidatorTest {
         .setOutbox(20, "delivered", EXPIRED, "undeliverable");
   }
 
-  private static Consumer<SampleRecord> freezeAfterReset(Map<String, Integer> senderTokens) {
+  /** Note 2 is readdressed, and {@code header} is that of the only candidate for note 3. */
+  private static Consumer<SampleRecord> freezeAfterReset(CopyHeader header) {
+    Event.Flash flash =
+        new Event.Flash(
+            Map.of("id1", 1, "resealed2", 1, "unknown", 1),
+            Map.of("resealed2", new CopyHeader(0, 0, 1, 2), "unknown", header),
+            createSenderFlash(true).completeFiles());
     return sample ->
         loseUnreadDisk(sample)
-            .setSnapshot(
-                9,
-                Map.of("a", new Event.Flash(senderTokens, createSenderFlash(true).completeFiles())))
+            .setSnapshot(9, Map.of("a", flash))
             .setOutbox(10, "saved", "saved", "saved");
+  }
+
+  /** An upload fails at 18 s. The device's epoch was 1 at 17 s. */
+  private static Consumer<SampleRecord> interruptUpload(
+      int faultSeconds, int deviceClockSeconds, long nextEpoch) {
+    return sample ->
+        sample
+            .addStatus("b", 17, 1, deviceClockSeconds)
+            .addEvent(
+                new Event.FaultInjected(
+                    createCall("b", faultSeconds).startMillis(), "KILL_REPLAYER", 1))
+            .addEvent(
+                new Event.CallFailed(
+                    createCall("b", 18),
+                    "POST /v1/files?name=title",
+                    503,
+                    "the upload was interrupted"))
+            .addStatus("b", 19, nextEpoch, 19);
+  }
+
+  /** Note 4 is saved at 21 s, and still pending after the recovery has ended at 29 s. */
+  private static Consumer<SampleRecord> resolveAfterRecovery(int ttlSeconds, String state) {
+    return sample ->
+        sample
+            .setRecoveryEnd("a", 29)
+            .setSend(4, 21, ttlSeconds, true)
+            .addEvent(new Event.NoteSaved(createCall("a", 21), "key4", "id4", 0, 4))
+            .changeOutboxEntry(30, 4, "saved", 4, ttlSeconds)
+            .changeOutboxEntry(39, 4, state, 4, ttlSeconds);
   }
 
   private static Consumer<SampleRecord> failCall(int seconds, int status, String detail) {
@@ -152,7 +201,10 @@ class RecordValidatorTest {
           List.of(
               sample -> sample.setOutbox(6, "saved", "saved"),
               sample -> sample.setOutbox(30, "delivered"),
-              freezeAfterReset(Map.of("id1", 1, "resealed2", 1)),
+              freezeAfterReset(new CopyHeader(2, 0, 1, 3)),
+              freezeAfterReset(new CopyHeader(0, 1, 1, 3)),
+              freezeAfterReset(new CopyHeader(0, 0, 2, 3)),
+              freezeAfterReset(new CopyHeader(0, 0, 1, 4)),
               sample -> sample.setSnapshot(5, Map.of("a", createCarrierFlash(1))));
       case SAVED_FILE_LOST ->
           List.of(
@@ -290,19 +342,61 @@ class RecordValidatorTest {
           List.of(
               failCall(9, 500, ""),
               failCall(9, 503, ""),
+              // The epoch is unchanged; the fault is too early; the fault is too late.
+              interruptUpload(17, 17, 1),
+              interruptUpload(7, 17, 2),
+              interruptUpload(19, 17, 2),
               failCall(9, 507, "").andThen(killDevice("b", 7)),
               failCall(9, 0, REFUSED).andThen(killDevice("a", 7)),
               // The device answered at 6 s.
               failCall(9, 0, REFUSED).andThen(killDevice("b", 5)));
+      default -> listProgressCorruptions(rule);
+    };
+  }
+
+  private static List<Consumer<SampleRecord>> listProgressCorruptions(Rule rule) {
+    return switch (rule) {
       case DEVICE_UNRESPONSIVE ->
           List.of(
-              sample -> sample.setDevices("a", "b", "c"), sample -> sample.setSend(4, 4, 99, true));
+              sample -> sample.setDevices("a", "b", "c"),
+              sample -> sample.setSend(4, 4, 99, true),
+              sample -> sample.removeRecoveryEnd("b"),
+              // The first confirmation follows the recovery.
+              sample ->
+                  sample
+                      .setSend(4, 4, 10, true)
+                      .addEvent(new Event.NoteSaved(createCall("a", 41), "key4", "id4", 0, 4))
+                      .changeOutboxEntry(42, 4, EXPIRED, 4, 10));
       case NOTE_UNRESOLVED ->
-          List.of(sample -> sample.setOutbox(20, "delivered", "saved", "delivered"));
+          List.of(
+              sample -> sample.setOutbox(20, "delivered", "saved", "delivered"),
+              resolveAfterRecovery(2, EXPIRED),
+              resolveAfterRecovery(10, EXPIRED)
+                  .andThen(
+                      sample ->
+                          sample
+                              .addStatus("a", 37, 1, 37)
+                              .changeOutboxEntry(38, 4, "saved", 4, 10)),
+              resolveAfterRecovery(10, "delivered")
+                  .andThen(
+                      sample -> sample.setInbox(35, 0, FIRST, GAP, THIRD, createMessage(4, 4))),
+              // Note 4 does not extend the deadline of note 2.
+              resolveAfterRecovery(10, EXPIRED)
+                  .andThen(
+                      sample ->
+                          sample
+                              .setOutbox(20, "delivered", "saved", "delivered")
+                              .changeOutboxEntry(31, 2, EXPIRED, 2, 10)));
       case FILE_UNRESOLVED ->
           List.of(
               sample -> sample.setCatalog("b", 20, "partial", "open"),
-              sample -> sample.setTitleTtl(9));
+              sample -> sample.setTitleTtl(9),
+              sample -> sample.setRecoveryEnd("b", 18).setCatalog("b", 19, "partial", "open"),
+              sample ->
+                  sample
+                      .setTitleTtl(9)
+                      .setRecoveryEnd("a", 19)
+                      .setCatalog("a", 30, "expired", "none"));
       default -> List.of();
     };
   }

@@ -18,7 +18,8 @@ import org.vikela.cli.blackbox.log.Event.StatedAge;
 /**
  * A correct record at speed 1 whose events a test can replace. Device a sends notes 1 to 3 to b and
  * publishes a title, which b requests. Note 2 expires after 10 s, and the rest arrive. Times are in
- * seconds: everything is sent by 4, inspected at 5, and read at 6 and at 20.
+ * seconds: everything is sent by 4, inspected at 5, and read at 6 and at 20. The recovery ends at
+ * 40.
  */
 final class SampleRecord {
   private static final long LONG_TTL_SECONDS = 1_000;
@@ -43,6 +44,7 @@ final class SampleRecord {
     addEvent(new Event.OutboxRead(createCall("b", 20), true, Map.of()));
     setCatalog("a", 20, "saved", "none").setCatalog("b", 20, "complete", "complete");
     setContent(200, TITLE);
+    setRecoveryEnd("a", 40).setRecoveryEnd("b", 40);
   }
 
   static Call createCall(String device, long seconds) {
@@ -95,11 +97,14 @@ final class SampleRecord {
   }
 
   static Flash createSenderFlash(boolean hasTitle) {
-    return new Flash(Map.of("id1", 1, "id2", 1, "id3", 1), hasTitle ? Set.of(TITLE) : Set.of());
+    return new Flash(
+        Map.of("id1", 1, "id2", 1, "id3", 1),
+        Map.of("id1", new Event.CopyHeader(0, 0, 1, 1)),
+        hasTitle ? Set.of(TITLE) : Set.of());
   }
 
   static Flash createCarrierFlash(int tokenCount) {
-    return new Flash(Map.of("id1", tokenCount), Set.of(TITLE));
+    return new Flash(Map.of("id1", tokenCount), Map.of(), Set.of(TITLE));
   }
 
   List<Event> listEvents() {
@@ -113,6 +118,21 @@ final class SampleRecord {
 
   SampleRecord setDevices(String... devices) {
     return setEvent("start", new Event.RunStarted(1, 5, 2, List.of(devices), toMillis(10)));
+  }
+
+  SampleRecord setRecoveryEnd(String device, int seconds) {
+    setEvent("recovery " + device, new Event.RecoveryEnded(createCall(device, seconds)));
+    return addStatus(device, seconds, 1, seconds);
+  }
+
+  SampleRecord addStatus(String device, int seconds, long epoch, int deviceClockSeconds) {
+    return addEvent(
+        new Event.StatusRead(createCall(device, seconds), epoch, toMillis(deviceClockSeconds)));
+  }
+
+  SampleRecord removeRecoveryEnd(String device) {
+    eventsByName.remove("recovery " + device);
+    return this;
   }
 
   SampleRecord setSend(int number, int seconds, long ttlSeconds, boolean retried) {
@@ -185,7 +205,7 @@ final class SampleRecord {
   /** Sets one machine's snapshot, which lasts half a second. */
   SampleRecord setSnapshot(int seconds, Map<String, Flash> flashByDevice) {
     return setEvent(
-        "snapshot" + flashByDevice.keySet(),
+        "snapshot" + seconds + flashByDevice.keySet(),
         new Event.Snapshot(toMillis(seconds), toMillis(seconds) + 500, flashByDevice));
   }
 

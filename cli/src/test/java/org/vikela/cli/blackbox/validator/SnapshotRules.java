@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.vikela.cli.blackbox.log.Event;
 import org.vikela.cli.blackbox.log.Event.Call;
+import org.vikela.cli.blackbox.log.Event.CopyHeader;
 import org.vikela.cli.blackbox.log.Event.Flash;
 import org.vikela.cli.blackbox.log.Event.Snapshot;
 import org.vikela.cli.blackbox.validator.NoteIndex.SavedNote;
@@ -55,8 +56,7 @@ record SnapshotRules(ClientRecord record, NoteIndex notes, FileRules files) {
   void checkRules() {
     for (Snapshot snapshot : mergeSnapshots(record)) {
       checkCopyLimits(snapshot);
-      Map<String, Long> unknownCounts = countUnknownCopies(snapshot);
-      notes.savedByBody.values().forEach(note -> checkSenderCopy(snapshot, note, unknownCounts));
+      notes.savedByBody.values().forEach(note -> checkSenderCopy(snapshot, note));
       record.selectEvents(Event.FileSaved.class).forEach(saved -> checkFileCopies(snapshot, saved));
     }
   }
@@ -81,20 +81,8 @@ record SnapshotRules(ClientRecord record, NoteIndex notes, FileRules files) {
         });
   }
 
-  /** Counts, by device, the copies whose ids no answer has named. */
-  private Map<String, Long> countUnknownCopies(Snapshot snapshot) {
-    Map<String, Map<String, Integer>> holdersById = groupHolders(snapshot);
-    notes.savedByBody.values().forEach(note -> holdersById.remove(note.saved().messageId()));
-    return holdersById.values().stream()
-        .flatMap(holders -> holders.keySet().stream())
-        .collect(Collectors.groupingBy(device -> device, HashMap::new, Collectors.counting()));
-  }
-
-  /**
-   * A note that is still {@code saved} after the freeze was on its sender's flash during it. A
-   * readdressed note is stored under a new id, so it takes one of {@code unknownCounts}.
-   */
-  private void checkSenderCopy(Snapshot snapshot, SavedNote note, Map<String, Long> unknownCounts) {
+  /** A note that is still {@code saved} after the freeze was on its sender's flash during it. */
+  private void checkSenderCopy(Snapshot snapshot, SavedNote note) {
     String messageId = note.saved().messageId();
     Optional<Flash> flash = findFlashAfter(snapshot, note.saved().call());
     if (flash.isPresent()
@@ -102,10 +90,46 @@ record SnapshotRules(ClientRecord record, NoteIndex notes, FileRules files) {
         && notes.isPendingAfter(note, snapshot.endMillis())) {
       boolean readdressed =
           record.findDisk(note.sent().destination(), snapshot.startMillis()).generation() > 0
-              && unknownCounts.merge(note.sent().sender(), -1L, Long::sum) >= 0;
+              && hasResealedCopy(flash.get(), note);
       record.checkRule(
           Rule.SAVED_NOTE_LOST, readdressed, note, "not on flash", snapshot.startMillis());
     }
+  }
+
+  /** A readdressed note has an id that no answer names, and the header that its outbox implies. */
+  private boolean hasResealedCopy(Flash flash, SavedNote note) {
+    Map<String, CopyHeader> unknownHeaders = new HashMap<>(flash.headersByMessageId());
+    notes.savedByBody.values().forEach(other -> unknownHeaders.remove(other.saved().messageId()));
+    Map<Integer, String> devicesByIndex = inferRoster();
+    return unknownHeaders.values().stream()
+        .anyMatch(
+            header ->
+                note.sent().sender().equals(devicesByIndex.get(header.senderIndex()))
+                    && note.sent()
+                        .destination()
+                        .equals(devicesByIndex.get(header.destinationIndex()))
+                    && note.saved().incarnation() == header.incarnation()
+                    && notes.listSequences(note).contains(header.sequence()));
+  }
+
+  /** Returns the devices by roster index, from the copies of known notes in all snapshots. */
+  private Map<Integer, String> inferRoster() {
+    Map<String, CopyHeader> headers = new HashMap<>();
+    for (Snapshot snapshot : record.selectEvents(Snapshot.class)) {
+      snapshot
+          .flashByDevice()
+          .values()
+          .forEach(flash -> headers.putAll(flash.headersByMessageId()));
+    }
+    Map<Integer, String> devicesByIndex = new HashMap<>();
+    for (SavedNote note : notes.savedByBody.values()) {
+      CopyHeader header = headers.get(note.saved().messageId());
+      if (header != null) {
+        devicesByIndex.put(header.senderIndex(), note.sent().sender());
+        devicesByIndex.put(header.destinationIndex(), note.sent().destination());
+      }
+    }
+    return devicesByIndex;
   }
 
   private void checkFileCopies(Snapshot snapshot, Event.FileSaved saved) {

@@ -35,8 +35,12 @@ final class Statistics {
     countEvents(Event.FileSaved.class, saved -> "titles_saved");
     countEvents(Event.InboxRead.class, read -> "inbox_reads");
     countEvents(Event.FaultInjected.class, fault -> "faults_" + fault.kind());
-    countEvents(Event.ContentRead.class, read -> "content_status_" + read.status());
-    countEvents(Event.CallFailed.class, failure -> "failed_calls_status_" + failure.status());
+    record
+        .selectEvents(Event.ContentRead.class)
+        .forEach(read -> countCall("content_status_" + read.status(), read.call()));
+    record
+        .selectEvents(Event.CallFailed.class)
+        .forEach(failure -> countCall("failed_calls_status_" + failure.status(), failure.call()));
     for (Event.RequestSaved saved : record.selectEvents(Event.RequestSaved.class)) {
       Optional<Event.CatalogEntry> entry =
           catalogs.findFinalValue(saved.call(), saved.request().sha256());
@@ -55,6 +59,11 @@ final class Statistics {
     record.selectEvents(type).forEach(event -> addCount(classifier.apply(event), 1));
   }
 
+  /** Omits a {@code call} in the scenario's tail, which must not supply a required statistic. */
+  private void countCall(String name, Event.Call call) {
+    addCount(name, record.isAfterRecovery(call) ? 0 : 1);
+  }
+
   private void addCount(String name, long count) {
     if (count > 0) {
       values.merge(name, count, Long::sum);
@@ -71,11 +80,9 @@ final class Statistics {
       countOutcome(
           "notes_", note.saved().call(), notes.findFinalEntry(note).map(Event.OutboxEntry::state));
       addCount("notes_renumbered", notes.listSequences(note).size() - 1);
-      addCount(
-          "gaps_at_expiry",
-          notes.listGaps(note).stream()
-              .filter(gap -> notes.computeGapDelayMillis(note, gap) < MAX_TIMER_DELAY_MILLIS)
-              .count());
+      notes.listGaps(note).stream()
+          .filter(gap -> notes.computeGapDelayMillis(note, gap) < MAX_TIMER_DELAY_MILLIS)
+          .forEach(gap -> countCall("gaps_at_expiry", gap.call()));
     }
     addCount("notes_confirmed", notes.savedByBody.size());
     addCount("notes_shown", notes.shownByBody.size());
@@ -83,7 +90,7 @@ final class Statistics {
         .answersByKey
         .values()
         .forEach(answers -> addCount("repeated_answers", answers.size() - 1));
-    addCount("gaps", notes.gaps.size());
+    notes.gaps.forEach(gap -> countCall("gaps", gap.call()));
     notes.inboxByDisk.values().forEach(inbox -> countResumedStreams(inbox.values()));
   }
 
@@ -92,7 +99,7 @@ final class Statistics {
     Set<String> senders = new HashSet<>();
     for (NoteIndex.ShownEntry shown : inbox) {
       if (senders.add(shown.entry().sender()) && shown.entry().sequence() > 1) {
-        addCount("streams_resumed", 1);
+        countCall("streams_resumed", shown.call());
       }
     }
   }

@@ -46,6 +46,15 @@ final class Timelines<T> {
     return changes;
   }
 
+  /**
+   * Returns the value of {@code key} in the first listing that did not start before {@code call}
+   * ended.
+   */
+  Optional<T> findFirstValue(Call call, String key) {
+    Call earlier = new Call(call.device(), call.startMillis(), call.endMillis() - 1);
+    return listChanges(earlier, key).stream().findFirst().map(Observation::value);
+  }
+
   Optional<T> findFinalValue(Call confirmation, String key) {
     return listChanges(confirmation, key).stream()
         .reduce((first, second) -> second)

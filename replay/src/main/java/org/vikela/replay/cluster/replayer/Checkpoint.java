@@ -18,8 +18,8 @@ import org.vikela.replay.state.DeviceState;
 import org.vikela.runtime.store.DurableFiles;
 
 /**
- * What a replayer needs after a restart. After a power loss it may be a second old: hosts refuse
- * requests from before their last commit, and arbiters refuse a stay twice.
+ * What a replayer needs after a restart. After a full disk it may be old: hosts refuse requests
+ * from before their last commit, and arbiters refuse a stay twice.
  *
  * @param counterFloor what commit counters were raised to when this machine joined with empty disks
  * @param sharedMicros {@link Peer#getSharedMicros} by replayer

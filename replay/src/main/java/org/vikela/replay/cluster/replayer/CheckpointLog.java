@@ -7,18 +7,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.zip.CRC32;
 import org.vikela.history.HistoryRecord;
 import org.vikela.replay.cluster.recording.SharedHistory;
 import org.vikela.replay.cluster.transport.RecordCodec;
 import org.vikela.replay.state.DeviceState;
+import org.vikela.runtime.store.DurableFiles;
 
 /**
- * The devices' progress since the {@link Checkpoint}, written ahead of their steps. It is not
- * synced: a kill keeps all of it, and a power loss a prefix. Two files alternate, so that steps
- * continue while a checkpoint is saved. Thread-safe.
+ * The devices' progress since the {@link Checkpoint}, written and synced ahead of their steps. Two
+ * files alternate, so that steps continue while a checkpoint is saved. Thread-safe.
  */
 final class CheckpointLog {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
@@ -31,13 +33,28 @@ final class CheckpointLog {
    */
   record Entry(DeviceState state, long outageStartMicros, List<HistoryRecord> records) {}
 
+  record LogFile(Path path, RandomAccessFile content) {}
+
+  interface FileSyncer {
+    void syncFile(LogFile file) throws IOException;
+  }
+
   private static final RecordCodec<Entry> CODEC = new RecordCodec<>(Entry.class);
 
   /** The current file, then the previous one. */
-  private final List<RandomAccessFile> files = new ArrayList<>();
+  private final List<LogFile> files = new ArrayList<>();
 
   private final List<HistoryRecord> pendingRecords = new ArrayList<>();
+  private final Set<LogFile> unsyncedFiles = new HashSet<>();
+  private final Object syncLock = new Object();
+  private final FileSyncer syncer;
   private boolean writable;
+  private long entryCount;
+  private long syncedEntryCount;
+
+  CheckpointLog(FileSyncer syncer) {
+    this.syncer = syncer;
+  }
 
   static List<Entry> readEntries(Path checkpointFile) throws IOException {
     List<Entry> entries = new ArrayList<>();
@@ -75,8 +92,9 @@ final class CheckpointLog {
       RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw");
       file.setLength(readFile(path, entry -> history.appendRecords(entry.records())));
       file.seek(file.length());
-      files.add(file);
+      files.add(new LogFile(path, file));
     }
+    DurableFiles.syncDirectory(DurableFiles.getParent(checkpointFile));
     writable = true;
   }
 
@@ -93,16 +111,31 @@ final class CheckpointLog {
     ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + payload.length);
     frame.putInt(payload.length).putInt(computeChecksum(payload)).put(payload);
     try {
-      files.get(0).write(frame.array());
+      files.get(0).content().write(frame.array());
       pendingRecords.clear();
+      unsyncedFiles.add(files.get(0));
+      entryCount++;
     } catch (IOException e) {
       writable = false;
     }
   }
 
+  /**
+   * Makes the appended entries durable, unless the disk refuses. Concurrent callers share a sync.
+   */
+  void syncEntries() {
+    long requiredCount = getEntryCount();
+    synchronized (syncLock) {
+      if (requiredCount > syncedEntryCount) {
+        syncedEntryCount = getEntryCount();
+        takeUnsyncedFiles().forEach(this::syncFile);
+      }
+    }
+  }
+
   /** Called before a checkpoint is taken. Does nothing if the last one was not saved. */
   synchronized void rotateFiles() throws IOException {
-    if (files.get(1).length() == 0) {
+    if (files.get(1).content().length() == 0) {
       Collections.reverse(files);
       writable = true;
     }
@@ -110,7 +143,27 @@ final class CheckpointLog {
 
   /** Called once the checkpoint that followed {@link #rotateFiles} is saved. */
   synchronized void clearPreviousFile() throws IOException {
-    files.get(1).setLength(0);
+    files.get(1).content().setLength(0);
+  }
+
+  private synchronized long getEntryCount() {
+    return entryCount;
+  }
+
+  private synchronized List<LogFile> takeUnsyncedFiles() {
+    List<LogFile> taken = List.copyOf(unsyncedFiles);
+    unsyncedFiles.clear();
+    return taken;
+  }
+
+  private void syncFile(LogFile file) {
+    try {
+      syncer.syncFile(file);
+    } catch (IOException e) {
+      synchronized (this) {
+        writable = false;
+      }
+    }
   }
 
   private static List<Path> listFiles(Path checkpointFile) {

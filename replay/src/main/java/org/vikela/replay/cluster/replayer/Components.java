@@ -56,7 +56,7 @@ record Components(
     Supplier<ProcessLink> links = () -> new ProcessLink(config.timing(), clock, initialGraceMillis);
     SharedHistory history =
         new SharedHistory(HistoryWriter.open(config.getLayout().getHistoryDirectory(), "replayer"));
-    CheckpointLog checkpointLog = new CheckpointLog();
+    CheckpointLog checkpointLog = new CheckpointLog(file -> file.content().getFD().sync());
     Consumer<HistoryRecord> recorder =
         record -> {
           history.appendRecords(List.of(record));

@@ -42,6 +42,8 @@ final class LocalDevices implements HandsetDriver {
   private final Int2ObjectMap<Shard> shardsByDevice = new Int2ObjectOpenHashMap<>();
   private final HandsetDriver driver;
   private volatile @Nullable BooleanSupplier emptyBatteryHandler;
+  private final Map<ProcessLink, HandsetDriver> driversByLink = new HashMap<>();
+  private volatile Runnable progressSyncer = () -> {};
   private volatile IntConsumer progressLogger = device -> {};
 
   LocalDevices(
@@ -60,6 +62,12 @@ final class LocalDevices implements HandsetDriver {
   /** Called before any other thread uses this object. */
   void addShard(Shard shard, SyncPolicy syncPolicy) {
     shards.add(shard);
+    driversByLink.put(
+        shard.link(),
+        part -> {
+          progressSyncer.run();
+          return shard.link().stepHandsets(part);
+        });
     for (int device : shard.devices()) {
       logsByDevice.put(device, new StepLog(syncPolicy));
       shardsByDevice.put(device, shard);
@@ -77,6 +85,7 @@ final class LocalDevices implements HandsetDriver {
   void startLogging(CheckpointLog log, IntFunction<DeviceState> stateByDevice) {
     progressLogger =
         device -> getLog(device).logProgress(stateByDevice.apply(device), settings, log);
+    progressSyncer = log::syncEntries;
   }
 
   Set<Integer> getDevices() {
@@ -146,7 +155,7 @@ final class LocalDevices implements HandsetDriver {
     }
     OptionalLong retryMicros = jumps.findRetryMicros(previousMicros, request);
     if (retryMicros.isEmpty()) {
-      return getShard(request.device()).link();
+      return Objects.requireNonNull(driversByLink.get(getShard(request.device()).link()));
     }
     HandsetReply refusal = new HandsetReply.Unavailable(retryMicros.getAsLong());
     return part -> CompletableFuture.completedFuture(Collections.nCopies(part.size(), refusal));

@@ -50,7 +50,7 @@ class AgeCheckTest extends CheckFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 74.1, false", "true, 102, true", "false, 150, false", "false, 192, true"})
+  @CsvSource({"true, 74.05, false", "true, 102, true", "false, 149.5, false", "false, 192, true"})
   void expectsDailyMeetingsToProvePowerCuts(boolean meetsPeer, double reportHours, boolean late) {
     for (int hours = 0; hours < 240; hours += 24) {
       history.addFault(SENDER, hours + 12, FaultKind.CRASH, 12);
@@ -72,6 +72,12 @@ class AgeCheckTest extends CheckFixture {
                 false));
       }
     }
+    assertReportTime(reportHours, late);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"73.08, false", "73.1, true"})
+  void senderWithNoFaultReportsWithinAMinuteAndItsDrift(double reportHours, boolean late) {
     assertReportTime(reportHours, late);
   }
 
@@ -106,7 +112,7 @@ class AgeCheckTest extends CheckFixture {
     history.giveTokens(2, savedHours + 1, 1);
     history.reportOutcome(2, savedHours + 72, CommitEvent.OutboxState.EXPIRED_UNCONFIRMED);
     if (leaked) {
-      assertViolation(history.checkRun(directory), Rule.REPORTING, "still holds");
+      assertViolation(Rule.REPORTING, "still holds");
     } else {
       assertNoViolation();
     }

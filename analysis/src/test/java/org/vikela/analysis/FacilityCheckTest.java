@@ -11,6 +11,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +43,34 @@ class FacilityCheckTest extends CheckFixture {
           new CommitEvent.NoteSaved(id, FACILITY, 1, 1, id, true, toMicros(239), 4, BODY_DIGEST),
           createTokenChange(id, 4, TokenCause.CREATED));
     }
+  }
+
+  /** First reports the expiry of each note that has no outcome. */
+  @Override
+  void assertNoViolation() {
+    Map<Long, Long> expiryMicrosById = new TreeMap<>();
+    for (HistoryRecord record : history.records) {
+      if (record instanceof HistoryRecord.Commit commit) {
+        commit
+            .decodeEvents()
+            .forEach(
+                event -> {
+                  if (event instanceof CommitEvent.NoteSaved saved) {
+                    expiryMicrosById.put(
+                        saved.messageId(), commit.timeMicros() + saved.ttlMicros());
+                  } else if (event instanceof CommitEvent.OutboxChanged changed) {
+                    expiryMicrosById.remove(changed.messageId());
+                  }
+                });
+      }
+    }
+    expiryMicrosById.forEach(
+        (id, expiryMicros) ->
+            history.addCommit(
+                SENDER,
+                (double) expiryMicros / toMicros(1),
+                new CommitEvent.OutboxChanged(id, OutboxState.EXPIRED_UNCONFIRMED)));
+    super.assertNoViolation();
   }
 
   @Test

@@ -23,10 +23,10 @@ class GracePeriodCheckTest extends CheckFixture {
 
   @ParameterizedTest
   @CsvSource({
-    "0, false, 54.5, 100, true", "0, false, 53.5, 100, false",
-    "3, true, 54.5, 100, true", "3, true, 53.5, 100, false",
+    "0, false, 55.5, 100, true", "0, false, 54.5, 100, false",
+    "3, true, 55.5, 100, true", "3, true, 54.5, 100, false",
     "3, true, 207.4, 10, true", "3, true, 206.4, 10, false",
-    "3, false, 126.5, 100, true", "3, false, 125.5, 100, false"
+    "3, false, 127.5, 100, true", "3, false, 126.5, 100, false"
   })
   void onlyTheSenderOrACarrierOfAShownNoteHasAGracePeriod(
       int holder, boolean shown, double savedHours, double ttlHours, boolean valid) {

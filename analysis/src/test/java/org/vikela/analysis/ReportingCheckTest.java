@@ -96,6 +96,6 @@ class ReportingCheckTest extends CheckFixture {
   void detectsANoteThatTheDestinationHoldsBackForever() {
     history.holdBackNote(1, 2);
     history.reportOutcome(1, 73, OutboxState.EXPIRED_UNCONFIRMED);
-    assertViolation(history.checkRun(directory), Rule.REPORTING, "destination: still holds");
+    assertViolation(Rule.REPORTING, "destination: still holds");
   }
 }

@@ -65,7 +65,7 @@ final class AgeCheck {
     }
     Downtime downtime = checked.getDevice(note.getSender()).downtime();
     long faultFreeMicros =
-        Downtime.computeFaultFreeDeadline(note.getSavedMicros(), note.getSaved().ttlMicros());
+        downtime.computeOwnDeadline(note.getSavedMicros(), note.getSaved().ttlMicros());
     long deadlineMicros =
         downtime.extendNoteDeadline(note.getSavedMicros(), faultFreeMicros, NEVER, NEVER);
     for (List<SessionEnded> sessions : meetings.getOrDefault(note.getSender(), Map.of()).values()) {

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinTask;
@@ -82,6 +83,10 @@ public final class CheckedHistory {
 
   public NoteTrace getTrace(long messageId) {
     return traces.getTrace(messageId);
+  }
+
+  Set<Long> getMessageIds() {
+    return traces.getMessageIds();
   }
 
   List<NoteTrace.Holding> listHoldings(OutboxNote note) {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
+import java.util.function.ObjLongConsumer;
 import org.vikela.analysis.finding.Rule;
 import org.vikela.analysis.scan.Downtime;
 import org.vikela.analysis.scan.Labels;
@@ -32,28 +33,53 @@ final class StuckCopyCheck {
   }
 
   void checkOutbox(List<OutboxNote> outbox) {
+    forEachNote(
+        outbox,
+        (note, streamDeadlineMicros) -> {
+          long deadlineMicros = computeDeadlineMicros(note);
+          long shownMicros = checked.getTrace(note.getSaved().messageId()).getShownMicros();
+          boolean held =
+              note.getSealedIds().stream()
+                  .anyMatch(sealedId -> checked.getCopyCounts(sealedId).finalCount() > 0);
+          if (deadlineMicros < checked.getRun().durationMicros()
+              && (held || (shownMicros != NEVER && shownMicros > deadlineMicros))) {
+            checkNote(note, shownMicros, deadlineMicros, streamDeadlineMicros);
+          }
+        });
+  }
+
+  /** Passes each note to {@code visitor} with the time by which it and its predecessors expire. */
+  void forEachNote(List<OutboxNote> outbox, ObjLongConsumer<OutboxNote> visitor) {
     Map<Integer, Long> deadlinesByDestination = new HashMap<>();
     for (OutboxNote note : outbox) {
-      long deadlineMicros =
-          Downtime.computeFaultFreeDeadline(note.getSavedMicros(), note.getSaved().ttlMicros());
-      long streamDeadlineMicros =
+      long lostMicros =
+          checked.getDevice(note.getSender()).downtime().computeLostMicros(note.getSavedMicros());
+      visitor.accept(
+          note,
           deadlinesByDestination.merge(
-              note.getSaved().destination(),
-              deadlineMicros
-                  + checked
-                      .getDevice(note.getSender())
-                      .downtime()
-                      .computeLostMicros(note.getSavedMicros()),
-              Math::max);
-      long shownMicros = checked.getTrace(note.getSaved().messageId()).getShownMicros();
-      boolean held =
-          note.getSealedIds().stream()
-              .anyMatch(sealedId -> checked.getCopyCounts(sealedId).finalCount() > 0);
-      if (deadlineMicros < checked.getRun().durationMicros()
-          && (held || (shownMicros != NEVER && shownMicros > deadlineMicros))) {
-        checkNote(note, shownMicros, deadlineMicros, streamDeadlineMicros);
-      }
+              note.getSaved().destination(), computeDeadlineMicros(note) + lostMicros, Math::max));
     }
+  }
+
+  /** Returns when {@code holder} must have dropped its copy, if no device has an outage. */
+  long computeLimitMicros(OutboxNote note, int holder, long streamDeadlineMicros) {
+    int destination = note.getSaved().destination();
+    long graceMicros =
+        holder == note.getSender() && isKeptPastSecondReceipt(note, checked.listHoldings(note))
+            ? 0
+            : computeGraceMicros(note, holder);
+    // A facility's member may hold a note back, or carry it to another member.
+    return Math.max(
+        checked.getHistory().listRecipients(destination).contains(holder)
+            ? streamDeadlineMicros
+            : 0,
+        holder == destination
+            ? 0
+            : computeDeadlineMicros(note) + graceMicros + CARRIER_CLEANUP_MICROS);
+  }
+
+  private static long computeDeadlineMicros(OutboxNote note) {
+    return Downtime.computeFaultFreeDeadline(note.getSavedMicros(), note.getSaved().ttlMicros());
   }
 
   private void checkNote(
@@ -79,18 +105,9 @@ final class StuckCopyCheck {
         arrivalMicros = holding.startMicros();
         receiver = holding.device();
       }
-      long graceMicros =
-          holding.device() == note.getSender() && isKeptPastSecondReceipt(note, holdings)
-              ? 0
-              : computeGraceMicros(note, holding.device(), shownMicros);
-      // A facility's member may hold a note back, or carry it to another member.
-      long limitMicros =
-          Math.max(
-              recipient ? streamDeadlineMicros : 0,
-              holding.device() == destination
-                  ? 0
-                  : deadlineMicros + graceMicros + CARRIER_CLEANUP_MICROS);
-      if (holding.endMicros() == NEVER && extend.applyAsLong(limitMicros) < endMicros) {
+      if (holding.endMicros() == NEVER
+          && extend.applyAsLong(computeLimitMicros(note, holding.device(), streamDeadlineMicros))
+              < endMicros) {
         report(holding.device(), endMicros, "still holds ", note);
       }
     }
@@ -118,9 +135,12 @@ final class StuckCopyCheck {
   }
 
   /** Only the sender keeps an expired note for a facility that no member has shown. */
-  private long computeGraceMicros(OutboxNote note, int holder, long shownMicros) {
+  private long computeGraceMicros(OutboxNote note, int holder) {
+    boolean mayBeShown =
+        !checked.getHistory().isWholeRun()
+            || checked.getTrace(note.getSaved().messageId()).getShownMicros() != NEVER;
     return checked.getHistory().findFacility(note.getSaved().destination()) != null
-            && (holder == note.getSender() || shownMicros != NEVER)
+            && (holder == note.getSender() || mayBeShown)
         ? Math.min(note.getSaved().ttlMicros(), MAX_GRACE_MICROS)
         : 0;
   }

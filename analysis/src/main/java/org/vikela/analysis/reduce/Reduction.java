@@ -8,12 +8,15 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
 import org.vikela.analysis.check.CheckedHistory;
+import org.vikela.analysis.check.ExpirySummary;
+import org.vikela.analysis.check.ReducedExpiryCheck;
 import org.vikela.analysis.figure.HostFigures;
 import org.vikela.analysis.figure.TitleReplicas;
 import org.vikela.analysis.finding.Findings;
@@ -34,12 +37,16 @@ public record Reduction(
     List<TitleReplicas> titles,
     HostFigures figures,
     List<PeerSection> peers,
-    List<FacilitySection> facilities) {
+    List<FacilitySection> facilities,
+    ExpirySummary expiries) {
   /** The name of the encoded file. */
   public static final String FILE_NAME = "host.reduced";
 
   /** Increment when the components of any record that a reduction contains change. */
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
+
+  /** That of release 0.4.0, which lacks the two lists of {@link #expiries}. */
+  private static final int PREVIOUS_VERSION = 4;
 
   private static final RecordCodec<Reduction> CODEC = new RecordCodec<>(List.of(Reduction.class));
 
@@ -57,12 +64,13 @@ public record Reduction(
         TitleReplicas.collectReplicas(checked),
         HostFigures.NONE,
         hostIndexes.size() == 1 ? PeerSection.collectSections(checked) : List.of(),
-        FacilitySection.collectSections(checked));
+        FacilitySection.collectSections(checked),
+        ReducedExpiryCheck.createSummary(checked));
   }
 
   public Reduction withFigures(HostFigures newFigures) {
     return new Reduction(
-        run, hostIndexes, findings, devices, titles, newFigures, peers, facilities);
+        run, hostIndexes, findings, devices, titles, newFigures, peers, facilities, expiries);
   }
 
   public static Path resolveFile(Path outputDirectory) {
@@ -76,8 +84,15 @@ public record Reduction(
   public static Reduction read(Path file) {
     try (InputStream compressed = Files.newInputStream(file);
         InputStream input = new GZIPInputStream(compressed)) {
-      HistoryFormat.checkVersion(file, input.read(), VERSION);
-      return CODEC.decodeAll(input.readAllBytes()).get(0);
+      int version = input.read();
+      byte[] content = input.readAllBytes();
+      if (version == PREVIOUS_VERSION) {
+        // A zero byte encodes an empty list.
+        content = Arrays.copyOf(content, content.length + 2);
+      } else {
+        HistoryFormat.checkVersion(file, version, VERSION);
+      }
+      return CODEC.decodeAll(content).get(0);
     } catch (ZipException | EOFException e) {
       throw new IllegalArgumentException(file + ": the file is truncated or corrupt", e);
     } catch (IOException e) {

@@ -14,8 +14,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.vikela.analysis.check.ExpirySummary;
 import org.vikela.analysis.check.LastCopyCheck;
 import org.vikela.analysis.check.NoteStream;
+import org.vikela.analysis.check.ReducedExpiryCheck;
 import org.vikela.analysis.check.StreamCheck;
 import org.vikela.analysis.figure.FacilityFigures;
 import org.vikela.analysis.figure.GatheringResult;
@@ -48,6 +50,7 @@ public final class RunMerger {
   private final List<GatheringResult> gatherings = new ArrayList<>();
   private final Map<HostPair, PeerSection> sections = new LinkedHashMap<>();
   private final Map<FacilityInfo, List<byte[]>> facilityParts = new LinkedHashMap<>();
+  private final List<ExpirySummary> expiries = new ArrayList<>();
   private List<TitleReplicas> titles = List.of();
   private double wallSeconds;
 
@@ -80,6 +83,7 @@ public final class RunMerger {
     }
     titles =
         TitleReplicas.mergeByTitle(Stream.concat(titles.stream(), reduction.titles().stream()));
+    expiries.add(reduction.expiries());
     tally.addAll(reduction.figures().tally());
     reduction
         .figures()
@@ -123,6 +127,8 @@ public final class RunMerger {
           }
         });
     facilityParts.forEach(this::checkStreams);
+    ReducedExpiryCheck.checkSummaries(
+        expiries, run.durationMicros(), incompleteHosts.isEmpty(), findings);
     titles.forEach(
         title -> LastCopyCheck.checkTitle(title.history(), incompleteHosts.isEmpty(), findings));
     return new MergedRun(

@@ -14,13 +14,10 @@ import org.vikela.history.codec.RecordCodec;
 import org.vikela.scenario.Micros;
 
 /**
- * A lossy encoding of stream halves. Times are rounded down to seconds and fingerprints cut to 13
- * bits; neither can make a correct stream fail its check.
+ * A lossy encoding of stream halves. Times are rounded down to seconds, which cannot make a correct
+ * stream fail its check.
  */
 final class StreamCodec {
-  /** The widest mask whose values fit a two-byte varint. */
-  private static final int FINGERPRINT_MASK = 0x1fff;
-
   private static final int ABSENT = -1;
   private static final RecordCodec<CompactStream> CODEC =
       new RecordCodec<>(List.of(CompactStream.class));
@@ -48,7 +45,7 @@ final class StreamCodec {
       return new CompactNote(
           note.sequence(),
           savedSeconds,
-          note.fingerprint() & FINGERPRINT_MASK,
+          note.fingerprint(),
           toSeconds(note.receiptMicros()),
           note.submittedMicros() == NEVER
               ? ABSENT
@@ -86,7 +83,7 @@ final class StreamCodec {
     static CompactEntry of(InboxEntry entry, int destination) {
       return new CompactEntry(
           toSeconds(entry.timeMicros()),
-          entry.fingerprint() & FINGERPRINT_MASK,
+          entry.fingerprint(),
           entry.kind(),
           entry.lastSequence() - entry.firstSequence(),
           entry.device() - destination,

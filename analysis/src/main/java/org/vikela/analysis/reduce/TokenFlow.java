@@ -18,15 +18,12 @@ import org.vikela.history.codec.ByteOutput;
  * @param entries pairs of a hash's difference from the previous one and its token sum
  */
 record TokenFlow(int bitCount, byte[] entries) {
-  /** At most 1 in 2^5 hash values is in use, which keeps most differences within one byte. */
-  private static final int SPARE_BITS = 5;
-
-  private static final int MIN_BITS = 12;
+  /** At most 1 in 2^26 hash values is in use, which keeps most differences within four bytes. */
+  private static final int SPARE_BITS = 26;
 
   static TokenFlow of(List<RemoteTransfer> transfers) {
     long noteCount = transfers.stream().mapToLong(RemoteTransfer::messageId).distinct().count();
-    int bitCount =
-        Math.max(MIN_BITS, Long.SIZE - Long.numberOfLeadingZeros(noteCount) + SPARE_BITS);
+    int bitCount = Long.SIZE - Long.numberOfLeadingZeros(noteCount) + SPARE_BITS;
     Map<Long, Long> sums = new TreeMap<>();
     transfers.forEach(
         transfer ->

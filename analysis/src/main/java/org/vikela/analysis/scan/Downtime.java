@@ -15,7 +15,10 @@ import org.vikela.scenario.Micros;
  */
 public final class Downtime {
   private static final long GRACE_MICROS = Micros.PER_HOUR;
-  private static final int DRIFT_DIVISOR = 100;
+  private static final long LOCAL_GRACE_MICROS = 60 * Micros.PER_SECOND;
+
+  /** A hardware clock is up to 400 ppm slow, and the age clock discounts 500 more. */
+  private static final int DRIFT_DIVISOR = 1_000;
 
   /** A device that holds a note commits every 30 minutes. */
   private static final long MAX_UNSAVED_NOTE_MICROS = 2_100 * Micros.PER_SECOND;
@@ -105,6 +108,17 @@ public final class Downtime {
   /** Returns when a device with no faults must have acted on a timer of {@code ttlMicros}. */
   public static long computeFaultFreeDeadline(long startMicros, long ttlMicros) {
     return startMicros + ttlMicros + ttlMicros / DRIFT_DIVISOR + GRACE_MICROS;
+  }
+
+  /**
+   * Returns {@link #computeFaultFreeDeadline} for a timer that this device started. It is earlier
+   * if the device has had no fault by then.
+   */
+  public long computeOwnDeadline(long startMicros, long ttlMicros) {
+    long deadlineMicros = computeFaultFreeDeadline(startMicros, ttlMicros);
+    return hasFaultBetween(0, deadlineMicros)
+        ? deadlineMicros
+        : deadlineMicros - GRACE_MICROS + LOCAL_GRACE_MICROS;
   }
 
   /** Returns an upper bound on the time that the device's timers lost after {@code startMicros}. */

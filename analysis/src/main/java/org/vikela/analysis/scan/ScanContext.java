@@ -50,7 +50,7 @@ final class ScanContext {
   boolean isOverdue(long startMicros, long ttlMicros) {
     long durationMicros = history.getRun().durationMicros();
     return ttlMicros < durationMicros
-        && Downtime.computeFaultFreeDeadline(startMicros, ttlMicros)
+        && downtime.computeOwnDeadline(startMicros, ttlMicros)
                 + downtime.computeLostMicros(startMicros)
             < durationMicros;
   }

@@ -1,5 +1,6 @@
 """Promise 4: the copies of a note or title, in snapshots of all disks."""
 
+import functools
 from collections import Counter, defaultdict
 from math import inf
 
@@ -15,18 +16,43 @@ def is_saved_after(record, note, time):
     return note.latest < time and note.get_item(poll["end"]).get("state") == "saved"
 
 
+@functools.cache
+def infer_roster(record):
+    """Returns the ids by roster index, from the copies of known notes in all snapshots."""
+    names = {}
+    for snapshot in record.events["snapshot"]:
+        for disk in snapshot["disks"].values():
+            for message_id in disk["headers"].keys() & record.notes.keys():
+                header, note = disk["headers"][message_id], record.notes[message_id]
+                names[header["sender_index"]] = note.node
+                names[header["destination_index"]] = note.first["destination"]
+    return names
+
+
+def is_header_of(record, header, note):
+    names = infer_roster(record)
+    return (
+        not header["fragment"]
+        and names.get(header["sender_index"]) == note.node
+        and names.get(header["destination_index"]) == note.first["destination"]
+        and note.list_versions(incarnation=header["incarnation"], sequence=header["sequence"])
+    )
+
+
 def list_missing_copies(record, snapshot, node, notes):
-    """Each readdressed note needs a separate id, which `inspect` cannot map to the note."""
-    tokens = snapshot["disks"][node]["tokens"]
-    missing = [note for note in notes if note.first["message_id"] not in tokens]
-    readdressed = [
+    """A readdressed note has an id that no listing names, and the header of its outbox entry."""
+    disk, time = snapshot["disks"][node], snapshot["end"]
+    headers = [header for key, header in disk["headers"].items() if key not in record.notes]
+    return [
         note
-        for note in missing
-        if record.list_losses(note.first["destination"], end=snapshot["end"])
-        and may_address_earlier_incarnation(record, note, snapshot["end"])
+        for note in notes
+        if note.first["message_id"] not in disk["tokens"]
+        and not (
+            record.list_losses(note.first["destination"], end=time)
+            and may_address_earlier_incarnation(record, note, time)
+            and any(is_header_of(record, header, note) for header in headers)
+        )
     ]
-    unknown_id_count = len(tokens.keys() - record.notes.keys())
-    return [note for note in missing if note not in readdressed[:unknown_id_count]]
 
 
 def find_excess_copies(record):

@@ -18,6 +18,24 @@ def find_false_confirmations(record):
     yield from record.list_note_versions(replication="single_member")
 
 
+def may_have_attachment(record, entry, index, time):
+    """An attachment can arrive between a poll and a deletion, unless its node is isolated."""
+    state = "pending"
+    for earliest, latest, item in entry.list_versions():
+        if earliest >= time:
+            break
+        if item.get("attachments"):
+            state = item["attachments"][index]["state"]
+        elif state == "pending":
+            fields = {"node": entry.node, "id": item["message_id"], "is_isolated": True}
+            calls = record.list_events("delete_entry", status=204, **fields)
+            is_isolated = any(earliest < call["end"] and call["start"] < latest for call in calls)
+            state = "deleted" if is_isolated else "complete"
+        if state == "complete":
+            return True
+    return False
+
+
 def find_false_attachment_deliveries(record):
     """No inbox lists an attachment before its text is shown, or after its deletion."""
     for note, version in record.list_note_versions():
@@ -28,13 +46,7 @@ def find_false_attachment_deliveries(record):
                 continue
             time = max(time, min(entry.latest for entry in showings))
         for index, attachment in enumerate(version.item.get("attachments", [])):
-            holders = {
-                entry.node
-                for entry in showings
-                for earliest, _, item in entry.list_versions()
-                if earliest < time
-                and (item["kind"] != "message" or item["attachments"][index]["state"] == "complete")
-            }
+            holders = {e.node for e in showings if may_have_attachment(record, e, index, time)}
             required_count = 2 if version.item.get("replication") == "confirmed" else 1
             if attachment["state"] == "delivered" and len(holders) < required_count:
                 yield note, version.latest, attachment["name"]

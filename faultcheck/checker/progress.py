@@ -2,6 +2,7 @@
 
 from math import inf
 
+from .outcomes import may_have_attachment
 from .record import may_have_expired
 
 
@@ -73,7 +74,15 @@ def has_lost_all_holders(record, note, index):
     )
 
 
-def may_stay_pending(record, note, index):
+def may_wait_past_expiry(record, note, entry, index):
+    """The member copied the note after its lifetime, or a colleague can have offered it."""
+    return may_have_expired(note, entry.latest) or any(
+        other.node != entry.node and may_have_attachment(record, other, index, inf)
+        for other in record.list_showings(note)
+    )
+
+
+def may_stay_pending(record, note, entry, index):
     """Nobody can supply the attachment. A member then waits beyond the note's lifetime."""
     receivers = record.list_receivers(note.first["destination"], is_final=True)
     items = [entry.get_item() for entry in record.list_showings(note) if entry.node in receivers]
@@ -86,7 +95,8 @@ def may_stay_pending(record, note, index):
         if list_attachment_states(version.item)[index] == "delivered":
             return has_lost_all_holders(record, note, index)
     if may_have_expired(note, record.events["poll"][-1]["end"]):
-        return note.first["destination"] == record.facility
+        is_shared = note.first["destination"] == record.facility
+        return is_shared and may_wait_past_expiry(record, note, entry, index)
     return note.node not in list_enrolled_nodes(record) or record.is_erased(note.node, note.latest)
 
 
@@ -96,7 +106,8 @@ def find_pending_attachments(record):
         receivers = record.list_receivers(note.first["destination"], is_final=True)
         if entry.node in receivers and entry.node in enrolled:
             for index, attachment in enumerate(entry.get_item().get("attachments", [])):
-                if attachment["state"] == "pending" and not may_stay_pending(record, note, index):
+                is_pending = attachment["state"] == "pending"
+                if is_pending and not may_stay_pending(record, note, entry, index):
                     yield note, entry, index
 
 

@@ -45,7 +45,8 @@ class Run:
         wait_until(lambda: name in self.cluster.started_names, f"{name} is enrolled")
         client = self.cluster.clients[name]
         poller = start_task(0, self.poll_device, client)
-        workload = Workload(client, Random(f"{self.seed} {name}"), self.note_files)
+        random = Random(f"{self.seed} {name}")
+        workload = Workload(client, self.cluster.network, random, self.note_files)
         workload.run_requests(end_time)
         return workload, poller
 

@@ -40,6 +40,7 @@ def inspect_disk(cluster, directory):
     content = b"".join(path.read_bytes() for path in paths)
     return {
         "tokens": tokens,
+        "headers": {c["message_id"]: c["header"] for c in holdings["messages"] if "header" in c},
         "titles": [title["sha256"] for title in holdings["files"] if title["complete"]],
         "markers": sorted(scan_markers(content, key_file.read_bytes())),
     }

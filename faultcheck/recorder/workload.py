@@ -4,7 +4,7 @@ import base64
 import time
 
 from .markers import create_body, read_marker
-from .topology import DEVICES, FACILITY, PUBLISHER, WORKERS, list_neighbors
+from .topology import DEVICES, DIRECTED_LINKS, FACILITY, PUBLISHER, WORKERS, list_neighbors
 
 NOTES_PER_S = 16
 WORKER_SHARE = 0.7
@@ -15,9 +15,10 @@ TITLE_SIZES = [5000, 300_000, 2_097_153]
 
 
 class Workload:
-    def __init__(self, client, random, note_files):
+    def __init__(self, client, network, random, note_files):
         """`note_files` has the files that wait for an import, by destination."""
         self.client = client
+        self.network = network
         self.random = random
         self.note_files = note_files
         self.name = client.node.name
@@ -108,16 +109,26 @@ class Workload:
         if note := self.choose_item("outbox"):
             self.call_note("delete_sent", "DELETE", note)
 
-    def call_entry(self, operation, method, body=None):
-        if entry := self.choose_item("inbox", kind="message"):
-            path = f"/v1/inbox/{entry['index']}?device_epoch={entry['device_epoch']}"
-            self.client.send_request(operation, method, path, body, id=entry["message_id"])
+    def call_entry(self, operation, method, entry, body=None, **fields):
+        path = f"/v1/inbox/{entry['index']}?device_epoch={entry['device_epoch']}"
+        self.client.send_request(operation, method, path, body, id=entry["message_id"], **fields)
 
     def delete_entry(self):
-        self.call_entry("delete_entry", "DELETE")
+        """Isolates and polls the node first if an attachment could arrive unseen."""
+        entry = self.choose_item("inbox", kind="message")
+        if entry and any(item["state"] == "pending" for item in entry.get("attachments", [])):
+            links = [link for link in DIRECTED_LINKS if self.name in link]
+            with self.network.impair_links("cut", links):
+                # The first poll lets the node process the frames that it has already received.
+                self.client.wait_for_poll()
+                self.client.wait_for_poll()
+                self.call_entry("delete_entry", "DELETE", entry, is_isolated=True)
+        elif entry:
+            self.call_entry("delete_entry", "DELETE", entry)
 
     def mark_entry(self):
-        self.call_entry("mark", "PATCH", {"read": True})
+        if entry := self.choose_item("inbox", kind="message"):
+            self.call_entry("mark", "PATCH", entry, {"read": True})
 
     def read_attachments(self):
         for entry in self.client.views["inbox"].values():

@@ -38,7 +38,7 @@ class Sample:
             self.add_poll(node)
 
     def add_snapshot(self, **disks):
-        empty = {"tokens": {}, "titles": [], "markers": []}
+        empty = {"tokens": {}, "headers": {}, "titles": [], "markers": []}
         self.add_event("snapshot", disks={node: empty | disks.get(node, {}) for node in NODES})
         self.poll_nodes()
 

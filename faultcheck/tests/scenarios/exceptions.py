@@ -25,14 +25,28 @@ def hand_over_notes(sample):
     sample.add_call("handover", "a", 200, answer=answer)
 
 
-@check_rule(copies.find_missing_sender_copies, (False, 2), (False, 1), (True, 2))
-@check_rule(copies.find_missing_handover_copies, (False, 2), (False, 1), (True, 2))
+HEADER = {"sender_index": 0, "incarnation": 1, "destination_index": 1, "fragment": False}
+READDRESSING_CASES = [
+    (False, {}),
+    (True, {}),
+    (False, {"fragment": True}),
+    (False, {"sender_index": 2}),
+    (False, {"incarnation": 2}),
+    (False, {"destination_index": 2}),
+    (False, {"sequence": 9}),
+]
+
+
+@check_rule(copies.find_missing_sender_copies, *READDRESSING_CASES)
+@check_rule(copies.find_missing_handover_copies, *READDRESSING_CASES)
 def readdress_notes(sample, values):
-    is_reset_known, id_count = values
+    is_reset_known, header_changes = values
     reset_destination(sample, is_reset_known)
     hand_over_notes(sample)
-    disk = {"tokens": {f"sealed {index}": 1 for index in range(id_count)}}
-    sample.add_snapshot(a=disk, carrier=disk)
+    first, second = (HEADER | {"sequence": sample.notes[key]["sequence"]} for key in "12")
+    for headers in ({"1": first, "2": second}, {"new 1": first, "new 2": second | header_changes}):
+        disk = {"tokens": dict.fromkeys(headers, 1), "headers": headers}
+        sample.add_snapshot(a=disk, carrier=disk)
 
 
 @check_rule(copies.find_missing_handover_copies, "saved", "delivered")
@@ -58,6 +72,34 @@ def deliver_attachment_before_text(sample, state):
     sample.send_note("1", ttl_s=1)
     sample.report_state("1", "expired_unconfirmed", attachments=create_attachments("delivered"))
     sample.show_note("b", "1", attachments=create_attachments(state))
+
+
+@check_rule(
+    outcomes.find_false_attachment_deliveries,
+    ("pending", False),
+    ("pending", True),
+    ("expired", False),
+)
+@check_rule(outcomes.find_false_attachment_deliveries, ("complete", True))
+def deliver_attachment_of_deleted_note(sample, values):
+    state, is_isolated = values
+    sample.send_note("1")
+    sample.show_note("b", "1", attachments=create_attachments(state))
+    sample.add_call("delete_entry", "b", 204, id="1", is_isolated=is_isolated)
+    sample.add_poll("b", inbox={"1/1": {"kind": "deleted", "message_id": "1"}})
+    sample.report_state("1", "delivered", attachments=create_attachments("delivered"))
+
+
+@check_rule(progress.find_pending_attachments, (1, "pending"), (100, "pending"))
+@check_rule(progress.find_pending_attachments, (100, "complete"))
+def wait_for_expired_attachment(sample, values):
+    ttl_s, colleague_state = values
+    sample.send_note("1", "ward", ttl_s=ttl_s)
+    sample.show_note("m2", "1", attachments=create_attachments(colleague_state))
+    sample.show_note("m1", "1", attachments=create_attachments("pending"))
+    sample.lose_disk("m2")
+    sample.time += 1000
+    sample.poll_nodes()
 
 
 @check_rule(outcomes.find_changed_outcomes, "confirmed", "unconfirmed")

@@ -84,6 +84,9 @@ final class EditCommand implements Callable<Integer> {
                   ? "Nothing to change."
                   : Terminal.escapeControls(
                       "Edited " + memberId + ": " + edits + ".\n" + ProgramCommand.PUSH_NOTICE));
+      sync.listNewInvitations().stream()
+          .map(invitation -> "Keep this code secret: " + invitation.toCode().formatShortCode())
+          .forEach(spec.commandLine().getOut()::println);
     }
     return 0;
   }

@@ -196,6 +196,26 @@ class SyncCommandTest {
   }
 
   @Test
+  void invitationThatGainsThePublisherRightGetsANewCode() throws IOException {
+    assertThat(runWithRegister("sync", REGISTER + "juma,Juma,Kisian,,\n", "--apply")).isZero();
+    assertThat(runProgram("invite", "joy", "--replace")).isZero();
+    List<String> printedCodes = readInvitations().stream().map(Invitation::symbols).toList();
+
+    assertThat(runWithRegister("sync", REGISTER + "juma,Juma,Kisian,,yes\n", "--apply")).isZero();
+    String syncOutput = output;
+    assertThat(runProgram("edit", "joy", "--publisher")).isZero();
+
+    List<Invitation> edited = readInvitations();
+    assertThat(edited)
+        .hasSize(2)
+        .allMatch(invitation -> invitation.enrolment().publisher())
+        .extracting(Invitation::symbols)
+        .doesNotContainAnyElementsOf(printedCodes);
+    assertThat(syncOutput).contains("a new code", edited.get(0).toCode().formatShortCode());
+    assertThat(output).contains("a new code", edited.get(1).toCode().formatShortCode());
+  }
+
+  @Test
   void editLeavesAReplacementsCodeOpenWithTheNewDetails() throws IOException {
     assertThat(runProgram("invite", "grace", "--replace", "--publisher", "grace")).isZero();
 

@@ -51,6 +51,17 @@ public record Invitation(
     return now.getEpochSecond() < expiryEpochSeconds ? State.OPEN : State.EXPIRED;
   }
 
+  Invitation withSymbols(String newSymbols) {
+    return new Invitation(
+        newSymbols,
+        enrolment,
+        generation,
+        predecessorRevoked,
+        facilities,
+        expiryEpochSeconds,
+        used);
+  }
+
   Invitation withDetails(Enrolment newEnrolment, List<Enrolment> newFacilities) {
     return new Invitation(
         symbols,

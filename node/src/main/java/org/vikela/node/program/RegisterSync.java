@@ -108,6 +108,11 @@ public final class RegisterSync {
     return Stream.concat(newInvitations.stream(), earlierInvitations.stream()).toList();
   }
 
+  /** Returns the invitations that get a new code. */
+  public List<Invitation> listNewInvitations() {
+    return List.copyOf(newInvitations);
+  }
+
   /**
    * Saves the invitations and then the roster, and returns the new data directories. After a crash
    * between the two, a new plan has the rest.
@@ -220,16 +225,20 @@ public final class RegisterSync {
     return open.withDetails(row, keepsFacilities ? open.facilities() : facilities);
   }
 
-  /** A printed code stays valid, as an enrolled handset keeps its keys. */
+  /** A printed code stays valid, unless its holder would gain the right to publish. */
   private void planInvitationEdit(Invitation open, Invitation edited) {
-    earlierInvitations.add(edited);
-    if (!edited.equals(open)) {
-      putInvitation(edited);
+    boolean renewsCode = edited.enrolment().publisher() && !open.enrolment().publisher();
+    Invitation saved = renewsCode ? edited.withSymbols(invitations.generateSymbols()) : edited;
+    (renewsCode ? newInvitations : earlierInvitations).add(saved);
+    if (!saved.equals(open)) {
+      putInvitation(saved);
       changes.add(
           new Change(
               Action.EDIT,
-              edited.enrolment().deviceId(),
-              "its invitation becomes " + describeDevice(edited.enrolment(), edited.facilities())));
+              saved.enrolment().deviceId(),
+              "its invitation becomes "
+                  + describeDevice(saved.enrolment(), saved.facilities())
+                  + (renewsCode ? "; a new code replaces the printed one" : "")));
     }
   }
 

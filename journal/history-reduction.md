@@ -30,6 +30,8 @@ rule needs, so that reduction is exact.
 A run on one machine uses the same code: local checks, one reduction, a merge. Almost every
 broken-history test runs both ways.
 
+[A later change](reductions-miss-violations.md) widened both hashes. The sizes below precede it.
+
 ## Measurements
 
 `ward`, seed 1, 4 days with one market: 750 devices and 22,952 notes. One simulated history was split

@@ -9,7 +9,7 @@ unpaced run can be days.
 [omitted most steps](resumed-clock-hides-erased-notes.md). Each entry carries the history since the previous one, so a
 state is never recovered without the charge periods that it has closed. A checkpoint empties the log.
 
-**Cost.** One unsynced write for each step; its time was not measured. A power loss or a full disk can still cut the
+**Cost.** One write for each step, which is [now synced](power-loss-cuts-replay-log.md). A full disk can still cut the
 log short, and the run then resumes from the checkpoint as before. Energy since a device's last hourly state counts as
 transfer energy, and its silence in that time is not counted.
 

@@ -5,13 +5,16 @@ which had failed `StoreCrashTest`.
 
 | Test | Cause | Fix |
 | --- | --- | --- |
-| `BlackBoxIT`, kills and pauses | A lagging device confirmed notes at wall second 119. It adds its lag to a lifetime, so theirs outlasted the scenario of 110 s, and no outcome was possible. | The scenario has a tail of 90 s with no contacts. A device's outcomes are recorded until its own clock passes the end of the recovery, and 20 s after its last confirmed write. A later outcome is still a violation. |
-| `BlackBoxIT`, lost machine | No note ended `undeliverable`. The load began after a fixed 8 s and ended 28 s later, probably too soon after the replacement's start. | The load starts when both machines have, and lasts until every required statistic has shown, and at least 28 s. The machine is lost only once its inbox has an entry. |
+| `BlackBoxIT`, kills and pauses | A lagging device confirmed notes at wall second 119. It adds its lag to a lifetime, so theirs outlasted the scenario of 110 s, and no outcome was possible. | The scenario has a tail of 90 s with no contacts. Each confirmation and outcome is due when the device's own clock passes the end of the recovery, which a poll must see. Only an item whose lifetime ends later may be pending then, and it must expire within 5 s of that end. |
+| `BlackBoxIT`, lost machine | No note ended `undeliverable`. The load began after a fixed 8 s and ended 28 s later, probably too soon after the replacement's start. | The load starts when both machines have, and lasts until 15 s after the replacement's first answer, and at least 28 s. Nothing in the tail counts as a delivery or a required statistic. The machine is lost only once its inbox has an entry. |
 | Every freeze | SIGSTOP was assumed to act at once, or in 200 ms. | On Linux, `ProcessFreezer` waits until every thread has stopped. |
 
 No rule, seed, rate or lifetime changed. On two shared cores, the black box's first run then passed with a slowest save
 of 131 s, beyond the end of the old scenario. A repeat had no unresolved item either, but three ages were 21 s low, which
 failed a trial limit of 20 s; see [black-box-excuses](black-box-excuses.md).
+
+A review found the first version looser than the original: one late write moved all of a device's deadlines, and
+confirmations and statistics had the whole tail. `DeadlineRules` closes that, with doctored records in `RecordValidatorTest`.
 
 **Cost.** `BlackBoxIT` takes 3 minutes longer, mostly idle. Stopping the cluster when all items had resolved would save
 that, but `check` would then judge an incomplete run. A machine that lags by more than the tail can still fail.

@@ -15,6 +15,7 @@ import org.vikela.cli.run.ClusterProcess;
 final class BlackBoxRun {
   private static final String OUTPUT_DIRECTORY = "run";
   private static final long EXIT_TIMEOUT_SECONDS = 240;
+  private static final long END_MARGIN_SECONDS = 5;
 
   private BlackBoxRun() {}
 
@@ -41,7 +42,7 @@ final class BlackBoxRun {
       LoadContext context =
           new LoadContext(plan, client, log, tasks, scenario.listDevices(), earlierEvents, period);
       Process launcher = cluster.getProcess();
-      startClients(context, launchMillis);
+      List<DevicePoller> pollers = startClients(context, launchMillis);
       FaultInjector injector = new FaultInjector(context, launcher.toHandle());
       tasks.startTask(injector::injectFaults);
       if (plan.lostAfterSeconds != null) {
@@ -52,7 +53,18 @@ final class BlackBoxRun {
         return;
       }
 
-      long timeoutSeconds = plan.getDurationSeconds() / plan.speed + EXIT_TIMEOUT_SECONDS;
+      long pauseMillis =
+          period.getStartMillis()
+              + TimeUnit.SECONDS.toMillis(
+                  plan.getDurationSeconds() / plan.speed - END_MARGIN_SECONDS);
+      if (!launcher.waitFor(pauseMillis - System.currentTimeMillis(), TimeUnit.MILLISECONDS)) {
+        injector.pauseLauncherUntil(
+            () -> pollers.stream().allMatch(DevicePoller::hasFinalOutcomes));
+      }
+      long timeoutSeconds =
+          TimeUnit.MILLISECONDS.toSeconds(pauseMillis - System.currentTimeMillis())
+              + END_MARGIN_SECONDS
+              + EXIT_TIMEOUT_SECONDS;
       assertThat(launcher.waitFor(timeoutSeconds, TimeUnit.SECONDS))
           .as(() -> "the launcher exits within " + timeoutSeconds + " s:\n" + cluster.readLog())
           .isTrue();
@@ -65,7 +77,7 @@ final class BlackBoxRun {
         .anyMatch(read -> read.lastIndex() > 0);
   }
 
-  private static void startClients(LoadContext context, long launchMillis) {
+  private static List<DevicePoller> startClients(LoadContext context, long launchMillis) {
     RunPlan plan = context.plan();
     Event started =
         new Event.RunStarted(
@@ -84,13 +96,16 @@ final class BlackBoxRun {
       if (plan.replaced && context.earlierEvents().isEmpty()) {
         context.log().appendEvent(new Event.DiskReplaced(device, launchMillis));
       }
-      context.tasks().startTask(new DevicePoller(context, device)::pollDevice);
     }
+    List<DevicePoller> pollers =
+        devices.stream().map(device -> new DevicePoller(context, device)).toList();
+    pollers.forEach(poller -> context.tasks().startTask(poller::pollDevice));
     context.tasks().startTask(new NoteLoad(context)::sendNotes);
     if (plan.titleCount > 0) {
       FileLoad files = new FileLoad(context);
       context.tasks().startTask(files::publishTitles);
       context.tasks().startTask(files::requestAndFetchTitles);
     }
+    return pollers;
   }
 }

@@ -51,6 +51,7 @@ final class DevicePoller {
   private final DeltaEncoder<Event.CatalogEntry> catalog = new DeltaEncoder<>();
   private final OutcomeDeadline deadline;
   private long afterIndex;
+  private volatile boolean hasFinalOutcomes;
 
   DevicePoller(LoadContext context, String device) {
     this.context = context;
@@ -58,17 +59,20 @@ final class DevicePoller {
     deadline = new OutcomeDeadline(context, device);
   }
 
+  boolean hasFinalOutcomes() {
+    return hasFinalOutcomes;
+  }
+
   void pollDevice() throws IOException, InterruptedException {
-    boolean hasFinalOutcomes = false;
     for (int pollCount = 0; ; pollCount++) {
       if (pollCount % FULL_READ_PERIOD == 0) {
         afterIndex = 0;
       }
       recordListing("/v1/inbox?after=" + afterIndex, this::parseInbox);
       if (!hasFinalOutcomes) {
-        hasFinalOutcomes = deadline.hasPassed();
-        hasFinalOutcomes &= recordListing("/v1/messages", this::parseOutbox);
-        hasFinalOutcomes &= recordListing("/v1/files", this::parseCatalog);
+        boolean passed = deadline.hasPassed();
+        passed &= recordListing("/v1/messages", this::parseOutbox);
+        hasFinalOutcomes = recordListing("/v1/files", this::parseCatalog) && passed;
       }
       Thread.sleep(POLL_MILLIS);
     }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.vikela.cli.blackbox.log.Event;
 import org.vikela.cli.blackbox.log.EventLog;
@@ -112,6 +113,21 @@ final class FaultInjector {
         .appendEvent(
             new Event.ProcessDown(
                 context.listLocalDevices(), startMillis, System.currentTimeMillis()));
+  }
+
+  /**
+   * Keeps the launcher from ending the run until {@code condition} holds, or for {@link
+   * #READ_TIMEOUT}. A lagging cluster would cover the scenario's idle tail between two polls.
+   */
+  void pauseLauncherUntil(BooleanSupplier condition) throws IOException, InterruptedException {
+    long endMillis = System.currentTimeMillis() + READ_TIMEOUT.toMillis();
+    if (!condition.getAsBoolean()) {
+      sendSignal("STOP", launcher);
+      while (!condition.getAsBoolean() && System.currentTimeMillis() < endMillis) {
+        Thread.sleep(TICK_MILLIS);
+      }
+      sendSignal("CONT", launcher);
+    }
   }
 
   /** Returns an inbox call of each local device that started after {@code afterMillis}. */

@@ -98,9 +98,7 @@ final class RunPlan {
             "duration_s = " + getDurationSeconds(),
             "routing = '" + routing + "'",
             "copy_limit.urgent = " + urgentCopyLimit,
-            "copy_limit.routine = " + routineCopyLimit,
-            "# An hour here has the contacts and traffic of several days.",
-            "energy.budget_j = 600000"));
+            "copy_limit.routine = " + routineCopyLimit));
   }
 
   String formatReplayCommand(String outputDirectory) {

@@ -31,7 +31,6 @@ class UnpacedFaultIT {
     appendText("devices.csv", "neighbor,hamlet,worker\nnurse,town,worker\n");
     appendText("contacts.csv", "0," + durationSeconds + ",neighbor,nurse\n");
     appendText("contacts.csv", "0," + durationSeconds + ",clinic,nurse\n");
-    appendText("scenario.toml", "\nenergy.budget_j = 600000\n");
 
     List<String> notes =
         new ArrayList<>(List.of("time_s,sender,destination,size_bytes,priority,ttl_s"));

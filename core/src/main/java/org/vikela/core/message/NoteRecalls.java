@@ -3,6 +3,7 @@ package org.vikela.core.message;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.function.Function;
 import org.vikela.core.kernel.RequestRejectedException;
@@ -154,9 +155,10 @@ public final class NoteRecalls {
     return chain;
   }
 
-  /** Returns whether two notes of a resend chain have one destination and one content. */
+  /** Returns whether two notes of a resend chain have one address and one content. */
   private boolean isSameNote(OutboxEntry first, OutboxEntry second) {
-    return first.destination().index() == second.destination().index()
+    return !Collections.disjoint(
+            facilities.listAddressIndexes(first), facilities.listAddressIndexes(second))
         && log.isRepeat(
             Math.min(first.index(), second.index()), Math.max(first.index(), second.index()));
   }

@@ -11,6 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteFileReport;
@@ -18,10 +19,13 @@ import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestHandovers;
 
 class FacilityRecallTest extends FacilityFixture {
+  private boolean aliasEnabled;
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void noMemberHasAnEntryForACancelledNote(boolean successorSealed) {
@@ -159,6 +163,43 @@ class FacilityRecallTest extends FacilityFixture {
   void resendToAMemberIsARepeatDespiteARetractionAtAnotherFacility() {
     authority.createFacility("hospital", newNurse, secondCarrier);
     assertReturnIsRepeat("hospital", dayNurse.getDeviceId());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void retractionCoversAResendAcrossAnAliasChange(boolean aliasRemoved, boolean retractsResend) {
+    setAlias(aliasRemoved);
+    long firstId = resendNote(dayNurse.getDeviceId(), null);
+    setAlias(!aliasRemoved);
+    long secondId = resendNote(dayNurse.getDeviceId(), firstId);
+
+    retractNote(worker, retractsResend ? secondId : firstId, "wrong patient");
+    network.runSessions(worker, dayNurse);
+
+    assertThat(getMessage(dayNurse, firstId).retractionId()).isNotNull();
+    assertThat(getMessage(dayNurse, secondId).retractionId()).isNotNull();
+  }
+
+  @Test
+  void laterAliasDoesNotExtendARetractionToARedirectedResend() {
+    long firstId = resendNote(dayNurse.getDeviceId(), null);
+    long secondId = resendNote(CLINIC, firstId);
+    setAlias(true);
+
+    retractNote(worker, firstId, "wrong destination");
+
+    assertThat(TestApp.getOutboxEntry(worker, secondId).retractionId()).isNull();
+  }
+
+  private void setAlias(boolean enabled) {
+    List<String> deviceIds = List.of(dayNurse.getDeviceId());
+    if (enabled) {
+      authority.getAuthority().addFacilityAliases(CLINIC, deviceIds);
+    } else if (aliasEnabled) {
+      authority.getAuthority().removeFacilityAliases(CLINIC, deviceIds);
+    }
+    aliasEnabled = enabled;
+    authority.pushRoster(worker);
   }
 
   private void assertReturnIsRepeat(String otherDestination, String lastDestination) {

@@ -2,6 +2,8 @@ package org.vikela.core.message.outbox;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Facility;
@@ -180,6 +182,22 @@ public final class FacilityOutbox {
         log.markUnsettled(index);
       }
     }
+  }
+
+  /**
+   * Returns the indexes of the destination of {@code entry}, and of the aliases that it had when
+   * the note was saved. A row of release 0.4.0 gets the present aliases.
+   */
+  public List<Integer> listAddressIndexes(OutboxEntry entry) {
+    int version =
+        Objects.requireNonNull(log.findByIndex(entry.index())).submission().destinationVersion();
+    List<Integer> indexes = new ArrayList<>(List.of(entry.destination().index()));
+    membership.getRoster().listEntries(entry.destination().index()).stream()
+        .filter(signed -> version == 0 || signed.getMember().version() <= version)
+        .findFirst()
+        .map(signed -> signed.getMember().facility())
+        .ifPresent(facility -> indexes.addAll(facility.aliasIndexes()));
+    return indexes;
   }
 
   /** Discards the retained copies for {@code destination} whose notes are retracted. */

@@ -1,10 +1,12 @@
 package org.vikela.node.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Base64;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -21,6 +23,7 @@ final class NoticeSender {
   private static final String REPEAT = "repeat";
   private static final String RETRACTION = "retraction";
   private static final String FORM_WITHDRAWAL = "form_withdrawal";
+  private static final String EARLIER_REPEATS = "earlier_repeats";
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.HOURS.toNanos(1);
 
   private final DeviceInbox inbox;
@@ -54,8 +57,8 @@ final class NoticeSender {
   /** Posts the notices that follow {@code entry}, which the system has just accepted. */
   void sendNotices(JsonNode entry) throws IOException, InterruptedException {
     recordForm(entry);
-    if (entry.has("repeat_of")) {
-      sendNotice(entry, REPEAT);
+    if (isApplicable(entry, REPEAT)) {
+      sendNotice(addEarlierRepeats(entry), REPEAT);
     }
     sendWithdrawalIfKnown(entry);
   }
@@ -111,7 +114,7 @@ final class NoticeSender {
       Notice notice = dueNotices.remove();
       Optional<JsonNode> entry = inbox.findEntry(notice.position());
       if (entry.isPresent() && isApplicable(entry.get(), notice.kind())) {
-        attemptNotice(entry.get(), notice.kind());
+        attemptNotice(addEarlierRepeats(entry.get()), notice.kind());
       } else {
         history.setRefused(notice, false);
       }
@@ -120,10 +123,25 @@ final class NoticeSender {
     return dueNotices.isEmpty();
   }
 
+  /** Returns {@code entry} with its repeats that may have been posted before they had the mark. */
+  private JsonNode addEarlierRepeats(JsonNode entry) throws IOException, InterruptedException {
+    ObjectNode extended = entry.deepCopy();
+    for (JsonNode index : entry.path("repeated_as")) {
+      for (JsonNode repeat : inbox.listEntries(index.asLong() - 1, 1)) {
+        if (Position.of(repeat).index() == index.asLong() && repeat.hasNonNull("message_id")) {
+          // A tombstone has no repeat_of.
+          ((ObjectNode) repeat).set("repeat_of", entry.path("message_id"));
+          extended.withArray(EARLIER_REPEATS).add(repeat);
+        }
+      }
+    }
+    return extended;
+  }
+
   private boolean isApplicable(JsonNode entry, String kind)
       throws IOException, InterruptedException {
     return switch (kind) {
-      case REPEAT -> entry.has("repeat_of");
+      case REPEAT -> entry.has("repeat_of") || entry.has("repeated_as");
       case FORM_WITHDRAWAL -> isFormWithdrawn(entry);
       default -> true;
     };
@@ -165,7 +183,12 @@ final class NoticeSender {
   private void postNotice(JsonNode entry, String kind) throws IOException {
     if (system instanceof Webhook webhook) {
       switch (kind) {
-        case REPEAT -> webhook.sendRepeat(entry);
+        case REPEAT -> {
+          for (JsonNode repeat :
+              entry.has("repeat_of") ? List.of(entry) : entry.path(EARLIER_REPEATS)) {
+            webhook.sendRepeat(repeat);
+          }
+        }
         case RETRACTION -> webhook.sendDeletedRetraction(entry);
         default -> webhook.sendFormWithdrawal(entry);
       }

@@ -230,6 +230,42 @@ class WebhookTest {
         .containsExactly("message", "message", "repeat" + firstId);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatThatArrivedBeforeItsOriginalIsLinkedToIt(boolean deleted) throws Exception {
+    TestNode amina = startSenderWithFacility();
+    NoteRequest request =
+        new NoteRequest("ward", new byte[1], Priority.URGENT, Micros.DAY, "", "visit-17");
+    String firstId = amina.sendNote(request);
+    String contentPath =
+        amina
+            .client()
+            .postAction("/v1/messages/" + firstId + "/export")
+            .path("content_path")
+            .asText();
+    byte[] noteFile = amina.callApi("GET", contentPath).getBytes();
+    amina.stopNode();
+    amina = program.startWipedNode("amina");
+    amina
+        .client()
+        .uploadFile("PUT", "/v1/roster", ProgramDirectory.getRosterFile(program.getDirectory()));
+    TestNode clinic = program.startNode("clinic", amina);
+    String secondId = amina.sendNote(request);
+    clinic.waitForValue("/v1/inbox", "/entries/0/message_id", secondId);
+    forwardInbox(clinic, "cursor");
+    if (deleted) {
+      clinic.callApi("DELETE", "/v1/inbox/1");
+    }
+
+    clinic.callApi("POST", "/v1/inbox/import", noteFile);
+    forwardInbox(clinic, "cursor");
+
+    assertThat(server.calls)
+        .map(call -> Json.MAPPER.readTree(call.body()))
+        .map(payload -> payload.path("message_id").asText() + payload.path("repeat_of").asText())
+        .containsExactly(secondId, firstId, secondId + firstId);
+  }
+
   @Test
   void repeatOfAPostOfThePreviousReleaseHasThatReleasesFields() throws Exception {
     TestNode clinic = program.startNode("clinic");

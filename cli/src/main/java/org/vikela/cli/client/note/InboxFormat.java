@@ -79,6 +79,7 @@ final class InboxFormat {
     if (entry.has("in_reply_to") && !entry.has("retracts")) {
       labels.add("in reply to " + entry.path("in_reply_to").asText());
     }
+    entry.path("repeated_as").forEach(index -> labels.add("ORIGINAL of #" + index));
     if (entry.has("repeat_of")) {
       labels.add("REPEAT of message " + entry.path("repeat_of").asText());
     }

@@ -1,5 +1,6 @@
 package org.vikela.core.message.api;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.Age;
@@ -83,6 +84,7 @@ public record InboxEntry(
    * @param late whether its time to live had probably passed
    * @param repeatedMessageId an earlier note with the same idempotency key and content, which the
    *     sender forgot in a restore
+   * @param repeatIndexes the earlier entries that became repeats after they were appended
    * @param retractionId the note by which its sender has retracted it
    */
   public record Message(
@@ -93,6 +95,7 @@ public record InboxEntry(
       @Nullable Long senderWallMillis,
       boolean late,
       @Nullable Long repeatedMessageId,
+      List<Long> repeatIndexes,
       @Nullable Long retractionId,
       NoteContent content) {}
 }

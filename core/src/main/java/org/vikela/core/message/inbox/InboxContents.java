@@ -1,6 +1,8 @@
 package org.vikela.core.message.inbox;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Transaction;
@@ -9,6 +11,7 @@ import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.NoteEnvelope;
 import org.vikela.core.message.note.PackedTable;
 import org.vikela.core.message.note.ReceiptHash;
+import org.vikela.core.message.note.SendOrder;
 import org.vikela.core.message.note.StreamId;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -88,17 +91,46 @@ final class InboxContents {
   }
 
   void recordRequest(InboxReplica note) {
-    byte[] key = encodeRequestKey(note, findEnvelope(note.encodeContentKey()));
-    if (key != null && transaction.get(MessageTables.SHOWN_REQUEST, key) == null) {
-      transaction.put(MessageTables.SHOWN_REQUEST, key, MessageTables.encodeKey(note.messageId()));
+    NoteEnvelope envelope = findEnvelope(note.encodeContentKey());
+    if (envelope != null && findRequest(note, envelope) == null) {
+      saveRequest(
+          note, envelope, new RequestRow(note.messageId(), envelope.sentWallMillis(), List.of()));
     }
   }
 
-  /** Returns the id of an earlier note from the same request, if there is one. */
-  @Nullable Long findRepeatedId(InboxReplica note, NoteEnvelope envelope) {
+  /**
+   * Makes the appended facility {@code note} the original of its request if it was sent before the
+   * present one. Members share deletions, so they must mark the same notes as repeats.
+   */
+  void replaceLaterOriginal(InboxReplica note, FacilityNotes facilityNotes) {
+    NoteEnvelope envelope = note.isNote() ? findEnvelope(note.encodeContentKey()) : null;
+    RequestRow request = envelope == null ? null : findRequest(note, envelope);
+    FacilityNotes.Note other = request == null ? null : facilityNotes.findNote(request.messageId());
+    StreamId stream = note.source().stream();
+    if (envelope == null
+        || request == null
+        || other == null
+        || other.header().stream().destination() != stream.destination()) {
+      return;
+    }
+    int comparison = SendOrder.of(stream, note.sequence()).compareTo(SendOrder.of(other.header()));
+    // A sender that was restored with its counter reuses sequences.
+    if (comparison < 0
+        || (comparison == 0 && request.isAfter(envelope.sentWallMillis(), note.messageId()))) {
+      List<Long> repeatIndexes = new ArrayList<>(request.repeatIndexes());
+      repeatIndexes.add(other.index());
+      saveRequest(
+          note,
+          envelope,
+          new RequestRow(note.messageId(), envelope.sentWallMillis(), repeatIndexes));
+    }
+  }
+
+  /** Returns the row of the request that saved {@code note}, if it had an idempotency key. */
+  @Nullable RequestRow findRequest(InboxReplica note, NoteEnvelope envelope) {
     byte[] key = encodeRequestKey(note, envelope);
-    long firstId = key == null ? note.messageId() : findFirstId(key, note);
-    return firstId == note.messageId() ? null : firstId;
+    byte[] row = key == null ? null : transaction.get(MessageTables.SHOWN_REQUEST, key);
+    return row == null ? null : RequestRow.decode(row);
   }
 
   /**
@@ -151,9 +183,11 @@ final class InboxContents {
     return row == null ? null : new ByteReader(row).readLong();
   }
 
-  private long findFirstId(byte[] requestKey, InboxReplica note) {
-    byte[] row = transaction.get(MessageTables.SHOWN_REQUEST, requestKey);
-    return row == null ? note.messageId() : new ByteReader(row).readLong();
+  private void saveRequest(InboxReplica note, NoteEnvelope envelope, RequestRow request) {
+    byte[] key = encodeRequestKey(note, envelope);
+    if (key != null) {
+      transaction.put(MessageTables.SHOWN_REQUEST, key, request.encode());
+    }
   }
 
   private static byte @Nullable [] encodeRequestKey(

@@ -209,6 +209,8 @@ public final class InboxView {
     boolean clocksAgree =
         statedMillis <= receivedMillis
             && Math.abs(statedMillis - impliedMillis) <= WALL_TOLERANCE_MILLIS;
+    RequestRow request = contents.findRequest(row.entry(), envelope);
+    boolean original = request == null || request.messageId() == note.messageId();
     return new InboxEntry.Message(
         note.messageId(),
         note.urgent() ? Priority.URGENT : Priority.ROUTINE,
@@ -216,7 +218,8 @@ public final class InboxView {
         clocksAgree ? statedMillis : impliedMillis,
         statedMillis == NoteEnvelope.UNKNOWN_TIME ? null : statedMillis,
         delay.estimateMicros() > note.ttlSeconds() * Micros.SECOND,
-        contents.findRepeatedId(row.entry(), envelope),
+        request == null || original ? null : request.messageId(),
+        request != null && original ? request.repeatIndexes() : List.of(),
         contents.findRetractionId(row.entry()),
         retractsForeignNote(row, content) ? content.toReply() : content);
   }

@@ -137,12 +137,7 @@ final class StreamAppender {
     }
     advanceCursor(header.getSource(), header.sequence() + 1);
     if (isForFacility(header.stream())) {
-      facilityNotes.addNote(
-          note.messageId(),
-          header,
-          Objects.requireNonNull(log.findReceipt(header)),
-          log.getEntryCount());
-      facilityGaps.appendPassedGaps(header);
+      recordFacilityNote(note.messageId(), header, Objects.requireNonNull(log.findReceipt(header)));
     }
     appendListener.accept(note);
   }
@@ -159,7 +154,17 @@ final class StreamAppender {
     log.appendReplica(
         copy.entry(), copy.entry().isNote() ? copy.content() : null, isOvertaken(header));
     advanceCursor(header.getSource(), header.sequence() + 1);
-    facilityNotes.addNote(copy.entry().messageId(), header, copy.getReceipt(), log.getEntryCount());
+    recordFacilityNote(copy.entry().messageId(), header, copy.getReceipt());
+  }
+
+  /** Records the facility note that is the last entry of the log. */
+  private void recordFacilityNote(long messageId, NoteHeader header, byte[] receipt) {
+    long index = log.getEntryCount();
+    if (!SendOrder.of(header).isAfter(facilityNotes.findLatest(header.stream()))) {
+      log.getContents()
+          .replaceLaterOriginal(Objects.requireNonNull(log.exportEntry(index)), facilityNotes);
+    }
+    facilityNotes.addNote(messageId, header, receipt, index);
     facilityGaps.appendPassedGaps(header);
   }
 

@@ -121,6 +121,7 @@ final class InboxJson {
     if (message.repeatedMessageId() != null) {
       json.put("repeat_of", MessageIds.format(message.repeatedMessageId()));
     }
+    message.repeatIndexes().forEach(index -> json.withArray("repeated_as").add(index));
     if (message.retractionId() != null) {
       json.put("retracted_by", MessageIds.format(message.retractionId()));
     }

@@ -67,13 +67,18 @@ final class Cells {
 
   /** Throws if an event starts before 06:00, and both its start and its end may be PM. */
   static void rejectAmbiguousStart(CsvRow row, int startSlot, int endSlot) {
-    int afternoonSlot = startSlot + Slots.PER_DAY / 2;
-    if (startSlot < MIN_DAYTIME_SLOT
-        && !normalizeTime(row, "start").contains("a")
-        && (endSlot < Slots.PER_DAY / 2
-            || (afternoonSlot < endSlot && normalizeTime(row, "end").contains("p")))) {
+    if (endSlot < Slots.PER_DAY / 2
+        || (startSlot + Slots.PER_DAY / 2 < endSlot && normalizeTime(row, "end").contains("p"))) {
+      rejectNightTime(row, "start", startSlot);
+    }
+  }
+
+  /** Throws if {@code slot}, the time in {@code column}, is before 06:00 and does not say AM. */
+  static void rejectNightTime(CsvRow row, String column, int slot) {
+    int afternoonSlot = slot + Slots.PER_DAY / 2;
+    if (slot < MIN_DAYTIME_SLOT && !normalizeTime(row, column).contains("a")) {
       throw row.createFieldError(
-          "start",
+          column,
           "is at night; write %s for the afternoon, or the text AM after it"
               .formatted(Slots.formatTime(afternoonSlot)));
     }

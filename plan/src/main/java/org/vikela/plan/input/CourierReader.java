@@ -13,12 +13,16 @@ import org.vikela.plan.programme.Round;
 import org.vikela.plan.programme.Slots;
 import org.vikela.plan.programme.Stop;
 import org.vikela.plan.programme.Weekdays;
+import org.vikela.scenario.ScenarioException;
 import org.vikela.scenario.io.CsvRow;
 import org.vikela.scenario.io.PlaceNames;
 
 /** Reads the couriers sheet, which has one row for each stop. */
 final class CourierReader {
   private static final int MAX_SPEED_KMH = 100;
+
+  /** A round is not expected to last until 21:00. */
+  private static final int MIN_UNAMBIGUOUS_END_SLOT = 9 * Slots.PER_HOUR;
 
   private record StopRow(Weekdays weekdays, Stop stop, boolean fixed, CsvRow row) {}
 
@@ -59,7 +63,7 @@ final class CourierReader {
     }
     Weekdays weekdays = Cells.parseWeekdays(findFilledRow(row, "days"), "days");
     int site = siteReader.resolveSite(row, "village");
-    String timeColumn = !row.hasValue("time") && row.hasValue("leave") ? "leave" : "time";
+    String timeColumn = getTimeColumn(row);
     int slot = Cells.parseSlot(row, timeColumn);
     int leaveSlot = row.hasValue("leave") ? Cells.parseSlot(row, "leave") : slot;
     if (leaveSlot < slot) {
@@ -78,15 +82,31 @@ final class CourierReader {
         .forEach(time -> rows.add(new StopRow(weekdays, new Stop(site, time), fixed, row)));
   }
 
+  private static String getTimeColumn(CsvRow row) {
+    return !row.hasValue("time") && row.hasValue("leave") ? "leave" : "time";
+  }
+
+  /** Reports a day's sorted {@code rows} if all of their times may be PM. */
+  private void rejectAmbiguousRound(List<StopRow> rows) {
+    StopRow first = rows.get(0);
+    if (rows.size() > 1 && rows.get(rows.size() - 1).stop.slot() < MIN_UNAMBIGUOUS_END_SLOT) {
+      try {
+        Cells.rejectNightTime(first.row, getTimeColumn(first.row), first.stop.slot());
+      } catch (ScenarioException e) {
+        sheets.addError(e);
+      }
+    }
+  }
+
   private Courier buildCourier(int id, String name, List<StopRow> rows) {
     rows.sort(Comparator.comparingInt(row -> row.stop.slot()));
     List<Round> rounds = new ArrayList<>();
     for (int day : Weekdays.ALL.listDays()) {
       List<Stop> stops = new ArrayList<>();
-      rows.stream()
-          .filter(row -> row.weekdays.containsDay(day))
-          .forEach(row -> appendStop(row, stops));
+      List<StopRow> dayRows = rows.stream().filter(row -> row.weekdays.containsDay(day)).toList();
+      dayRows.forEach(row -> appendStop(row, stops));
       if (!stops.isEmpty()) {
+        rejectAmbiguousRound(dayRows);
         rounds.add(new Round(Weekdays.of(day), stops));
       }
     }

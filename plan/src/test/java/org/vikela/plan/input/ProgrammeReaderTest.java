@@ -53,6 +53,17 @@ class ProgrammeReaderTest {
   }
 
   @Test
+  void roundBeforeSixIsRefusedUnlessItSaysAm() throws IOException {
+    String rows = "courier,days,village,time\nA,Mon-Fri,Kilima,1:00%s\n,,Bonde,3:00";
+    writeSheet("couriers", rows.formatted(""));
+    assertThatThrownBy(() -> readProgramme(directory))
+        .hasMessageContainingAll("couriers.csv:2: time '1:00'", "write 13:00");
+
+    writeSheet("couriers", rows.formatted(" AM") + "\nB,Mon,Kilima,5:30\n,,Bonde,9:00");
+    assertThat(readProgramme(directory).network().couriers()).hasSize(2);
+  }
+
+  @Test
   void exampleWorkbookEqualsTheExampleDirectory() throws IOException {
     Programme expected = readProgramme(Path.of("../examples/programme"));
 

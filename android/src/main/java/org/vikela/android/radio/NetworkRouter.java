@@ -2,7 +2,6 @@ package org.vikela.android.radio;
 
 import android.content.Context;
 import android.net.ConnectivityManager;
-import android.net.LinkAddress;
 import android.net.LinkProperties;
 import android.net.Network;
 import android.net.NetworkCapabilities;
@@ -12,7 +11,6 @@ import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,8 +20,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IORunnable;
-import org.apache.commons.io.function.Uncheck;
 import org.slf4j.LoggerFactory;
+import org.vikela.runtime.lan.LanSockets;
 import org.vikela.runtime.lan.SocketRouter;
 
 /**
@@ -78,15 +76,14 @@ public final class NetworkRouter implements SocketRouter {
         .filter(Objects::nonNull)
         .flatMap(properties -> properties.getLinkAddresses().stream())
         .filter(link -> link.getAddress() instanceof Inet4Address)
-        .forEach(link -> targets.add(new InetSocketAddress(computeBroadcastAddress(link), port)));
+        .forEach(
+            link ->
+                targets.add(
+                    new InetSocketAddress(
+                        LanSockets.computeBroadcastAddress(
+                            link.getAddress(), link.getPrefixLength()),
+                        port)));
     return new ArrayList<>(targets);
-  }
-
-  private static InetAddress computeBroadcastAddress(LinkAddress link) {
-    ByteBuffer address = ByteBuffer.wrap(link.getAddress().getAddress());
-    int hostMask = (int) (0xFFFF_FFFFL >>> link.getPrefixLength());
-    return Uncheck.apply(
-        InetAddress::getByAddress, address.putInt(0, address.getInt(0) | hostMask).array());
   }
 
   @SuppressWarnings("deprecation") // The replacement of getAllNetworks is asynchronous.

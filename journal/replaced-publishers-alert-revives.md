@@ -2,8 +2,12 @@
 
 A tester restored a phone, which then met a peer that lacked the withdrawal, and showed the alert with no mark.
 
-**Cause.** From reading: `WithdrawnTitles.isSignerEnrolled` ignores every withdrawal of a replaced signer.
+**Cause.** `WithdrawnTitles` ignored every withdrawal by a revoked or replaced signer, since it might be a thief's.
 
-**Fix.** None was tried.
+**Fix.** The counter has the date at which each withdrawal left its signer. One from before the signer's cutoff counts,
+and one that a load discards leaves the record. Titles follow the same rule.
 
-**Test.** `AlertTest.forgottenWithdrawalOfAReplacedPublisherLeavesItsAlertUnconfirmed`, which is expected to fail.
+**Cost.** 6 bytes for each, so the record has 960 bytes instead of 512.
+
+**Test.** `AlertTest.forgottenWithdrawalOfAReplacedPublisherLeavesItsAlertUnconfirmed`, and for the opposite case
+`RevokedPublisherTest.forgottenWithdrawalByAThiefLeavesNoTitleUnconfirmed`.

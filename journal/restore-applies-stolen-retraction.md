@@ -6,10 +6,9 @@
 
 **Cause.** The commit counter had the revocation's date, but not its cutoff.
 
-**Fix.** Counter record 10 has the cutoff too. An entry that is recorded only at boot, after an upgrade or a crash, has
-none.
+**Fix.** The counter's [copy of the roster](restored-member-trusts-revoked-member.md) has the cutoff too.
 
-**Cost.** 1 to 5 bytes for each entry, so the counter names about 30 handsets instead of 35.
+**Cost.** About 50 bytes for each revocation.
 
 **Test.** `RevocationTest.restoreAppliesNoRetractionFromAfterTheCutoff` and
 `restoreUndoesNoRetractionFromBeforeTheCutoff`

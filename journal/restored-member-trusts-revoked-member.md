@@ -5,13 +5,18 @@
 **Symptom.** A deletion on a revoked handset erased a confirmed referral on every member, through one whose restore had
 undone the revocation.
 
-**Cause.** The counter proved that some revocation was forgotten, but not whose, so sessions trusted every peer.
+**Cause.** Roster entries were only in the store. The counter proved that some revocation was forgotten, but not whose,
+so sessions trusted every peer. Distrusting every peer would stop urgent referrals.
 
-**Fix.** Counter record 10 names the latest revoked or replaced handsets, and the handshake refuses one whose withdrawal
-the roster lacks. Distrusting every peer would stop urgent referrals, and only about three signed entries would fit the
-counter.
+**First attempt.** 512 bytes of the counter named the latest 30 withdrawn handsets. That missed earlier ones and
+removals from a facility, and each feature needed its own check, which several lacked.
 
-**Cost.** 512 bytes of the counter, which name about 35 handsets, and one more sync for each commit with a withdrawal.
-Earlier withdrawals, replacements stored by 0.4.0 and removals from a facility are not named.
+**Fix.** `RosterBackup` appends each stored entry, its cutoff and the group key to an encrypted file beside the counter.
+Each load gives the store and that file what only the other has, before any feature reads the roster. The special checks
+are gone. The file reserves space for a full disk, and entries that do not fit a full store stay on the heap.
 
-**Test.** `ForgottenRevocationTest.memberTakesNoDeletionFromAWithdrawnMember`.
+**Cost.** About 250 bytes for each entry since enrolment, 32 KiB in reserve, one sync for each commit that changes the
+roster, and a read of the file at each load. Deleting the store no longer takes a device off a roster's wrong branch:
+`counter.roster` and `roster.changes` must go too.
+
+**Test.** `ForgottenRevocationTest.memberTakesNoDeletionFromAWithdrawnMember`, and `RecordFileTest`.

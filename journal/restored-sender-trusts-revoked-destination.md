@@ -4,12 +4,11 @@
 
 **Symptom.** The revoked member got the text, and the sender showed `delivered`.
 
-**Cause.** See [the member's case](restored-member-trusts-revoked-member.md).
+**Cause.** The restore undid the revocation and the facility's key rotation.
 
-**Fix.** The sender has no session with that handset, and refuses a note to its own address with 503 until the roster
-returns. A note to its facility still leaves, under the only key that the sender has, so an uninformed carrier can take
-it to the revoked member. Holding it would keep an urgent referral from the honest members.
+**Fix.** The counter's [copy of the roster](restored-member-trusts-revoked-member.md) restores both. Refusing only the revoked
+handset's sessions had failed: an uninformed carrier took the note to it, under the old key.
 
-**Cost.** None beyond that refusal.
+**Cost.** None beyond that copy.
 
-**Test.** `ForgottenRevocationTest`. `revokedMemberCannotReadANoteFromAnUninformedCarrier` is expected to fail.
+**Test.** `ForgottenRevocationTest.revokedMemberCannotReadANoteFromAnUninformedCarrier`.

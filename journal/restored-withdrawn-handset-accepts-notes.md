@@ -2,8 +2,10 @@
 
 A tester got 201 where the handset had answered 403.
 
-**Cause.** From reading: `Membership.isWithdrawn` does not consult the counter.
+**Cause.** The restore undid its own revocation.
 
-**Fix.** None was tried.
+**Fix.** The counter's [copy of the roster](restored-member-trusts-revoked-member.md) restores it.
 
-**Test.** `ForgottenRevocationTest.restoredHandsetThatWasRevokedRefusesNewNotes`, which is expected to fail.
+**Cost.** None beyond that copy.
+
+**Test.** `ForgottenRevocationTest.restoredHandsetThatWasRevokedRefusesNewNotes`.

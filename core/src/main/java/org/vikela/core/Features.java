@@ -9,6 +9,7 @@ import org.vikela.core.file.FileLibrary;
 import org.vikela.core.fleet.Fleet;
 import org.vikela.core.identity.Identity;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.DamagedItem;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.message.Messages;
 import org.vikela.core.message.api.MessageIds;
@@ -38,6 +39,12 @@ record Features(
     membership.setRevocationVersion(kernel.getRevocationVersion());
     if (kernel.isFencedAtBoot()) {
       membership.startRecovery();
+    }
+    for (long messageId : kernel.getLostNoteIds()) {
+      kernel
+          .getTransaction()
+          .getLostRows()
+          .reportItem(DamagedItem.Kind.OUTBOX_NOTE, MessageIds.format(messageId), false);
     }
     Discovery discovery = new Discovery(kernel, membership, policies.listening().apply(kernel));
     Sessions sessions = new Sessions(kernel, membership, discovery, commitBackoff);

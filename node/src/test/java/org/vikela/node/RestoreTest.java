@@ -22,7 +22,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
-import org.vikela.core.platform.CounterRecord;
 import org.vikela.node.client.InboxCursor;
 import org.vikela.node.client.InboxReader;
 import org.vikela.node.testing.TestFiles;
@@ -90,19 +89,30 @@ class RestoreTest {
   }
 
   @Test
+  void clinicThatLostStoreAndCounterKeepsARevocation() throws Exception {
+    program.deliverFromRevokedHandset(program.startNode("amina"), "first");
+    program.stopNodes();
+    program.getDataDirectory("clinic").deleteStore();
+    deleteCounters();
+
+    assertThatThrownBy(() -> program.startNode("clinic").sendNote("amina", "reply"))
+        .hasMessageContaining("has been revoked");
+  }
+
+  @Test
   void wipedClinicQuarantinesAHandsetWhoseRevocationItForgot() throws Exception {
     program.deliverFromRevokedHandset(program.startNode("amina"), "first");
     program.stopNodes();
     program.getDataDirectory("clinic").deleteStore();
     assertThatThrownBy(() -> program.startNode("clinic").sendNote("amina", "reply"))
-        .hasMessageContaining("was revoked or replaced");
+        .hasMessageContaining("has been revoked");
     program.stopNodes();
-    // A counter of release 0.4.0 names no handset, so the clinic cannot refuse the session.
+    // Release 0.4.0 kept no copy of the roster, so the clinic cannot refuse the session.
+    program.getDataDirectory("clinic").deleteStore();
+    Files.delete(program.getDataDirectory("clinic").path().resolve("roster.changes"));
     try (Stream<Path> files = Files.walk(program.getDirectory().resolve("counters"))) {
       for (Path file : files.filter(path -> path.endsWith("counter")).toList()) {
-        try (FileCommitCounter counter = FileCommitCounter.open(file, true)) {
-          CounterRecord.WITHDRAWN_HANDSETS.writeTo(counter, new byte[0]);
-        }
+        Files.delete(FileCommitCounter.getRosterPath(file));
       }
     }
     TestNode clinic = program.startNode("clinic");

@@ -144,6 +144,7 @@ public final class RunningDevice<R extends Radio & AutoCloseable> implements Aut
             .openStore(storage.ports(), storage.keys(), identity.roster().getProgramKeys());
     resources.push(store);
     store.keepRepairReserve();
+    counter.mirrorRosterRecords(storage.directory().path().resolve("roster.changes"));
     return new Platform(store, counter, new SecureRandom()::nextBytes);
   }
 

@@ -27,7 +27,7 @@ public final class Membership {
   private final Roster roster;
   private final RosterRecovery recovery;
   private final WithdrawalTimes withdrawalTimes;
-  private final WithdrawnHandsets withdrawnHandsets;
+  private final RosterBackup backup;
   private final List<Consumer<Member>> listeners = new ArrayList<>();
   private final List<Consumer<Member>> revocationListeners = new ArrayList<>();
   private final List<Consumer<Member>> cutoffListeners = new ArrayList<>();
@@ -46,6 +46,8 @@ public final class Membership {
     self = identity.getMember();
     log = new StoredRosterLog(identity.roster(), transaction);
     roster = log.getRoster();
+    backup = new RosterBackup(kernel, identity.keys(), log, withdrawalTimes);
+    backup.reconcileEntries();
     self = roster.findLatestEdit(self);
     keyring = new FacilityKeyring(roster, identity.keys(), self.index());
     recovery = new RosterRecovery(transaction);
@@ -53,7 +55,6 @@ public final class Membership {
       recovery.startRecovery();
     }
     groupCipher = new GroupCipher(log.getProgramKeys(), log.findGroupKey());
-    withdrawnHandsets = new WithdrawnHandsets(kernel, log);
   }
 
   /** Returns this handset's entry. An edit changes its name, village or right to publish. */
@@ -78,8 +79,9 @@ public final class Membership {
         : null;
   }
 
-  public WithdrawnHandsets getWithdrawnHandsets() {
-    return withdrawnHandsets;
+  /** Calls the revocation listeners for what this load has restored from the commit counter. */
+  public void notifyRestoredRevocations() {
+    backup.getRestoredRevocations().forEach(this::notifyRevocation);
   }
 
   /** Returns when the handset that had {@code incarnation} was withdrawn, if it was. */
@@ -99,7 +101,7 @@ public final class Membership {
   /** Saves the previous handset's cutoff at the first load, as no other device may have it. */
   public void recordOwnReplacement() {
     if (mayWithdrawPublisher(self)) {
-      findCutoff(self.index(), Member.getFirstIncarnationOf(getWithdrawnGeneration(self)));
+      findCutoff(self.index(), Member.getFirstIncarnationOf(self.getWithdrawnGeneration()));
       withdrawalTimes.commitNewRows();
     }
   }
@@ -301,7 +303,7 @@ public final class Membership {
       recordArrival(entry, senderFields);
       saveForkedRevocation(entry);
     } else if (isStoredWithdrawal(entry) && withdrawalTimes.recordArrival(entry, senderFields)) {
-      notifyWithdrawal(entry.getMember());
+      recordChange(entry);
     }
   }
 
@@ -313,6 +315,7 @@ public final class Membership {
     if (log.isNewer(key) && key.getRosterVersion() <= getVersion() && !isWithdrawn()) {
       requireSignature(key.isSignedBy(log.getProgramKeys()), "group key " + key.getGeneration());
       log.saveGroupKey(key);
+      backup.recordGroupKey(key);
       groupCipher = new GroupCipher(log.getProgramKeys(), key);
       groupKeyListeners.forEach(Runnable::run);
     }
@@ -422,13 +425,8 @@ public final class Membership {
     return entry.isDeviceRevocation() || mayWithdrawPublisher(entry);
   }
 
-  /** Returns -1 for an entry of a device's first handset that is no revocation. */
-  static int getWithdrawnGeneration(Member entry) {
-    return entry.revoked() ? entry.generation() : entry.generation() - 1;
-  }
-
   private boolean mayWithdrawPublisher(Member entry) {
-    int generation = getWithdrawnGeneration(entry);
+    int generation = entry.getWithdrawnGeneration();
     return generation >= 0
         && findPublisherEntry(entry.index(), Member.getFirstIncarnationOf(generation)) != null;
   }
@@ -437,16 +435,21 @@ public final class Membership {
     Member member = entry.getMember();
     RosterEntry stored =
         hasCutoff(member)
-            ? roster.findFirstWithdrawal(member.index(), getWithdrawnGeneration(member))
+            ? roster.findFirstWithdrawal(member.index(), member.getWithdrawnGeneration())
             : null;
     return stored != null && Arrays.equals(stored.getEncoded(), entry.getEncoded());
   }
 
-  private void notifyWithdrawal(Member entry) {
-    withdrawnHandsets.recordEntry(entry, signed -> withdrawalTimes.getCutoff(signed).wallMillis());
+  private void recordChange(RosterEntry signed) {
+    backup.recordEntry(signed);
+    Member entry = signed.getMember();
     if (mayWithdrawPublisher(entry)) {
       cutoffListeners.forEach(listener -> listener.accept(entry));
     }
+    notifyRevocation(entry);
+  }
+
+  private void notifyRevocation(Member entry) {
     Member handset =
         entry.revoked() ? findHandset(entry.index(), entry.getFirstIncarnation()) : null;
     if (handset != null && handset.revoked()) {
@@ -463,7 +466,7 @@ public final class Membership {
   private void saveEntry(RosterEntry entry) {
     log.saveEntry(entry);
     Member member = entry.getMember();
-    notifyWithdrawal(member);
+    recordChange(entry);
     if (member.equals(findMember(member.index()))) {
       int previousVillageIndex = self.villageIndex();
       if (member.index() == self.index()) {
@@ -481,7 +484,7 @@ public final class Membership {
   private void saveForkedRevocation(RosterEntry entry) {
     Member previous = findMember(entry.getMember().index());
     log.saveForkedRevocation(entry);
-    notifyWithdrawal(entry.getMember());
+    recordChange(entry);
     Member latest = findMember(entry.getMember().index());
     if (latest != null && !latest.equals(previous)) {
       listeners.forEach(listener -> listener.accept(latest));

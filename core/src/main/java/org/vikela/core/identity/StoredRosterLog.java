@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.RequestRejectedException;
@@ -35,13 +36,14 @@ public final class StoredRosterLog implements RosterLog {
   /** By version, less {@link #baseVersion}. Entries may arrive out of order. */
   private final BitSet storedVersions = new BitSet();
 
-  /** The subset of {@link #storedVersions} that revokes devices. */
-  private final BitSet storedRevocations = new BitSet();
-
   /** The subset of {@link #storedVersions} that revokes or replaces handsets. */
   private final BitSet storedWithdrawals = new BitSet();
 
   private final Map<Integer, Member> cachedMembers = new LinkedHashMap<>(2, 0.75f, true);
+
+  /** By version: the restored entries for which the store has no space. */
+  private final Map<Integer, byte[]> unsavedRows = new LinkedHashMap<>();
+
   private @Nullable GroupKey groupKey;
   private int version;
   private int revocationVersion;
@@ -56,19 +58,11 @@ public final class StoredRosterLog implements RosterLog {
         .getCommitted()
         .scan(ENTRIES, (key, row) -> indexMember(RosterEntry.decode(row).getMember()));
     indexRevocationsAfter(baseVersion);
-    transaction
-        .getCommitted()
-        .scan(
-            STATE,
-            (key, value) -> {
-              if (key[0] == FORKED_REVOCATION_PREFIX) {
-                roster.getRevocations().addForkedEntry(RosterEntry.decode(value));
-              }
-            });
+    scanForkedEntries(roster.getRevocations()::addForkedEntry);
     groupKey = base.findGroupKey();
-    byte[] row = transaction.get(STATE, GROUP_KEY_ROW);
-    if (row != null && isNewer(new GroupKey(row))) {
-      groupKey = new GroupKey(row);
+    GroupKey storedKey = findStoredGroupKey();
+    if (storedKey != null && isNewer(storedKey)) {
+      groupKey = storedKey;
     }
   }
 
@@ -92,7 +86,10 @@ public final class StoredRosterLog implements RosterLog {
     if (entryVersion <= baseVersion) {
       return base.getEntry(entryVersion);
     }
-    byte[] row = transaction.get(ENTRIES, encodeKey(entryVersion));
+    byte[] row =
+        unsavedRows.containsKey(entryVersion)
+            ? unsavedRows.get(entryVersion)
+            : transaction.get(ENTRIES, encodeKey(entryVersion));
     if (row == null) {
       throw new IllegalStateException("the store has no roster entry " + entryVersion);
     }
@@ -128,11 +125,28 @@ public final class StoredRosterLog implements RosterLog {
     return revocationVersion;
   }
 
-  /** Returns the versions of the last {@code maxCount} revocations that only the store has. */
-  IntStream listRevocationVersions(int maxCount) {
-    return storedRevocations.stream()
-        .skip(Math.max(0, storedRevocations.cardinality() - maxCount))
-        .map(offset -> offset + baseVersion);
+  /** Passes the committed entries of this branch, and then of others, to {@code visitor}. */
+  void scanCommittedEntries(Consumer<RosterEntry> visitor) {
+    transaction.getCommitted().scan(ENTRIES, (key, row) -> visitor.accept(RosterEntry.decode(row)));
+    scanForkedEntries(visitor);
+  }
+
+  /** Adds an {@code entry} of any branch, which joins the next commit if {@code hasSpace}. */
+  void restoreEntry(RosterEntry entry, boolean hasSpace) {
+    int entryVersion = entry.getMember().version();
+    if (hasEntry(entryVersion)) {
+      if (hasSpace) {
+        transaction.writeDeferred(STATE, encodeForkedKey(entry), entry.getEncoded());
+      }
+      roster.getRevocations().addForkedEntry(entry);
+      return;
+    }
+    if (hasSpace) {
+      transaction.writeDeferred(ENTRIES, encodeKey(entryVersion), entry.getEncoded());
+    } else {
+      unsavedRows.put(entryVersion, entry.getEncoded());
+    }
+    indexEntry(entry);
   }
 
   boolean hasEntry(int entryVersion) {
@@ -168,6 +182,10 @@ public final class StoredRosterLog implements RosterLog {
 
   void saveEntry(RosterEntry entry) {
     transaction.put(ENTRIES, encodeKey(entry.getMember().version()), entry.getEncoded());
+    indexEntry(entry);
+  }
+
+  private void indexEntry(RosterEntry entry) {
     int previousVersion = version;
     indexMember(entry.getMember());
     indexRevocationsAfter(previousVersion);
@@ -184,16 +202,25 @@ public final class StoredRosterLog implements RosterLog {
   }
 
   void saveForkedRevocation(RosterEntry entry) {
-    ByteWriter key = new ByteWriter().writeByte(FORKED_REVOCATION_PREFIX);
-    transaction.put(
-        STATE,
-        key.writeLong(Revocations.getId(entry.getMember(), entry.getKeys())).toByteArray(),
-        entry.getEncoded());
+    transaction.put(STATE, encodeForkedKey(entry), entry.getEncoded());
     roster.getRevocations().addForkedEntry(entry);
   }
 
   boolean isNewer(GroupKey candidate) {
     return groupKey == null || candidate.getGeneration() > groupKey.getGeneration();
+  }
+
+  @Nullable GroupKey findStoredGroupKey() {
+    byte[] row = transaction.get(STATE, GROUP_KEY_ROW);
+    return row == null ? null : new GroupKey(row);
+  }
+
+  /** As {@link #restoreEntry}. */
+  void restoreGroupKey(GroupKey newer, boolean hasSpace) {
+    if (hasSpace) {
+      transaction.writeDeferred(STATE, GROUP_KEY_ROW, newer.getEncoded());
+    }
+    groupKey = newer;
   }
 
   void saveGroupKey(GroupKey newer) {
@@ -209,7 +236,6 @@ public final class StoredRosterLog implements RosterLog {
     if (member.revoked()) {
       revocationVersion = Math.max(revocationVersion, member.version());
     }
-    storedRevocations.set(member.version() - baseVersion, member.isDeviceRevocation());
     storedWithdrawals.set(member.version() - baseVersion, member.isWithdrawal());
     cacheMember(member);
     roster.addMember(member);
@@ -232,6 +258,23 @@ public final class StoredRosterLog implements RosterLog {
     if (cachedMembers.size() > MAX_CACHED_MEMBERS) {
       cachedMembers.remove(cachedMembers.keySet().iterator().next());
     }
+  }
+
+  private void scanForkedEntries(Consumer<RosterEntry> visitor) {
+    transaction
+        .getCommitted()
+        .scan(
+            STATE,
+            (key, value) -> {
+              if (key[0] == FORKED_REVOCATION_PREFIX) {
+                visitor.accept(RosterEntry.decode(value));
+              }
+            });
+  }
+
+  private static byte[] encodeForkedKey(RosterEntry entry) {
+    ByteWriter key = new ByteWriter().writeByte(FORKED_REVOCATION_PREFIX);
+    return key.writeLong(Revocations.getId(entry.getMember(), entry.getKeys())).toByteArray();
   }
 
   private static byte[] encodeKey(int entryVersion) {

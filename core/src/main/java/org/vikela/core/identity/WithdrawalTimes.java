@@ -1,7 +1,6 @@
 package org.vikela.core.identity;
 
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Age;
@@ -32,6 +31,16 @@ public final class WithdrawalTimes {
 
   /** In a row: another device may have had the entry earlier, and no peer has told when. */
   private static final int PROVISIONAL_TAG = 4;
+
+  /**
+   * In a restored row and its backup: by how many microseconds the estimate exceeds the minimum.
+   */
+  private static final int EXCESS_TAG = 5;
+
+  // In a backup: the clocks at its creation, since a restore sets the age clock back.
+  private static final int BACKUP_DATE_TAG = 6;
+  private static final int BACKUP_BOOT_ID_TAG = 7;
+  private static final int BACKUP_UPTIME_TAG = 8;
 
   /** Ends a provisional cutoff, since this device may have been the first to have the entry. */
   private static final long PROVISIONAL_TIMEOUT_MICROS = 7 * Micros.DAY;
@@ -70,11 +79,12 @@ public final class WithdrawalTimes {
     if (!hasRow(withdrawal)) {
       saveMissingRow(withdrawal);
     }
-    FieldReader row =
-        new FieldReader(
-            Objects.requireNonNull(transaction.get(StoredRosterLog.STATE, createKey(withdrawal))));
+    FieldReader row = readRow(withdrawal);
     long wallMillis = row.getLong(DATE_TAG);
-    Age age = Age.ofExact(row.getVarint(AGE_TAG)).add(clock.getAgeSince(row.getVarint(STAMP_TAG)));
+    long minimumMicros = row.getVarint(AGE_TAG);
+    Age age =
+        new Age(minimumMicros, minimumMicros + row.getVarint(EXCESS_TAG, 0), false)
+            .add(clock.getAgeSince(row.getVarint(STAMP_TAG)));
     long signedMillis = withdrawal.getSigningWallMillis();
     if (!row.getBoolean(PROVISIONAL_TAG)
         || signedMillis >= wallMillis
@@ -121,6 +131,44 @@ public final class WithdrawalTimes {
     return recordAge(withdrawal, Math.max(measuredMicros, senderFields.getVarint(AGE_TAG, 0)));
   }
 
+  /** Encodes the stored cutoff for {@link #restoreCutoff}. */
+  FieldWriter encodeBackup(RosterEntry withdrawal) {
+    Cutoff cutoff = getCutoff(withdrawal);
+    Reading now = clock.getReading();
+    return encodeCutoff(cutoff.age(), cutoff.wallMillis(), cutoff.provisional() != null)
+        .writeLong(BACKUP_DATE_TAG, now.wallMillis())
+        .writeLong(BACKUP_BOOT_ID_TAG, now.bootId())
+        .writeLong(BACKUP_UPTIME_TAG, now.monotonicMicros());
+  }
+
+  /** Returns a positive number if the stored cutoff is missing, or later than {@code backup}. */
+  int compareWithBackup(RosterEntry withdrawal, FieldReader backup) {
+    return Long.compare(
+        readRow(withdrawal).getLong(DATE_TAG, Long.MAX_VALUE), backup.getLong(DATE_TAG));
+  }
+
+  /** Stores the cutoff in {@code backup}. After a reboot, the time since then is an estimate. */
+  void restoreCutoff(RosterEntry withdrawal, FieldReader backup) {
+    ClockStamp saved =
+        new ClockStamp(
+            backup.getLong(BACKUP_DATE_TAG),
+            backup.getLong(BACKUP_BOOT_ID_TAG),
+            backup.getLong(BACKUP_UPTIME_TAG));
+    ClockStamp now = getClockStamp();
+    long measuredMicros = now.findMicrosSince(saved).orElse(0);
+    long wallMicros = Math.max(0, now.wallMillis() - saved.wallMillis()) * Micros.MILLISECOND;
+    long savedMicros = backup.getVarint(AGE_TAG);
+    long minimumMicros = savedMicros + measuredMicros - measuredMicros / DRIFT_DIVISOR;
+    if (hasRow(withdrawal)) {
+      minimumMicros = Math.max(minimumMicros, getCutoff(withdrawal).age().minimumMicros());
+    }
+    long estimateMicros = savedMicros + backup.getVarint(EXCESS_TAG, 0) + limitAge(wallMicros);
+    Age age = new Age(minimumMicros, Math.max(minimumMicros, estimateMicros), false);
+    writeRow(
+        withdrawal,
+        encodeCutoff(age, backup.getLong(DATE_TAG), backup.getBoolean(PROVISIONAL_TAG)));
+  }
+
   private static long limitAge(long ageMicros) {
     return Math.min(MAX_AGE_MICROS, ageMicros);
   }
@@ -164,30 +212,54 @@ public final class WithdrawalTimes {
 
   /** Returns the entry's age if this device, or {@code otherStamp}, has its signer's boot id. */
   private OptionalLong measureAge(RosterEntry withdrawal, ClockStamp otherStamp) {
-    Reading now = clock.getReading();
     ClockStamp signed = withdrawal.getSigningStamp();
-    OptionalLong age =
-        new ClockStamp(now.wallMillis(), now.bootId(), now.monotonicMicros())
-            .findMicrosSince(signed);
+    OptionalLong age = getClockStamp().findMicrosSince(signed);
     return age.isPresent() ? age : otherStamp.findMicrosSince(signed);
   }
 
-  private boolean hasRow(RosterEntry withdrawal) {
+  private ClockStamp getClockStamp() {
+    Reading now = clock.getReading();
+    return new ClockStamp(now.wallMillis(), now.bootId(), now.monotonicMicros());
+  }
+
+  boolean hasRow(RosterEntry withdrawal) {
     return transaction.get(StoredRosterLog.STATE, createKey(withdrawal)) != null;
+  }
+
+  private FieldReader readRow(RosterEntry withdrawal) {
+    byte[] row = transaction.get(StoredRosterLog.STATE, createKey(withdrawal));
+    return new FieldReader(row == null ? new byte[0] : row);
   }
 
   private void saveRow(RosterEntry withdrawal, long ageMicros, boolean provisional) {
     long wallMillis = clock.getReading().wallMillis() - ageMicros / Micros.MILLISECOND;
+    long estimateMicros = ageMicros;
+    if (readRow(withdrawal).hasField(EXCESS_TAG)) {
+      // A higher minimum can still be far below a restored cutoff's true age.
+      Cutoff restored = getCutoff(withdrawal);
+      wallMillis = Math.min(wallMillis, restored.wallMillis());
+      estimateMicros = Math.max(ageMicros, restored.age().estimateMicros());
+    }
     long signedMillis = withdrawal.getSigningWallMillis();
-    FieldWriter row =
-        new FieldWriter()
-            .writeVarint(AGE_TAG, ageMicros)
-            .writeVarint(STAMP_TAG, clock.getAgeMicros())
-            .writeBoolean(PROVISIONAL_TAG, provisional)
-            .writeLong(
-                DATE_TAG,
-                signedMillis == Long.MAX_VALUE ? wallMillis : Math.max(wallMillis, signedMillis));
-    transaction.writeDeferred(StoredRosterLog.STATE, createKey(withdrawal), row.toByteArray());
+    writeRow(
+        withdrawal,
+        encodeCutoff(
+            new Age(ageMicros, estimateMicros, false),
+            signedMillis == Long.MAX_VALUE ? wallMillis : Math.max(wallMillis, signedMillis),
+            provisional));
+  }
+
+  private void writeRow(RosterEntry withdrawal, FieldWriter cutoff) {
+    byte[] row = cutoff.writeVarint(STAMP_TAG, clock.getAgeMicros()).toByteArray();
+    transaction.writeDeferred(StoredRosterLog.STATE, createKey(withdrawal), row);
+  }
+
+  private static FieldWriter encodeCutoff(Age age, long wallMillis, boolean provisional) {
+    return new FieldWriter()
+        .writeVarint(AGE_TAG, age.minimumMicros())
+        .writeNonZero(EXCESS_TAG, age.estimateMicros() - age.minimumMicros())
+        .writeBoolean(PROVISIONAL_TAG, provisional)
+        .writeLong(DATE_TAG, wallMillis);
   }
 
   private static byte[] createKey(RosterEntry withdrawal) {

@@ -3,6 +3,7 @@ package org.vikela.core.kernel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.CounterRecord;
 import org.vikela.core.platform.DeviceOutput;
@@ -13,6 +14,7 @@ import org.vikela.core.platform.Reading;
 import org.vikela.core.platform.ReceiptObserver;
 import org.vikela.core.platform.StoreReader;
 import org.vikela.core.platform.TableMigration;
+import org.vikela.core.platform.WriteBatch;
 import org.vikela.core.wire.ByteReader;
 
 /** The services that every feature uses, and the commit that ends each step. */
@@ -36,6 +38,7 @@ public final class Kernel {
   private final Transaction transaction;
   private final SplittableRandom random;
   private final Epochs epochs;
+  private final LastSavedNotes lastSavedNotes;
   private final List<Runnable> ageListeners = new ArrayList<>();
   private final List<Runnable> commitListeners = new ArrayList<>();
   private final long incarnation;
@@ -69,6 +72,7 @@ public final class Kernel {
     CommitHeader header = CommitHeader.load(platform.store());
     epochs = new Epochs(transaction, platform.entropy(), header);
     committedEpoch = header.epoch();
+    lastSavedNotes = new LastSavedNotes(platform.counter(), header.commitNumber());
     if (platform.counter().takeRestoredFlag()) {
       // Any other write would destroy the evidence before this is durable.
       CounterRecord.SPARE_TOKENS.writeTo(platform.counter(), new byte[0]);
@@ -167,6 +171,11 @@ public final class Kernel {
     return fencedAtBoot;
   }
 
+  /** Returns the ids of the notes that the last commit saved, if the store lacks that commit. */
+  public List<Long> getLostNoteIds() {
+    return fencedAtBoot ? lastSavedNotes.getLostIds() : List.of();
+  }
+
   /** Returns the roster version of the latest revocation that this handset has ever learned. */
   public int getRevocationVersion() {
     return platform.counter().readRevocationVersion();
@@ -185,6 +194,16 @@ public final class Kernel {
   /** Makes {@code value} durable at once, outside the transaction. */
   public void writeCounterRecord(CounterRecord record, byte[] value) {
     record.writeTo(platform.counter(), value);
+  }
+
+  /** See {@link CommitCounter#scanRosterRecords}. */
+  public void scanRosterRecords(Consumer<byte[]> visitor) {
+    platform.counter().scanRosterRecords(visitor);
+  }
+
+  /** See {@link CommitCounter#appendRosterRecords}. */
+  public boolean appendRosterRecords(List<byte[]> records) {
+    return platform.counter().appendRosterRecords(records);
   }
 
   /** Returns the last commit before this load by the counter, or {@link CommitCounter#LOST}. */
@@ -319,12 +338,14 @@ public final class Kernel {
     new CommitHeader(commitNumber + 1, incarnation, getEpoch(), clock.createCheckpoint())
         .save(transaction);
     clock.getOutages().save(transaction);
-    platform.store().commit(transaction.drainBatch());
+    WriteBatch batch = transaction.drainBatch();
+    platform.store().commit(batch);
     commitNumber++;
     commitCount++;
     clock.getOutages().markSaved();
     committedEpoch = getEpoch();
     committedAgeMicros = clock.getAgeMicros();
+    lastSavedNotes.stageRecord(commitNumber, batch.events());
     platform.counter().write(commitNumber);
     commitListeners.forEach(Runnable::run);
     return true;

@@ -1,5 +1,8 @@
 package org.vikela.core.platform;
 
+import java.util.List;
+import java.util.function.Consumer;
+
 /**
  * A counter that is kept outside the data directory and never restored from a backup. A store whose
  * last commit number is lower is old or empty, and the device fences itself. It also does so if the
@@ -46,4 +49,21 @@ public interface CommitCounter {
 
   /** Replaces the records atomically, and returns once they are durable. */
   default void writeRecords(byte[] records) {}
+
+  /** As {@link #writeRecords}, but they need only become durable with the next {@link #write}. */
+  default void stageRecords(byte[] records) {
+    writeRecords(records);
+  }
+
+  /** Passes each intact record of {@link #appendRosterRecords} to {@code visitor}, oldest first. */
+  default void scanRosterRecords(Consumer<byte[]> visitor) {}
+
+  /**
+   * Durably extends the copy of the roster that outlives a restore. Each record is under 64 KiB.
+   *
+   * @return false if they were not written, as on a full disk; the device then tries again later
+   */
+  default boolean appendRosterRecords(List<byte[]> records) {
+    return true;
+  }
 }

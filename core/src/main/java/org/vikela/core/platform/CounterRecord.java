@@ -14,12 +14,12 @@ public enum CounterRecord {
   SPARE_TOKENS(2),
   /** How many withdrawals and replacements of titles the catalog has had; at most 320 bytes. */
   TITLE_RETRACTIONS(3),
-  /** The latest withdrawn titles and alerts; at most 512 bytes. */
+  /** The latest withdrawn titles and alerts; at most 960 bytes. */
   WITHDRAWN_TITLES(9),
-  /** The latest revoked or replaced handsets; at most 512 bytes. */
-  WITHDRAWN_HANDSETS(10),
   /** The salt of the app's PIN, and its count of wrong guesses; at most 32 bytes. */
-  PIN_FAILURES(4);
+  PIN_FAILURES(4),
+  /** The ids of the notes that the latest commit saved; at most 64 bytes. */
+  LAST_SAVED_NOTES(11);
 
   private final int tag;
 
@@ -35,10 +35,19 @@ public enum CounterRecord {
 
   /** Makes {@code value} durable in {@code counter}, outside any transaction. */
   public void writeTo(CommitCounter counter, byte[] value) {
+    counter.writeRecords(encodeRecords(counter, value));
+  }
+
+  /** Adds {@code value} to the next write of {@code counter}, which saves a sync. */
+  public void stageIn(CommitCounter counter, byte[] value) {
+    counter.stageRecords(encodeRecords(counter, value));
+  }
+
+  private byte[] encodeRecords(CommitCounter counter, byte[] value) {
     FieldWriter fields = new FieldWriter();
     for (CounterRecord record : values()) {
       fields.writeBytes(record.tag, record == this ? value : record.readFrom(counter));
     }
-    counter.writeRecords(fields.toByteArray());
+    return fields.toByteArray();
   }
 }

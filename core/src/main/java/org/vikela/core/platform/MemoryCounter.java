@@ -1,7 +1,12 @@
 package org.vikela.core.platform;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
 /** A {@link CommitCounter} for simulations and tests. */
 public final class MemoryCounter implements CommitCounter {
+  private final List<byte[]> rosterRecords = new ArrayList<>();
   private long value;
   private int revocationVersion;
   private byte[] records = {};
@@ -47,5 +52,21 @@ public final class MemoryCounter implements CommitCounter {
   @Override
   public void writeRecords(byte[] records) {
     this.records = records;
+  }
+
+  /** Returns the mutable list of the appended roster records. */
+  public List<byte[]> getRosterRecords() {
+    return rosterRecords;
+  }
+
+  @Override
+  public void scanRosterRecords(Consumer<byte[]> visitor) {
+    rosterRecords.forEach(visitor);
+  }
+
+  @Override
+  public boolean appendRosterRecords(List<byte[]> records) {
+    rosterRecords.addAll(records);
+    return true;
   }
 }

@@ -156,8 +156,6 @@ final class Handshake {
         || !Arrays.equals(membership.getKeys(peer).agreementKey(), key)) {
       throw new ProtocolException(
           ProtocolError.UNKNOWN_PEER, "the peer's key is not enrolled at index " + hello.index());
-    } else if (membership.getWithdrawnHandsets().isWithdrawalForgotten(peer)) {
-      throw createWithdrawalError(peer);
     }
     return peer;
   }

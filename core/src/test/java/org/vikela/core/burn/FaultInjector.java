@@ -26,7 +26,12 @@ final class FaultInjector {
   /** Enrolments stop at this size, so that no run becomes a crowd by them. */
   private static final int MAX_ENROLLED_COUNT = 10;
 
-  private record Snapshot(MemoryStore store, long counter, byte[] records, int generation) {}
+  private record Snapshot(
+      MemoryStore store,
+      long counter,
+      byte[] records,
+      List<byte[]> rosterRecords,
+      int generation) {}
 
   private final World world;
   private final TestNetwork network;
@@ -143,6 +148,7 @@ final class FaultInjector {
                     world.disks.takeSnapshot(other),
                     other.getCounter().read(),
                     other.getCounter().readRecords(),
+                    List.copyOf(other.getCounter().getRosterRecords()),
                     World.getGeneration(other)));
       }
     } else {
@@ -162,7 +168,7 @@ final class FaultInjector {
     }
     Snapshot image = world.pickFrom(images);
     device.getCounter().write(image.counter());
-    replaceCounterRecords(device, image.records());
+    replaceCounterRecords(device, image.records(), image.rosterRecords());
     world.rewoundCounters.add(device);
     world.restoreDisk(device, image.store());
     world.countEvent("restored with the counter");
@@ -175,7 +181,7 @@ final class FaultInjector {
     snapshots.getOrDefault(device, List.of()).forEach(snapshot -> stores.add(snapshot.store()));
     device.getCounter().write(CommitCounter.LOST);
     world.restoreDisk(device, world.pickFrom(stores));
-    replaceCounterRecords(device, new byte[0]);
+    replaceCounterRecords(device, new byte[0], List.of());
     world.countEvent("counter lost");
   }
 
@@ -190,7 +196,7 @@ final class FaultInjector {
     if (world.random.nextBoolean()) {
       device.getCounter().write(0);
       world.restoreDisk(device, new MemoryStore());
-      replaceCounterRecords(device, new byte[0]);
+      replaceCounterRecords(device, new byte[0], List.of());
 
       world.revoked.remove(device);
       authority.replaceHandset(device);
@@ -203,7 +209,10 @@ final class FaultInjector {
     }
   }
 
-  private void replaceCounterRecords(TestDevice device, byte[] records) {
+  private void replaceCounterRecords(
+      TestDevice device, byte[] records, List<byte[]> rosterRecords) {
+    device.getCounter().getRosterRecords().clear();
+    device.getCounter().appendRosterRecords(rosterRecords);
     device.getCounter().writeRecords(records);
     world.counterLossMicros.put(device, network.getNowMicros());
   }

@@ -33,7 +33,6 @@ class AlertTest {
   private final TestDevice outsider = fixture.getDevice(3);
 
   @Test
-  @ExpectedToFail(message = "the restored alert")
   void forgottenWithdrawalOfAReplacedPublisherLeavesItsAlertUnconfirmed() {
     long id = sendAlert(Audience.EVERYONE);
     network.runSessions(publisher, worker, outsider);

@@ -143,13 +143,13 @@ class ConfirmationTest {
   }
 
   @Test
-  void forgottenWithdrawalOfARevokedPublisherHidesNoTitle() {
+  void forgottenWithdrawalFromBeforeItsPublishersRevocationStillCounts() {
     TestFile form = forgetWithdrawal();
     new TestAuthority(network).revokeDevice(publisher, lagging);
 
     waitForTimeout();
 
-    assertThat(FileFixture.getInfo(restored, form).unconfirmed()).isFalse();
+    assertThat(FileFixture.getInfo(restored, form).unconfirmed()).isTrue();
   }
 
   @Test

@@ -86,7 +86,6 @@ class RevokedPublisherTest {
   }
 
   @Test
-  @ExpectedToFail(message = "revived alerts")
   void restoreRevivesNoDiscardedEntry() {
     authority.revokeDevice(stolen);
     network.runFor(Micros.MINUTE);
@@ -97,15 +96,36 @@ class RevokedPublisherTest {
     callFiles(worker, files -> assertThat(files.getAlerts().listAlerts()).isEmpty());
 
     worker.restoreDisk(snapshot);
+    network.runFor(Micros.HOUR);
     worker.boot();
     network.runSessions(carrier, worker);
 
     callFiles(
+        worker, files -> assertThat(files.getAlerts().listAlerts()).as("revived alerts").isEmpty());
+  }
+
+  @Test
+  void forgottenWithdrawalByAThiefLeavesNoTitleUnconfirmed() {
+    network.runSessions(publisher, worker);
+    MemoryStore snapshot = worker.getStore().takeSnapshot();
+    authority.revokeDevice(stolen, publisher);
+    network.runFor(Micros.MINUTE);
+    releaseForgedEntries();
+    network.runSessions(carrier, worker);
+
+    worker.restoreDisk(snapshot);
+    worker.boot();
+    network.runSessions(publisher, worker, publisher);
+    network.runFor(2 * Micros.DAY);
+    network.runSessions(publisher, worker);
+
+    callFiles(
         worker,
         files ->
-            assertThat(files.getAlerts().listAlerts())
-                .as("revived alerts")
-                .allMatch(alert -> alert.unconfirmed()));
+            assertThat(files.listFiles())
+                .noneMatch(FileInfo::unconfirmed)
+                .map(FileInfo::id)
+                .contains(chart.id()));
   }
 
   @Test

@@ -145,10 +145,9 @@ class ForkedRosterTest {
     network.runSessions(worker, clinic);
     clinic.restoreDisk(snapshot);
     clinic.boot();
-    network.runSessions(lost, clinic);
     TestApp.sendNote(lost, clinic, "forged");
 
-    network.runSessions(lost, clinic);
+    network.runSessions(lost, clinic, lost, clinic);
 
     assertThat(new TestInbox(clinic).listKinds()).isEmpty();
   }

@@ -13,7 +13,6 @@ import org.vikela.core.Services;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
-import org.vikela.core.platform.CounterRecord;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
@@ -55,7 +54,7 @@ class MembershipTest {
     network.runSessions(other, clinic, worker);
     for (TestDevice device : List.of(clinic, other)) {
       // A counter of release 0.4.0 names no handset, so the revoked one gets a session.
-      CounterRecord.WITHDRAWN_HANDSETS.writeTo(device.getCounter(), new byte[0]);
+      device.getCounter().getRosterRecords().clear();
       wipeDevice(device);
     }
 

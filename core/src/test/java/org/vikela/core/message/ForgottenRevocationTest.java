@@ -15,7 +15,6 @@ import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.platform.MemoryStore;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestInbox;
@@ -28,7 +27,7 @@ class ForgottenRevocationTest extends FacilityFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"revoke", "replace", "upgrade", "overflow"})
+  @ValueSource(strings = {"revoke", "replace", "remove", "upgrade", "overflow", "oldest"})
   void memberTakesNoDeletionFromAWithdrawnMember(String variant) {
     sendNote("referral");
     network.runSessions(worker, dayNurse, nightNurse);
@@ -52,7 +51,7 @@ class ForgottenRevocationTest extends FacilityFixture {
     }
     authority.pushRoster(dayNurse);
     if (variant.equals("upgrade")) {
-      dayNurse.getCounter().writeRecords(new byte[0]);
+      dayNurse.getCounter().getRosterRecords().clear();
       dayNurse.boot();
     }
     restoreAndBoot(dayNurse, snapshot);
@@ -64,15 +63,7 @@ class ForgottenRevocationTest extends FacilityFixture {
     assertThat(readEntries(dayNurse)).as("the restored inbox").containsExactly("referral");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"remove", "oldest"})
-  @ExpectedToFail(message = "the restored inbox")
-  void memberTakesNoDeletionFromAFormerMemberThatItsCounterLacks(String variant) {
-    memberTakesNoDeletionFromAWithdrawnMember(variant);
-  }
-
   @Test
-  @ExpectedToFail(message = "Expecting code to raise a throwable")
   void restoredHandsetThatWasRevokedRefusesNewNotes() {
     forgetRevocation(worker, worker);
 
@@ -95,7 +86,6 @@ class ForgottenRevocationTest extends FacilityFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "the revoked member's inbox")
   void revokedMemberCannotReadANoteFromAnUninformedCarrier() {
     forgetRevocation(worker, nightNurse);
     sendNote("referral");
@@ -109,7 +99,7 @@ class ForgottenRevocationTest extends FacilityFixture {
   void noteToTheRevokedHandsetIsRefusedUntilItsReplacementIsKnown() {
     forgetRevocation(worker, carrier);
     assertThatThrownBy(() -> TestApp.sendNote(worker, carrier, "referral"))
-        .hasMessageContaining("was revoked or replaced");
+        .hasMessageContaining("has been revoked");
 
     authority.replaceHandset(carrier);
     network.runSessions(carrier, worker);
@@ -135,6 +125,60 @@ class ForgottenRevocationTest extends FacilityFixture {
 
     assertThat(new TestInbox(carrier).listKinds())
         .containsExactly(InboxEntry.Kind.MESSAGE, InboxEntry.Kind.QUARANTINED);
+  }
+
+  @Test
+  void revocationThatIsFirstRecordedAtBootKeepsItsCutoff() {
+    long messageId = TestApp.sendNote(worker, carrier, "referral");
+    network.runSessions(worker, carrier);
+    authority.revokeDevice(worker, secondCarrier);
+    network.runFor(Micros.HOUR);
+    TestApp.retractNote(worker, messageId, "");
+    network.runSessions(worker, carrier);
+    MemoryStore snapshot = carrier.getStore().takeSnapshot();
+    network.runSessions(secondCarrier, carrier);
+    List<InboxEntry.Kind> expectedKinds = new TestInbox(carrier).listKinds();
+    carrier.getCounter().getRosterRecords().clear();
+    carrier.getCounter().writeRecords(new byte[0]);
+    carrier.boot();
+
+    restoreAndBoot(carrier, snapshot);
+
+    assertThat(new TestInbox(carrier).listKinds())
+        .contains(InboxEntry.Kind.QUARANTINED)
+        .isEqualTo(expectedKinds);
+  }
+
+  @Test
+  void restoreOnAFullDiskKeepsTheRevocationAndStoresItOnceThereIsSpace() {
+    MemoryStore snapshot = worker.getStore().takeSnapshot();
+    authority.revokeDevice(carrier, worker);
+    worker.getStore().setLowOnSpace(true);
+    restoreAndBoot(worker, snapshot);
+    worker.boot();
+    assertThat(isRevoked(worker, carrier)).isTrue();
+
+    worker.getStore().setLowOnSpace(false);
+    worker.boot();
+    sendNote("referral");
+    worker.getCounter().getRosterRecords().clear();
+    worker.boot();
+
+    assertThat(isRevoked(worker, carrier)).isTrue();
+  }
+
+  @Test
+  void wipedDevicePassesOnARevocationThatNoOtherDeviceHas() {
+    authority.revokeDevice(carrier, worker);
+    restoreAndBoot(worker, new MemoryStore());
+
+    network.runSessions(worker, secondCarrier);
+
+    assertThat(isRevoked(secondCarrier, carrier)).isTrue();
+  }
+
+  private static boolean isRevoked(TestDevice observer, TestDevice device) {
+    return observer.read(services -> services.membership().findMember(device.getIndex()).revoked());
   }
 
   private void forgetRevocation(TestDevice restored, TestDevice revoked) {

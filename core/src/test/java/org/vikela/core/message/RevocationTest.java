@@ -110,7 +110,7 @@ class RevocationTest extends NoteFixture {
     authority.revokeDevice(sender, carrier);
     network.runSessions(carrier, destination);
     // A counter of release 0.4.0 names no handset, so the destination cannot refuse the session.
-    destination.getCounter().writeRecords(new byte[0]);
+    destination.getCounter().getRosterRecords().clear();
     restoreAndBoot(destination, new MemoryStore());
     sendNote("from a stolen handset");
 
@@ -249,15 +249,18 @@ class RevocationTest extends NoteFixture {
   @Test
   void restoreKeepsTheQuarantineForAnotherBranchsRevocation() {
     authority.revokeDevice(thirdCarrier, destination);
-    MemoryStore snapshot = destination.getStore().takeSnapshot();
     new TestAuthority(network).revokeDevice(sender, secondCarrier);
+    network.runFor(Micros.HOUR);
+    sendNote("forged");
+    network.runSessions(sender, destination);
+    MemoryStore snapshot = destination.getStore().takeSnapshot();
     network.runSessions(secondCarrier, destination);
     restoreAndBoot(destination, snapshot);
-    network.runSessions(destination, carrier, sender);
+    network.runSessions(destination, carrier);
     network.runFor(Micros.HOUR);
 
-    sendNote("forged");
-    network.runSessions(sender, carrier, destination);
+    sendNote("forged after the restore");
+    network.runSessions(sender, destination, sender, carrier, destination);
 
     assertThat(new TestInbox(destination).listKinds()).containsExactly(InboxEntry.Kind.QUARANTINED);
   }

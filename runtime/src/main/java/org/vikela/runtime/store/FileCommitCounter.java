@@ -11,7 +11,9 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Clock;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.runtime.store.port.FilePort;
 
@@ -42,9 +44,11 @@ public final class FileCommitCounter implements CommitCounter, Closeable {
   }
 
   private final FileChannel channel;
+  private final RecordFile rosterFile;
   private final boolean syncEveryWrite;
   private final Clock clock;
   private final long inodeNumber;
+  private @Nullable RecordFile rosterMirror;
   private boolean restored;
   private long value;
   private int revocationVersion;
@@ -68,6 +72,7 @@ public final class FileCommitCounter implements CommitCounter, Closeable {
         records.bytes.length > 0
             && (readValue(file, INODE_OFFSET, Long.MAX_VALUE) != inodeNumber
                 || isChangedSinceLastWrite(file));
+    rosterFile = new RecordFile(new SystemFiles(), getRosterPath(file));
     channel = FileChannel.open(file, StandardOpenOption.WRITE).truncate(FILE_BYTES);
   }
 
@@ -89,6 +94,21 @@ public final class FileCommitCounter implements CommitCounter, Closeable {
    */
   public static FileCommitCounter openWriteBack(Path file) throws IOException {
     return new FileCommitCounter(file, false, 0, Clock.systemUTC());
+  }
+
+  /** Returns the file that has the roster records of the counter in {@code file}. */
+  public static Path getRosterPath(Path file) {
+    return file.resolveSibling(file.getFileName() + ".roster");
+  }
+
+  /**
+   * Keeps the roster records in {@code mirrorFile} too, so that they outlive this counter. Each
+   * file gets the records that only the other has, and its reserved space.
+   */
+  public void mirrorRosterRecords(Path mirrorFile) {
+    rosterMirror = new RecordFile(new SystemFiles(), mirrorFile);
+    rosterFile.copyMissingRecords(rosterMirror);
+    rosterMirror.copyMissingRecords(rosterFile);
   }
 
   @Override
@@ -134,12 +154,32 @@ public final class FileCommitCounter implements CommitCounter, Closeable {
 
   @Override
   public void writeRecords(byte[] bytes) {
+    stageRecords(bytes);
+    writeFile(encodeFile(value, revocationVersion), true);
+  }
+
+  @Override
+  public void stageRecords(byte[] bytes) {
     if (bytes.length > MAX_RECORDS_BYTES) {
       throw new IllegalArgumentException(
           "records have " + bytes.length + " bytes, over the limit of " + MAX_RECORDS_BYTES);
     }
     records = new Records(records.writeNumber + 1, bytes);
-    writeFile(encodeFile(value, revocationVersion), true);
+  }
+
+  @Override
+  public void scanRosterRecords(Consumer<byte[]> visitor) {
+    rosterFile.scanRecords(visitor);
+  }
+
+  @Override
+  public boolean appendRosterRecords(List<byte[]> rosterRecords) {
+    boolean appended = rosterFile.appendRecords(rosterRecords);
+    if (appended && rosterMirror != null) {
+      // After a failure, the next start copies them.
+      rosterMirror.appendRecords(rosterRecords);
+    }
+    return appended;
   }
 
   @Override

@@ -45,9 +45,14 @@ public final class Catalog {
   public Catalog(Kernel kernel, Membership membership) {
     this.kernel = kernel;
     retractionCounts = new RetractionCounts(kernel);
-    withdrawnTitles = new WithdrawnTitles(kernel, membership.getRoster(), this::findWithdrawal);
+    withdrawnTitles = new WithdrawnTitles(kernel, membership, this::findWithdrawal);
     expiryTimer = kernel.getTimers().createTimer(this::expireTitles);
-    logs = new PublisherLogs(kernel, membership, page -> applyPages(List.of(page)));
+    logs =
+        new PublisherLogs(
+            kernel,
+            membership,
+            page -> applyPages(List.of(page)),
+            withdrawnTitles::onEntryDiscarded);
     kernel.addAgeListener(this::onDowntimeProved);
     ownIndex = membership.getSelf().index();
     boolean entriesLost = !logs.loadPages() || kernel.isFencedAtBoot();
@@ -336,17 +341,23 @@ public final class Catalog {
   }
 
   private void applyPage(LogPage page, Set<Title> changed) {
-    for (LogEntry entry : page.entries()) {
+    for (int sequence = page.firstSequence(); sequence < page.getEndSequence(); sequence++) {
+      LogEntry entry = page.entries().get(sequence - page.firstSequence());
       changeCount++;
       if (entry.statement() instanceof TitleStatement statement) {
-        applyListing(Listing.fromStatement(page.log(), statement, entry.expiryMicros()), changed);
+        Listing listing = Listing.fromStatement(page.log(), statement, entry.expiryMicros());
+        if (listing.isRetracted()) {
+          withdrawnTitles.onListingRetracted(listing, logs.getReleaseMillis(page.log(), sequence));
+        }
+        applyListing(listing, changed);
       } else if (entry.statement() instanceof Assignment assignment) {
         assignments.addAssignment(page.log(), assignment);
       } else if (entry.statement() instanceof AlertStatement alert) {
         alerts.addEntry(
             new AlertIndex.Entry(alert, page.log().publisherIndex(), entry.expiryMicros()));
         if (alert.ttlMicros() == 0) {
-          withdrawnTitles.onAlertWithdrawn(alert.id(), page.log());
+          withdrawnTitles.onAlertWithdrawn(
+              alert.id(), page.log(), logs.getReleaseMillis(page.log(), sequence));
         }
       }
     }

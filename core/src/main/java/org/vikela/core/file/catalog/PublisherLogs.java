@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.PublishOptions;
@@ -56,6 +58,7 @@ public final class PublisherLogs {
   private final Kernel kernel;
   private final Membership membership;
   private final Consumer<LogPage> listener;
+  private final ObjLongConsumer<LogId> discardListener;
   private final Map<LogId, LogHead> heads = new TreeMap<>();
   private final StatementTable statements = new StatementTable();
   private final ReleaseTimes releaseTimes;
@@ -63,10 +66,16 @@ public final class PublisherLogs {
   private long digest;
   private @Nullable LogId ownLog;
 
-  PublisherLogs(Kernel kernel, Membership membership, Consumer<LogPage> listener) {
+  /** {@code discardListener} gets the log and {@link #getReleaseMillis} of each discarded entry. */
+  PublisherLogs(
+      Kernel kernel,
+      Membership membership,
+      Consumer<LogPage> listener,
+      ObjLongConsumer<LogId> discardListener) {
     this.kernel = kernel;
     this.membership = membership;
     this.listener = listener;
+    this.discardListener = discardListener;
     releaseTimes = new ReleaseTimes(kernel);
     membership.addCutoffListener(this::onMemberChanged);
   }
@@ -114,9 +123,17 @@ public final class PublisherLogs {
 
   /** Writes the fields that follow the exported page that has {@code sequence}, unlike in 0.4.0. */
   public void writeReleaseTime(LogId log, int sequence, ByteWriter writer) {
+    getReleaseTime(log, sequence).write(new FieldWriter(writer));
+  }
+
+  /** Returns the date at which the entry at {@code sequence} left its signer. */
+  long getReleaseMillis(LogId log, int sequence) {
+    return getReleaseTime(log, sequence).wallMillis();
+  }
+
+  private ReleaseTime getReleaseTime(LogId log, int sequence) {
     ReleaseTimes.Part part = releaseTimes.findPart(createKey(log, sequence), sequence);
-    ReleaseTime time = part == null ? ReleaseTime.UNKNOWN : part.getReleaseTime(kernel.getClock());
-    time.write(new FieldWriter(writer));
+    return part == null ? ReleaseTime.UNKNOWN : part.getReleaseTime(kernel.getClock());
   }
 
   /** Returns the titles of the entries that this load discarded for their signer's lost right. */
@@ -151,7 +168,7 @@ public final class PublisherLogs {
     LogPage received = LogPage.read(encoded, kernel.getClock().getAgeMicros(), statements);
     LogId log = received.log();
     Member signer = membership.findPublisherEntry(log.publisherIndex(), log.incarnation());
-    if (signer == null || membership.getWithdrawnHandsets().isWithdrawalForgotten(signer)) {
+    if (signer == null) {
       return false;
     }
     int knownCount = getEntryCount(log);
@@ -293,6 +310,10 @@ public final class PublisherLogs {
    */
   private @Nullable LogPage truncatePage(LogPage page, WithdrawalTimes.@Nullable Cutoff cutoff) {
     byte[] key = createKey(page.log(), page.firstSequence());
+    long[] releaseMillis =
+        IntStream.range(page.firstSequence(), page.getEndSequence())
+            .mapToLong(sequence -> getReleaseMillis(page.log(), sequence))
+            .toArray();
     LogPage rest = null;
     if (cutoff == null) {
       releaseTimes.deleteParts(key);
@@ -300,8 +321,11 @@ public final class PublisherLogs {
       rest = releaseTimes.truncatePage(key, page, cutoff);
     }
     writeRow(page.log(), key, rest == null ? null : encodeRow(rest));
-    for (LogEntry entry : (rest == null ? page : page.sliceFrom(rest.getEndSequence())).entries()) {
-      if (entry.statement() instanceof TitleStatement statement) {
+    for (int index = rest == null ? 0 : rest.entries().size();
+        index < releaseMillis.length;
+        index++) {
+      discardListener.accept(page.log(), releaseMillis[index]);
+      if (page.entries().get(index).statement() instanceof TitleStatement statement) {
         discardedIds.add(statement.descriptor().id());
       }
     }

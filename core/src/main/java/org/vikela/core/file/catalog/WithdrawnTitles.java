@@ -13,7 +13,8 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
-import org.vikela.core.identity.Roster;
+import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.WithdrawalTimes;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.platform.CounterRecord;
 import org.vikela.core.wire.ByteReader;
@@ -26,17 +27,26 @@ import org.vikela.core.wire.ByteWriter;
  * id.
  */
 final class WithdrawnTitles {
-  private static final int MAX_RECORD_BYTES = 512;
+  private static final int MAX_RECORD_BYTES = 960;
+
+  /** The release date of a listing that has ended with no statement of its own. */
+  private static final long NO_DATE = 0;
 
   /**
    * The title's count of retractions, and the handset that ended it. {@code replaced} is stored as
    * the lowest bit of the count.
+   *
+   * @param releaseMillis the date at which the retraction left its signer, or {@link #NO_DATE}
    */
   private record Entry(
-      long retractionCount, boolean replaced, int signerIndex, long signerGeneration) {}
+      long retractionCount,
+      boolean replaced,
+      int signerIndex,
+      long signerGeneration,
+      long releaseMillis) {}
 
   private final Kernel kernel;
-  private final Roster roster;
+  private final Membership membership;
   private final Function<Title, @Nullable Listing> withdrawalFinder;
   private final Map<Integer, Entry> entriesByKey = new LinkedHashMap<>();
   private final Set<Title> retractedTitles = new LinkedHashSet<>();
@@ -45,12 +55,16 @@ final class WithdrawnTitles {
   private final Map<Title, Entry> recordedTitles = new HashMap<>();
 
   private final Map<Integer, Entry> unrecordedAlerts = new LinkedHashMap<>();
+
+  /** By {@link Listing#getStatementKey} of each retraction. */
+  private final Map<Long, Long> releaseMillisByStatement = new HashMap<>();
+
   private boolean saved = true;
 
   WithdrawnTitles(
-      Kernel kernel, Roster roster, Function<Title, @Nullable Listing> withdrawalFinder) {
+      Kernel kernel, Membership membership, Function<Title, @Nullable Listing> withdrawalFinder) {
     this.kernel = kernel;
-    this.roster = roster;
+    this.membership = membership;
     this.withdrawalFinder = withdrawalFinder;
     ByteReader record = new ByteReader(kernel.readCounterRecord(CounterRecord.WITHDRAWN_TITLES));
     while (record.hasRemaining()) {
@@ -62,6 +76,7 @@ final class WithdrawnTitles {
               countCode >> 1,
               (countCode & 1) != 0,
               record.readBounded(Member.MAX_VERSION),
+              record.readVarint(),
               record.readVarint()));
     }
   }
@@ -71,7 +86,7 @@ final class WithdrawnTitles {
     return entry != null
         && entry.retractionCount() > title.getRetractionCount()
         && (entry.replaced() ? title.isLive() : withdrawalFinder.apply(title) == null)
-        && isSignerEnrolled(entry);
+        && isInForce(entry);
   }
 
   /** This handset's publisher overrides a retraction that may have been lost with the store. */
@@ -82,11 +97,32 @@ final class WithdrawnTitles {
 
   boolean wasAlertWithdrawn(long alertId) {
     Entry entry = entriesByKey.get((int) alertId);
-    return entry != null && isSignerEnrolled(entry);
+    return entry != null && isInForce(entry);
   }
 
-  void onAlertWithdrawn(long alertId, LogId signer) {
-    unrecordedAlerts.put((int) alertId, createEntry(1, false, signer));
+  void onAlertWithdrawn(long alertId, LogId signer, long releaseMillis) {
+    unrecordedAlerts.put((int) alertId, createEntry(1, false, signer, clampDate(releaseMillis)));
+    saved = false;
+  }
+
+  void onListingRetracted(Listing retraction, long releaseMillis) {
+    releaseMillisByStatement.put(retraction.getStatementKey(), clampDate(releaseMillis));
+  }
+
+  /**
+   * Removes the retractions that left {@code signer} at {@code releaseMillis}, after its cutoff.
+   */
+  void onEntryDiscarded(LogId signer, long releaseMillis) {
+    entriesByKey
+        .values()
+        .removeIf(
+            entry ->
+                entry.equals(
+                    createEntry(
+                        entry.retractionCount(),
+                        entry.replaced(),
+                        signer,
+                        clampDate(releaseMillis))));
     saved = false;
   }
 
@@ -138,17 +174,27 @@ final class WithdrawnTitles {
     saved = true;
   }
 
-  private static Entry createEntry(long retractionCount, boolean replaced, LogId signer) {
+  private static long clampDate(long releaseMillis) {
+    return Math.max(NO_DATE + 1, releaseMillis);
+  }
+
+  private static Entry createEntry(
+      long retractionCount, boolean replaced, LogId signer, long releaseMillis) {
     return new Entry(
         retractionCount,
         replaced,
         signer.publisherIndex(),
-        Member.getGenerationOf(signer.incarnation()));
+        Member.getGenerationOf(signer.incarnation()),
+        releaseMillis);
   }
 
-  /** A revoked or replaced signer's withdrawal does not count, as peers may have discarded it. */
-  private boolean isSignerEnrolled(Entry entry) {
-    return roster.findFirstWithdrawal(entry.signerIndex(), entry.signerGeneration()) == null;
+  /** Peers discard a retraction that left its signer after that was revoked or replaced. */
+  private boolean isInForce(Entry entry) {
+    WithdrawalTimes.Cutoff cutoff =
+        membership.findCutoff(
+            entry.signerIndex(), Member.getFirstIncarnationOf((int) entry.signerGeneration()));
+    return cutoff == null
+        || (entry.releaseMillis() != NO_DATE && entry.releaseMillis() <= cutoff.wallMillis());
   }
 
   private void updateEntries() {
@@ -170,7 +216,12 @@ final class WithdrawnTitles {
       entriesByKey.remove(key);
       return;
     }
-    Entry entry = createEntry(title.getRetractionCount(), withdrawal == null, end.signer());
+    Entry entry =
+        createEntry(
+            title.getRetractionCount(),
+            withdrawal == null,
+            end.signer(),
+            releaseMillisByStatement.getOrDefault(end.getStatementKey(), NO_DATE));
     if (!entry.equals(recordedTitles.put(title, entry))) {
       entriesByKey.remove(key);
       entriesByKey.put(key, entry);
@@ -183,6 +234,7 @@ final class WithdrawnTitles {
         .writeInt(key)
         .writeVarint(2 * entry.retractionCount() + (entry.replaced() ? 1 : 0))
         .writeVarint(entry.signerIndex())
-        .writeVarint(entry.signerGeneration());
+        .writeVarint(entry.signerGeneration())
+        .writeVarint(entry.releaseMillis());
   }
 }

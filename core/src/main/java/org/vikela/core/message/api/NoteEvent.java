@@ -3,6 +3,7 @@ package org.vikela.core.message.api;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Hashes;
 import org.vikela.core.kernel.Age;
+import org.vikela.core.kernel.LastSavedNotes;
 import org.vikela.core.platform.AuditEvent;
 import org.vikela.core.wire.ByteReader;
 
@@ -28,7 +29,7 @@ public sealed interface NoteEvent extends AuditEvent {
       long ttlMicros,
       int copyLimit,
       long bodyDigest)
-      implements NoteEvent {}
+      implements NoteEvent, LastSavedNotes.Event {}
 
   /**
    * The device now holds {@code tokenCount} tokens; 0 means that it deleted its copy. A destination

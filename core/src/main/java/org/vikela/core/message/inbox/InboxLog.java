@@ -79,7 +79,7 @@ public final class InboxLog {
         });
     InboxRepair.repairDamage(transaction, rows, contents);
     if (kernel.isFencedAtBoot()) {
-      membership.getWithdrawnHandsets().visitForgottenRevocations(editor::quarantineUnhandledNotes);
+      membership.notifyRestoredRevocations();
     }
   }
 
@@ -258,13 +258,10 @@ public final class InboxLog {
     NoteHeader header = note.header();
     SenderStatus status = view.getSenderStatus(header.stream());
     boolean revocationForgotten = membership.getVersion() < kernel.getRevocationVersion();
-    Member handset =
-        membership.findHandset(header.stream().sender(), header.stream().senderIncarnation());
     boolean wasRestored = restored.removeNote(note.encodeKey());
     boolean quarantined =
         wasRestored
             || status == SenderStatus.REVOKED
-            || (handset != null && membership.getWithdrawnHandsets().isRevocationForgotten(handset))
             || (status == SenderStatus.UNVERIFIED && revocationForgotten);
     appendNote(
         InboxReplica.ofNote(

@@ -138,12 +138,6 @@ final class RequestValidator {
       throw rejectDestination(deviceId, "destination_revoked", "has been revoked");
     } else if (destination.index() == self.index()) {
       throw rejectDestination(deviceId, "", "is this device");
-    } else if (membership.getWithdrawnHandsets().isWithdrawalForgotten(destination)) {
-      throw new RequestRejectedException(
-          Reason.UNAVAILABLE,
-          "the handset of '"
-              + deviceId
-              + "' was revoked or replaced before a reset; retry after meeting other devices");
     }
     return destination;
   }

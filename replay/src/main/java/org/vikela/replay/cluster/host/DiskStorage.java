@@ -7,7 +7,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.PublicKeys;
 import org.vikela.core.kernel.Kernel;
@@ -233,6 +235,7 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
     try {
       counter.close();
       Files.deleteIfExists(counterFile);
+      Files.deleteIfExists(FileCommitCounter.getRosterPath(counterFile));
       counter = FileCommitCounter.openWriteBack(counterFile);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -301,6 +304,23 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
     @Override
     public void writeRecords(byte[] records) {
       blockingExecutor.execute(() -> counter.writeRecords(records));
+    }
+
+    @Override
+    public void stageRecords(byte[] records) {
+      counter.stageRecords(records);
+    }
+
+    @Override
+    public void scanRosterRecords(Consumer<byte[]> visitor) {
+      counter.scanRosterRecords(visitor);
+    }
+
+    @Override
+    public boolean appendRosterRecords(List<byte[]> records) {
+      AtomicBoolean appended = new AtomicBoolean();
+      blockingExecutor.execute(() -> appended.set(counter.appendRosterRecords(records)));
+      return appended.get();
     }
 
     @Override

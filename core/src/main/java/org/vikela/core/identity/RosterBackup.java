@@ -1,0 +1,182 @@
+package org.vikela.core.identity;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.FieldReader;
+import org.vikela.core.wire.FieldWriter;
+
+/**
+ * Copies the stored roster entries, their cutoffs and the group key to the commit counter, and
+ * restores at each load those that the store lacks. A restore or wipe of the store thus undoes no
+ * withdrawal.
+ */
+final class RosterBackup {
+  private static final int ENTRY_TAG = 1;
+  private static final int CUTOFF_TAG = 2;
+
+  /** The entry is a withdrawal of another branch. */
+  private static final int FORKED_TAG = 3;
+
+  /** The only field of a record that has no entry. */
+  private static final int GROUP_KEY_TAG = 4;
+
+  /** Restored entries get this fraction of the free space, since the store has several copies. */
+  private static final int FREE_SPACE_DIVISOR = 8;
+
+  private final Kernel kernel;
+  private final StoredRosterLog log;
+  private final WithdrawalTimes withdrawalTimes;
+  private final BackupCipher cipher;
+
+  /** Encrypted, by {@link #getEntryId} or key generation. */
+  private final Map<Long, byte[]> pendingRecords = new LinkedHashMap<>();
+
+  private final Set<Member> restoredRevocations = new LinkedHashSet<>();
+  private long availableBytes;
+  private @Nullable GroupKey recordedKey;
+
+  RosterBackup(
+      Kernel kernel, PrivateKeys keys, StoredRosterLog log, WithdrawalTimes withdrawalTimes) {
+    this.kernel = kernel;
+    this.log = log;
+    this.withdrawalTimes = withdrawalTimes;
+    cipher = new BackupCipher(keys, log.getProgramKeys());
+    kernel.addCommitListener(this::appendRecords);
+  }
+
+  /** Gives the store and the counter what only the other has. */
+  void reconcileEntries() {
+    availableBytes =
+        kernel.hasSpareSpace() ? kernel.getTransaction().getFreeBytes() / FREE_SPACE_DIVISOR : 0;
+    LongIntMap recordedVersions = new LongIntMap();
+    Map<Long, FieldReader> cutoffRecords = new LinkedHashMap<>();
+    scanEntryRecords(
+        record -> {
+          RosterEntry entry = RosterEntry.decode(record.getBytes(ENTRY_TAG));
+          recordedVersions.put(getEntryId(entry), entry.getMember().version());
+          if (restoreEntry(entry, record.getBoolean(FORKED_TAG))) {
+            markRestored(entry.getMember());
+          }
+          if (record.hasField(CUTOFF_TAG)) {
+            cutoffRecords.put(getEntryId(entry), record);
+          }
+        });
+    for (FieldReader record : cutoffRecords.values()) {
+      RosterEntry entry = RosterEntry.decode(record.getBytes(ENTRY_TAG));
+      FieldReader cutoff = record.getFields(CUTOFF_TAG);
+      int order = withdrawalTimes.compareWithBackup(entry, cutoff);
+      if (order > 0) {
+        withdrawalTimes.restoreCutoff(entry, cutoff);
+        markRestored(entry.getMember());
+      } else if (order < 0) {
+        recordEntry(entry);
+      }
+    }
+    // An upgrade, a new counter, damage or a crash after the commit leaves entries unrecorded.
+    log.scanCommittedEntries(
+        entry -> {
+          if (recordedVersions.get(getEntryId(entry)) == LongIntMap.ABSENT
+              || (!cutoffRecords.containsKey(getEntryId(entry)) && hasCutoff(entry))) {
+            recordEntry(entry);
+          }
+        });
+    reconcileGroupKey();
+    appendRecords();
+  }
+
+  /** Returns the revocations that the store lacked, or had with a later cutoff. */
+  Set<Member> getRestoredRevocations() {
+    return restoredRevocations;
+  }
+
+  /** Copies the stored {@code entry} and its present cutoff after the next commit. */
+  void recordEntry(RosterEntry entry) {
+    int version = entry.getMember().version();
+    boolean forked = !log.hasEntry(version) || !log.getEntry(version).isSameChange(entry);
+    FieldWriter record =
+        new FieldWriter()
+            .writeBytes(ENTRY_TAG, entry.getEncoded())
+            .writeBoolean(FORKED_TAG, forked);
+    if (hasCutoff(entry)) {
+      record.writeFields(CUTOFF_TAG, withdrawalTimes.encodeBackup(entry));
+    }
+    pendingRecords.put(getEntryId(entry), cipher.encryptRecord(record.toByteArray()));
+  }
+
+  /** Copies the stored {@code key} after the next commit. */
+  void recordGroupKey(GroupKey key) {
+    byte[] record = new FieldWriter().writeBytes(GROUP_KEY_TAG, key.getEncoded()).toByteArray();
+    pendingRecords.put((long) key.getGeneration(), cipher.encryptRecord(record));
+  }
+
+  /** Passes each record of an entry to {@code visitor}, and sets {@link #recordedKey}. */
+  private void scanEntryRecords(Consumer<FieldReader> visitor) {
+    kernel.scanRosterRecords(
+        encrypted -> {
+          byte[] plaintext = cipher.decryptRecord(encrypted);
+          FieldReader record = new FieldReader(plaintext == null ? new byte[0] : plaintext);
+          if (record.hasField(ENTRY_TAG)) {
+            visitor.accept(record);
+          } else if (record.hasField(GROUP_KEY_TAG)) {
+            recordedKey = new GroupKey(record.getBytes(GROUP_KEY_TAG));
+          }
+        });
+  }
+
+  /** A key needs the withdrawals that it excludes; see {@link Membership#acceptGroupKey}. */
+  private void reconcileGroupKey() {
+    GroupKey storedKey = log.findStoredGroupKey();
+    if (storedKey != null
+        && (recordedKey == null || storedKey.getGeneration() > recordedKey.getGeneration())) {
+      recordGroupKey(storedKey);
+    } else if (recordedKey != null
+        && log.isNewer(recordedKey)
+        && recordedKey.getRosterVersion() <= log.getVersion()) {
+      log.restoreGroupKey(recordedKey, availableBytes > 0);
+    }
+  }
+
+  private void markRestored(Member entry) {
+    if (entry.isDeviceRevocation()) {
+      restoredRevocations.add(entry);
+    }
+  }
+
+  private boolean hasCutoff(RosterEntry entry) {
+    return entry.getMember().isWithdrawal() && withdrawalTimes.hasRow(entry);
+  }
+
+  /** On a full disk, {@code entry} stays on the heap, and the next load restores it again. */
+  private boolean restoreEntry(RosterEntry entry, boolean forked) {
+    boolean missing =
+        log.hasEntry(entry.getMember().version()) ? log.isNewForkedRevocation(entry) : !forked;
+    if (!missing || !entry.isSignedBy(log.getProgramKeys())) {
+      return false;
+    }
+    availableBytes -= entry.getEncoded().length;
+    log.restoreEntry(entry, availableBytes >= 0);
+    return true;
+  }
+
+  private void appendRecords() {
+    if (!pendingRecords.isEmpty()
+        && kernel.appendRosterRecords(new ArrayList<>(pendingRecords.values()))) {
+      pendingRecords.clear();
+    }
+  }
+
+  /** Returns the first 8 bytes of the entry's signature. */
+  private static long getEntryId(RosterEntry entry) {
+    byte[] encoded = entry.getEncoded();
+    int offset = encoded.length - PublicKeys.SIGNATURE_BYTES;
+    return new ByteReader(Arrays.copyOfRange(encoded, offset, offset + Long.BYTES)).readLong();
+  }
+}

@@ -8,6 +8,7 @@ A review of the validator found records that were wrong and passed. `RecordValid
 | `delivered` for a note that no poll saw, if the destination lost its disk | The lost machine's replayers are killed first, and its inboxes are read. Only a machine that an operator powers off keeps the excuse. |
 | 507 at any time | Only on a machine that is recorded with `--full-disk` |
 | 503 or a refused connection at any time, and so a process that exited unasked | Only from a launch or kill until the device answers again, and at the run's end. A 503 may also follow the 12 s wait for a step. An interrupted upload needs a new epoch of the device, and a kill, pause or freeze within 6 s of its clock: a killed replayer reboots devices whose processes keep running. |
+| 100 times the energy budget, as in `UnpacedFaultIT` | Both have the default budget. |
 | No copy count in the run with a lost machine | The surviving machine is frozen every 11 s. |
 
 That freeze first reported lost notes. They were readdressed, and `inspect` lists such a copy under its new sealed id.

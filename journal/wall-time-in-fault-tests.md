@@ -17,7 +17,8 @@ A review found the first version looser than the original: one late write moved 
 confirmations and statistics had the whole tail. `DeadlineRules` closes that, with doctored records in `RecordValidatorTest`.
 
 **Cost.** `BlackBoxIT` takes 3 minutes longer, mostly idle. Stopping the cluster when all items had resolved would save
-that, but `check` would then judge an incomplete run. A machine that lags by more than the tail can still fail.
+that, but `check` would then judge an incomplete run. A cluster that lags by more than the tail once covered it between
+two polls, so the launcher is then paused until the last poll. A write that is confirmed after wall second 180 can still fail the test.
 
 **Reverted after an independent review.**
 

@@ -1,5 +1,6 @@
 """After the faults, with every link up, everything arrives or is reported."""
 
+from itertools import pairwise
 from math import inf
 
 from .outcomes import may_have_attachment
@@ -74,11 +75,23 @@ def has_lost_all_holders(record, note, index):
     )
 
 
+def has_late_fragment(note, entry):
+    """A fragment that arrives after the lifetime completes an attachment or revives one."""
+    return any(
+        old != new != "expired"
+        for previous, version in pairwise(entry.list_versions())
+        if may_have_expired(note, version.latest)
+        for old, new in zip(*map(list_attachment_states, (previous.item, version.item)))
+    )
+
+
 def may_wait_past_expiry(record, note, entry, index):
-    """The member copied the note after its lifetime, or a colleague can have offered it."""
-    return may_have_expired(note, entry.latest) or any(
-        other.node != entry.node and may_have_attachment(record, other, index, inf)
-        for other in record.list_showings(note)
+    """The member got the note or a fragment after its lifetime, or a colleague can have offered."""
+    others = [other for other in record.list_showings(note) if other.node != entry.node]
+    return (
+        may_have_expired(note, entry.latest)
+        or has_late_fragment(note, entry)
+        or any(may_have_attachment(record, other, index, inf) for other in others)
     )
 
 

@@ -102,6 +102,14 @@ def wait_for_expired_attachment(sample, values):
     sample.poll_nodes()
 
 
+@check_rule(progress.find_pending_attachments, "expired", "pending")
+def receive_fragment_after_expiry(sample, state):
+    sample.send_note("1", "ward", ttl_s=100)
+    for next_state in ("pending", state, "pending"):
+        sample.show_note("m1", "1", index=1, attachments=create_attachments(next_state))
+        sample.time += 1000
+
+
 @check_rule(outcomes.find_changed_outcomes, "confirmed", "unconfirmed")
 def receive_late_attachment_receipt(sample, replication):
     sample.send_note("1", "ward", attachments=create_attachments("expired_unconfirmed"))

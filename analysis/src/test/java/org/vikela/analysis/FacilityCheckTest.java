@@ -219,6 +219,27 @@ class FacilityCheckTest extends CheckFixture {
     assertViolation(Rule.REPORTING, "before two members had shown it");
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 4, true", "false, 6, false", "true, 4, false"})
+  void secondReceiptMayStandForAnotherMembersEarlierTombstone(
+      boolean sameMember, double tombstoneHours, boolean valid) {
+    showNote(FIRST, 2, 1, 1, false);
+    wipeFirstMember(3);
+    copyFirstTombstone(sameMember ? FIRST : SECOND, tombstoneHours, 1);
+    history.addCommit(
+        SENDER,
+        5,
+        new CommitEvent.OutboxChanged(1, OutboxState.DELIVERED),
+        new CommitEvent.NoteReplicated(1),
+        createTokenChange(1, 0, TokenCause.DROPPED));
+
+    if (valid) {
+      assertNoViolation();
+    } else {
+      assertViolation(Rule.REPORTING, "before two members had shown it");
+    }
+  }
+
   @Test
   void detectsASenderThatDropsItsCopyAtTheFirstReceipt() {
     showNote(FIRST, 2, 1, 1, false);

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.vikela.analysis.scan.InboxEntry;
@@ -28,11 +29,20 @@ public record NoteStream(StreamKey key, List<SentNote> notes, List<InboxEntry> e
 
   /** Returns when a second device first showed each sequence number. */
   public Map<Long, Long> indexSecondShownMicros() {
+    return indexSecondMicros(InboxEntry::hasBody);
+  }
+
+  /** Returns when a second device first had each note or its tombstone. */
+  Map<Long, Long> indexReplicatedMicros() {
+    return indexSecondMicros(entry -> entry.hasBody() || entry.kind() == InboxEntry.Kind.TOMBSTONE);
+  }
+
+  private Map<Long, Long> indexSecondMicros(Predicate<InboxEntry> filter) {
     Map<Long, Integer> firstDevices = new HashMap<>();
     Map<Long, Long> secondMicros = new HashMap<>();
     for (InboxEntry entry :
         entries.stream()
-            .filter(InboxEntry::hasBody)
+            .filter(filter)
             .sorted(Comparator.comparingLong(InboxEntry::timeMicros))
             .toList()) {
       if (firstDevices.computeIfAbsent(entry.firstSequence(), key -> entry.device())

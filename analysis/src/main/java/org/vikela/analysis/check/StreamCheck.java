@@ -156,7 +156,7 @@ public final class StreamCheck {
   }
 
   private void checkSecondReceipts() {
-    Map<Long, Long> secondMicros = stream.indexSecondShownMicros();
+    Map<Long, Long> secondMicros = stream.indexReplicatedMicros();
     for (SentNote note : stream.notes()) {
       if (note.replicatedMicros() < secondMicros.getOrDefault(note.sequence(), NEVER)) {
         findings.addInferredViolation(

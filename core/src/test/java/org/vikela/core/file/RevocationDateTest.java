@@ -21,6 +21,7 @@ import org.vikela.core.identity.ProgramSettings;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.platform.Table;
 import org.vikela.core.testing.ExpectedToFail;
+import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
@@ -127,6 +128,23 @@ class RevocationDateTest {
     network.runSessions(publisher, carrier, publisher);
 
     FileFixture.assertContent(publisher, genuine);
+  }
+
+  @Test
+  void restartsOfACarrierDeleteNoEarlierTitle() {
+    TestFile genuine = fixture.publishFile(stolen, 100);
+    network.runSessions(stolen, carrier);
+    authority.revokeDevice(stolen, publisher);
+    TestFile forged = forgeTitle(stolen);
+    for (int restartCount = 0; restartCount < 30; restartCount++) {
+      network.runFor(5 * Micros.SECOND);
+      carrier.restartProcess();
+      TestApp.sendNote(carrier, worker, "referral");
+    }
+
+    network.runSessions(publisher, carrier);
+
+    assertThat(listIds(carrier)).contains(genuine.id()).doesNotContain(forged.id());
   }
 
   @Test

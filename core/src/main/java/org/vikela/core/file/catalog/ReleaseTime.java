@@ -29,7 +29,7 @@ record ReleaseTime(long wallMillis, long ageMicros, boolean exact) {
   private static final long MARGIN_MICROS = Micros.SECOND;
 
   /** An age clock loses at most this fraction of the true time. */
-  private static final long DRIFT_DIVISOR = 1_000;
+  static final long DRIFT_DIVISOR = 1_000;
 
   static ReleaseTime read(FieldReader fields) {
     long ageCode = fields.getLong(AGE_TAG, 0);

@@ -6,10 +6,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.PublicKeys;
 import org.vikela.core.identity.WithdrawalTimes;
+import org.vikela.core.kernel.Age;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Transaction;
+import org.vikela.core.platform.Reading;
 import org.vikela.core.platform.Table;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -27,6 +29,11 @@ final class ReleaseTimes {
    */
   private static final Table TABLE = new Table(48, "catalog_release_time");
 
+  /** These follow the tags of {@link ReleaseTime}. */
+  private static final int BOOT_ID_TAG = 3;
+
+  private static final int MONOTONIC_TAG = 4;
+
   /**
    * {@code signature} covers the log up to {@code endSequence}, so the page can end there.
    *
@@ -36,13 +43,27 @@ final class ReleaseTimes {
       int endSequence,
       long arrivalMicros,
       long arrivalMillis,
+      long arrivalBootId,
+      long arrivalMonotonicMicros,
       byte[] signature,
       ReleaseTime received) {
     /** Both dates must agree, so that one that is ahead cannot delete a title on every device. */
     ReleaseTime getReleaseTime(DeviceClock clock) {
       return received
           .limitDate(arrivalMillis - received.ageMicros() / Micros.MILLISECOND)
-          .addAge(clock.getAgeSince(arrivalMicros));
+          .addAge(clock.getAgeSince(arrivalMicros))
+          .addAge(Age.ofExact(computeUncountedMicros(clock)));
+    }
+
+    /** The age clock omits a second at each restart, which would make the release look later. */
+    private long computeUncountedMicros(DeviceClock clock) {
+      Reading now = clock.getReading();
+      if (arrivalBootId == Reading.UNKNOWN_BOOT_ID || arrivalBootId != now.bootId()) {
+        return 0;
+      }
+      long elapsedMicros = now.monotonicMicros() - arrivalMonotonicMicros;
+      long countedMicros = clock.getAgeSince(arrivalMicros).estimateMicros();
+      return Math.max(0, elapsedMicros - elapsedMicros / ReleaseTime.DRIFT_DIVISOR - countedMicros);
     }
 
     LogPage truncatePage(LogPage page) {
@@ -96,6 +117,8 @@ final class ReleaseTimes {
             part.getEndSequence(),
             clock.getAgeMicros(),
             clock.getReading().wallMillis(),
+            clock.getReading().bootId(),
+            clock.getReading().monotonicMicros(),
             part.signature(),
             releaseTime));
     saveParts(key, parts);
@@ -137,13 +160,16 @@ final class ReleaseTimes {
       long arrivalMillis = reader.readLong();
       ByteReader section = reader.readSection();
       byte[] signature = section.readRaw(PublicKeys.SIGNATURE_BYTES);
+      FieldReader fields = new FieldReader(section);
       parts.add(
           new Part(
               endSequence,
               arrivalMicros,
               arrivalMillis,
+              fields.getLong(BOOT_ID_TAG, Reading.UNKNOWN_BOOT_ID),
+              fields.getLong(MONOTONIC_TAG, 0),
               signature,
-              ReleaseTime.read(new FieldReader(section))));
+              ReleaseTime.read(fields)));
     }
     return parts;
   }
@@ -152,7 +178,10 @@ final class ReleaseTimes {
     ByteWriter row = new ByteWriter();
     for (Part part : parts) {
       ByteWriter section = new ByteWriter().writeRaw(part.signature());
-      part.received().write(new FieldWriter(section));
+      part.received()
+          .write(new FieldWriter(section))
+          .writeLong(BOOT_ID_TAG, part.arrivalBootId())
+          .writeLong(MONOTONIC_TAG, part.arrivalMonotonicMicros());
       row.writeVarint(part.endSequence())
           .writeLong(part.arrivalMicros())
           .writeLong(part.arrivalMillis())

@@ -1,0 +1,83 @@
+package org.vikela.core.identity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.Services;
+import org.vikela.core.kernel.DeviceSettings;
+import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestAuthority;
+import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestNetwork;
+
+/** A device gets the entries of a restored roster that lie beyond its own version. */
+class LongerBranchTest {
+  private final TestNetwork network = new TestNetwork(3);
+  private final TestAuthority original = new TestAuthority(network);
+  private final TestAuthority restored = new TestAuthority(network);
+  private final ProgramAuthority signer = restored.getAuthority();
+  private final TestDevice clinic = network.getDevice(0);
+  private final TestDevice office = network.getDevice(1);
+  private final TestDevice worker = network.getDevice(2);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void otherDeviceAtTheSameIndexTakesOverNothing(boolean reboots) {
+    TestDevice newcomer = original.enrollDevice(DeviceSettings.DEFAULT);
+    TestApp.sendNote(newcomer, clinic, "first");
+    network.runSessions(newcomer, clinic);
+    signer.setSettings(new ProgramSettings(1_000_000));
+    signer.enroll(createEnrolment("other"), new PrivateKeys(new byte[32]).getPublicKeys());
+    Member ward =
+        signer.createFacility(createEnrolment("ward"), List.of("other", clinic.getDeviceId()));
+    signer.addFacilityAliases("ward", List.of("other"));
+    spreadRestoredRoster(reboots);
+
+    Membership membership = clinic.read(Services::membership);
+    assertThat(membership.listRecipients(ward.index())).containsExactly(clinic.getIndex());
+    assertThat(membership.findFacilityKeys(ward.index(), 0)).isNotNull();
+    assertThat(membership.findDestination(newcomer.getDeviceId()).isFacility()).isFalse();
+
+    signer.revoke("other");
+    spreadRestoredRoster(reboots);
+    network.runSessions(clinic, newcomer);
+    TestApp.sendNote(newcomer, clinic, "second");
+    network.runSessions(newcomer, clinic);
+
+    assertThat(TestApp.readTexts(clinic)).containsExactly("first", "second");
+    assertThat(TestApp.readInbox(clinic))
+        .map(entry -> entry.sender().enrolment().deviceId())
+        .containsOnly(newcomer.getDeviceId());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void editOfTheOldHandsetUndoesNoReplacement(boolean reboots) {
+    original.replaceHandset(worker);
+    network.runSessions(worker, clinic);
+    signer.setSettings(new ProgramSettings(1_000_000));
+    signer.editMember(createEnrolment(worker.getDeviceId()));
+    spreadRestoredRoster(reboots);
+
+    TestApp.sendNote(clinic, worker, "result");
+    network.runSessions(clinic, worker);
+
+    assertThat(TestApp.readTexts(worker)).containsExactly("result");
+    assertThat(worker.read(Services::membership).isWithdrawn()).isFalse();
+    assertThat(office.read(Services::membership).findMember(worker.getIndex()).revoked()).isTrue();
+  }
+
+  private void spreadRestoredRoster(boolean reboots) {
+    restored.pushRoster(office);
+    network.runSessions(office, clinic);
+    if (reboots) {
+      clinic.boot();
+    }
+  }
+
+  private static Enrolment createEnrolment(String id) {
+    return new Enrolment(id, "Name", "village-0", false);
+  }
+}

@@ -2,12 +2,11 @@
 
 A tester's alert to that spelling was accepted, and reached nobody.
 
-**Cause.** The known villages included those of revoked devices.
+**Cause.** The known villages included those of revoked devices, and the correction had left her alone at the old index.
 
-**Fix.** None. Counting only working devices also refused a village that awaits a replacement handset, and was undone. A
-[correction that keeps the index](village-correction-ends-alerts.md) would deliver this alert too.
+**Fix.** [A correction keeps the index](village-correction-ends-alerts.md), and the latest entry gives its name, so the old
+one is refused. Counting only working devices also refused a village that awaits a replacement handset, and was undone.
 
 **Cost.** None.
 
-**Test.** `AudienceTest.alertOutlivesTheCorrectionOfItsVillagesName` shows that an alert to the old index is not shown,
-and is expected to fail.
+**Test.** `AudienceTest.revokedDeviceKeepsNoFormerNameValid`.

@@ -4,7 +4,7 @@ A tester corrected a village's name with `sync`, and sent an alert to the old na
 
 **Cause.** The publisher's cache of village names never lost an entry.
 
-**Fix.** It is rebuilt at each change of the roster, so the name is refused, unless [a revoked worker has
+**Fix.** It is rebuilt at each change of the roster, so the name is refused, even if [a revoked worker has
 it](revoked-worker-keeps-former-village.md).
 
 **Cost.** None.

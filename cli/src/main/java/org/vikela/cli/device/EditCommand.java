@@ -70,7 +70,7 @@ final class EditCommand implements Callable<Integer> {
               program,
               new Invitations(directory, Clock.systemUTC()),
               register,
-              new RegisterSync.Options(false, false, Duration.ZERO));
+              new RegisterSync.Options(false, false, false, Duration.ZERO));
       sync.applyChanges();
       String edits =
           sync.listChanges().stream()
@@ -84,6 +84,10 @@ final class EditCommand implements Callable<Integer> {
                   ? "Nothing to change."
                   : Terminal.escapeControls(
                       "Edited " + memberId + ": " + edits + ".\n" + ProgramCommand.PUSH_NOTICE));
+      sync.listChanges().stream()
+          .filter(change -> change.detail().equals(RegisterSync.EMPTIED_VILLAGE))
+          .map(change -> Terminal.escapeControls(change.id() + ": " + change.detail() + "."))
+          .forEach(spec.commandLine().getOut()::println);
       sync.listNewInvitations().stream()
           .map(invitation -> "Keep this code secret: " + invitation.toCode().formatShortCode())
           .forEach(spec.commandLine().getOut()::println);

@@ -304,15 +304,20 @@ final class RegisterReader {
   private Optional<Enrolment> findPrevious(String deviceId) {
     Member member = authority.findMember(deviceId);
     Enrolment invited = invitedById.get(deviceId);
-    return Optional.ofNullable(
-        member == null || (member.revoked() && invited != null) ? invited : member.enrolment());
+    if (member == null || (member.revoked() && invited != null)) {
+      return Optional.ofNullable(invited);
+    }
+    // A revoked entry can have its village's former name.
+    String village = authority.getVillageName(member.villageIndex());
+    Enrolment enrolled = member.enrolment();
+    return Optional.of(new Enrolment(deviceId, enrolled.name(), village, enrolled.publisher()));
   }
 
   private String getOnlyVillage(String deviceId) {
     if (villages == null) {
       villages =
           authority.listMembers().stream()
-              .map(member -> member.enrolment().village())
+              .map(member -> authority.getVillageName(member.villageIndex()))
               .distinct()
               .toList();
     }

@@ -68,7 +68,8 @@ final class SyncCommand implements Callable<Integer> {
               program,
               invitations,
               readRegister(program, invitations),
-              new RegisterSync.Options(createsDirectories, revokesMissing, sheet.getValidity()));
+              new RegisterSync.Options(
+                  createsDirectories, revokesMissing, true, sheet.getValidity()));
       List<RegisterSync.Change> changes = sync.listChanges();
       printChanges(changes);
       long changeCount =

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ public final class ProgramAuthority {
   private final Map<String, String> deviceIds = new HashMap<>();
 
   private final Map<String, Village> villages = new HashMap<>();
+  private final Map<Integer, String> villageNames = new HashMap<>();
   private @Nullable GroupKey groupKey;
   private @Nullable LongSupplier wallClock;
   private long bootId = Reading.UNKNOWN_BOOT_ID;
@@ -91,6 +93,31 @@ public final class ProgramAuthority {
           "facility '" + enrolment.deviceId() + "' cannot publish; its members can");
     }
     return signFacility(new FacilityDraft(roster, edited));
+  }
+
+  /**
+   * Gives a village a {@code name} that none has. It keeps its index, and so its alerts and
+   * assignments. Only revoked entries keep the former name.
+   */
+  public void renameVillage(int villageIndex, String name) {
+    if (hasVillage(name)) {
+      throw new IllegalArgumentException("village '" + name + "' exists already");
+    }
+    villages.put(Names.getComparisonKey(name), new Village(villageIndex, name));
+    for (Member member : listMembers()) {
+      Enrolment previous = member.enrolment();
+      if (member.villageIndex() == villageIndex && !member.revoked()) {
+        editMember(new Enrolment(previous.deviceId(), previous.name(), name, previous.publisher()));
+      }
+    }
+  }
+
+  public boolean hasVillage(String name) {
+    return villages.containsKey(Names.getComparisonKey(name));
+  }
+
+  public String getVillageName(int villageIndex) {
+    return Objects.requireNonNull(villageNames.get(villageIndex));
   }
 
   /** Adds a shared address, whose notes any of the devices {@code memberIds} receives. */
@@ -318,6 +345,11 @@ public final class ProgramAuthority {
       return;
     }
     deviceIds.putIfAbsent(Names.getComparisonKey(enrolment.deviceId()), enrolment.deviceId());
+    String formerName = villageNames.put(member.villageIndex(), enrolment.village());
+    if (formerName != null && !formerName.equals(enrolment.village())) {
+      villages.remove(
+          Names.getComparisonKey(formerName), new Village(member.villageIndex(), formerName));
+    }
     villages.putIfAbsent(
         Names.getComparisonKey(enrolment.village()),
         new Village(member.villageIndex(), enrolment.village()));

@@ -75,13 +75,13 @@ public final class Trips {
     }
     String village = resident.enrolment().village();
     int villageIndex = resident.villageIndex();
-    if (!entries.containsKey(village) && listTrips().size() >= MAX_TRIP_COUNT) {
+    if (findEntry(villageIndex) == null && listTrips().size() >= MAX_TRIP_COUNT) {
       throw new RequestRejectedException(
           RequestRejectedException.Reason.CONFLICT,
           MAX_TRIP_COUNT + " trips are declared already; cancel one first");
     }
     for (Entry entry : new ArrayList<>(entries.values())) {
-      if (hasEnded(entry)) {
+      if (hasEnded(entry) || entry.villageIndex == villageIndex) {
         deleteEntry(entry);
       }
     }
@@ -97,7 +97,7 @@ public final class Trips {
 
   public void cancelTrip(String village) {
     Member resident = findResident(village);
-    Entry entry = entries.get(resident == null ? village : resident.enrolment().village());
+    Entry entry = resident == null ? entries.get(village) : findEntry(resident.villageIndex());
     if (entry == null || hasEnded(entry)) {
       throw new RequestRejectedException(
           RequestRejectedException.Reason.NOT_FOUND, "no trip to '" + village + "' is declared");
@@ -135,6 +135,14 @@ public final class Trips {
     String key = Names.getComparisonKey(village);
     residentsByVillage.keySet().removeIf(name -> !Names.getComparisonKey(name).equals(key));
     return residentsByVillage.values().stream().findFirst().orElse(null);
+  }
+
+  /** An entry has the name that its village had when the trip was declared. */
+  private @Nullable Entry findEntry(int villageIndex) {
+    return entries.values().stream()
+        .filter(entry -> entry.villageIndex == villageIndex)
+        .findFirst()
+        .orElse(null);
   }
 
   private void deleteEntry(Entry entry) {

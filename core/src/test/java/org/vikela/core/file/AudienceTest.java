@@ -1,14 +1,13 @@
 package org.vikela.core.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.file.model.Alert;
 import org.vikela.core.file.model.Audience;
-import org.vikela.core.identity.Enrolment;
 import org.vikela.core.kernel.Micros;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 
@@ -18,21 +17,39 @@ class AudienceTest {
   private final TestAuthority authority = new TestAuthority(fixture.network);
 
   @Test
-  @ExpectedToFail(message = "alerts after the correction")
   void alertOutlivesTheCorrectionOfItsVillagesName() {
     TestDevice trainer = fixture.getDevice(1);
     Audience audience = Audience.ofVillages(List.of("Maseno"));
     FileFixture.callFiles(
         publisher, files -> files.getAlerts().sendAlert("Cholera", audience, Micros.DAY));
-    for (String deviceId : List.of("clinic", "trainer")) {
-      authority.getAuthority().editMember(new Enrolment(deviceId, deviceId, "Masseno", true));
-    }
+    renameVillage();
     authority.pushRoster(publisher, trainer);
 
     fixture.network.runSessions(publisher, trainer);
 
     List<Alert> alerts = trainer.read(services -> services.files().getAlerts().listAlerts());
     assertThat(alerts).as("alerts after the correction").anyMatch(Alert::addressed);
+  }
+
+  @Test
+  void revokedDeviceKeepsNoFormerNameValid() {
+    authority.getAuthority().revoke("clinic");
+    renameVillage();
+    TestDevice trainer = fixture.getDevice(1);
+    authority.pushRoster(trainer);
+
+    assertThat(sendAlert(trainer, "Masseno").assignedTo().villages()).containsExactly("Masseno");
+    assertThatThrownBy(() -> sendAlert(trainer, "Maseno"))
+        .hasMessageContaining("not in the roster");
+  }
+
+  @Test
+  void tripToARenamedVillageReplacesTheEarlierOne() {
+    declareTrip("Maseno");
+    renameVillage();
+    authority.pushRoster(publisher);
+
+    assertThat(declareTrip("Masseno")).containsExactly("Masseno");
   }
 
   @Test
@@ -46,5 +63,25 @@ class AudienceTest {
             services -> services.files().getAlerts().sendAlert("Cholera", audience, Micros.DAY));
 
     assertThat(alert.assignedTo()).isEqualTo(audience);
+  }
+
+  private void renameVillage() {
+    int villageIndex = publisher.getIdentity().getMember().villageIndex();
+    authority.getAuthority().renameVillage(villageIndex, "Masseno");
+  }
+
+  /** Returns the villages of all declared trips. */
+  private List<String> declareTrip(String village) {
+    return publisher.call(
+        services -> {
+          services.trips().declareTrip(village, Micros.HOUR);
+          return services.trips().listTrips().stream().map(trip -> trip.village()).toList();
+        });
+  }
+
+  private static Alert sendAlert(TestDevice sender, String village) {
+    Audience audience = Audience.ofVillages(List.of(village));
+    return sender.call(
+        services -> services.files().getAlerts().sendAlert("Cholera", audience, Micros.DAY));
   }
 }

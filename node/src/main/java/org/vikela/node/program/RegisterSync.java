@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -30,6 +31,8 @@ public final class RegisterSync {
   public enum Action {
     REVOKE,
     UNINVITE,
+    /** The id is a village's name. */
+    RENAME,
     EDIT,
     LEAVE,
     JOIN,
@@ -47,9 +50,18 @@ public final class RegisterSync {
    *
    * @param createsDirectories whether a new device gets a data directory instead of an invitation
    * @param revokesMissing whether to revoke or uninvite the devices that the register lacks
+   * @param renamesVillages whether a village is renamed if all its devices get one new name
    * @param validity the lifetime of a new invitation
    */
-  public record Options(boolean createsDirectories, boolean revokesMissing, Duration validity) {}
+  public record Options(
+      boolean createsDirectories,
+      boolean revokesMissing,
+      boolean renamesVillages,
+      Duration validity) {}
+
+  /** The detail of a village whose last working device moves away. */
+  public static final String EMPTIED_VILLAGE =
+      "this village has no device left, so its alerts and assignments reach nobody";
 
   private static final String MISSING = "not in the register";
 
@@ -67,6 +79,7 @@ public final class RegisterSync {
   private final Set<String> directoryIds = new HashSet<>();
   private final List<Invitation> newInvitations = new ArrayList<>();
   private final List<Invitation> earlierInvitations = new ArrayList<>();
+  private final VillageRenames renames = new VillageRenames();
   private boolean invitationsChanged;
 
   /**
@@ -90,11 +103,19 @@ public final class RegisterSync {
             .map(member -> member.enrolment().village())
             .distinct()
             .map(Names::getComparisonKey)
-            .collect(Collectors.toSet());
+            .collect(Collectors.toCollection(HashSet::new));
     planMissingDevices();
-    register.enrolments().forEach(this::planRow);
+    if (options.renamesVillages()) {
+      planRenames();
+    }
+    Set<Integer> emptiedVillages = collectOccupiedVillages();
+    register.enrolments().forEach(row -> planRow(renames.renameVillage(row)));
     planFacilities();
     validateNewDevices();
+    emptiedVillages.removeAll(collectOccupiedVillages());
+    emptiedVillages.forEach(
+        index ->
+            changes.add(new Change(Action.KEEP, trial.getVillageName(index), EMPTIED_VILLAGE)));
   }
 
   public List<Change> listChanges() {
@@ -157,12 +178,42 @@ public final class RegisterSync {
     }
   }
 
+  private void planRenames() {
+    renames
+        .detectRenames(trial, register)
+        .forEach(
+            (index, name) -> {
+              String detail =
+                  "this village becomes '" + name + "', and keeps its alerts and assignments";
+              changes.add(new Change(Action.RENAME, trial.getVillageName(index), detail));
+              villageKeys.add(Names.getComparisonKey(name));
+              addRosterStep(authority -> authority.renameVillage(index, name));
+            });
+    for (Invitation invitation :
+        invitations.listInvitations(trial, Set.of(Invitation.State.values()))) {
+      Invitation renamed = renames.renameVillages(invitation);
+      if (!renamed.equals(invitation)) {
+        putInvitation(renamed);
+      }
+    }
+  }
+
+  private Set<Integer> collectOccupiedVillages() {
+    return trial.listMembers().stream()
+        .filter(Member::isActiveDevice)
+        .map(Member::villageIndex)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
   private void planRow(Enrolment row) {
     String id = row.deviceId();
     Member member = trial.findMember(id);
     Invitation open = invitations.findOpenInvitation(id, trial);
     Invitation expired = invitations.findInvitation(id, trial, Invitation.State.EXPIRED);
-    List<Enrolment> facilities = facilitiesByMember.getOrDefault(id, List.of());
+    List<Enrolment> facilities =
+        facilitiesByMember.getOrDefault(id, List.of()).stream()
+            .map(renames::renameVillage)
+            .toList();
     if (open != null) {
       planInvitationEdit(open, editInvitation(open, member, row, facilities));
     }

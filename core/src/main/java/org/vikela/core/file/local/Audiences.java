@@ -1,6 +1,7 @@
 package org.vikela.core.file.local;
 
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -64,9 +65,11 @@ final class Audiences {
     if (rosterVersion != membership.getVersion()) {
       rosterVersion = membership.getVersion();
       namesByIndex.clear();
-      for (Member member : membership.listMembers()) {
-        namesByIndex.putIfAbsent(member.villageIndex(), member.enrolment().village());
-      }
+      // After a renaming, only older entries have the former name.
+      membership.listMembers().stream()
+          .sorted(Comparator.comparingInt(Member::version))
+          .forEachOrdered(
+              member -> namesByIndex.put(member.villageIndex(), member.enrolment().village()));
     }
     return namesByIndex;
   }

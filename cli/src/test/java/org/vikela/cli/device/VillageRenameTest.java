@@ -1,0 +1,112 @@
+package org.vikela.cli.device;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.vikela.cli.VikelaCommand;
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.RosterFile;
+import org.vikela.node.program.Invitation;
+import org.vikela.node.program.Invitations;
+
+/** The catalog names a village by its index, so a corrected name must keep it. */
+class VillageRenameTest {
+  @TempDir Path directory;
+
+  @BeforeEach
+  void createProgram() throws IOException {
+    String register = "device_id,village,facility\ngrace,Maseno,ward\njoy,Maseno,\namina,Kisian,\n";
+    runProgram("init", "--csv", writeRegister(register));
+  }
+
+  @Test
+  void correctedVillageKeepsItsIndexForAllOfItsEntries() throws IOException {
+    runProgram("invite", "juma", "--village", "Maseno", "--facility", "laboratory");
+    runProgram("revoke", "joy");
+    String rows = "grace,Masseno\nward,\n";
+
+    String output = syncVillages(rows);
+
+    runProgram("enroll", "joy", "--replace");
+    for (String id : List.of("grace", "joy", "ward")) {
+      assertThat(readMember(id).villageIndex()).as(id).isZero();
+      assertThat(readMember(id).enrolment().village()).isEqualTo("Masseno");
+    }
+    assertThat(output).contains("rename", "becomes 'Masseno'").doesNotContain("reach nobody");
+    Invitation invitation = new Invitations(directory, Clock.systemUTC()).readInvitations().get(0);
+    assertThat(invitation.enrolment().village()).isEqualTo("Masseno");
+    assertThat(invitation.facilities().get(0).village()).isEqualTo("Masseno");
+    assertThat(syncVillages(rows)).contains("Nothing to change");
+  }
+
+  @Test
+  void formerNameCanReturnOrNameAnotherVillage() throws IOException {
+    syncVillages("amina,Kissian\n");
+    syncVillages("amina,Kisian\n");
+    runProgram("enroll", "juma", "--village", "Kissian");
+
+    assertThat(readMember("amina").villageIndex()).isOne();
+    assertThat(readMember("juma").villageIndex()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Luanda, Maseno, Kisian, false",
+    "Luanda, Luanda, Maseno, true",
+    "Luanda, Ebusakami, Kisian, true",
+    "Kisian, Kisian, Kisian, true"
+  })
+  void moveRenamesNoVillage(
+      String graceVillage, String joyVillage, String aminaVillage, boolean emptiesVillage)
+      throws IOException {
+    String output =
+        syncVillages(
+            "grace,%s\njoy,%s\namina,%s\n".formatted(graceVillage, joyVillage, aminaVillage));
+
+    assertThat(readMember("grace").villageIndex()).isPositive();
+    assertThat(output.contains("reach nobody")).as(output).isEqualTo(emptiesVillage);
+  }
+
+  @Test
+  void editOfAVillagesLastDeviceIsAMove() throws IOException {
+    assertThat(runProgram("edit", "amina", "--village", "Luanda")).contains("reach nobody");
+
+    assertThat(readMember("amina").villageIndex()).isEqualTo(2);
+  }
+
+  private Member readMember(String id) throws IOException {
+    return RosterFile.decode(Files.readAllBytes(directory.resolve("roster.bin"))).findMember(id);
+  }
+
+  private String syncVillages(String rows) throws IOException {
+    return runProgram("sync", "--apply", "--csv", writeRegister("device_id,village\n" + rows));
+  }
+
+  private String writeRegister(String register) throws IOException {
+    return Files.writeString(directory.resolve("workers.csv"), register).toString();
+  }
+
+  /** Returns the output of a command that must succeed. */
+  private String runProgram(String command, String... arguments) {
+    StringWriter output = new StringWriter();
+    PrintWriter writer = new PrintWriter(output, true);
+    String[] line =
+        Stream.concat(Stream.of("program", command, directory.toString()), Stream.of(arguments))
+            .toArray(String[]::new);
+    int status = VikelaCommand.createCommandLine().setOut(writer).setErr(writer).execute(line);
+    assertThat(status).as(output.toString()).isZero();
+    return output.toString();
+  }
+}

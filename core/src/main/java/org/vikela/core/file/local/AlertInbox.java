@@ -3,9 +3,11 @@ package org.vikela.core.file.local;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -40,6 +42,13 @@ public final class AlertInbox {
   private final Audiences audiences;
   private final AlertMarks marks;
   private final int ownIndex;
+
+  /** Whether this handset was ever fenced, so that a missing mark or held title proves nothing. */
+  private final boolean historyLost;
+
+  /** The alerts and titles whose withdrawals were stored, and thus reviewed, before this load. */
+  private final Set<Long> reviewedIds = new HashSet<>();
+
   private Runnable arrivalListener = () -> {};
   private long catalogChangeCount;
 
@@ -51,6 +60,13 @@ public final class AlertInbox {
     index = catalog.getAlerts();
     marks = new AlertMarks(kernel);
     ownIndex = membership.getSelf().index();
+    historyLost = kernel.getIncarnation() > membership.getSelf().getFirstIncarnation();
+    index.getIds().stream()
+        .filter(id -> index.findWithdrawal(id) != null)
+        .forEach(reviewedIds::add);
+    catalog.getTitles().stream()
+        .filter(title -> catalog.findWithdrawal(title) != null)
+        .forEach(title -> reviewedIds.add(title.getKey()));
     index.getIds().forEach(this::reviewAlert);
     index.setListener(this::reviewAlert);
     membership.addListener(
@@ -132,29 +148,57 @@ public final class AlertInbox {
   }
 
   /**
-   * Adds one notice if {@code title} is withdrawn and this device has held any version that the
-   * withdrawal ends, or deletes the obsolete notices.
+   * Adds one notice if {@code title} is withdrawn and this device may have held any version that
+   * the withdrawal ends, or deletes the obsolete notices.
    *
    * @param isHeld accepts the held titles that {@link #recordHeld} may not have recorded
    */
   void reviewTitle(Title title, Predicate<Title> isHeld) {
     Listing withdrawal = catalog.findWithdrawal(title);
     if (withdrawal == null) {
+      reviewedIds.remove(title.getKey());
       deleteObsoleteNotices(isHeld);
       return;
     }
     List<Title> versions = new ArrayList<>(catalog.getTitles());
     versions.removeIf(version -> !withdrawal.equals(catalog.findWithdrawal(version)));
-    if (versions.stream().allMatch(version -> marks.findMark(version.getKey()) == null)) {
+    if (versions.stream().allMatch(version -> marks.findMark(version.getKey()) == null)
+        && (versions.stream().anyMatch(version -> mayBeForgotten(version.getKey()))
+            || catalog.getTitles().stream()
+                .filter(
+                    other ->
+                        versions.contains(other) || findEndedListing(other, withdrawal).isPresent())
+                .anyMatch(isHeld.or(this::wasHeld)))) {
       boolean own = withdrawal.signer().publisherIndex() == ownIndex;
       // The latest held version keeps the notice, so that reinstating an earlier one leaves it.
-      versions.stream()
-          .filter(isHeld.or(this::wasHeld))
-          .min(
-              Comparator.comparingInt(
-                  version -> catalog.getVersions().countLaterVersions(version.getMainListing())))
-          .ifPresent(held -> saveArrival(held.getKey(), true, true, own));
+      // Content whose names have diverged would have one mark for several withdrawals.
+      Title subject =
+          Collections.min(
+              versions,
+              Comparator.comparing(this::hasDivergedNames)
+                  .thenComparing(version -> !isHeld.test(version) && !wasHeld(version))
+                  .thenComparingInt(
+                      version ->
+                          catalog.getVersions().countLaterVersions(version.getMainListing())));
+      saveArrival(subject.getKey(), true, true, own);
     }
+  }
+
+  /** Returns a listing of {@code title} whose latest version {@code withdrawal} has ended. */
+  private Optional<Listing> findEndedListing(Title title, Listing withdrawal) {
+    return title.getListings().stream()
+        .filter(listing -> withdrawal.equals(catalog.getVersions().findLatest(listing)))
+        .findFirst();
+  }
+
+  /** Returns whether the replaced names of {@code title} have different latest versions. */
+  private boolean hasDivergedNames(Title title) {
+    return title.getListings().stream()
+            .filter(listing -> listing.replacedBy() != null)
+            .map(catalog.getVersions()::findLatest)
+            .distinct()
+            .count()
+        > 1;
   }
 
   /** Deletes the notices under reinstated versions, and renews those that other versions need. */
@@ -172,6 +216,10 @@ public final class AlertInbox {
     }
   }
 
+  private boolean mayBeForgotten(long id) {
+    return historyLost && !reviewedIds.contains(id);
+  }
+
   private boolean wasHeld(Title title) {
     return kernel.getTransaction().get(HELD_TITLES, title.getId().toBytes()) != null;
   }
@@ -181,10 +229,16 @@ public final class AlertInbox {
     AlertIndex.Entry withdrawal = index.findWithdrawal(id);
     Mark mark = marks.findMark(id);
     if (withdrawal != null) {
-      if (mark != null && !mark.withdrawn()) {
+      if (alert != null && (mark == null ? mayBeForgotten(id) : !mark.withdrawn())) {
+        boolean mayHaveRung =
+            mayBeForgotten(id) && audiences.includesSelf(alert.statement().villages());
         // The withdrawal of an alert that never rang is listed, but needs no attention.
         saveArrival(
-            id, mark.addressed(), true, !mark.rung() || withdrawal.publisherIndex() == ownIndex);
+            id,
+            mayHaveRung || (mark != null && mark.addressed()),
+            true,
+            !(mayHaveRung || (mark != null && mark.rung()))
+                || withdrawal.publisherIndex() == ownIndex);
       }
     } else if (alert != null && !isExpired(alert)) {
       boolean addressed = audiences.includesSelf(alert.statement().villages());
@@ -290,7 +344,7 @@ public final class AlertInbox {
         key,
         title.getId(),
         Alert.State.WITHDRAWN,
-        title.getMainListing().name(),
+        findEndedListing(title, withdrawal).orElse(title.getMainListing()).name(),
         withdrawal.reason(),
         getEnrolment(withdrawal.signer().publisherIndex()),
         Audience.NOBODY,

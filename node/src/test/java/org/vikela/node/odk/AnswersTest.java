@@ -77,6 +77,18 @@ class AnswersTest {
   @RegisterExtension final TestProgram program = new TestProgram();
 
   @Test
+  void questionWithOnlyAHintIsShownByIt() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    clinic.publishFile(
+        "referral.xml",
+        FORM.replace("<label>Transport</label>", "<label/><hint>By which means?</hint>")
+            .getBytes(UTF_8));
+
+    assertThat(readLines(clinic, "/v1/messages/" + sendXml(clinic, SUBMISSION) + "/answers"))
+        .startsWith("By which means?: On foot");
+  }
+
+  @Test
   void choiceThatIsAHyphenInEveryLanguageIsShownAsOne() throws Exception {
     TestNode clinic = program.startNode("clinic");
     clinic.publishFile("referral.xml", FORM.replace("Fits", "-").getBytes(UTF_8));

@@ -34,6 +34,63 @@ class FormVersionsTest {
 
   @RegisterExtension final TestProgram program = new TestProgram();
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void formWithTwoNamesGetsTheMediaThatWereCorrectedUnderEither(String stem) throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    clinic.publishFile("a-media/itemsets.csv", new byte[10]);
+    clinic.publishFile("b-media/itemsets.csv", new byte[10]);
+    clinic.publishFile("a.xml", createForm("Referral", 1, EXTERNAL_SELECT));
+    String formPath = clinic.publishFile("b.xml", createForm("Referral", 1, EXTERNAL_SELECT));
+
+    String mediaPath = clinic.publishFile(stem + "-media/itemsets.csv", new byte[20]);
+
+    assertThat(listForms(clinic)).contains("<name>Referral</name>");
+    String manifestPath = formPath.replace("/v1/files", "/forms") + "/manifest";
+    assertThat(Reply.sendGet(clinic.node().getOdkUrl() + manifestPath).getText())
+        .contains(clinic.callApi("GET", mediaPath).getField("sha256"));
+  }
+
+  @Test
+  void formWhoseNamesHaveUnrelatedMediaIsFlagged() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    for (String stem : List.of("a", "b")) {
+      clinic.publishFile(stem + "-media/itemsets.csv", stem.getBytes(UTF_8));
+      clinic.publishFile(stem + ".xml", createForm("Referral", 1, EXTERNAL_SELECT));
+    }
+
+    assertThat(listForms(clinic)).contains("Referral (conflicting versions)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "jr://images/map-<output value='/data/village'/>.png",
+        "<output value=\"concat('jr://images/map-', /data/village, '.png')\"/>"
+      })
+  void formRequiresThePublishedMediaWhoseNamesItComputes(String image) throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    TestNode amina = program.startNode("amina", 1_000_000, clinic);
+    String body = "<input ref='/data/village'><label>" + image + "</label></input>";
+    String unusedPath = clinic.publishFile("referral-media/unused.png", new byte[2_000_001]);
+    String mapPath = clinic.publishFile("referral-media/map-a.png", new byte[2_000_000]);
+    Reply form =
+        clinic.callApi(
+            "POST",
+            "/v1/files?name=referral.xml&assigned_to=everyone",
+            createForm("Referral", 1, body));
+    amina.waitForState(form.getHeader("Location"), "complete");
+
+    assertThat(amina.callApi("GET", mapPath).getField("assigned")).isEqualTo("true");
+    assertThat(amina.callApi("GET", unusedPath).getField("assigned")).isEqualTo("false");
+    assertThat(listForms(amina)).doesNotContain("Referral");
+
+    amina.waitForState(clinic.publishFile("referral-media/map-a.png", new byte[10]), "complete");
+    String laterPath = clinic.publishFile("referral-media/map-b.png", new byte[2_000_002]);
+    amina.waitForValue(laterPath, "/publisher", "clinic");
+    assertThat(listForms(amina)).contains("<name>Referral</name>");
+  }
+
   @Test
   void oldVersionIsListedUntilTheMediaOfTheNewOneArrive() throws Exception {
     TestNode clinic = program.startNode("clinic");

@@ -113,8 +113,8 @@ record AnswerFormatter(Element root, FormLabels labels, String language) {
   }
 
   private Optional<String> findLabel(Control control, Element context, String contextPath) {
-    return labels
-        .findText(control.label, language)
+    Optional<String> label = labels.findText(control.label, language);
+    return (label.isPresent() ? label : labels.findText(control.hint, language))
         .map(text -> insertOutputs(text, context, contextPath));
   }
 

@@ -37,15 +37,25 @@ final class FormCatalog {
   private static final Comparator<String> VERSION_ORDER =
       Comparator.comparing(version -> new SearchText().createSortKey(version));
 
-  /** A form whose definition, and the media that it refers to, are whole on this device. */
-  record Form(FormDefinition definition, NamedFile file, Map<String, NamedFile> mediaByName) {
+  /**
+   * A form whose definition, and the media that it refers to, are whole on this device.
+   *
+   * @param hasMediaConflict whether another listing of the file has unrelated media of the same
+   *     name
+   */
+  record Form(
+      FormDefinition definition,
+      NamedFile file,
+      Map<String, NamedFile> mediaByName,
+      boolean hasMediaConflict) {
     /** Returns the title, with what a person should know before using this version. */
     String getDisplayName(List<Form> allForms) {
       if (listFiles().stream().anyMatch(NamedFile::isOutdated)) {
         return definition.title() + " (outdated)";
       }
       boolean concurrent =
-          listFiles().stream().anyMatch(part -> !part.listing().concurrentIds().isEmpty())
+          hasMediaConflict
+              || listFiles().stream().anyMatch(part -> !part.listing().concurrentIds().isEmpty())
               || allForms.stream().anyMatch(this::conflictsWith);
       return definition.title() + (concurrent ? " (conflicting versions)" : "");
     }
@@ -59,9 +69,7 @@ final class FormCatalog {
           && !file.isOutdated()
           && mediaByName.entrySet().stream()
               .anyMatch(
-                  media ->
-                      media.getValue().isOutdated()
-                          && definition.mediaNames().contains(media.getKey()));
+                  media -> media.getValue().isOutdated() && definition.mayUseMedia(media.getKey()));
     }
 
     private boolean conflictsWith(Form other) {
@@ -143,7 +151,7 @@ final class FormCatalog {
     List<NamedFile> files = NamedFile.listFiles(device);
     // In a confirmed catalog, these are the files whose withdrawal a restore has erased.
     files.removeIf(file -> file.info().unconfirmed());
-    List<Form> forms = new ArrayList<>();
+    List<Form> candidates = new ArrayList<>();
     Set<FileId> usedIds = new HashSet<>();
     for (NamedFile file : files) {
       Optional<FormDefinition> definition = findDefinition(file);
@@ -153,13 +161,12 @@ final class FormCatalog {
         media
             .values()
             .forEach(versions -> versions.forEach(version -> usedIds.add(version.info().id())));
-        definition.flatMap(usable -> assembleForm(usable, file, media)).ifPresent(forms::add);
+        definition.flatMap(usable -> assembleForm(usable, file, media)).ifPresent(candidates::add);
       }
     }
     files.forEach(file -> updateRetention(file.info(), usedIds.contains(file.info().id())));
-    Set<FileId> formFileIds = new HashSet<>();
-    forms.sort(Comparator.comparing(form -> form.file().isOutdated()));
-    forms.removeIf(form -> !formFileIds.add(form.file().info().id()));
+    candidates.sort(Comparator.comparing(form -> form.file().isOutdated()));
+    List<Form> forms = FormListings.selectForms(candidates, files);
     List<Form> assembled = new ArrayList<>(forms);
     forms.removeIf(form -> assembled.stream().anyMatch(form::waitsBehind));
     forms.sort(Comparator.comparing(form -> form.definition().version(), VERSION_ORDER.reversed()));
@@ -206,7 +213,7 @@ final class FormCatalog {
   List<Form> listVersions(List<NamedFile> files) {
     List<Form> versions = new ArrayList<>();
     for (NamedFile file : files) {
-      findDefinition(file).ifPresent(found -> versions.add(new Form(found, file, Map.of())));
+      findDefinition(file).ifPresent(found -> versions.add(new Form(found, file, Map.of(), false)));
     }
     return versions;
   }
@@ -279,7 +286,7 @@ final class FormCatalog {
         .filter(form -> form.defect() == null);
   }
 
-  private static Optional<Form> assembleForm(
+  private Optional<Form> assembleForm(
       FormDefinition definition, NamedFile file, Map<String, List<NamedFile>> media) {
     Map<String, NamedFile> wholeMedia = new TreeMap<>();
     media.forEach(
@@ -296,7 +303,19 @@ final class FormCatalog {
       // A client looks the file up by the form's own spelling of its name.
       wholeMedia.put(name, version);
     }
-    return Optional.of(new Form(definition, file, wholeMedia));
+    return !definition.mediaPrefixes().isEmpty() && lacksRequiredMedia(file, media)
+        ? Optional.empty()
+        : Optional.of(new Form(definition, file, wholeMedia, false));
+  }
+
+  /** A file that was first published after {@code form} is not required, and never hides it. */
+  private boolean lacksRequiredMedia(NamedFile form, Map<String, List<NamedFile>> media) {
+    List<FileId> requiredIds =
+        device.query(services -> services.files().listRequiredIds(form.info().id()));
+    return media.values().stream()
+        .filter(versions -> versions.stream().noneMatch(NamedFile::isWhole))
+        .flatMap(List::stream)
+        .anyMatch(version -> requiredIds.contains(version.info().id()));
   }
 
   private void updateRetention(FileInfo file, boolean used) {

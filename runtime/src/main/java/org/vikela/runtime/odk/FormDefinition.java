@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version empty if the form has none
  * @param mediaNames the files that the form refers to by a constant name
+ * @param mediaPrefixes the constant starts of the media names that the form computes
  * @param hasPriorityField whether a submission can be marked as urgent
  * @param defect why submissions of the form cannot travel as notes, or null if they can
  */
@@ -16,5 +17,10 @@ record FormDefinition(
     String title,
     String version,
     Set<String> mediaNames,
+    Set<String> mediaPrefixes,
     boolean hasPriorityField,
-    @Nullable String defect) {}
+    @Nullable String defect) {
+  boolean mayUseMedia(String name) {
+    return mediaNames.contains(name) || mediaPrefixes.stream().anyMatch(name::startsWith);
+  }
+}

@@ -36,6 +36,7 @@ final class FormLabels {
     final List<Control> sections = new ArrayList<>();
 
     @Nullable Label label;
+    @Nullable Label hint;
     @Nullable Itemset itemset;
     boolean multiple;
     boolean repeated;

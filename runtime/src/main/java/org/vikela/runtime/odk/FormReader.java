@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.file.model.FileNames;
 import org.xml.sax.Attributes;
 import org.xml.sax.SAXException;
 import org.xml.sax.helpers.DefaultHandler;
@@ -23,8 +24,14 @@ final class FormReader extends DefaultHandler {
   /** The path that stands for the root of the primary instance, whatever its name. */
   private static final String DATA_PATH = "data";
 
-  private static final Pattern MEDIA_URI =
-      Pattern.compile("jr://(?:images|audio|video|file|file-csv)/(?!-$)(.+)");
+  private static final String MEDIA_ROOT = "jr://(?:images|audio|video|file|file-csv)/";
+  private static final Pattern MEDIA_URI = Pattern.compile(MEDIA_ROOT + "(?!-$)(.+)");
+
+  /** The start of a media URI, as the text before an output element. */
+  private static final Pattern MEDIA_PREFIX = Pattern.compile(MEDIA_ROOT + "(.*)");
+
+  /** The start of a media URI, as a string literal in an XPath expression. */
+  private static final Pattern MEDIA_LITERAL = Pattern.compile("['\"]" + MEDIA_ROOT + "([^'\"]*)");
 
   /** The functions that name a CSV file, usually without its extension. */
   private static final Pattern CSV_FUNCTION =
@@ -34,6 +41,7 @@ final class FormReader extends DefaultHandler {
   private final StringBuilder text = new StringBuilder();
   private final List<String> instanceIds = new ArrayList<>();
   private final Set<String> mediaNames = new TreeSet<>();
+  private final Set<String> mediaPrefixes = new TreeSet<>();
   private final Set<String> csvNames = new TreeSet<>();
   private boolean inLeaf;
   private boolean hasModel;
@@ -86,6 +94,15 @@ final class FormReader extends DefaultHandler {
       for (Matcher call = CSV_FUNCTION.matcher(attributes.getValue(index)); call.find(); ) {
         csvNames.add(call.group(1));
       }
+      for (Matcher literal = MEDIA_LITERAL.matcher(attributes.getValue(index)); literal.find(); ) {
+        mediaPrefixes.add(FileNames.toKey(literal.group(1)));
+      }
+    }
+    if (localName.equals("output")) {
+      Matcher prefix = MEDIA_PREFIX.matcher(text.toString().trim());
+      if (inLeaf && prefix.matches()) {
+        mediaPrefixes.add(FileNames.toKey(prefix.group(1)));
+      }
     }
     paths.push(path);
     declaredNamespace = "";
@@ -124,6 +141,7 @@ final class FormReader extends DefaultHandler {
         title.isEmpty() ? formId : title,
         version,
         mediaNames,
+        mediaPrefixes,
         hasPriorityField,
         findDefect());
   }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileNames;
+import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.identity.Hashes;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.platform.StoreFullException;
@@ -93,6 +94,14 @@ public final class FormValidator {
                 : "its media file '" + mediaName + "' does not have a plain file name");
       }
       requiredNames.add(requiredName);
+    }
+    for (String mediaName : published) {
+      String requiredName = FormNames.getMediaPrefix(name) + mediaName;
+      if (parsed.get().mayUseMedia(mediaName)
+          && requiredNames.size() < PublishOptions.MAX_REQUIRED_NAMES
+          && !requiredNames.contains(requiredName)) {
+        requiredNames.add(requiredName);
+      }
     }
     for (FormEngine engine : ServiceLoader.load(FormEngine.class)) {
       Optional<String> error = engine.findError(document);

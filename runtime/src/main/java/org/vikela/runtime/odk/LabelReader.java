@@ -27,7 +27,7 @@ final class LabelReader extends DefaultHandler {
       Set.of(
           "group", "repeat", "input", "select1", "select", "rank", "range", "upload", "trigger",
           "secret");
-  private static final Set<String> TEXT_NAMES = Set.of("label", "value");
+  private static final Set<String> TEXT_NAMES = Set.of("label", "hint", "value");
   private static final Set<String> LINE_BREAK_NAMES = Set.of("br", "p", "div", "li");
   private static final Pattern ITEXT_CALL =
       Pattern.compile("itext\\(\\s*['\"]?(.*?)['\"]?\\s*\\)\\s*$");
@@ -186,17 +186,16 @@ final class LabelReader extends DefaultHandler {
     String reference = element.getAttribute("ref");
     switch (element.name()) {
       case "label" -> {
-        Matcher call = ITEXT_CALL.matcher(reference);
-        choiceLabel =
-            call.find()
-                ? new Label(call.group(1), true)
-                : new Label(parent.name().equals("itemset") ? reference : content, false);
+        choiceLabel = createLabel(reference, parent.name().equals("itemset") ? reference : content);
         Control labelled = Objects.requireNonNullElse(parent.section(), control);
         // A repeat shares the path of its group, whose label came first.
         if (CONTROL_NAMES.contains(parent.name()) && labelled.label == null) {
           labelled.label = choiceLabel;
         }
       }
+      case "hint" ->
+          Objects.requireNonNullElse(parent.section(), control).hint =
+              createLabel(reference, content);
       case "value" -> choiceValue = reference + content;
       // A value that two choices have gets no label.
       case "item" ->
@@ -212,6 +211,12 @@ final class LabelReader extends DefaultHandler {
       case "repeat" -> control.repeated = true;
       default -> {}
     }
+  }
+
+  /** Returns the translation that {@code reference} names, or else {@code defaultText}. */
+  private static Label createLabel(String reference, String defaultText) {
+    Matcher call = ITEXT_CALL.matcher(reference);
+    return call.find() ? new Label(call.group(1), true) : new Label(defaultText, false);
   }
 
   /** Returns the outermost open element with {@code name}. */

@@ -7,7 +7,7 @@ import { askConfirmation } from '../ui/dialog.js';
 import { createElement, revealElement, setAttributes, showText } from '../ui/dom.js';
 import { showConfirmation, showFailure } from '../ui/toast.js';
 import { createAuthorField } from './author-field.js';
-import { openDraft } from './draft.js';
+import { openDraft, reopenDraft } from './draft.js';
 import { PhotoField } from './photo-field.js';
 import { shrinkPhoto } from './photo.js';
 import { RecipientPicker } from './recipient-picker.js';
@@ -41,11 +41,13 @@ export class Composer {
       (removedIndex) => draft.setPhotos(draft.getPhotos().filter((photo, index) => index !== removedIndex)));
     this.author = createAuthorField('author');
     this.author.input.addEventListener('input', () => draft.updateContent({ author: this.author.input.value }));
+    this.retractionAlert = createAlert('reply-retracted');
     this.alert = createAlert('compose-error');
     this.sendButton = createElement('button#send.primary.grow');
     this.discardButton = createButton('button#discard', translate('compose.discard'), () => this.discardContent());
     this.fieldset = createElement('fieldset.stack',
       this.picker.element,
+      this.retractionAlert,
       createElement('label.field', this.label, this.quote, this.textArea),
       this.photoField.element,
       createElement('label.row',
@@ -83,7 +85,9 @@ export class Composer {
    * in a new `epoch` may only have been lost in a restore.
    */
   async refreshReply(messageId, epoch) {
-    const answeredNoteFound = Boolean(await findNoteById(messageId));
+    const answeredNote = await findNoteById(messageId);
+    const answeredNoteFound = Boolean(answeredNote);
+    showText(this.retractionAlert, answeredNote?.retracted_by && translate('retracted.answered'));
     if (this.answeredNoteEpoch === epoch && !answeredNoteFound) {
       this.summary = null;
       if (!this.draft.isEmpty()) {
@@ -137,10 +141,13 @@ export class Composer {
       && draft.content.urgent === draft.defaults.urgent && !this.photoField.element.contains(document.activeElement);
   }
 
+  /** The PIN's lock may have disposed of this form while the camera or the file chooser was open. */
   addPhoto(file) {
-    return this.draft.runExclusively(async () => {
+    const draft = reopenDraft(this.draft);
+    return draft.runExclusively(async () => {
+      await draft.loadContent();
       const photo = await shrinkPhoto(file).catch(() => Promise.reject(new Error(translate('photo.unreadable'))));
-      await this.draft.setPhotos([...this.draft.getPhotos(), photo]);
+      await draft.setPhotos([...draft.getPhotos(), photo]);
     });
   }
 

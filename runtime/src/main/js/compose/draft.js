@@ -120,6 +120,14 @@ export function openDraft(name, defaults) {
   return draft;
 }
 
+/** Returns the open draft with the name of `draft`, which is `draft` itself unless a later screen has loaded another. */
+export function reopenDraft(draft) {
+  if (!openDrafts.has(draft.name)) {
+    openDrafts.set(draft.name, draft);
+  }
+  return openDrafts.get(draft.name);
+}
+
 export async function discardDraft(name) {
   const draft = openDrafts.get(name) ?? openDraft(name);
   await draft.loadContent();

@@ -16,6 +16,7 @@ const MAX_NAME_LENGTH = 255;
 const MAX_LABEL_LENGTH = 100;
 const MAX_REASON_LENGTH = 500;
 const EXTENSION = /\.\d?[a-z][a-z\d]{0,4}$/i;
+const MEDIA_DIRECTORY_SUFFIX = '-media/';
 
 const createInput = (id, value, maxlength) => setAttributes(createElement('input'), { id, value, maxlength, dir: 'auto' });
 
@@ -76,17 +77,30 @@ async function createReplacementNotice(input, entry, status) {
   return notice;
 }
 
+const listLiveNames = async (entry) =>
+  (entry.sha256 ? Array.from(new Set((await listLiveEntries({ sha256: entry.sha256 })).map(({ name }) => name))) : []);
+
+/** Resolves with the other names that get the new version of `entry`. The media of each form change on their own. */
+const listAliases = async (entry) => (await listLiveNames(entry))
+  .filter((name) => name !== entry.name && ![name, entry.name].some((path) => path.includes(MEDIA_DIRECTORY_SUFFIX)));
+
 /**
- * Uploads `file` with the query `parameters`. A new version under one name of a title replaces only that name, so it is
- * uploaded under the others first. If one fails, the dialog can repeat the rest.
+ * Uploads `file` with the query `parameters`, in place of `entry` and its `aliases`. A new version under one name of a
+ * title replaces only that name, and one under a new name replaces all. If an upload fails, the dialog can repeat the rest.
  */
-async function publishFile(file, parameters, progress) {
-  const replaced = parameters.replaces ? await listLiveEntries({ sha256: parameters.replaces }) : [];
-  const others = replaced.filter(({ name }) => name !== parameters.name);
-  for (const { name, course, language } of others.length < replaced.length ? others : []) {
-    await uploadFile(`files?${encodeQuery({ ...parameters, name, course, language })}`, file, progress);
+async function publishFile(file, parameters, progress, entry, aliases) {
+  const upload = (changes) => uploadFile(`files?${encodeQuery({ ...parameters, ...changes }, ['course', 'language'])}`, file, progress);
+  const liveNames = await listLiveNames(entry);
+  const otherNames = liveNames.filter((name) => name !== parameters.name);
+  const keptNames = otherNames.filter((name) => name !== entry.name && !aliases.includes(name));
+  const renamed = otherNames.length === liveNames.length;
+  if (renamed && keptNames.length > 0 && parameters.name !== entry.name) {
+    throw new Error(translate('publish.keepName', { names: keptNames.join(', ') }));
   }
-  await uploadFile(`files?${encodeQuery(parameters)}`, file, progress);
+  for (const name of renamed ? [] : otherNames.filter((other) => !keptNames.includes(other))) {
+    await upload({ name, course: undefined, language: undefined, replaces: entry.sha256 });
+  }
+  await upload({ replaces: renamed && keptNames.length > 0 ? undefined : entry.sha256 });
 }
 
 /** Publishes `file` in place of `entry`. */
@@ -97,19 +111,21 @@ export async function showPublishDialog(file, entry, status) {
   const progress = Object.assign(createProgress(0, file.name), { hidden: true });
   const heading = translate(entry.sha256 ? 'publish.replace' : 'publish.action');
   const notice = await createReplacementNotice(name, entry, status);
+  const aliases = await listAliases(entry);
+  const aliasNotice = aliases.length > 0
+    && createElement('p#title-other-names.notice.warning', translate('publish.replacesAliases', { names: aliases.join(', ') }));
   showFormDialog(heading,
-    [createHint(file.name), createField(translate('publish.name'), name), notice, ...labels.elements, audience.element, progress],
+    [createHint(file.name), createField(translate('publish.name'), name), notice, aliasNotice, ...labels.elements, audience.element, progress],
     createElement('button#title-publish.primary', heading),
     () => {
       const assignedTo = audience.getChangedAudience();
-      const { course = entry.course, language = entry.language } = labels.getLabels();
+      const { course = entry.course || undefined, language = entry.language || undefined } = labels.getLabels();
       return publishFile(file, {
         name: name.value.trim(),
         course,
         language,
         assigned_to: assignedTo === 'everyone' ? assignedTo : JSON.stringify(assignedTo),
-        replaces: entry.sha256,
-      }, progress);
+      }, progress, entry, aliases);
     });
 }
 

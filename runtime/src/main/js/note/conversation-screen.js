@@ -27,8 +27,8 @@ async function loadConversation(address) {
   }
   const opened = { ...found, direction: address.direction };
   const conversation = opened.message_id && await callIfPresent(`conversations/${opened.message_id}`);
-  const notes = (conversation?.entries ?? []).map((note) =>
-    (note.direction === opened.direction && note.message_id === opened.message_id ? opened : note));
+  // A member's note to her own facility is in her inbox and her outbox, but has one direction here.
+  const notes = (conversation?.entries ?? []).map((note) => (note.message_id === opened.message_id ? opened : note));
   return notes.includes(opened) ? Array.from(new Set(notes)) : [opened];
 }
 

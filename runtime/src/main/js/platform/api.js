@@ -67,8 +67,8 @@ export async function callIfPresent(path, options) {
   }
 }
 
-/** Encodes the `parameters` that have a value as a query string. */
-export const encodeQuery = (parameters) => Object.entries(parameters)
-  .filter(([, value]) => (value ?? '') !== '')
+/** Encodes the `parameters` that have a value as a query string. An empty text counts only for `clearableNames`. */
+export const encodeQuery = (parameters, clearableNames = []) => Object.entries(parameters)
+  .filter(([name, value]) => (value ?? '') !== '' || (value === '' && clearableNames.includes(name)))
   .map(([name, value]) => `${name}=${encodeURIComponent(value)}`)
   .join('&');

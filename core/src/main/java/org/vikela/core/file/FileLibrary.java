@@ -158,6 +158,16 @@ public final class FileLibrary {
     return view.findWithdrawal(contentKey);
   }
 
+  /** Returns the live titles that the live listings of {@code id} require. */
+  public List<FileId> listRequiredIds(FileId id) {
+    Title title = files.getCatalog().findTitle(id);
+    return title == null
+        ? List.of()
+        : files.getCatalog().listRequiredTitles(title).stream()
+            .map(Title::getId)
+            .collect(Collectors.toList());
+  }
+
   /** Returns false from an old, empty or damaged disk until a peer has updated the catalog. */
   public boolean isCatalogConfirmed() {
     return files.getCatalog().getConfirmation().isConfirmed();

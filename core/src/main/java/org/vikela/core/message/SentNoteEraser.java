@@ -22,6 +22,8 @@ final class SentNoteEraser implements RetainedLog {
   private static final Set<AttachmentState> FINISHED_STATES =
       Set.of(AttachmentState.DELIVERED, AttachmentState.TOO_LARGE);
 
+  private static final String PENDING_CODE = "delivery_pending";
+
   private final Transaction transaction;
   private final Relay relay;
   private final OutboxLog log;
@@ -48,6 +50,7 @@ final class SentNoteEraser implements RetainedLog {
     } else if (entry.state() == OutboxState.SAVED) {
       throw new RequestRejectedException(
           RequestRejectedException.Reason.CONFLICT,
+          PENDING_CODE,
           "message "
               + MessageIds.format(messageId)
               + " is still on its way; it can be deleted once it is delivered or has failed");
@@ -98,6 +101,7 @@ final class SentNoteEraser implements RetainedLog {
           && item.state() == AttachmentState.SAVED) {
         throw new RequestRejectedException(
             RequestRejectedException.Reason.CONFLICT,
+            PENDING_CODE,
             "attachment '"
                 + item.descriptor().name()
                 + "' of message "
@@ -114,6 +118,7 @@ final class SentNoteEraser implements RetainedLog {
         && relay.shared().entries().findDelivery(entry.messageId()) == null) {
       throw new RequestRejectedException(
           RequestRejectedException.Reason.CONFLICT,
+          PENDING_CODE,
           "message "
               + MessageIds.format(entry.messageId())
               + " can be deleted once a second member of the facility has confirmed it");

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,37 @@ class DraftScreenTest {
     amina = program.startNode("amina");
     browser.openApp(proxy.connectNode(amina), "compose");
     browser.waitForCount("#note-text:enabled", 1);
+  }
+
+  @Test
+  void photoThatIsChosenWhileTheAppIsLockedJoinsTheDraft() throws Exception {
+    browser.writeNote("clinic", REFERRAL);
+    amina.waitForValue("/v1/drafts/new", "/text", REFERRAL);
+    browser.getDriver().executeScript("window.photoInput = document.querySelector('#photo-file')");
+    amina.callApi("PUT", "/v1/pin", "{\"pin\": \"4711\"}".getBytes(UTF_8));
+    amina.callApi("POST", "/v1/lock");
+    browser.waitUntilInView("#pin");
+
+    browser
+        .getDriver()
+        .executeScript(
+            """
+            const transfer = new DataTransfer();
+            const bytes = Uint8Array.from(atob(arguments[0]), (character) => character.charCodeAt(0));
+            transfer.items.add(new File([bytes], 'photo.jpg'));
+            photoInput.files = transfer.files;
+            photoInput.dispatchEvent(new Event('change'));
+            """,
+            Base64.getEncoder().encodeToString(Samples.createPhoto(64, 48)));
+    browser.waitForCondition("body", "photoInput.value === ''");
+    proxy.holdRequests("PUT /v1/drafts/new");
+    browser.typeText("#pin", "4711\n");
+
+    browser.waitForCount("fieldset:enabled #photo-list li", 1);
+    proxy.releaseRequests();
+    browser.clickElement("#send");
+    browser.waitForText("#conversation", REFERRAL);
+    assertThat(amina.client().getJson("/v1/messages").at("/messages/0/attachments")).hasSize(1);
   }
 
   @Test

@@ -36,6 +36,35 @@ class FacilityNotesTest {
   }
 
   @Test
+  void ownNoteToTheFacilityShowsItsRepliesInTheInbox() throws Exception {
+    TestNode clinic = startNode("clinic");
+    TestNode juma = startNode("juma", clinic);
+    String messageId = clinic.sendNote("ward", "Which dose?");
+    juma.waitForValue("/v1/inbox/1", "/message_id", messageId);
+    juma.sendNote(
+        createUrgentNote("clinic", "250 mg").withReferences(MessageIds.parse(messageId), null));
+
+    browser.openApp(clinic, "inbox");
+    browser.clickElement("a[href='#inbox/1']");
+
+    browser.waitForText("#conversation", "Which dose?", "250 mg");
+  }
+
+  @Test
+  void deletionBeforeTheSecondReceiptIsNotYetPossible() throws Exception {
+    TestNode amina = startNode("amina", startNode("clinic"));
+    String messageId = amina.sendNote("ward", REFERRAL);
+    amina.waitForValue("/v1/messages/" + messageId, "/replication", "pending");
+    browser.openApp(amina, "outbox");
+    browser.clickElement("a[href='#outbox/" + messageId + "']");
+
+    browser.clickElement("#conversation .delete");
+    browser.clickElement("#dialog-confirm");
+
+    browser.waitForText("#toast", "cannot be deleted yet");
+  }
+
+  @Test
   void noteWithOneMemberWarnsItsSenderAndIsRecoveredByTheOther() throws Exception {
     TestNode clinic = startNode("clinic");
     TestNode amina = startNode("amina", clinic);

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.openqa.selenium.Keys;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 
@@ -22,6 +23,45 @@ class PublishingScreenTest {
   @BeforeEach
   void startNode() throws IOException {
     clinic = program.startNode("clinic");
+  }
+
+  @Test
+  void replaceLeavesTheEqualMediaFileOfAnotherForm() throws Exception {
+    clinic.publishFile("adult-media/choices.csv", new byte[1]);
+    clinic.publishFile("child-media/choices.csv", new byte[1]);
+    openManageDialog();
+
+    chooseFile("#title-replace", "choices.csv");
+    submitDialog("#title-publish");
+
+    assertThat(listCurrentValues("size_bytes")).containsExactly("2", "1");
+  }
+
+  @Test
+  void replaceRefusesANewNameThatWouldEndTheMediaFileOfAnotherForm() throws Exception {
+    clinic.publishFile("adult-media/dose.png", new byte[1]);
+    clinic.publishFile("child-media/dose.png", new byte[1]);
+    openManageDialog();
+
+    chooseFile("#title-replace", "dose.jpg");
+    browser.clickElement("#title-publish");
+
+    browser.waitForText("#title-error", "child-media/dose.png");
+    assertThat(listCurrentValues("size_bytes")).containsExactly("1", "1");
+  }
+
+  @Test
+  void replaceClearsALabel() throws Exception {
+    clinic.callApi("POST", "/v1/files?name=a.pdf&course=Malaria&language=English", new byte[1]);
+    openManageDialog();
+    chooseFile("#title-replace", "new.pdf");
+    browser.waitForCount("#title-publish", 1);
+
+    browser.typeText("dialog[open] #title-language", Keys.chord(Keys.CONTROL, "a"), Keys.DELETE);
+    submitDialog("#title-publish");
+
+    assertThat(listCurrentValues("language")).containsExactly("");
+    assertThat(listCurrentValues("course")).containsExactly("Malaria");
   }
 
   @Test
@@ -43,6 +83,7 @@ class PublishingScreenTest {
     openManageDialog();
 
     chooseFile("#title-replace", "new.pdf");
+    browser.waitForText("#title-other-names", "b.pdf");
     submitDialog("#title-publish");
 
     assertThat(listCurrentValues("size_bytes")).containsExactly("2", "2");

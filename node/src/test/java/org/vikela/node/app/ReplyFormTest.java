@@ -39,6 +39,19 @@ class ReplyFormTest {
   }
 
   @Test
+  void replyThatIsResumedFromWriteShowsTheRetractionOfItsNote() throws Exception {
+    browser.typeText("#note-text", "Come today");
+    clinic.waitForValue("/v1/drafts/reply-" + firstId, "/text", "Come today");
+    browser.clickElement("#tab-compose");
+    browser.clickElement("#draft-list a");
+    browser.waitForText("#reply-subject", "Fever");
+
+    amina.callApi("POST", "/v1/messages/" + firstId + "/retract", "{}".getBytes(UTF_8));
+
+    browser.waitForText("#compose-form", "has retracted");
+  }
+
+  @Test
   void noteWrittenAfterADiscardedReplyIsNoReplyDraft() throws Exception {
     browser.typeText("#note-text", "Come today");
     clinic.waitForValue("/v1/drafts/reply-" + firstId, "/text", "Come today");

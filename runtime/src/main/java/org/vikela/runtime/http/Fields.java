@@ -40,6 +40,8 @@ public final class Fields {
       String[] parts = pair.split("=", 2);
       if (parts.length == 2 && !parts[1].isEmpty()) {
         values.put(decodeComponent(parts[0], parts[0]), decodeComponent(parts[0], parts[1]));
+      } else if (parts.length == 2 && !values.has(parts[0])) {
+        values.putNull(parts[0]);
       }
     }
     return new Fields(values, true);
@@ -95,6 +97,11 @@ public final class Fields {
       throw HttpException.createBadRequest(name + " must be a string");
     }
     return Optional.of(values.get(name).asText());
+  }
+
+  /** As {@link #findText}, but an empty query parameter is an empty text instead of no value. */
+  public Optional<String> findClearableText(String name) {
+    return numbersAreText && values.path(name).isNull() ? Optional.of("") : findText(name);
   }
 
   public String getText(String name) {

@@ -68,7 +68,15 @@ final class Catalog {
               .map(filter -> versions.stream().filter(filter).toList())
               .filter(selected -> !selected.isEmpty())
               .findFirst()
-              .orElse(List.of());
+              .orElseThrow(
+                  () ->
+                      new IllegalArgumentException(
+                          "every version of '"
+                              + title
+                              + "' has ended, and can be given only by its SHA-256:\n"
+                              + versions.stream()
+                                  .map(Catalog::formatFile)
+                                  .collect(Collectors.joining("\n"))));
       if (matches.stream().allMatch(Catalog::isWithdrawn)
           && matches.stream().map(Catalog::listInheritedFields).distinct().count() == 1) {
         matches = matches.subList(0, 1);
@@ -101,16 +109,20 @@ final class Catalog {
 
   /** Returns the live names of {@code title}'s content that the reference does not stand for. */
   static List<String> listOtherNames(DeviceClient client, Reference title) throws IOException {
-    if (title.name() == null) {
-      return List.of();
-    }
+    return title.name() == null
+        ? List.of()
+        : listLiveNames(client, title).stream().filter(name -> !name.equals(title.name())).toList();
+  }
+
+  /** Returns every live name of {@code title}'s content. */
+  static List<String> listLiveNames(DeviceClient client, Reference title) throws IOException {
     return client
         .getJson("/v1/files")
         .path("files")
         .valueStream()
         .filter(file -> isLive(file) && file.path("sha256").asText().equals(title.sha256()))
         .map(Catalog::getNameKey)
-        .filter(name -> !name.equals(title.name()))
+        .distinct()
         .toList();
   }
 

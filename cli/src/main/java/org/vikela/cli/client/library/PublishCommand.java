@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -127,9 +128,49 @@ public final class PublishCommand extends ClientCommand {
   private JsonNode publishFile(DeviceClient client, Path file) throws IOException {
     ObjectNode parameters =
         options.createParameters(name == null ? String.valueOf(file.getFileName()) : name);
-    if (replacedTitle != null) {
-      parameters.put("replaces", Catalog.resolveReplacedTitle(client, replacedTitle).sha256());
+    return replacedTitle == null
+        ? uploadFile(client, file, parameters)
+        : replaceTitle(
+            client, file, parameters, Catalog.resolveReplacedTitle(client, replacedTitle));
+  }
+
+  /**
+   * Replaces the names that {@code title} stands for. An upload under one of the content's live
+   * names ends only that name, and an upload under any other ends them all.
+   */
+  private JsonNode replaceTitle(
+      DeviceClient client, Path file, ObjectNode parameters, Catalog.Reference title)
+      throws IOException {
+    List<String> names = new ArrayList<>(Catalog.listLiveNames(client, title));
+    boolean renamed = !names.remove(Catalog.getNameKey(parameters));
+    List<String> keptNames =
+        names.stream()
+            .filter(other -> title.name() != null && !other.equals(title.name()))
+            .toList();
+    names.removeAll(keptNames);
+    String message =
+        "the old content is also published as %s; --replaces %s replaces every name"
+            .formatted(keptNames, title.sha256());
+    if (renamed && !keptNames.isEmpty()) {
+      throw new IllegalArgumentException(
+          "nothing was published: " + message + ", and --name without --replaces only that name");
     }
+    JsonNode published = uploadFile(client, file, parameters.put("replaces", title.sha256()));
+    parameters.remove(List.of("course", "language"));
+    if (!renamed) {
+      for (String otherName : names) {
+        uploadFile(client, file, parameters.put("name", otherName));
+        printNotice("also replaced " + otherName);
+      }
+    }
+    if (!keptNames.isEmpty()) {
+      printNotice(message);
+    }
+    return published;
+  }
+
+  private static JsonNode uploadFile(DeviceClient client, Path file, ObjectNode parameters)
+      throws IOException {
     return client.uploadFile("POST", "/v1/files" + Queries.encodeQuery(parameters), file);
   }
 }

@@ -4,8 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.net.SocketException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -85,10 +83,8 @@ final class TitleFiles {
         refusalListener.accept(file + ": permission denied");
       } catch (FileSystemException | IllegalArgumentException e) {
         refusalListener.accept(String.valueOf(e.getMessage()));
-      } catch (IOException e) {
-        if (e instanceof SocketException
-            || e instanceof InterruptedIOException
-            || (e instanceof ApiException answer && answer.isTransient())) {
+      } catch (ApiException e) {
+        if (e.isTransient()) {
           throw e;
         }
         refusalListener.accept(file + ": " + e.getMessage());

@@ -2,10 +2,14 @@ package org.vikela.cli.client.library;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +20,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.vikela.cli.VikelaCommand;
 import org.vikela.core.identity.Enrolment;
+import org.vikela.node.client.DeviceClient;
 import org.vikela.node.program.ProgramDirectory;
 import org.vikela.node.testing.TestFiles;
 import org.vikela.node.testing.TestNode;
@@ -29,6 +34,64 @@ class LibraryCommandsTest {
   @TempDir Path directory;
 
   private final StringWriter output = new StringWriter();
+
+  @Test
+  void nameOfAnEndedTitleIsNotReportedAsUnknown() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    clinic.client().deleteResource(clinic.publishFile("dosage.pdf", new byte[1]));
+
+    assertThat(runCommand("clinic", "publish", "--withdraw=dosage.pdf")).isEqualTo(2);
+
+    assertThat(output.toString()).contains("has ended", "withdrawn");
+  }
+
+  @Test
+  void replacesWithASha256EndsEveryName() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    clinic.publishFile("scan.pdf", new byte[1]);
+    String path = clinic.publishFile("dosage.pdf", new byte[1]);
+    String option = "--replaces=" + clinic.callApi("GET", path).getField("sha256");
+    writeFile("dosage.pdf", "5 mg");
+
+    assertThat(runCommand("clinic", "publish", directory.resolve("dosage.pdf"), option)).isZero();
+
+    assertThat(clinic.callApi("GET", path).getField("file_state")).isEqualTo("replaced");
+    assertThat(output.toString()).contains("scan.pdf");
+  }
+
+  @Test
+  void replacesWithANameEndsNoOtherName() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    clinic.publishFile("adult.csv", new byte[1]);
+    String path = clinic.publishFile("child.csv", new byte[1]);
+    writeFile("new.csv", "5 mg");
+    Path file = directory.resolve("new.csv");
+
+    assertThat(runCommand("clinic", "publish", file, "--replaces=adult.csv")).isEqualTo(2);
+    assertThat(runCommand("clinic", "publish", file, "--replaces=adult.csv", "--name=adult.csv"))
+        .isZero();
+
+    assertThat(output.toString()).contains("child.csv");
+    assertThat(clinic.callApi("GET", path).getField("file_state")).isEqualTo("saved");
+  }
+
+  @Test
+  void importDoesNotBlameTheFileForALostConnection() throws Exception {
+    Path card = Files.write(directory.resolve("card.titles"), new byte[32 << 20]);
+    HttpServer server = HttpServer.create(TestProgram.FREE_PORT, 0);
+    server.createContext("/", HttpExchange::close);
+    server.start();
+    try {
+      DeviceClient client =
+          new DeviceClient(
+              URI.create("http://127.0.0.1:" + server.getAddress().getPort()), "token");
+
+      assertThatIOException()
+          .isThrownBy(() -> TitleFiles.importTitles(client, List.of(card), output::write));
+    } finally {
+      server.stop(0);
+    }
+  }
 
   @Test
   void reasonIsRefusedIfAnotherNameKeepsTheContentLive() throws Exception {

@@ -150,8 +150,8 @@ final class FileHandlers {
         replaces,
         query.getFlag("reinstate"),
         requiredNames,
-        query.findText("course").orElse(null),
-        query.findText("language").orElse(null),
+        query.findClearableText("course").orElse(null),
+        query.findClearableText("language").orElse(null),
         AudienceJson.findAudience(query).orElse(null),
         contentKey);
   }

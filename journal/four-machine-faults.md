@@ -167,8 +167,15 @@ The rehearsals' records were checked again too:
 | 4 | The two defects above; a restored sender's `pending` note |
 | 5, 6 | None |
 
-**The two restored senders' notes are not traced.** The members had them, but no poll saw `confirmed` before a restore.
+**Both restored senders' alarms were true:** [no second receipt came back over a live path](transit-omits-second-receipt.md).
 
-Two doctored records of the reviewer's still pass, because a record cannot tell them from correct ones. A fragment's id passes
-for a readdressed note's copy. A tombstone counts as a holder of each attachment, which may have arrived between two polls.
-Any member's attachment of an expired note may also stay `pending`, which is wider than the manual.
+Three more exceptions were then narrowed, each with doctored records:
+
+| Exception | What it now needs |
+| --- | --- |
+| An unknown id is a readdressed note's copy | The note's sender, incarnation, destination and sequence in the header that `inspect` prints, and no fragment |
+| A tombstone counts as a holder of an attachment | The attachment was not last listed as `expired`. The recorder isolates and polls a node before it deletes an incomplete note, so that node's tombstone proves nothing. |
+| A member's attachment of an expired note stays `pending` | She can have copied the note after its lifetime, her listings show a later fragment, or a colleague can have had the attachment whole |
+
+A colleague's tombstone still counts, since an attachment and a deletion can reach her between two polls.
+New runs of seeds 2 and 4 pass. Seed 4 first failed the last rule, which lacked the later fragment, as did the manual.

@@ -245,9 +245,15 @@ class BurnTest {
 
   /** In each seed an enrolled device gets no second receipt for a copy. */
   @ParameterizedTest
-  @ValueSource(longs = {2_334, 2_394, 2_581})
+  @ValueSource(longs = {2_334, 2_442, 2_581})
   void copyWithoutASecondReceiptEndsWithItsGracePeriod(long seed) {
     assertThat(FacilityRun.runSeed(seed)).containsKey("copy in its grace period");
+  }
+
+  /** In this seed a copy once lacked its second receipt until its grace period. */
+  @Test
+  void secondReceiptsEndEveryCopyBeforeItsGracePeriod() {
+    assertThat(FacilityRun.runSeed(2_394)).doesNotContainKey("copy in its grace period");
   }
 
   /**

@@ -112,6 +112,12 @@ final class ReceiptSender {
     return rumors;
   }
 
+  /** Sends {@code second} without its arrival mark, so that it follows a live path again. */
+  void sendSecondReceiptAsNew(Rumor second) {
+    sendRumor(
+        secondReceipts, new Rumor(second.getContent(), second.getTarget(), second.isUrgent()), 0);
+  }
+
   /** Sends each of {@code candidates} once in a session. */
   void sendPlaceholders(List<Placeholder> candidates) {
     for (Placeholder placeholder : candidates) {

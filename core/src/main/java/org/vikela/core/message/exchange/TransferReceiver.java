@@ -131,8 +131,8 @@ final class TransferReceiver {
   }
 
   /**
-   * Delivers or forwards a body in transit. Its receipt is returned as a new rumor, because the
-   * body proves that the sender lacks it, even if it once arrived there.
+   * Delivers or forwards a body in transit. Its receipts are returned as new rumors, because the
+   * body proves that the sender lacks one, even if it once arrived there.
    */
   void onTransit(ByteReader message, TransitExchange transit, RumorExchange receipts) {
     TransitBuffer.Body body = transit.readBody(message, intake);
@@ -144,6 +144,7 @@ final class TransferReceiver {
       Rumor renewed = new Rumor(receipt.getContent(), stream.sender(), receipt.isUrgent());
       renewed.addTokens(receipt.getPeerTokenCount());
       receipts.sendRumors(List.of(renewed));
+      intake.listSecondReceipts(note, receipt).forEach(receiptSender::sendSecondReceiptAsNew);
     }
     if (reply.secret().length == 0
         && reply.kind() != Reply.Kind.REFUSED

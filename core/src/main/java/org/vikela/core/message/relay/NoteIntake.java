@@ -1,5 +1,6 @@
 package org.vikela.core.message.relay;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -18,6 +19,7 @@ import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.inbox.SharedEntries;
 import org.vikela.core.message.note.Fragment;
 import org.vikela.core.message.note.GracePeriod;
+import org.vikela.core.message.note.IdIndex;
 import org.vikela.core.message.note.NoteCipher;
 import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.Placeholder;
@@ -97,6 +99,24 @@ public final class NoteIntake {
           relay.secondReceipts().issueSoleReceipt(delivery.header(), delivery.receipt()));
     }
     return answerDirectOffer(messageId);
+  }
+
+  /**
+   * Returns the second receipts that this device knows or can issue for a delivered {@code note}.
+   */
+  public List<Rumor> listSecondReceipts(SealedNote note, Rumor receipt) {
+    StreamId stream = note.header().stream();
+    List<Rumor> rumors = new ArrayList<>();
+    if (stream.destination() != selfIndex && isForThisDevice(stream)) {
+      answerFacilityOffer(note.getMessageId(), List.of(), rumors::add);
+    } else if (note.header().isFragment()) {
+      rumors.addAll(
+          relay.secondReceipts().listAttachmentRumors(IdIndex.getPrefix(note.getMessageId())));
+    } else {
+      Optional.ofNullable(relay.secondReceipts().findRumor(receipt.getContent()))
+          .ifPresent(rumors::add);
+    }
+    return rumors;
   }
 
   /**
@@ -301,11 +321,7 @@ public final class NoteIntake {
   /** A holder seeks new carriers for a note whose second receipt is overdue. */
   private boolean isResentForSecondMember(Copy copy, SealedNote note, Rumor receipt) {
     return relay.outbox().getFacilities().needsSecondReceipt(copy, note::header)
-        && relay.secondReceipts().findRumor(receipt.getContent()) == null
-        && !(note.header().isFragment()
-            && relay
-                .secondReceipts()
-                .hasAttachmentRumor(note.header().stream().sender(), note.getMessageId()));
+        && !relay.secondReceipts().hasValidRumor(copy, receipt.getContent());
   }
 
   private Reply deliver(SealedNote note, Age age, int tokenCount, int sourceIndex) {

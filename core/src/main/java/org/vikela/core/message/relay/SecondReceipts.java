@@ -78,27 +78,50 @@ public final class SecondReceipts implements Topic {
 
   @Override
   public void accept(Rumor rumor, int ageSeconds) {
-    SecondReceipt second = SecondReceipt.decode(rumor.getContent());
-    if (second.isValid(membership) || isValidAsSole(second)) {
-      applyReceipt(second, rumor);
+    if (isValid(rumor)) {
+      applyReceipt(SecondReceipt.decode(rumor.getContent()), rumor);
     }
   }
 
-  /** A sole receipt has the id prefix of its note's earlier second receipt. */
+  /** A sole or renewed receipt has the id prefix of its note's earlier second receipt. */
   @Override
   public boolean mayHaveSuccessor(Rumor known) {
     SecondReceipt second = SecondReceipt.decode(known.getContent());
+    Member signer = membership.findMember(second.signer());
+    if (signer != null
+        && (signer.generation() > 0 || !membership.isRecipient(second.signer(), second.facility()))
+        && listRumors(second.receipt()).stream().noneMatch(this::isValid)) {
+      return true;
+    }
     return membership.listRecipients(second.facility()).size() == 1
         && AttachmentReceipt.decode(second.receipt()) == null
         && listRumors(second.receipt()).stream()
             .noneMatch(rumor -> isValidAsSole(SecondReceipt.decode(rumor.getContent())));
   }
 
-  /** Returns the second receipt that contains the first {@code receipt}. */
+  /**
+   * Returns the second receipt that contains the first {@code receipt}; of several, a valid one.
+   */
   public @Nullable Rumor findRumor(byte[] receipt) {
     List<Rumor> rumors = listRumors(receipt);
     rumors.removeIf(rumor -> isOfLostDisk(SecondReceipt.decode(rumor.getContent())));
+    if (rumors.size() > 1) {
+      rumors.removeIf(rumor -> !isValid(rumor));
+    }
     return rumors.isEmpty() ? null : rumors.get(0);
+  }
+
+  /** Returns whether a known second receipt of {@code copy} is one that its sender would accept. */
+  boolean hasValidRumor(Copy copy, byte[] receipt) {
+    return listRumors(receipt).stream().anyMatch(this::isValid)
+        || (copy.isFragment()
+            && listAttachmentRumors(IdIndex.getPrefix(copy.getMessageId())).stream()
+                .anyMatch(rumor -> rumor.getTarget() == copy.getSender() && isValid(rumor)));
+  }
+
+  private boolean isValid(Rumor rumor) {
+    SecondReceipt second = SecondReceipt.decode(rumor.getContent());
+    return second.isValid(membership) || isValidAsSole(second);
   }
 
   private boolean isOfLostDisk(SecondReceipt second) {

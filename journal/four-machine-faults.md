@@ -179,3 +179,4 @@ Three more exceptions were then narrowed, each with doctored records:
 
 A colleague's tombstone still counts, since an attachment and a deletion can reach her between two polls.
 New runs of seeds 2 and 4 pass. Seed 4 first failed the last rule, which lacked the later fragment, as did the manual.
+Seed 221 showed a wrong rule: a replaced handset reports `sender_revoked` too, which now passes for it and not for its successor.

@@ -63,10 +63,12 @@ def find_early_expiries(record):
 
 def has_failure_cause(record, note, version):
     party, _, cause = version.item["reason"].partition("_")
-    node = note.node if party == "sender" else note.first["destination"]
+    if party == "sender":
+        # A replaced handset also reports sender_revoked.
+        return record.is_withdrawn(note.node, version.latest)
     if cause != "reset":
         kind = {"revoked": "revoke", "replaced": "replace"}.get(cause)
-        return record.get_roster_time(kind, node) < version.latest
+        return record.get_roster_time(kind, note.first["destination"]) < version.latest
     return may_address_earlier_incarnation(record, note, version.latest)
 
 

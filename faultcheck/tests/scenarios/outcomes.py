@@ -49,6 +49,16 @@ def fail_note_after_known_reset(sample, wiped_node):
     sample.report_state("2", "undeliverable", reason="destination_reset")
 
 
+@check_rule(outcomes.find_false_failures, ("a", False), ("b", False), ("a", True))
+def fail_note_of_replaced_sender(sample, values):
+    replaced_node, is_successor = values
+    sample.add_event("roster", kind="replace", node=replaced_node)
+    if is_successor:
+        sample.lose_disk("a", "replace")
+    sample.send_note("1")
+    sample.report_state("1", "undeliverable", reason="sender_revoked")
+
+
 @check_rule(outcomes.find_changed_outcomes, "delivered", "saved")
 @check_rule(outcomes.find_false_failures, "delivered", "cancelled")
 def change_outcome(sample, state):

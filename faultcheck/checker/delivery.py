@@ -44,7 +44,10 @@ def find_unmarked_repeats(record):
             previous = previous_entries.get((entry.node, entry.first["digest"]))
             previous_entries[entry.node, entry.first["digest"]] = entry
             other = previous.get_item(entry.latest) if previous else {}
-            if other and "repeat_of" not in entry.first | other:
+            # A deleted repeat has no mark, but an original that arrives after it names it.
+            is_original = other.get("index") in entry.first.get("repeated_as", [])
+            is_linked = is_original and other["kind"] == "deleted"
+            if other and "repeat_of" not in entry.first | other and not is_linked:
                 yield previous, entry
 
 

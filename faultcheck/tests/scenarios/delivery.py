@@ -32,6 +32,16 @@ def repeat_after_restore(sample, values):
     sample.show_note("b", "1")
 
 
+@check_rule(delivery.find_unmarked_repeats, [1], [], [3])
+def show_original_after_deleted_repeat(sample, repeat_indexes):
+    sample.send_note("1", "ward")
+    sample.lose_disk("a")
+    sample.send_note("2", "ward", digest="1")
+    sample.show_note("m1", "2")
+    sample.show_note("m1", "2", "deleted", index=1)
+    sample.show_note("m1", "1", repeated_as=repeat_indexes)
+
+
 @check_rule(delivery.find_unmarked_repeats, {"repeat_of": "1"}, {})
 def show_retry(sample, fields):
     sample.send_note("1")

@@ -37,6 +37,11 @@ final class FileChecker {
   /** The devices whose custody of each title a disk fault has erased. */
   private final Map<FileId, Set<TestDevice>> lostCustodians = new HashMap<>();
 
+  /** A title's last copy, on a disk that was swapped in at {@code swapMicros} and is not loaded. */
+  private record UnloadedCopy(TestDevice device, FileId id, long swapMicros) {}
+
+  private final Set<UnloadedCopy> unloadedLastCopies = new HashSet<>();
+
   FileChecker(World world, List<Title> titles) {
     this.world = world;
     this.titles = titles;
@@ -46,6 +51,29 @@ final class FileChecker {
     wholeFiles.put(device, listWholeFiles(device));
     checkedStates.remove(device);
     recordLostCustody(device);
+    for (UnloadedCopy copy : List.copyOf(unloadedLastCopies)) {
+      if (copy.device.equals(device)) {
+        unloadedLastCopies.remove(copy);
+        world.assertTrue(
+            listWholeFiles(device).contains(copy.id)
+                || world.hasLostDiskSince(device, copy.swapMicros + 1)
+                || titles.stream().noneMatch(title -> title.id.equals(copy.id) && isLive(title)),
+            "the load of a restored disk dropped the last copy",
+            copy);
+      }
+    }
+  }
+
+  /** Returns whether a custodian's unloaded disk has {@code title}. Its load must then keep it. */
+  private boolean recordUnloadedCopy(Title title) {
+    for (TestDevice device : world.network.getDevices()) {
+      if (world.unloaded.contains(device) && listCustodyFiles(device).contains(title.id)) {
+        unloadedLastCopies.add(
+            new UnloadedCopy(device, title.id, world.diskLossMicros.getOrDefault(device, 0L)));
+        return true;
+      }
+    }
+    return false;
   }
 
   private void recordLostCustody(TestDevice device) {
@@ -136,7 +164,8 @@ final class FileChecker {
         title);
     world.assertTrue(
         devices.stream().anyMatch(other -> isWhole(other, title))
-            || lostCustodians.getOrDefault(title.id, Set.of()).size() >= 2,
+            || lostCustodians.getOrDefault(title.id, Set.of()).size() >= 2
+            || recordUnloadedCopy(title),
         "the last copy was dropped although at most one custodian was lost",
         device,
         title);

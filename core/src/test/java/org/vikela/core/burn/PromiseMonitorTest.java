@@ -166,6 +166,29 @@ class PromiseMonitorTest {
   }
 
   @Test
+  void loadOfARestoredDiskMustKeepTheLastCopy() {
+    FileWorkload.Title title = publishTitle();
+    files.requestFile(carrier, title, Micros.DAY);
+    network.runSessions(sender, carrier);
+    world.restoreDisk(sender, world.disks.takeSnapshot(sender));
+    evictTitle(carrier, title);
+    sender.restoreDisk(new MemoryStore());
+
+    assertViolation("dropped the last copy", () -> fileChecker.onDiskSwapped(sender));
+  }
+
+  /** In this seed a restored custodian has yet to start when the only other copy is evicted. */
+  @Test
+  void copyOnARestoredDiskCountsBeforeItsDeviceStarts() {
+    BurnRun run = new BurnRun(5_323);
+    run.enableCancellations();
+    run.runActions(BurnTest.ACTION_COUNT, true);
+    run.verifyProgress();
+
+    assertThat(run.getWorld().eventCounts).containsKey("file evicted");
+  }
+
+  @Test
   void restoreExplainsNoEvictionOfAPublicationFromBeforeItsSnapshot() {
     FileWorkload.Title title = publishTitle();
     world.restoreDisk(sender, world.disks.takeSnapshot(sender));

@@ -14,6 +14,8 @@ removals from a facility, and each feature needed its own check, which several l
 **Fix.** `RosterBackup` appends each stored entry, its cutoff and the group key to an encrypted file beside the counter.
 Each load gives the store and that file what only the other has, before any feature reads the roster. The special checks
 are gone. The file reserves space for a full disk, and entries that do not fit a full store stay on the heap.
+The first version dropped a sender's warning of a replaced sole member, since restored entries call no listener; a fence
+now repeats it.
 
 **Cost.** About 250 bytes for each entry since enrolment, 32 KiB in reserve, one sync for each commit that changes the
 roster, and a read of the file at each load. Deleting the store no longer takes a device off a roster's wrong branch:

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.identity.PrivateKeys;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.InboxEntry;
+import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.platform.MemoryStore;
@@ -175,6 +176,24 @@ class ForgottenRevocationTest extends FacilityFixture {
     network.runSessions(worker, secondCarrier);
 
     assertThat(isRevoked(secondCarrier, carrier)).isTrue();
+  }
+
+  @Test
+  void restoreKeepsTheWarningOfAReplacedSoleMember() {
+    authority.getAuthority().removeFacilityMembers(CLINIC, List.of(nightNurse.getDeviceId()));
+    authority.pushRoster(worker, dayNurse);
+    network.runFor(Micros.HOUR);
+    long messageId = sendNote("referral");
+    network.runSessions(worker, dayNurse);
+    MemoryStore snapshot = worker.getStore().takeSnapshot();
+    authority.replaceHandset(dayNurse);
+    authority.pushRoster(worker);
+
+    restoreAndBoot(worker, snapshot);
+
+    OutboxEntry entry = TestApp.getOutboxEntry(worker, messageId);
+    boolean warned = worker.read(services -> services.messages().isLossSuspected(entry));
+    assertThat(warned).isTrue();
   }
 
   private static boolean isRevoked(TestDevice observer, TestDevice device) {

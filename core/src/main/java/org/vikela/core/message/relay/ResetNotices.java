@@ -68,6 +68,8 @@ public final class ResetNotices implements Topic {
     membership.addListener(this::onMemberChanged);
     if (kernel.isFencedAtBoot()) {
       addNotice(incarnations.getOwnAnnouncement(), membership.getSelf());
+      // A rotation that this load has restored from the commit counter calls no listener.
+      membership.listMembers().stream().filter(Member::isFacility).forEach(this::warnOfRotation);
     }
   }
 
@@ -217,12 +219,16 @@ public final class ResetNotices implements Topic {
     }
     if (member.isFacility()) {
       rerouteCopies(member);
-      // Only a change that has rotated the key in this step has removed a member.
-      if (incarnations.mayHaveLostMemberSince(member.index(), clock.getAgeMicros() - 1)) {
-        outbox
-            .getFacilities()
-            .recordMemberLoss(member.index(), clock.getAgeMicros(), clock.getAgeMicros());
-      }
+      warnOfRotation(member);
+    }
+  }
+
+  /** Only a change that has rotated the key in this step has removed a member. */
+  private void warnOfRotation(Member facility) {
+    if (incarnations.mayHaveLostMemberSince(facility.index(), clock.getAgeMicros() - 1)) {
+      outbox
+          .getFacilities()
+          .recordMemberLoss(facility.index(), clock.getAgeMicros(), clock.getAgeMicros());
     }
   }
 

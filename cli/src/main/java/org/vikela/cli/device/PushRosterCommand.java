@@ -23,7 +23,7 @@ final class PushRosterCommand extends ClientCommand {
   protected int runCommand(DeviceClient client) throws IOException {
     Path file = Files.isDirectory(roster) ? ProgramDirectory.getRosterFile(roster) : roster;
     printResult(
-        RosterPusher.uploadRoster(client, file),
+        RosterPusher.uploadRoster(client, file, this::printNotice),
         result -> "The device has roster version " + result.path("version").asInt() + ".");
     return 0;
   }

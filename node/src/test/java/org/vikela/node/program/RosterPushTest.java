@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +20,41 @@ import org.vikela.node.testing.TestProgram;
 
 class RosterPushTest {
   @RegisterExtension final TestProgram program = new TestProgram();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pushOfAnotherRevocationToAWithdrawnNodeFails(boolean informedEarlier) throws IOException {
+    TestNode clinic = program.startNode("clinic");
+    Path rosterFile = ProgramDirectory.getRosterFile(program.getDirectory());
+    List<String> events = new ArrayList<>();
+    program.changeRoster(authority -> authority.revoke("clinic"));
+    if (informedEarlier) {
+      RosterPusher.uploadRoster(clinic.client(), rosterFile, events::add);
+      assertThat(events).singleElement().asString().contains("push to another device");
+    }
+    program.changeRoster(authority -> authority.revoke("juma"));
+
+    assertThatThrownBy(() -> RosterPusher.uploadRoster(clinic.client(), rosterFile, events::add))
+        .hasMessageContaining("push to another device");
+  }
+
+  @Test
+  void serverPushesAgainAfterItsNodeIsWiped() throws IOException {
+    TestNode clinic = program.startNode("clinic");
+    List<String> events = new ArrayList<>();
+    RosterPusher pusher =
+        new RosterPusher(program.getDirectory(), program.getDataDirectory("clinic"), events::add);
+    program.changeRoster(authority -> authority.revoke("juma"));
+    pusher.pollDevice();
+    pusher.pollDevice();
+    assertThat(events).singleElement().asString().startsWith("Pushed roster version 4");
+    clinic.stopNode();
+    clinic = program.startWipedNode("clinic");
+
+    pusher.pollDevice();
+
+    assertThat(clinic.client().getJson("/v1/roster").path("version").asInt()).isEqualTo(4);
+  }
 
   @Test
   void repeatedRevocationIsNoFork() throws IOException {

@@ -145,6 +145,7 @@ public final class InboxEditor {
       if (row != null
           && row.entry().isNote()
           && row.successorIndex() == 0
+          && !row.entry().isBeforeRevocation()
           && row.entry().marks().countQuarantineAcceptances() == 0
           && row.origin().wallMillis() > revokedMillis
           && Member.getGenerationOf(row.source().stream().senderIncarnation())
@@ -158,6 +159,17 @@ public final class InboxEditor {
           recordOtherRetractions(handset.index(), retractedId);
         }
       }
+    }
+  }
+
+  /** Records that a colleague had entry {@code index} before its handset's revocation. */
+  void exemptFromQuarantine(long index) {
+    InboxRow row = rows.requireRow(index);
+    InboxReplica entry = row.entry().withArrivalBeforeRevocation();
+    if (entry.isQuarantined()) {
+      appendSuccessor(row, entry);
+    } else {
+      rows.updateRow(row, entry, row.successorIndex());
     }
   }
 

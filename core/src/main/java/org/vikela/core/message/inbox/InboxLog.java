@@ -43,6 +43,7 @@ public final class InboxLog {
   private final RestoredNotes restored;
   private final InboxView view;
   private final InboxEditor editor;
+  private final QuarantineExemptions exemptions;
   private final Forwarders forwarders;
   private final FacilityNotes facilityNotes;
   private final CancelledNotes cancelledNotes;
@@ -81,6 +82,7 @@ public final class InboxLog {
     if (kernel.isFencedAtBoot()) {
       membership.notifyRestoredRevocations();
     }
+    exemptions = new QuarantineExemptions(kernel, membership, this, changeLog);
   }
 
   InboxContents getContents() {
@@ -227,6 +229,7 @@ public final class InboxLog {
     if (row != null && row.source().equals(replica.source()) && !replica.isElsewhere()) {
       forwarders.observeMarks(replica, row.entry().marks());
       editor.mergeMarks(row, replica.marks());
+      exemptions.mergeEntry(replica);
     }
   }
 

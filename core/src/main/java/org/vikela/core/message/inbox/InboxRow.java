@@ -71,11 +71,12 @@ record InboxRow(
         .toByteArray();
   }
 
-  /** Returns whether this note has a successor that no acceptance appended. It stays damaged. */
+  /** Returns whether this note has a successor that a repair appended. It stays damaged. */
   boolean isReplacedByRepair() {
+    boolean exempted = entry.isQuarantined() && entry.isBeforeRevocation();
     return entry.isNote()
         && successorIndex != 0
-        && (listedAsDamaged || entry.marks().acceptCount() == 0);
+        && (listedAsDamaged || (entry.marks().acceptCount() == 0 && !exempted));
   }
 
   EpochStream source() {

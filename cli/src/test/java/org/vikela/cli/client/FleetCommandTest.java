@@ -26,6 +26,24 @@ class FleetCommandTest {
   @RegisterExtension final TestProgram program = new TestProgram();
 
   @Test
+  void assignmentIsSelectedByAnyNameOfItsTitle() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    clinic.publishFile("kipimo.pdf", new byte[100]);
+    String path = clinic.publishFile("malaria/dosage.pdf", new byte[100]);
+    FileId id = FileId.parseHex(path.substring(path.lastIndexOf('/') + 1));
+    clinic
+        .node()
+        .getEndpoint()
+        .device()
+        .call(services -> services.files().assignFile(id, Audience.EVERYONE));
+
+    for (String name : List.of("kipimo.pdf", "malaria/dosage.pdf", "dosage.pdf")) {
+      assertThat(runFleet("clinic", 0, "--assignment", name)).containsPattern("Kisian +0 of 2");
+    }
+    assertThat(runFleet("clinic", 2, "--assignment", "age.pdf")).contains("is neither");
+  }
+
+  @Test
   void courierCarriesReportsAcrossRestarts() throws Exception {
     TestNode clinic = program.startNode("clinic");
     String path = clinic.publishFile("dosage.pdf", new byte[100]);

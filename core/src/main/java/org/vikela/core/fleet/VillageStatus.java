@@ -27,6 +27,9 @@ public final class VillageStatus {
   /** One resident in this many may be elsewhere, and report although the village is cut off. */
   private static final int TRAVELLER_DIVISOR = 10;
 
+  /** From this many values on, no quantile is the lowest, which may be a traveller's. */
+  private static final int MIN_COUNT_WITH_TRAVELLER = 5;
+
   /** The state of a village, from worst to best. */
   public enum State {
     CUT_OFF,
@@ -182,6 +185,7 @@ public final class VillageStatus {
             .filter(Objects::nonNull)
             .sorted()
             .collect(Collectors.toList());
-    return values.isEmpty() ? null : values.get((values.size() - 1) / divisor);
+    int minIndex = values.size() < MIN_COUNT_WITH_TRAVELLER ? 0 : 1;
+    return values.isEmpty() ? null : values.get(Math.max(minIndex, (values.size() - 1) / divisor));
   }
 }

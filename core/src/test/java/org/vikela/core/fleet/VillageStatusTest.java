@@ -54,6 +54,16 @@ class VillageStatusTest {
     assertThat(village.countDevices(DeviceState.REPORTING)).isEqualTo(1);
   }
 
+  @Test
+  void smallVillageIsCutOffAlthoughOneResidentReports() {
+    addVillage("flooded", 1, 1, 8, 8, 9, 9);
+
+    VillageStatus village = assessVillages().get(0);
+
+    assertThat(village.getState()).isEqualTo(State.CUT_OFF);
+    assertThat(village.countDevices(DeviceState.CUT_OFF)).isEqualTo(4);
+  }
+
   private void addVillage(String name, int peakAgeDays, int... ageDays) {
     int villageIndex = reports.size();
     DeviceHealth health = new DeviceHealth(50, new OutboxSummary(0, 0, 0, null), 0, "1.0", 1);

@@ -9,11 +9,15 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.io.output.CloseShieldOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.model.AssignedItem;
+import org.vikela.core.file.model.FileId;
+import org.vikela.core.file.model.FileInfo;
 import org.vikela.core.fleet.DeviceReport;
 import org.vikela.core.fleet.VillageStatus;
 import org.vikela.core.identity.Names;
@@ -71,7 +75,8 @@ final class FleetHandlers {
     villages = query.findText("village").map(name -> List.of(selectVillage(all, name))).orElse(all);
     assignments = new ArrayList<>(device.query(services -> services.files().listAssignedItems()));
     assignments.sort(Comparator.comparing(item -> item.fileId() == null ? "" : item.label()));
-    selected = query.findText("assignment").map(this::selectAssignment).orElse(null);
+    selected =
+        query.findText("assignment").map(name -> selectAssignment(device, name)).orElse(null);
   }
 
   static Response getFleet(Request request) throws IOException {
@@ -114,7 +119,7 @@ final class FleetHandlers {
                     Status.NOT_FOUND, "village '" + name + "' has no device in the roster"));
   }
 
-  private AssignedItem selectAssignment(String name) {
+  private AssignedItem selectAssignment(DeviceAccess device, String name) {
     List<AssignedItem> matches = new ArrayList<>();
     for (AssignedItem item : assignments) {
       if (Names.getComparisonKey(name).equals(Names.getComparisonKey(item.label()))
@@ -122,6 +127,16 @@ final class FleetHandlers {
           || (item.fileId() != null && name.equalsIgnoreCase(item.fileId().toHex()))) {
         matches.add(item);
       }
+    }
+    if (matches.isEmpty()) {
+      List<FileInfo> files = device.query(services -> services.files().listFiles());
+      String key = Names.getComparisonKey(name);
+      Set<FileId> exactIds = findTitleIds(files, key::equals);
+      Set<FileId> ids =
+          exactIds.isEmpty()
+              ? findTitleIds(files, nameKey -> nameKey.endsWith("/" + key))
+              : exactIds;
+      assignments.stream().filter(item -> ids.contains(item.fileId())).forEach(matches::add);
     }
     if (matches.isEmpty()) {
       throw new HttpException(
@@ -135,6 +150,18 @@ final class FleetHandlers {
               + matches.stream().map(FleetJson::formatId).collect(Collectors.joining(", ")));
     }
     return matches.get(0);
+  }
+
+  /** Returns the titles with a live name whose comparison key {@code filter} accepts. */
+  private static Set<FileId> findTitleIds(List<FileInfo> files, Predicate<String> filter) {
+    return files.stream()
+        .filter(
+            file ->
+                file.state().isLive()
+                    && file.listing() != null
+                    && filter.test(Names.getComparisonKey(file.listing().name())))
+        .map(FileInfo::id)
+        .collect(Collectors.toSet());
   }
 
   private void writeJson(JsonGenerator json, String csvPath) throws IOException {

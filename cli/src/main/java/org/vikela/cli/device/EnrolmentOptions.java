@@ -1,10 +1,14 @@
 package org.vikela.cli.device;
 
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.ProgramAuthority;
+import org.vikela.node.program.Invitation;
+import org.vikela.node.program.Invitations;
 import org.vikela.node.program.Register;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -57,13 +61,18 @@ final class EnrolmentOptions {
 
   /**
    * Returns the devices. One that {@code authority} has enrolled keeps the name and village not
-   * given.
+   * given. One that is only invited also keeps its facilities and right to publish.
    */
-  Register readRegister(ProgramAuthority authority, RegisterReader.Mode mode) {
+  Register readRegister(ProgramAuthority authority, RegisterReader.Mode mode) throws IOException {
     if (!name.isEmpty() && deviceIds.size() != 1) {
       throw new IllegalArgumentException("--name needs exactly one ID, got " + deviceIds.size());
     }
-    RegisterReader reader = new RegisterReader(authority, List.of(), mode);
+    List<Invitation> invitations = new Invitations(directory, Clock.systemUTC()).readInvitations();
+    List<Invitation> pending =
+        invitations.stream()
+            .filter(invitation -> authority.findMember(invitation.enrolment().deviceId()) == null)
+            .toList();
+    RegisterReader reader = new RegisterReader(authority, pending, mode);
     RegisterReader.Defaults defaults =
         new RegisterReader.Defaults(
             village, facilityId == null ? List.of() : List.of(facilityId), publisherIds);
@@ -79,6 +88,6 @@ final class EnrolmentOptions {
             "--publisher '" + publisherId + "' is not among the devices to enrol");
       }
     }
-    return register;
+    return register.inheritInvitations(pending);
   }
 }

@@ -24,10 +24,12 @@ final class InvitationEditor {
   private final Map<String, Invitation> invitationsById = new LinkedHashMap<>();
   private final Set<String> usedSelectors = new HashSet<>();
   private final SecureRandom random = new SecureRandom();
+  private final FacilityVillages facilityVillages;
 
   InvitationEditor(Invitations invitations) throws IOException {
     this.invitations = invitations;
     invitations.readInvitations().forEach(this::putInvitation);
+    facilityVillages = new FacilityVillages(invitationsById.values());
   }
 
   List<Invitation> listInvitations(ProgramAuthority authority, Set<Invitation.State> states) {
@@ -98,7 +100,8 @@ final class InvitationEditor {
 
   void saveInvitations() throws IOException {
     DurableFiles.writeAtomically(
-        invitations.getFile(), Json.MAPPER.writeValueAsBytes(invitationsById.values()));
+        invitations.getFile(),
+        Json.MAPPER.writeValueAsBytes(facilityVillages.updateVillages(invitationsById.values())));
   }
 
   private Invitation.State getState(Invitation invitation, ProgramAuthority authority) {

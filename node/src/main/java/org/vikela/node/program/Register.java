@@ -34,6 +34,34 @@ public record Register(
         statedColumnsById);
   }
 
+  /** Fills in the right to publish and the facilities of devices that state none. */
+  public Register inheritInvitations(List<Invitation> invitations) {
+    Map<String, List<Enrolment>> statedFacilities = indexFacilitiesByMember();
+    Map<String, Enrolment> enrolmentsById = new LinkedHashMap<>();
+    enrolments.forEach(enrolment -> enrolmentsById.put(enrolment.deviceId(), enrolment));
+    Map<String, List<String>> memberIds = new LinkedHashMap<>();
+    memberIdsByFacility.forEach((id, ids) -> memberIds.put(id, new ArrayList<>(ids)));
+    for (Invitation invitation : invitations) {
+      String id = invitation.enrolment().deviceId();
+      Enrolment listed = enrolmentsById.get(id);
+      if (listed == null) {
+        continue;
+      }
+      List<String> columns = statedColumnsById.get(id);
+      if (invitation.enrolment().publisher()
+          && (columns == null || !columns.contains("publisher"))) {
+        enrolmentsById.put(id, new Enrolment(id, listed.name(), listed.village(), true));
+      }
+      if (!statedFacilities.containsKey(id) && (columns == null || !listsAllMemberships)) {
+        for (Enrolment facility : invitation.facilities()) {
+          memberIds.computeIfAbsent(facility.deviceId(), key -> new ArrayList<>()).add(id);
+        }
+      }
+    }
+    return new Register(
+        List.copyOf(enrolmentsById.values()), memberIds, listsAllMemberships, statedColumnsById);
+  }
+
   /** A new facility is in the village of its first listed member, whichever member enrols first. */
   Map<String, List<Enrolment>> indexFacilitiesByMember() {
     Map<String, String> villages =

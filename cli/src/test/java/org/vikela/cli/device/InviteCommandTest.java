@@ -1,0 +1,128 @@
+package org.vikela.cli.device;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.cli.VikelaCommand;
+import org.vikela.core.identity.Enrolment;
+import org.vikela.core.identity.Roster;
+import org.vikela.core.identity.RosterFile;
+import org.vikela.node.program.Facilities;
+import org.vikela.node.program.Invitation;
+import org.vikela.node.program.Invitations;
+
+/** Commands for ids that are invited, and not yet enrolled. */
+class InviteCommandTest {
+  private static final String REGISTER =
+      """
+      device_id,name,village,facility,publisher
+      grace,Grace,Maseno,ward,no
+      joy,Joy Akinyi,Kisian,ward,yes
+      """;
+  private static final Enrolment JOY = new Enrolment("joy", "Joy Akinyi", "Kisian", true);
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void inviteWorkers() throws IOException {
+    assertThat(runProgram("init", "office", "--village", "Town")).isZero();
+    assertThat(runProgram("invite", "--csv", writeRegister(REGISTER))).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void renewalKeepsOmittedDetails(boolean expired) throws IOException {
+    if (expired) {
+      new Invitations(directory, Clock.systemUTC())
+          .issueInvitations(
+              List.of(JOY), Map.of("ward", List.of("joy")), false, Duration.ofDays(-1));
+    }
+    String symbols = readInvitations().get(1).symbols();
+
+    assertThat(runProgram("invite", "joy", "--days", "30")).isZero();
+
+    Invitation renewed = readInvitations().get(1);
+    assertThat(renewed.enrolment()).isEqualTo(JOY);
+    assertThat(renewed.facilities())
+        .containsExactly(new Enrolment("ward", "ward", "Maseno", false));
+    assertThat(renewed.symbols().equals(symbols)).isEqualTo(!expired);
+  }
+
+  @Test
+  void blankCellsEndMembershipAndTheRightToPublish() throws IOException {
+    assertThat(
+            runProgram("invite", "--csv", writeRegister("device_id,facility,publisher\njoy,,\n")))
+        .isZero();
+
+    Invitation renewed = readInvitations().get(1);
+    assertThat(renewed.enrolment()).isEqualTo(new Enrolment("joy", "Joy Akinyi", "Kisian", false));
+    assertThat(renewed.facilities()).isEmpty();
+  }
+
+  @Test
+  void dataDirectoryGetsTheDetailsOfTheInvitation() throws IOException {
+    assertThat(runProgram("enroll", "joy")).isZero();
+
+    Roster roster = RosterFile.decode(Files.readAllBytes(directory.resolve("roster.bin")));
+    assertThat(roster.findMember("joy").enrolment()).isEqualTo(JOY);
+    assertThat(Facilities.listAssignedIndexes(roster.findMember("ward")))
+        .containsExactly(roster.findMember("joy").index());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newFacilityFollowsItsFirstMembersCorrectedVillage(boolean wholeRegister) throws IOException {
+    String register =
+        wholeRegister ? REGISTER.replace("Maseno", "Luanda") : "device_id,village\ngrace,Luanda\n";
+
+    assertThat(runProgram("sync", "--csv", writeRegister(register), "--apply")).isZero();
+
+    assertThat(listFacilityVillages()).containsExactly("Luanda", "Luanda");
+  }
+
+  @Test
+  void newFacilityFollowsTheNextMemberOnceTheFirstIsUninvited() throws IOException {
+    assertThat(runProgram("uninvite", "grace")).isZero();
+
+    assertThat(listFacilityVillages()).containsExactly("Kisian");
+  }
+
+  private List<String> listFacilityVillages() throws IOException {
+    return readInvitations().stream()
+        .flatMap(invitation -> invitation.facilities().stream())
+        .map(Enrolment::village)
+        .toList();
+  }
+
+  private List<Invitation> readInvitations() throws IOException {
+    return new Invitations(directory, Clock.systemUTC()).readInvitations();
+  }
+
+  private String writeRegister(String register) throws IOException {
+    return Files.writeString(directory.resolve("workers.csv"), register).toString();
+  }
+
+  private int runProgram(String command, String... arguments) {
+    PrintWriter writer = new PrintWriter(new StringWriter());
+    return VikelaCommand.createCommandLine()
+        .setOut(writer)
+        .setErr(writer)
+        .execute(
+            Stream.concat(Stream.of("program", command, directory.toString()), Stream.of(arguments))
+                .toArray(String[]::new));
+  }
+}

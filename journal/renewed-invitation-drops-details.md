@@ -1,0 +1,9 @@
+# Renewing an invitation dropped its details
+
+- **Found:** by a tester. After `invite program joy --days 30`, her code enrolled her in the office's village, with no
+  name, facility or right to publish.
+- **Cause:** `invite` took omitted values only from the roster, and overwrote the earlier invitation. `enroll` ignored it too.
+- **Fix:** Both take them from the invitation of an id that is not yet enrolled, whether it is open or expired.
+  `--replace` still starts from the roster, as its help says.
+- **Cost:** Omitting `--publisher` or `--facility` no longer removes it from an invitation. A blank cell does.
+- **Tests:** `InviteCommandTest.renewalKeepsOmittedDetails` and `dataDirectoryGetsTheDetailsOfTheInvitation`.

@@ -6,7 +6,7 @@ import { translate } from '../text/translate.js';
 import { requestRefresh } from '../ui/action.js';
 import { AudienceField } from '../ui/audience-field.js';
 import { createAlert, createButton, createField, createGroup, createHint, createProgress } from '../ui/controls.js';
-import { closeDialog, showDialog } from '../ui/dialog.js';
+import { closeDialog, reopenDialog, showDialog } from '../ui/dialog.js';
 import { createElement, setAttributes, showText } from '../ui/dom.js';
 import { showConfirmation } from '../ui/toast.js';
 import { hasEnded } from './file-row.js';
@@ -38,6 +38,7 @@ function showFormDialog(heading, fields, submitButton, onSubmit) {
     } catch (error) {
       // Only the device's own words name the defect of a form.
       showText(alert, joinParts(error.message, error.request?.response?.detail));
+      reopenDialog(heading, form);
     }
     fieldset.disabled = false;
     requestRefresh();

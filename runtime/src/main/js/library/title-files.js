@@ -4,7 +4,7 @@ import { saveContent } from '../platform/download.js';
 import { formatBytes } from '../text/format.js';
 import { translate } from '../text/translate.js';
 import { createButton, createGroup, createHint, createNotice, createProgress } from '../ui/controls.js';
-import { askConfirmation, closeDialog, showDialog } from '../ui/dialog.js';
+import { askConfirmation, closeDialog, reopenDialog, showDialog } from '../ui/dialog.js';
 import { createElement, setChildren } from '../ui/dom.js';
 import { uploadFile } from './upload.js';
 
@@ -32,9 +32,11 @@ export async function importTitles(file) {
   const heading = translate('library.import.action');
   const progress = createProgress(0, heading);
   const content = createElement('div#import-result.stack', progress);
-  showDialog('dialog.stack', heading, createElement('h2', heading), createHint(file.name), content);
+  const body = createElement('div.stack', createElement('h2', heading), createHint(file.name), content);
+  showDialog('dialog', heading, body);
   const notices = await uploadFile('library/import', file, progress).then(
     (result) => createOutcomeNotices(result.titles),
     (error) => [createNotice('danger', translate(`library.import.refusal.${error.status}`) || error.message)]);
   setChildren(content, ...notices, createGroup(createButton('button#dialog-close', translate('action.close'), () => closeDialog())));
+  reopenDialog(heading, body);
 }

@@ -3,9 +3,10 @@ import { createButton, createGroup } from './controls.js';
 import { createElement, setAttributes } from './dom.js';
 
 const CONFIRMED = 'confirmed';
+const UNLOCK_POLL_MS = 500;
 
 export function closeDialog(result = '') {
-  document.querySelector('dialog[open]')?.close(result);
+  Array.from(document.querySelectorAll('dialog[open]')).pop()?.close(result);
 }
 
 /** Shows a modal dialog, and resolves with the argument of closeDialog. */
@@ -17,6 +18,15 @@ export function showDialog(selector, label, ...children) {
     dialog.remove();
     resolve(dialog.returnValue);
   }));
+}
+
+/** Shows `content` again if the lock or a navigation has closed its dialog. A locked app shows it once it is unlocked. */
+export function reopenDialog(label, content) {
+  if (document.body.classList.contains('no-access')) {
+    setTimeout(() => reopenDialog(label, content), UNLOCK_POLL_MS);
+  } else if (!content.isConnected) {
+    showDialog('dialog', label, content);
+  }
 }
 
 /** Resolves with whether the user chose `actionLabel`. The other button has the focus. */

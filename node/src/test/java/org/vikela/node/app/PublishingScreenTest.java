@@ -17,12 +17,40 @@ import org.vikela.node.testing.TestProgram;
 class PublishingScreenTest {
   @RegisterExtension final TestProgram program = new TestProgram();
   @RegisterExtension final Browser browser = new Browser();
+  @RegisterExtension final FaultProxy proxy = new FaultProxy();
 
   private TestNode clinic;
 
   @BeforeEach
   void startNode() throws IOException {
     clinic = program.startNode("clinic");
+  }
+
+  @Test
+  void importShowsItsOutcomeAfterALock() throws Exception {
+    browser.openApp(proxy.connectNode(clinic), "library");
+    proxy.holdRequests("POST /v1/library/import");
+    chooseFile("#library-import", "card.titles");
+    browser.waitForCount("#import-result", 1);
+
+    lockAndUnlock();
+    proxy.releaseRequests();
+
+    browser.waitForCount("dialog[open] #import-result .danger", 1);
+  }
+
+  @Test
+  void publicationShowsItsRefusalAfterALock() throws Exception {
+    clinic.client().deleteResource(clinic.publishFile("chart.pdf", new byte[2]));
+    browser.openApp(proxy.connectNode(clinic), "library");
+    proxy.holdRequests("POST /v1/files");
+    chooseFile("#library-publish", "chart.pdf");
+    browser.clickElement("#title-publish");
+
+    lockAndUnlock();
+    proxy.releaseRequests();
+
+    browser.waitForText("dialog[open] #title-error", "withdrawn");
   }
 
   @Test
@@ -125,6 +153,13 @@ class PublishingScreenTest {
 
     assertThat(listCurrentValues("assigned_to")).containsExactly("everyone");
     assertThat(listCurrentValues("language")).containsExactly("Kiswahili");
+  }
+
+  private void lockAndUnlock() throws Exception {
+    clinic.callApi("PUT", "/v1/pin", "{\"pin\": \"4711\"}".getBytes(UTF_8));
+    clinic.callApi("POST", "/v1/lock");
+    browser.typeText("#pin", "4711\n");
+    browser.waitForCount("#pin", 0);
   }
 
   private void openManageDialog() {

@@ -15,6 +15,7 @@ import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
+import org.vikela.core.testing.TestInbox;
 
 /** A facility's only member may not be the disk that issued a receipt. */
 class SoleMemberTest extends FacilityFixture {
@@ -237,6 +238,38 @@ class SoleMemberTest extends FacilityFixture {
     network.runFor(Micros.MINUTE);
 
     assertThat(listWarnedIds()).containsExactly(messageId);
+  }
+
+  @Test
+  void secondMemberRaisesNoWarningForAnOldDeletedNote() {
+    leaveOneMember();
+    long messageId = TestAttachments.sendReferral(worker, CLINIC, PHOTO);
+    network.runSessions(worker, dayNurse);
+    new TestInbox(dayNurse).deleteEntry(1);
+    network.runFor(7 * Micros.DAY);
+    addMember(newNurse);
+
+    network.runSessions(newNurse, dayNurse, newNurse, worker, dayNurse);
+
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.SINGLE_MEMBER);
+    assertThat(listWarnedIds()).isEmpty();
+  }
+
+  @Test
+  void secondMemberConfirmsANoteOnlyWithItsPhoto() {
+    leaveOneMember();
+    long messageId = TestAttachments.sendReferral(worker, CLINIC, PHOTO);
+    network.runSessions(worker, dayNurse);
+    addMember(newNurse);
+    newNurse.getStore().setMaxFreeBytes(8 << 20);
+    network.runSessions(newNurse, dayNurse, newNurse, worker);
+    worker.boot();
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.SINGLE_MEMBER);
+
+    newNurse.getStore().setMaxFreeBytes(Long.MAX_VALUE);
+    network.runSessions(dayNurse, newNurse, worker);
+
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
   }
 
   private void wipeMemberDuringAnOutage() {

@@ -29,6 +29,7 @@ final class AttachmentSet {
   private static final int REQUESTED_INCARNATION_TAG = 10;
   private static final int ERASED_COMPLETE_TAG = 11;
   private static final int EXTENDED_TAG = 12;
+  private static final int TEXT_REPLICATED_TAG = 13;
 
   final int sender;
   final long messageId;
@@ -53,6 +54,9 @@ final class AttachmentSet {
 
   /** Whether {@link #remainingMicros} was set again after the note's expiry. */
   boolean extended;
+
+  /** At the sender, whether the text's second receipt waits for those of the attachments. */
+  boolean textReplicated;
 
   /** At the sender, the destination's incarnation in its latest {@link AttachmentRequest}, or 0. */
   long requestedIncarnation;
@@ -87,6 +91,7 @@ final class AttachmentSet {
     set.requestedIncarnation = fields.getVarint(REQUESTED_INCARNATION_TAG, 0);
     set.erasedCompleteMask = (int) fields.getVarint(ERASED_COMPLETE_TAG, 0);
     set.extended = fields.getBoolean(EXTENDED_TAG);
+    set.textReplicated = fields.getBoolean(TEXT_REPLICATED_TAG);
     set.linked = fields.getBoolean(LINKED_TAG);
     set.erased = fields.getBoolean(ERASED_TAG);
     set.sharedCopy = fields.getBoolean(SHARED_COPY_TAG);
@@ -105,6 +110,7 @@ final class AttachmentSet {
             .writeLong(REMAINING_TAG, remainingMicros)
             .writeVarint(ARRIVED_TAG, arrivedMicros)
             .writeBoolean(EXTENDED_TAG, extended)
+            .writeBoolean(TEXT_REPLICATED_TAG, textReplicated)
             .writeBoolean(LINKED_TAG, linked)
             .writeBoolean(ERASED_TAG, erased)
             .writeBoolean(SHARED_COPY_TAG, sharedCopy)

@@ -246,6 +246,20 @@ public final class SentAttachments {
     confirmAttachment(messageId, position, true);
   }
 
+  /** Records the second receipt of a text that cannot apply before those of its attachments. */
+  public void markTextReplicated(long messageId) {
+    AttachmentSet set = store.findSet(selfIndex, messageId);
+    if (set != null && !set.textReplicated) {
+      set.textReplicated = true;
+      store.saveSet(set);
+    }
+  }
+
+  public boolean isTextReplicated(long messageId) {
+    AttachmentSet set = store.findSet(selfIndex, messageId);
+    return set != null && set.textReplicated;
+  }
+
   private void confirmAttachment(long messageId, int position, boolean replicated) {
     AttachmentSet set = store.findSet(selfIndex, messageId);
     Slot slot = set == null ? null : set.slots.get(position);

@@ -246,15 +246,8 @@ public final class FacilityOutbox {
   /** Applies a verified second or {@code sole} receipt, which follows the first. */
   public void reportReplicated(ReceiptHash hash, int facility, boolean sole) {
     SentNote note = log.findByHash(hash);
-    if (note != null
-        && note.header().stream().destination() == facility
-        && shouldReplaceRow(note, sole)) {
-      transaction.put(
-          MessageTables.REPLICATION, note.encodeKey(), sole ? SINGLE_MEMBER : CONFIRMED);
-      if (!sole) {
-        transaction.audit(new FacilityEvent.Replicated(note.getMessageId()));
-      }
-      pending.discardPlaceholdersBefore(note.header());
+    if (note != null && note.header().stream().destination() == facility) {
+      updateReplication(note, sole);
     }
     // A copy outlives the deletion of its outbox entry.
     Copy copy = buffer.findCopy(hash.messageId());
@@ -264,20 +257,29 @@ public final class FacilityOutbox {
   }
 
   /**
-   * A second receipt outranks a {@code sole} one, unless an attachment of {@code note} awaits a
-   * second receipt that the only member cannot issue.
+   * The text's second receipt outranks {@code single_member} only together with those of the
+   * attachments, which an only member cannot issue and a later one may not.
    */
-  private boolean shouldReplaceRow(SentNote note, boolean sole) {
+  private void updateReplication(SentNote note, boolean sole) {
     byte[] row = replications.findRow(note.encodeKey());
-    if (Arrays.equals(row, CONFIRMED)) {
-      return sole && needsSoleReceipt(note);
+    boolean textConfirmed = Arrays.equals(row, CONFIRMED);
+    boolean attachmentUnconfirmed =
+        row != null
+            && sentAttachments.lacksSecondReceipt(
+                note.getMessageId(), log.toEntry(note).isRecalled());
+    if (textConfirmed && !(sole && attachmentUnconfirmed)) {
+      return;
     }
-    return sole || row == null || !needsSoleReceipt(note);
-  }
-
-  private boolean needsSoleReceipt(SentNote note) {
-    return !hasSeveralMembers(note.header().stream().destination())
-        && sentAttachments.lacksSecondReceipt(note.getMessageId(), log.toEntry(note).isRecalled());
+    if (attachmentUnconfirmed && (textConfirmed || !sole)) {
+      sentAttachments.markTextReplicated(note.getMessageId());
+    }
+    if (sole) {
+      transaction.put(MessageTables.REPLICATION, note.encodeKey(), SINGLE_MEMBER);
+    } else if (!attachmentUnconfirmed) {
+      transaction.put(MessageTables.REPLICATION, note.encodeKey(), CONFIRMED);
+      transaction.audit(new FacilityEvent.Replicated(note.getMessageId()));
+    }
+    pending.discardPlaceholdersBefore(note.header());
   }
 
   /** Applies a verified completion receipt, unless it would make its note unconfirmed again. */
@@ -295,6 +297,9 @@ public final class FacilityOutbox {
     SentNote sent = log.findById(receipt.messageId());
     if (sent != null && sent.header().stream().destination() == facility) {
       sentAttachments.reportReplicated(receipt.messageId(), receipt.position());
+      if (sentAttachments.isTextReplicated(receipt.messageId())) {
+        updateReplication(sent, false);
+      }
     }
     for (Copy fragment : new ArrayList<>(buffer.getOwnFragments(facility))) {
       if (receipt.coversCopy(fragment) && !isOfAnotherAttachment(fragment, receipt)) {

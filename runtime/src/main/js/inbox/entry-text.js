@@ -35,6 +35,7 @@ export function listEntryWarnings(entry) {
   return [
     describeSetAside(entry),
     entry.late && translate('entry.lateWarning'),
+    entry.repeated_as && translate('entry.originalWarning'),
     entry.repeat_of && translate('entry.repeatWarning'),
     entry.recovered && translate(entry.out_of_order ? 'entry.outOfOrderWarning' : 'entry.recoveredWarning'),
     entry.age_uncertain && translate('entry.ageWarning'),

@@ -118,6 +118,7 @@ export const CATALOG = {
     'entry.quarantineWarning': 'Check with the sender before you act on this note.',
     'entry.setAsideWarning': 'The records system refused this note or one of its files. Its reason: {reason}',
     'entry.lateWarning': 'It arrived after its time limit.',
+    'entry.originalWarning': 'A repeat of this note arrived first. This is the original; keep it.',
     'entry.repeatWarning': 'You have received this note before.',
     'entry.recoveredWarning': 'This phone was restored from a backup after this note arrived, so you may have acted on it already.',
     'entry.outOfOrderWarning': 'This note was missing, and arrived after the sender’s later notes. '

@@ -119,6 +119,7 @@ export const CATALOG = {
     'entry.quarantineWarning': 'Vérifiez auprès de l’expéditeur avant de donner suite à ce message.',
     'entry.setAsideWarning': 'Le système de dossiers a refusé ce message ou l’un de ses fichiers. Motif : {reason}',
     'entry.lateWarning': 'Il est arrivé après la fin de son délai.',
+    'entry.originalWarning': 'Un doublon de ce message est arrivé avant lui. Celui-ci est l’original. Gardez-le.',
     'entry.repeatWarning': 'Vous avez déjà reçu ce message.',
     'entry.recoveredWarning': 'Ce téléphone a été restauré depuis une sauvegarde après l’arrivée de ce message : '
       + 'vous y avez peut-être déjà donné suite.',

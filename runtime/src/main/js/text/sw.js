@@ -118,6 +118,7 @@ export const CATALOG = {
     'entry.quarantineWarning': 'Thibitisha na mtumaji kabla ya kuchukua hatua kuhusu ujumbe huu.',
     'entry.setAsideWarning': 'Mfumo wa rekodi uliukataa ujumbe huu au mojawapo ya faili zake. Sababu yake: {reason}',
     'entry.lateWarning': 'Ulifika baada ya muda wake kuisha.',
+    'entry.originalWarning': 'Nakala ya ujumbe huu ilifika kwanza. Huu ndio wa asili; uhifadhi.',
     'entry.repeatWarning': 'Umewahi kupokea ujumbe huu.',
     'entry.recoveredWarning': 'Simu hii ilirejeshwa kutoka nakala ya akiba baada ya ujumbe huu kufika, kwa hiyo huenda umeshaushughulikia.',
     'entry.outOfOrderWarning': 'Ujumbe huu ulikosekana, ukafika baada ya jumbe za baadaye za mtumaji. '

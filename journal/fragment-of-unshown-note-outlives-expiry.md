@@ -5,5 +5,5 @@
   the checker allows that period only if a member has shown the note.
 - **Open:** the carrier's history is the same if the note reaches the member by another path, and it must then keep the
   fragment in case that member loses her disk. Nothing is lost, and the fragment goes within three days. The checker is
-  unchanged, so the seed still fails.
+  unchanged, so a seed that reaches this case fails, as 4496 does at `8d39987b`.
 - **Tests:** `FragmentGraceTest` has both histories. The one with the unshown note is expected to fail.

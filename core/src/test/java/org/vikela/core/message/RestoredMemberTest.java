@@ -96,6 +96,22 @@ class RestoredMemberTest extends FacilityFixture {
   }
 
   @Test
+  void expiredNoteOfAnOldBackupWaitsForAColleague() {
+    MemoryStore backup = backUpWithHeldBackNote();
+    network.runSessions(worker, dayNurse, nightNurse);
+    network.runFor(10 * Micros.DAY);
+    dayNurse.restoreDisk(backup);
+    dayNurse.restartProcess();
+    network.runFor(Micros.DAY);
+
+    network.runSessions(nightNurse, dayNurse);
+    network.runFor(10 * Micros.DAY);
+
+    assertThat(listKinds(dayNurse))
+        .containsExactly(InboxEntry.Kind.MESSAGE, InboxEntry.Kind.MESSAGE);
+  }
+
+  @Test
   void restoredNoteSurvivesARestartAndASecondRestore() {
     restoreWithHeldBackNote();
     dayNurse.boot();
@@ -115,6 +131,7 @@ class RestoredMemberTest extends FacilityFixture {
     discardSpareTokens(copy -> true);
     sendNote(worker, "second", Priority.ROUTINE, Micros.DAY);
     network.runSessions(worker, carrier, dayNurse);
+    network.runFor(Micros.HOUR);
     fenceDevice(dayNurse);
     discardSpareTokens(copy -> copy.getSequence() == 2);
     sendNote("third");

@@ -352,14 +352,18 @@ public final class Inbox {
     return heldBack.getCount() > 0 || !restored.isEmpty();
   }
 
-  /** Appends {@code note} as quarantined once no sender or carrier can bring another copy. */
+  /**
+   * Appends {@code note} as quarantined once it has expired, and peers have had a grace period
+   * since the fence to bring another copy.
+   */
   private void releaseRestoredNote(ArrivedNote note) {
     NoteHeader header = note.header();
     long lifetimeMicros = header.getLifetimeSeconds() * Micros.SECOND;
+    long graceEndMicros = note.arrivedMicros() + GracePeriod.computeMicros(lifetimeMicros);
     long remainingMicros =
-        lifetimeMicros
-            + GracePeriod.computeMicros(lifetimeMicros)
-            - note.getAge(clock).minimumMicros();
+        Math.max(
+            lifetimeMicros - note.getAge(clock).minimumMicros(),
+            graceEndMicros - clock.getAgeMicros());
     long waitMicros = Math.max(remainingMicros, computeWaitMicros(note));
     if (isFormerMember(header.stream())) {
       restored.eraseNote(note);

@@ -56,7 +56,7 @@ final class RestoredNotes {
     return new ArrayList<>(notes.values());
   }
 
-  /** Adds {@code note}, whose content is saved. */
+  /** Adds {@code note}, whose content is saved, and whose {@code arrivedMicros} is the fence. */
   void addNote(ArrivedNote note) {
     notes.put(createKey(note.encodeKey()), note);
     transaction.put(MessageTables.HELD_BACK, note.encodeKey(), note.encodeAsRestored());

@@ -315,11 +315,16 @@ final class RegisterReader {
 
   private String getOnlyVillage(String deviceId) {
     if (villages == null) {
-      villages =
-          authority.listMembers().stream()
-              .map(member -> authority.getVillageName(member.villageIndex()))
-              .distinct()
-              .toList();
+      Map<String, String> villagesByKey = new HashMap<>();
+      Stream.concat(
+              authority.listMembers().stream()
+                  .map(member -> authority.getVillageName(member.villageIndex())),
+              invitedById.values().stream()
+                  .filter(invited -> authority.findMember(invited.deviceId()) == null)
+                  .map(Enrolment::village))
+          .distinct()
+          .forEach(village -> villagesByKey.putIfAbsent(Names.getComparisonKey(village), village));
+      villages = List.copyOf(villagesByKey.values());
     }
     if (villages.size() > 1) {
       throw new IllegalArgumentException(

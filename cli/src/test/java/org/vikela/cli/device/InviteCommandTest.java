@@ -74,6 +74,11 @@ class InviteCommandTest {
   }
 
   @Test
+  void invitedVillagesMakeAnOmittedOneAmbiguous() {
+    assertThat(runProgram("invite", "mercy")).isEqualTo(2);
+  }
+
+  @Test
   void dataDirectoryGetsTheDetailsOfTheInvitation() throws IOException {
     assertThat(runProgram("enroll", "joy")).isZero();
 

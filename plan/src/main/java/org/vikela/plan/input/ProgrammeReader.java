@@ -15,6 +15,7 @@ import org.vikela.plan.programme.Equipment;
 import org.vikela.plan.programme.Event;
 import org.vikela.plan.programme.Network;
 import org.vikela.plan.programme.Programme;
+import org.vikela.plan.programme.Site;
 
 /** Reads a programme. docs/planning.md describes the sheets. */
 public final class ProgrammeReader {
@@ -24,7 +25,8 @@ public final class ProgrammeReader {
    * Reads the workbook or directory at {@code path}.
    *
    * @param overrides assumptions by key, which take precedence over the assumptions sheet
-   * @param warnings receives a message for each ignored sheet
+   * @param warnings receives a message for each ignored sheet, and each hospital that no courier
+   *     can reach
    * @throws ScenarioException that lists every invalid row
    */
   public static Programme readProgramme(
@@ -44,9 +46,23 @@ public final class ProgrammeReader {
                     sites.resolveSite(row, "village"),
                     sites.resolveSite(row, row.hasValue("uplink") ? "uplink" : "village"))));
     sheets.throwErrors();
+    reportUnreachableHospitals(sites.getSites(), distances, warnings);
     String name = String.valueOf(path.toAbsolutePath().normalize().getFileName());
     return new Programme(
         name, sites.getSites(), distances, events, new Network(couriers, equipment), assumptions);
+  }
+
+  /** This is no error, as an uplink needs no road. */
+  private static void reportUnreachableHospitals(
+      List<Site> sites, Distances distances, Consumer<String> warnings) {
+    sites.stream()
+        .filter(site -> Double.isInfinite(distances.getKm(site.clinic(), site.hospital())))
+        .map(
+            site ->
+                "hospital %s is at an unknown distance from %s, so no courier is proposed between them; add coordinates or a road"
+                    .formatted(sites.get(site.hospital()).name(), sites.get(site.clinic()).name()))
+        .distinct()
+        .forEach(warnings);
   }
 
   private static Assumptions readAssumptions(Sheets sheets, Map<String, String> overrides) {

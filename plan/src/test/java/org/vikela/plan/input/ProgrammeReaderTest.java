@@ -254,6 +254,19 @@ class ProgrammeReaderTest {
         .hasMessageContainingAll("couriers.csv:5", "is before the previous stop at 12:30");
   }
 
+  @Test
+  void hospitalAtAnUnknownDistanceIsReported() throws IOException {
+    writeSheet(
+        "villages", "village,workers,clinic,hospital\nKilima,6,Kilima,Mjini\nMjini,0,Mjini,\n");
+
+    readProgramme(directory);
+
+    assertThat(warnings)
+        .singleElement()
+        .asString()
+        .contains("Mjini is at an unknown distance from Kilima");
+  }
+
   private void writeSheet(String name, String text) throws IOException {
     Files.writeString(directory.resolve(name + ".csv"), text);
   }

@@ -8,4 +8,5 @@
 - **Failed attempt:** The earlier entry was first shown as damaged, because its successor had no acceptance.
 - **Cost:** One scan of a member's inbox, at her first boot with spare flash. Her own index in the table of
   checkpoints records it. The protocol is unchanged.
-- **Test:** `QuarantineExemptionTest`.
+- **Test:** `QuarantineExemptionTest`. The facility burn test accepts no entry, so its checker counted a quarantined entry
+  and its successor as a repeat. It now recognizes that one pair, and still fails two messages for one note.

@@ -264,6 +264,9 @@ final class FacilityChecker implements NetworkObserver {
         }
       }
       attachments.checkEntry(device, note, entry, messages);
+      if (isReleasedFromQuarantine(entry, entries, note)) {
+        continue;
+      }
       world.assertTrue(shown.add(note), "a member showed a note twice", device, note);
       world.assertTrue(
           entry.outOfOrder() || !overtaken.contains(note),
@@ -295,6 +298,30 @@ final class FacilityChecker implements NetworkObserver {
           device,
           note);
     }
+  }
+
+  /**
+   * Returns whether {@code entry} is the only successor of a revoked handset's quarantined entry,
+   * with equal content, of a note that a colleague has had. Deletion erases both entries.
+   */
+  private boolean isReleasedFromQuarantine(
+      InboxEntry entry, List<InboxEntry> entries, FacilityNote note) {
+    return entry.acceptedFromIndex() != 0
+        && note.holders.size() > 1
+        && world.isWithdrawn(note.sender, Member.getGenerationOf(note.incarnation))
+        && (entry.message() == null
+            || Arrays.equals(entry.message().content().body(), note.request.body()))
+        && entries.stream()
+            .anyMatch(
+                earlier ->
+                    earlier.index() == entry.acceptedFromIndex()
+                        && earlier.successorIndex() == entry.index()
+                        && Objects.equals(earlier.messageId(), entry.messageId())
+                        && switch (entry.kind()) {
+                          case MESSAGE -> earlier.kind() == InboxEntry.Kind.QUARANTINED;
+                          case DELETED -> earlier.kind() == InboxEntry.Kind.DELETED;
+                          default -> false;
+                        });
   }
 
   void checkOutboxEntry(OutboxEntry entry, @Nullable Replication replication, Services services) {

@@ -113,7 +113,13 @@ public final class RadioProbe {
   private void measureAdvertLoss(int trialCount) throws TimeoutException {
     List<Double> delays = new ArrayList<>();
     runTrials(
-        trialCount, index -> delays.add(client.timeNewAdvert(ProbeMessage.ADVERTISE_1000_MILLIS)));
+        trialCount,
+        index -> {
+          // Timed from the request: a late reply would shorten the minimum, and add a loss to all.
+          long startMicros = radio.getMicros();
+          client.timeNewAdvert(ProbeMessage.ADVERTISE_1000_MILLIS);
+          delays.add(radio.getSecondsSince(startMicros));
+        });
     for (double seconds : delays) {
       double excessSeconds = seconds - Collections.min(delays);
       long lostCount = Math.round(excessSeconds * AdvertInterval.MILLIS_1000.getAdvertsPerSecond());

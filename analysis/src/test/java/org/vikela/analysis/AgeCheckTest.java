@@ -76,8 +76,8 @@ class AgeCheckTest extends CheckFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"73.08, false", "73.1, true"})
-  void senderWithNoFaultReportsWithinAMinuteAndItsDrift(double reportHours, boolean late) {
+  @CsvSource({"73.16, false", "73.18, true"})
+  void senderWithNoFaultReportsWithinSixMinutesAndItsDrift(double reportHours, boolean late) {
     assertReportTime(reportHours, late);
   }
 

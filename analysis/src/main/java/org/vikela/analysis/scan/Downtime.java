@@ -15,7 +15,9 @@ import org.vikela.scenario.Micros;
  */
 public final class Downtime {
   private static final long GRACE_MICROS = Micros.PER_HOUR;
-  private static final long LOCAL_GRACE_MICROS = 60 * Micros.PER_SECOND;
+
+  /** A device with no spare energy rounds its timers up to 5 minutes. */
+  private static final long LOCAL_GRACE_MICROS = 360 * Micros.PER_SECOND;
 
   /** A hardware clock is up to 400 ppm slow, and the age clock discounts 500 more. */
   private static final int DRIFT_DIVISOR = 1_000;

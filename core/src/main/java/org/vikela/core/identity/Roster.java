@@ -209,6 +209,12 @@ public final class Roster {
     return revocation != null ? revocation : log.getEntry(member.version());
   }
 
+  /** Returns the member in force if {@code entry} states it, ambiguous indexes aside. */
+  @Nullable Member findMemberStatedBy(Member entry) {
+    Member latest = findMember(entry.index());
+    return latest != null && latest.version() == entry.version() && latest.revoked() == entry.revoked() ? latest : null;
+  }
+
   Revocations getRevocations() {
     return revocations;
   }

@@ -1,5 +1,6 @@
 package org.vikela.core.identity;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -33,8 +34,11 @@ class LongerBranchTest {
     Member ward =
         signer.createFacility(createEnrolment("ward"), List.of("other", clinic.getDeviceId()));
     signer.addFacilityAliases("ward", List.of("other"));
+    List<Member> changes = new ArrayList<>();
+    clinic.read(Services::membership).addListener(changes::add);
     spreadRestoredRoster(reboots);
 
+    assertThat(changes).map(Member::index).containsExactly(ward.index(), ward.index());
     Membership membership = clinic.read(Services::membership);
     assertThat(membership.listRecipients(ward.index())).containsExactly(clinic.getIndex());
     assertThat(membership.findFacilityKeys(ward.index(), 0)).isNotNull();

@@ -212,7 +212,11 @@ public final class Roster {
   /** Returns the member in force if {@code entry} states it, ambiguous indexes aside. */
   @Nullable Member findMemberStatedBy(Member entry) {
     Member latest = findMember(entry.index());
-    return latest != null && latest.version() == entry.version() && latest.revoked() == entry.revoked() ? latest : null;
+    return latest != null
+            && latest.version() == entry.version()
+            && latest.revoked() == entry.revoked()
+        ? latest
+        : null;
   }
 
   Revocations getRevocations() {

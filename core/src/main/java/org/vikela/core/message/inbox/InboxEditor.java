@@ -6,12 +6,16 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.WithdrawalTimes;
+import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.InboxMarks;
 import org.vikela.core.message.api.NoteEvent;
 import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.message.note.StreamId;
 
 /** Marks, accepts and deletes inbox entries, for an app or for another member of a facility. */
 public final class InboxEditor {
@@ -131,7 +135,8 @@ public final class InboxEditor {
   /**
    * Quarantines the unread and unforwarded notes of {@code handset} that arrived after {@code
    * revokedMillis}. That date may be too early, so a retraction ceases to apply, until it is
-   * accepted, only if it also arrived after {@code cutoffMillis}.
+   * accepted, only if it also arrived after {@code cutoffMillis}. Either may also be too late,
+   * which the cutoff's age reveals.
    */
   void quarantineUnhandledNotes(Member handset, long revokedMillis, long cutoffMillis) {
     for (long index = 1; index <= rows.getCount(); index++) {
@@ -147,11 +152,15 @@ public final class InboxEditor {
           && row.successorIndex() == 0
           && !row.entry().isBeforeRevocation()
           && row.entry().marks().countQuarantineAcceptances() == 0
-          && row.origin().wallMillis() > revokedMillis
+          && (row.origin().wallMillis() > revokedMillis || isYoungerThanCutoff(row))
           && Member.getGenerationOf(row.source().stream().senderIncarnation())
               == handset.generation()) {
         Long retractedId = contents.findRetractedId(row.entry());
-        if (retractedId != null && row.origin().wallMillis() <= cutoffMillis) {
+        boolean ageExact =
+            kernel.getClock().getAgeSince(row.origin().ageMicros()).getExcessCode() == 0;
+        if (retractedId != null
+            && row.origin().wallMillis() <= cutoffMillis
+            && !(ageExact && isYoungerThanCutoff(row))) {
           continue;
         }
         quarantineRows(row);
@@ -171,6 +180,21 @@ public final class InboxEditor {
     } else {
       rows.updateRow(row, entry, row.successorIndex());
     }
+  }
+
+  /**
+   * Returns whether {@code row} arrived after its handset's cutoff, by this device's clocks alone.
+   * The age clock omits some downtime and the date can jump, so both must agree.
+   */
+  boolean isYoungerThanCutoff(InboxRow row) {
+    StreamId stream = row.source().stream();
+    WithdrawalTimes.Cutoff cutoff =
+        membership.findCutoff(stream.sender(), stream.senderIncarnation());
+    DeviceClock clock = kernel.getClock();
+    long elapsedMillis = clock.getReading().wallMillis() - row.origin().wallMillis();
+    long ageMicros = clock.getAgeSince(row.origin().ageMicros()).estimateMicros();
+    return cutoff != null
+        && Math.max(ageMicros, elapsedMillis * Micros.MILLISECOND) < cutoff.age().minimumMicros();
   }
 
   private void quarantineRows(InboxRow latest) {

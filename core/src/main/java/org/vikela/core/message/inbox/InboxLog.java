@@ -205,7 +205,9 @@ public final class InboxLog {
       return false;
     }
     long revokedMillis = membership.getRoster().getSignedEntry(handset).getSigningWallMillis();
-    return revokedMillis != Long.MAX_VALUE && row.origin().wallMillis() < revokedMillis;
+    return revokedMillis != Long.MAX_VALUE
+        && row.origin().wallMillis() < revokedMillis
+        && !editor.isYoungerThanCutoff(row);
   }
 
   /** Returns the receipt and envelope of {@code note}, unless they are erased or damaged. */

@@ -1,0 +1,80 @@
+package org.vikela.core.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.vikela.core.message.api.InboxEntry.Kind.MESSAGE;
+import static org.vikela.core.message.api.InboxEntry.Kind.QUARANTINED;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.Priority;
+import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestAuthority;
+import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestInbox;
+import org.vikela.core.testing.TestNetwork;
+
+/** A revocation reaches a clinic whose date is three hours behind the authority's. */
+class LateQuarantineTest {
+  private final TestNetwork network = new TestNetwork(3);
+  private final TestAuthority authority = new TestAuthority(network);
+  private final TestDevice clinic = network.getDevice(0);
+  private final TestDevice office = network.getDevice(1);
+  private final TestDevice sender = network.getDevice(2);
+  private long messageId;
+
+  @BeforeEach
+  void deliverReferral() {
+    clinic.setWallMillis(clinic.getWallMillis() - 3 * Micros.HOUR / Micros.MILLISECOND);
+    messageId = TestApp.sendNote(sender, clinic, "referral");
+    network.runSessions(sender, clinic);
+  }
+
+  @Test
+  void onlyLaterNotesAndRetractionsAreQuarantined() {
+    authority.revokeDevice(sender, office);
+    network.runFor(Micros.MINUTE);
+    TestApp.sendNote(sender, clinic, "forged");
+    TestApp.retractNote(sender, messageId, "");
+    network.runSessions(sender, clinic);
+
+    network.runSessions(office, clinic);
+
+    assertThat(new TestInbox(clinic).listKinds())
+        .containsExactly(MESSAGE, QUARANTINED, QUARANTINED);
+    assertThat(TestApp.getMessage(clinic, messageId).retractionId()).isNull();
+  }
+
+  @Test
+  void laterNoteIsNotExemptOnAColleague() {
+    authority.createFacility("ward", clinic, office);
+    authority.revokeDevice(sender, office);
+    network.runFor(Micros.MINUTE);
+    NoteRequest request =
+        new NoteRequest("ward", new byte[1], Priority.ROUTINE, Micros.DAY, "", null);
+    sender.call(services -> services.messages().send(request));
+    network.runSessions(sender, clinic);
+
+    network.runSessions(clinic, office, clinic);
+
+    assertThat(new TestInbox(clinic).listKinds()).containsExactly(MESSAGE, QUARANTINED);
+    assertThat(new TestInbox(office).listKinds()).containsExactly(QUARANTINED);
+  }
+
+  @Test
+  void uncountedOutageUndoesNoEarlierRetraction() {
+    long retractionId = TestApp.retractNote(sender, messageId, "");
+    network.runSessions(sender, clinic);
+    long stopMillis = clinic.getWallMillis();
+    clinic.crash();
+    authority.revokeDevice(sender, office);
+    network.runFor(Micros.HOUR);
+    clinic.setWallMillis(stopMillis);
+    clinic.boot();
+
+    network.runSessions(office, clinic);
+
+    assertThat(TestApp.getMessage(clinic, messageId).retractionId()).isEqualTo(retractionId);
+  }
+}

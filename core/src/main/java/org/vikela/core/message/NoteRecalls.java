@@ -86,11 +86,7 @@ public final class NoteRecalls {
     if (entry.state() == OutboxState.CANCELLED) {
       throw createConflict(entry, "was cancelled before it left this device");
     } else if (needsRetraction(entry)) {
-      for (OutboxEntry copy : listResendChain(entry)) {
-        if (needsRetraction(copy) && isSameNote(copy, entry)) {
-          saveRetraction(copy, reason, author);
-        }
-      }
+      retractCopies(entry, reason, author);
       answeredMarks.onNoteRecalled(messageId);
     }
     return requireOrdinaryNote(messageId);
@@ -115,7 +111,32 @@ public final class NoteRecalls {
     return entry.state() != OutboxState.CANCELLED;
   }
 
-  private void saveRetraction(OutboxEntry entry, String reason, String author) {
+  /**
+   * Skips the copies whose destination is revoked. If {@code entry} is one, it gets the retraction
+   * id of the last other copy; without such a copy, the outbox rejects the request.
+   */
+  private void retractCopies(OutboxEntry entry, String reason, String author) {
+    Long retractionId = null;
+    for (OutboxEntry copy : listResendChain(entry)) {
+      if (!copy.destination().revoked() && isSameNote(copy, entry)) {
+        if (needsRetraction(copy)) {
+          retractionId = saveRetraction(copy, reason, author);
+        } else if (copy.retractionId() != null && copy.index() > entry.index()) {
+          retractionId = copy.retractionId();
+        }
+      }
+    }
+    if (entry.destination().revoked()) {
+      if (retractionId == null) {
+        saveRetraction(entry, reason, author);
+      } else {
+        log.markRetracted(entry, retractionId);
+      }
+    }
+  }
+
+  /** Returns the message id of the retraction. */
+  private long saveRetraction(OutboxEntry entry, String reason, String author) {
     NoteRequest request =
         new NoteRequest(
             entry.destination().enrolment().deviceId(),
@@ -124,10 +145,11 @@ public final class NoteRecalls {
             computeRetractionTtlMicros(entry),
             "text/plain; charset=utf-8",
             null);
-    log.markRetracted(
-        entry,
-        noteSender.apply(request.withAuthor(author).toRetraction(entry.messageId())).messageId());
+    long retractionId =
+        noteSender.apply(request.withAuthor(author).toRetraction(entry.messageId())).messageId();
+    log.markRetracted(entry, retractionId);
     facilities.discardRetractedCopies(entry.destination().index());
+    return retractionId;
   }
 
   /** Carriers deliver a facility's note until its grace period ends. */

@@ -191,6 +191,34 @@ class FacilityRecallTest extends FacilityFixture {
     assertThat(TestApp.getOutboxEntry(worker, secondId).retractionId()).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revokedAliasDoesNotBlockTheRetractionOfAResend(boolean retractsResend) {
+    long firstId = resendNote(dayNurse.getDeviceId(), null);
+    setAlias(true);
+    authority.revokeDevice(dayNurse);
+    authority.pushRoster(worker);
+    long secondId = resendNote(dayNurse.getDeviceId(), firstId);
+
+    long retractionId = retractNote(worker, retractsResend ? secondId : firstId, "wrong patient");
+    worker.boot();
+    network.runSessions(worker, nightNurse);
+
+    assertThat(getMessage(nightNurse, secondId).retractionId()).isEqualTo(retractionId);
+    assertThat(retractNote(worker, firstId, "")).isEqualTo(retractionId);
+    assertThat(retractNote(worker, secondId, "")).isEqualTo(retractionId);
+  }
+
+  @Test
+  void retractionIsRejectedIfEveryCopyHasARevokedDestination() {
+    long firstId = resendNote(dayNurse.getDeviceId(), null);
+    long secondId = resendNote(dayNurse.getDeviceId(), firstId);
+    authority.revokeDevice(dayNurse);
+    authority.pushRoster(worker);
+
+    assertThatThrownBy(() -> retractNote(worker, secondId, "")).hasMessageContaining("revoked");
+  }
+
   private void setAlias(boolean enabled) {
     List<String> deviceIds = List.of(dayNurse.getDeviceId());
     if (enabled) {

@@ -73,6 +73,16 @@ final class Cells {
     }
   }
 
+  /** Returns whether the time in {@code column} may follow {@code startSlot} if that is PM. */
+  static boolean mayFollowAfternoonStart(CsvRow row, String column, int startSlot) {
+    int slot = parseSlot(row, column);
+    String text = normalizeTime(row, column);
+    // A round is not expected to last until 21:00 without saying PM.
+    return text.contains("p")
+        ? startSlot + Slots.PER_DAY / 2 < slot
+        : !text.contains("a") && slot < 9 * Slots.PER_HOUR;
+  }
+
   /** Throws if {@code slot}, the time in {@code column}, is before 06:00 and does not say AM. */
   static void rejectNightTime(CsvRow row, String column, int slot) {
     int afternoonSlot = slot + Slots.PER_DAY / 2;

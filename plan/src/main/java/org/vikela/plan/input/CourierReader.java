@@ -21,9 +21,6 @@ import org.vikela.scenario.io.PlaceNames;
 final class CourierReader {
   private static final int MAX_SPEED_KMH = 100;
 
-  /** A round is not expected to last until 21:00. */
-  private static final int MIN_UNAMBIGUOUS_END_SLOT = 9 * Slots.PER_HOUR;
-
   private record StopRow(Weekdays weekdays, Stop stop, boolean fixed, CsvRow row) {}
 
   private final Sheets sheets;
@@ -89,7 +86,12 @@ final class CourierReader {
   /** Reports a day's sorted {@code rows} if all of their times may be PM. */
   private void rejectAmbiguousRound(List<StopRow> rows) {
     StopRow first = rows.get(0);
-    if (rows.size() > 1 && rows.get(rows.size() - 1).stop.slot() < MIN_UNAMBIGUOUS_END_SLOT) {
+    if (rows.size() > 1
+        && rows.stream()
+            .allMatch(
+                row ->
+                    Cells.mayFollowAfternoonStart(
+                        row.row, getTimeColumn(row.row), first.stop.slot()))) {
       try {
         Cells.rejectNightTime(first.row, getTimeColumn(first.row), first.stop.slot());
       } catch (ScenarioException e) {

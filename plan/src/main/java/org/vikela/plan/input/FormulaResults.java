@@ -9,7 +9,8 @@ import org.dhatim.fastexcel.reader.Cell;
  * Tells which formulas of an XLSX sheet have no calculated result.
  *
  * @param textAddresses the formulas whose result is text, which may be empty
- * @param needsCalculation set by a library that cannot calculate, and stores 0 as each result
+ * @param needsCalculation set by a library that cannot calculate, and stores 0 or nothing as each
+ *     result
  */
 record FormulaResults(Set<String> textAddresses, boolean needsCalculation) {
   static FormulaResults readSheet(Path file, String sheetId) throws IOException {
@@ -27,6 +28,6 @@ record FormulaResults(Set<String> textAddresses, boolean needsCalculation) {
     String result = formula.getRawValue();
     return result == null
         || (result.isEmpty() && !textAddresses.contains(formula.getAddress().toString()))
-        || (needsCalculation && result.equals("0"));
+        || (needsCalculation && result.matches("|0|0\\.0"));
   }
 }

@@ -53,6 +53,16 @@ class ProgrammeReaderTest {
   }
 
   @Test
+  void laterStopDecidesWhetherARoundMayBeInTheAfternoon() throws IOException {
+    String rows = "courier,days,village,time\nA,Mon,Kilima,1:00\n,,Bonde,3:00\n,,Kilima,5:00 ";
+    writeSheet("couriers", rows + "PM");
+    assertThatThrownBy(() -> readProgramme(directory)).hasMessageContaining("write 13:00");
+
+    writeSheet("couriers", rows + "AM");
+    assertThat(readProgramme(directory).network().couriers()).hasSize(1);
+  }
+
+  @Test
   void roundBeforeSixIsRefusedUnlessItSaysAm() throws IOException {
     String rows = "courier,days,village,time\nA,Mon-Fri,Kilima,1:00%s\n,,Bonde,3:00";
     writeSheet("couriers", rows.formatted(""));

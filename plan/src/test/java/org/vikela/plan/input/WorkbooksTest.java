@@ -26,7 +26,8 @@ class WorkbooksTest {
         "<c r='B1' t='str'><f>A1</f></c> | id,#UNCALCULATED!",
         "<c r='B1'><f>A1</f><v>0</v></c> | id,#UNCALCULATED!",
         "<c r='B1'><v>0</v></c> | id,0",
-        "<c r='B1' t='str'><f>A2</f><v/></c> | id",
+        "<c r='B1' t='str'><f>A2</f><v/></c> | id,#UNCALCULATED!",
+        "<c r='B1'><f>A1</f><v>0.0</v></c> | id,#UNCALCULATED!",
         "<c r='B1' t='str'><f>A1</f><v>id</v></c> | id,id"
       })
   void formulaWithNoStoredResultIsAFailedFormula(String cell, String expected) throws IOException {
@@ -34,8 +35,11 @@ class WorkbooksTest {
   }
 
   @Test
-  void zeroIsAResultOnceTheWorkbookIsCalculated() throws IOException {
-    convertSheet("General", List.of(), "id,<c r='B1'><f>A2</f><v>0</v></c>");
+  void zeroAndEmptyTextAreResultsOnceTheWorkbookIsCalculated() throws IOException {
+    convertSheet(
+        "General",
+        List.of(),
+        "id,<c r='B1'><f>A2</f><v>0</v></c>,<c r='C1' t='str'><f>A2</f><v/></c>");
     Path file = directory.resolve("test.xlsx");
     try (FileSystem archive = FileSystems.newFileSystem(file)) {
       Path part = archive.getPath("xl/workbook.xml");

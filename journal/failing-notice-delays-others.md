@@ -9,6 +9,7 @@
 **Fix.** `InterimWithdrawals` remembers the answers. A pass still stops at its first failure, which bounds the posts
 during an outage, and the next one continues after it.
 
-**Cost.** An accepted notice is posted once more, under its key, when the failing one recovers.
+**Cost.** Each failing notice delays the next by one retry interval, which is up to a minute.
+An accepted notice is posted once more, under its key, when the failing one recovers.
 
 **Test.** `ForwarderFollowUpTest.failingWithdrawalsHoldBackNoOther`

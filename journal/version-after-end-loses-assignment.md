@@ -4,8 +4,8 @@ A tester withdrew a chart, or let it expire, and published the correction under 
 
 **Cause.** An ended title passed on its labels and villages only if `replaces` named it.
 
-**Fix.** New content also inherits from this device's ended titles of the same name, if none is live.
+**Fix.** Content that is new under a name also inherits from this device's ended titles of that name, if none is live.
 
-**Cost.** Such titles have no order, so several pass on the union of their villages.
+**Cost.** None. [Ended titles that differ](correction-inherits-from-older-ended-title.md) pass on nothing.
 
 **Test.** `InheritanceTest.correctionInheritsFromTheWithdrawnTitleOfItsName`

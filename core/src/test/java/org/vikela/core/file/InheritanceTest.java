@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.vikela.core.file.FileFixture.TestFile;
 import org.vikela.core.file.model.Audience;
 import org.vikela.core.file.model.FileInfo;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestDevice;
 
 /** A publication or assignment changes only the labels and villages that it states. */
@@ -29,6 +30,32 @@ class InheritanceTest {
     assignFile(publisher, first, "Kisian");
     callFiles(publisher, files -> files.labelFile(first.id(), NAME, "Malaria", "sw"));
     copyCatalog(publisher, otherPublisher);
+  }
+
+  @Test
+  void correctionWithAnotherNameInheritsFromTheWithdrawnTitle() {
+    callFiles(publisher, files -> files.withdrawFile(first.id()));
+    TestFile corrected = fixture.publishFile(publisher, 100, "review.pdf");
+
+    fixture.publishFile(publisher, corrected, NAME);
+
+    assertVillages(corrected, "Kisian");
+  }
+
+  @Test
+  void correctionTakesNothingFromAnOlderEndedTitle() {
+    TestFile third = publishAfterTwoWithdrawals();
+
+    assertThat(getListing(publisher, third).assignedTo().villages()).doesNotContain("Kisian");
+    assertThat(getListing(publisher, third).course()).isNotEqualTo("Malaria");
+  }
+
+  @Test
+  @ExpectedToFail(message = "course of the third version")
+  void correctionInheritsFromTheLastOfEndedTitlesThatDiffer() {
+    assertThat(getListing(publisher, publishAfterTwoWithdrawals()).course())
+        .as("course of the third version")
+        .isEqualTo("Fever");
   }
 
   @Test
@@ -110,6 +137,15 @@ class InheritanceTest {
     assertThat(publisher.read(services -> services.files().listFiles()).stream())
         .extracting("listing.name", "listing.course")
         .containsOnly(tuple(NAME, "Malaria"), tuple("copy.pdf", "Hygiene"));
+  }
+
+  private TestFile publishAfterTwoWithdrawals() {
+    callFiles(publisher, files -> files.withdrawFile(first.id()));
+    TestFile second = fixture.publishFile(publisher, 100, NAME);
+    assignFile(publisher, second, "Luanda");
+    callFiles(publisher, files -> files.labelFile(second.id(), NAME, "Fever", "sw"));
+    callFiles(publisher, files -> files.withdrawFile(second.id()));
+    return fixture.publishFile(publisher, 100, NAME);
   }
 
   private void assertVillages(TestFile file, String... expectedVillages) {

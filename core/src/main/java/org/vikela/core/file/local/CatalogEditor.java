@@ -2,6 +2,7 @@ package org.vikela.core.file.local;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -265,15 +266,25 @@ public final class CatalogEditor {
       ended.getListings().forEach(listing -> sources.add(new Predecessor(ended, listing)));
     }
     Title known = catalog.findTitle(id);
-    if (sources.isEmpty() && (known == null || known.getListings().isEmpty())) {
-      for (Title title : catalog.getTitles()) {
-        Listing listing = title.findListing(membership.getSelf().index(), options.name());
-        if (listing != null && listing.replacedBy() == null) {
-          sources.add(new Predecessor(title, listing));
-        }
+    boolean isNewName =
+        known == null
+            || known.getListings().stream().noneMatch(listing -> listing.hasName(options.name()));
+    return sources.isEmpty() && isNewName ? listEndedVersions(options.name()) : sources;
+  }
+
+  /** Ended titles have no order, so this returns none if their labels or villages differ. */
+  private List<Predecessor> listEndedVersions(String name) {
+    Map<List<Object>, Predecessor> versionsByFields = new HashMap<>();
+    for (Title title : catalog.getTitles()) {
+      Listing listing = title.findListing(membership.getSelf().index(), name);
+      if (listing != null && listing.replacedBy() == null) {
+        VillageSet villages = catalog.getAssignments().getVillages(title.getId());
+        versionsByFields.put(
+            List.of(listing.labels().course(), listing.labels().language(), villages),
+            new Predecessor(title, listing));
       }
     }
-    return sources;
+    return versionsByFields.size() == 1 ? new ArrayList<>(versionsByFields.values()) : List.of();
   }
 
   /** Prefers the same name, then a live listing, then this device's, and then the same content. */

@@ -50,12 +50,12 @@ final class RosterBackup {
     this.withdrawalTimes = withdrawalTimes;
     cipher = new BackupCipher(keys, log.getProgramKeys());
     kernel.addCommitListener(this::appendRecords);
+    kernel.addCommitListener(this::scheduleUnsavedEntries);
   }
 
   /** Gives the store and the counter what only the other has. */
   void reconcileEntries() {
-    availableBytes =
-        kernel.hasSpareSpace() ? kernel.getTransaction().getFreeBytes() / FREE_SPACE_DIVISOR : 0;
+    availableBytes = computeAvailableBytes();
     LongIntMap recordedVersions = new LongIntMap();
     Map<Long, FieldReader> cutoffRecords = new LinkedHashMap<>();
     scanEntryRecords(
@@ -90,6 +90,20 @@ final class RosterBackup {
         });
     reconcileGroupKey();
     appendRecords();
+    scheduleUnsavedEntries();
+  }
+
+  /** Later rows refer to the restored entries, so the first commit with space must store them. */
+  private void scheduleUnsavedEntries() {
+    if (log.hasUnsavedEntries()) {
+      kernel
+          .getTransaction()
+          .runBeforeNextCommit(() -> log.saveRestoredEntries(computeAvailableBytes()));
+    }
+  }
+
+  private long computeAvailableBytes() {
+    return kernel.hasSpareSpace() ? kernel.getTransaction().getFreeBytes() / FREE_SPACE_DIVISOR : 0;
   }
 
   /** Returns the revocations that the store lacked, or had with a later cutoff. */
@@ -154,7 +168,7 @@ final class RosterBackup {
     return entry.getMember().isWithdrawal() && withdrawalTimes.hasRow(entry);
   }
 
-  /** On a full disk, {@code entry} stays on the heap, and the next load restores it again. */
+  /** On a full disk, {@code entry} stays on the heap until a commit has space for it. */
   private boolean restoreEntry(RosterEntry entry, boolean forked) {
     boolean missing =
         log.hasEntry(entry.getMember().version()) ? log.isNewForkedRevocation(entry) : !forked;

@@ -1,6 +1,7 @@
 package org.vikela.core.identity;
 
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -147,6 +148,27 @@ public final class StoredRosterLog implements RosterLog {
       unsavedRows.put(entryVersion, entry.getEncoded());
     }
     indexEntry(entry);
+  }
+
+  boolean hasUnsavedEntries() {
+    return !unsavedRows.isEmpty();
+  }
+
+  /**
+   * Adds up to {@code maxBytes} of the restored entries that only the heap has to the next commit.
+   */
+  void saveRestoredEntries(long maxBytes) {
+    long savedBytes = 0;
+    for (Iterator<Map.Entry<Integer, byte[]>> rows = unsavedRows.entrySet().iterator();
+        rows.hasNext(); ) {
+      Map.Entry<Integer, byte[]> row = rows.next();
+      savedBytes += row.getValue().length;
+      if (savedBytes > maxBytes) {
+        return;
+      }
+      transaction.writeDeferred(ENTRIES, encodeKey(row.getKey()), row.getValue());
+      rows.remove();
+    }
   }
 
   boolean hasEntry(int entryVersion) {

@@ -2,13 +2,18 @@ package org.vikela.core.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.Internals;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.AttachmentList;
 import org.vikela.core.message.api.AttachmentState;
+import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.platform.Table;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestInbox;
@@ -97,6 +102,32 @@ class SplitAttachmentTest extends FacilityFixture {
     MemoryStore snapshot = worker.getStore().takeSnapshot();
     network.runSessions(worker, dayNurse, worker);
     NoteFixture.restoreAndBoot(worker, snapshot);
+
+    network.runSessions(worker, dayNurse);
+
+    assertThat(getSentPhoto(messageId).state()).isEqualTo(AttachmentState.DELIVERED);
+  }
+
+  /** A store of release 0.4.0 has no completion receipt, and no checkpoint of its own member. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void attachmentFromBeforeAnUpgradeIsDelivered(boolean onlyMember) {
+    if (onlyMember) {
+      removeMember(nightNurse, worker, carrier, dayNurse);
+    }
+    long messageId = sendPhoto();
+    network.runSessions(worker, carrier, dayNurse);
+    dayNurse.call(
+        services -> {
+          Transaction transaction = Internals.getKernel(services).getTransaction();
+          for (Table table :
+              List.of(new Table(52, "completion_receipt"), MessageTables.SYNC_CHECKPOINT)) {
+            transaction.getCommitted().scan(table, (key, row) -> transaction.delete(table, key));
+          }
+          return services;
+        });
+    dayNurse.boot();
+    dayNurse.boot();
 
     network.runSessions(worker, dayNurse);
 

@@ -1,10 +1,12 @@
 package org.vikela.core.message.relay;
 
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
@@ -94,9 +96,9 @@ final class SharedFragments implements SharedItems {
   }
 
   /**
-   * Release 0.4.0 left out of the feed what a member had sent before she joined. A checkpoint under
-   * her own index records that this has been added. Both join the next commit and cause none, so
-   * that a store that refuses commits still loads.
+   * Release 0.4.0 left out of the feed what a member had sent before she joined, and signed no
+   * completion receipts. A checkpoint under her own index records that these have been added. All
+   * join the next commit and cause none, so that a store that refuses commits still loads.
    */
   private void shareOwnFragments(int facility) {
     int selfIndex = membership.getSelf().index();
@@ -106,9 +108,28 @@ final class SharedFragments implements SharedItems {
       transaction.callDeferred(
           () -> {
             fragments.listOwnKeys(facility).forEach(key -> changeLog.appendChange(feed, key));
+            confirmStoredAttachments(feed);
             return feed;
           });
       changeLog.saveCheckpoint(feed, selfIndex, new byte[1]);
+    }
+  }
+
+  /** Signs for the whole attachments of {@code feed} whose senders may still wait for a receipt. */
+  private void confirmStoredAttachments(Feed feed) {
+    Set<AttachmentId> visitedIds = new HashSet<>();
+    for (long number = 1; number <= changeLog.getChangeCount(feed); number++) {
+      byte[] key = changeLog.getChange(feed, number).key();
+      if (key.length <= ReceivedAttachments.KEY_BYTES) {
+        continue;
+      }
+      AttachmentId id = ReceivedAttachments.decodeKey(key);
+      byte[] receipt = Arrays.copyOfRange(key, ReceivedAttachments.KEY_BYTES, key.length);
+      if (visitedIds.add(id)
+          && isRecent(getFragmentKey(key))
+          && !secondReceipts.hasMemberSigned(createAttachmentReceipt(id, receipt).encode())) {
+        confirmIfWhole(feed.facility(), getFragmentKey(key), receipt);
+      }
     }
   }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.Replication;
@@ -116,6 +118,27 @@ class FacilityAttachmentOutcomeTest extends FacilityFixture {
 
     network.runSessions(nightNurse, newNurse);
 
+    assertThat(getReceivedState(nightNurse)).isEqualTo(AttachmentState.EXPIRED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void attachmentExpiresAtMembersWhoStayConnected(boolean restarted) {
+    sendReferral();
+    copyTextOnly(worker, nightNurse);
+    network.runSessions(nightNurse, dayNurse);
+    if (restarted) {
+      dayNurse.restartProcess();
+      nightNurse.restartProcess();
+    }
+    network.runFor(3 * Micros.DAY - 2 * Micros.MINUTE);
+    network.getRadio().startContact(dayNurse, nightNurse);
+    network.runFor(Micros.MINUTE);
+    assertThat(getReceivedState(nightNurse)).isEqualTo(AttachmentState.PENDING);
+
+    network.runFor(4 * Micros.MINUTE);
+
+    assertThat(getReceivedState(dayNurse)).isEqualTo(AttachmentState.EXPIRED);
     assertThat(getReceivedState(nightNurse)).isEqualTo(AttachmentState.EXPIRED);
   }
 

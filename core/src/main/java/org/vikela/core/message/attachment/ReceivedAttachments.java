@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
@@ -42,19 +43,25 @@ public final class ReceivedAttachments {
   private final Membership membership;
   private final AttachmentStore store;
   private final BiPredicate<Integer, Long> isInInbox;
+  private final ExpirySyncScheduler expirySyncs;
 
-  /** {@code isInInbox} tests a sender's index and a message id. */
+  /**
+   * {@code isInInbox} tests a sender's index and a message id. {@code syncRequester} gets the index
+   * of a facility whose members must sync.
+   */
   public ReceivedAttachments(
       Kernel kernel,
       Membership membership,
       Attachments attachments,
-      BiPredicate<Integer, Long> isInInbox) {
+      BiPredicate<Integer, Long> isInInbox,
+      IntConsumer syncRequester) {
     this.kernel = kernel;
     transaction = kernel.getTransaction();
     clock = kernel.getClock();
     this.membership = membership;
     this.isInInbox = isInInbox;
     store = attachments.getStore();
+    expirySyncs = new ExpirySyncScheduler(kernel, membership, store, syncRequester);
   }
 
   /** Stores an authenticated {@code fragment} of {@code stream}. */
@@ -321,6 +328,7 @@ public final class ReceivedAttachments {
     awaitCopiedFragments(set, stream.destination());
     set.linked = true;
     store.saveSet(set);
+    expirySyncs.scheduleSync(set);
   }
 
   /** Keeps the attachments of an expired facility note pending while another member supplies it. */

@@ -82,7 +82,12 @@ public final class ChangeLog {
       pages.packRow(encodeKey(feed, getPage(number - 1)));
     }
     saveCount(feed, number);
-    changedFacilities.putIfAbsent(feed.facility(), false);
+    requestSync(feed.facility());
+  }
+
+  /** Requests a session with each member of {@code facility} that is in range. */
+  public void requestSync(int facility) {
+    changedFacilities.putIfAbsent(facility, false);
   }
 
   /** Records that this member may be the only one with a note that it has just appended. */

@@ -16,6 +16,7 @@ import org.vikela.core.message.cursor.CursorPublisher;
 import org.vikela.core.message.facility.ChangeLog;
 import org.vikela.core.message.gossip.Topic;
 import org.vikela.core.message.inbox.Inbox;
+import org.vikela.core.message.inbox.InboxLog;
 import org.vikela.core.message.inbox.SharedEntries;
 import org.vikela.core.message.incarnation.Incarnations;
 import org.vikela.core.message.note.NoteCipher;
@@ -59,19 +60,17 @@ public record Relay(
         new SecondReceipts(
             kernel, membership, incarnations, receipts, buffer, outbox.getFacilities(), changes);
     ReceivedAttachments fragments =
-        new ReceivedAttachments(kernel, membership, attachments, inbox.getLog()::hasNote);
-    inbox
-        .getLog()
-        .addAppendListener(
-            note ->
-                fragments.linkNote(
-                    note.stream(),
-                    note.messageId(),
-                    note.content().attachments(),
-                    note.remainingMicros()));
-    inbox
-        .getLog()
-        .addDeletionListener(entry -> eraseNoteData(entry, selfIndex, outbox, attachments));
+        new ReceivedAttachments(
+            kernel, membership, attachments, inbox.getLog()::hasNote, changeLog::requestSync);
+    InboxLog inboxLog = inbox.getLog();
+    inboxLog.addAppendListener(
+        note ->
+            fragments.linkNote(
+                note.stream(),
+                note.messageId(),
+                note.content().attachments(),
+                note.remainingMicros()));
+    inboxLog.addDeletionListener(entry -> eraseNoteData(entry, selfIndex, outbox, attachments));
     CompletionReceipts completions =
         new CompletionReceipts(kernel, membership, receipts, outbox.getFacilities(), changes);
     SharedFragments sharedFragments =

@@ -65,7 +65,7 @@ def has_failure_cause(record, note, version):
     party, _, cause = version.item["reason"].partition("_")
     if party == "sender":
         # A replaced handset also reports sender_revoked.
-        return record.is_withdrawn(note.node, version.latest)
+        return cause == "revoked" and record.is_withdrawn(note.node, version.latest)
     if cause != "reset":
         kind = {"revoked": "revoke", "replaced": "replace"}.get(cause)
         return record.get_roster_time(kind, note.first["destination"]) < version.latest

@@ -78,7 +78,7 @@ def has_lost_all_holders(record, note, index):
 def has_late_fragment(note, entry):
     """A fragment that arrives after the lifetime completes an attachment or revives one."""
     return any(
-        old != new != "expired"
+        (old, new) in {("pending", "complete"), ("expired", "pending"), ("expired", "complete")}
         for previous, version in pairwise(entry.list_versions())
         if may_have_expired(note, version.latest)
         for old, new in zip(*map(list_attachment_states, (previous.item, version.item)))

@@ -114,9 +114,10 @@ class Workload:
         self.client.send_request(operation, method, path, body, id=entry["message_id"], **fields)
 
     def delete_entry(self):
-        """Isolates and polls the node first if an attachment could arrive unseen."""
+        """Isolates the node for half of the entries whose attachment could arrive unseen."""
         entry = self.choose_item("inbox", kind="message")
-        if entry and any(item["state"] == "pending" for item in entry.get("attachments", [])):
+        states = [item["state"] for item in entry.get("attachments", [])] if entry else []
+        if "pending" in states and entry["index"] % 2 == 0:
             links = [link for link in DIRECTED_LINKS if self.name in link]
             with self.network.impair_links("cut", links):
                 # The first poll lets the node process the frames that it has already received.

@@ -13,7 +13,7 @@
 - **Not kept:** a note to the device's own address, since the lost branch may have shown it, and promise 2 allows no second
   entry. The damage report names its sender as `dropped_notes`, as it does for facility notes beyond 1,024.
 - **Cost:** tag 6 of a held-back row. The text stays on the member's flash without a token, like an inbox entry's. The wait
-  counts from the backup's age clock, and a copy that comes after it lifts no quarantine.
+  counts from the backup's age clock, and after it only [a colleague's copy](restored-note-ignores-colleagues-copy.md) lifts the quarantine.
   A note that was shown, retracted or deleted only on the lost branch returns as
   quarantined, and a predecessor that only that branch had gets a gap.
 - **Tests:** `RestoredMemberTest`. Its history with the retraction expected an empty inbox, which contradicts the other

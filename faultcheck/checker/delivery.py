@@ -2,6 +2,8 @@
 
 from itertools import combinations
 
+from .record import may_have_expired
+
 
 def summarize_note(item):
     attachments = [(a["name"], a.get("sha256") or a["digest"]) for a in item.get("attachments", [])]
@@ -24,12 +26,23 @@ def find_wrong_notes(record):
                 yield note, entry, item
 
 
+def is_successor(first, second):
+    """Returns whether `second` ends the quarantine of `first`."""
+    item = first.get_item(second.latest)
+    return (
+        item.get("kind") in ("quarantined", "deleted")
+        and item["message_id"] == second.first["message_id"]
+        and item["index"] == second.first.get("accepted_from")
+        and (first.first["kind"] == "deleted" or bool(first.list_versions(kind="quarantined")))
+    )
+
+
 def find_duplicates(record):
     """A lost disk's note may repeat only on a member, or on an image that has not yet fenced."""
     for entries in record.showings.values():
         for first, second in combinations(entries, 2):
             if first.first["destination"] == record.facility:
-                is_allowed = not first.get_item(second.latest)
+                is_allowed = not first.get_item(second.latest) or is_successor(first, second)
             else:
                 is_allowed = record.is_rolled_back(first.node, first.latest, second)
             if first.node == second.node and not is_allowed:
@@ -44,10 +57,11 @@ def find_unmarked_repeats(record):
             previous = previous_entries.get((entry.node, entry.first["digest"]))
             previous_entries[entry.node, entry.first["digest"]] = entry
             other = previous.get_item(entry.latest) if previous else {}
-            # A deleted repeat has no mark, but an original that arrives after it names it.
-            is_original = other.get("index") in entry.first.get("repeated_as", [])
-            is_linked = is_original and other["kind"] == "deleted"
-            if other and "repeat_of" not in entry.first | other and not is_linked:
+            if not other or is_successor(previous, entry):
+                continue
+            # A repeat that arrives first has no mark, but its original names it.
+            is_linked = other["index"] in entry.first.get("repeated_as", [])
+            if "repeat_of" not in entry.first | other and not is_linked:
                 yield previous, entry
 
 
@@ -74,9 +88,26 @@ def find_wrong_retraction_marks(record):
             yield node, item
 
 
+def may_be_restored(record, note, time):
+    """Returns whether, by `time`, `note` expired and a member's backup may have held it back."""
+    if not note or note.first["destination"] != record.facility or not may_have_expired(note, time):
+        return False
+    for member in record.list_receivers(record.facility):
+        if record.list_losses(member, end=time, kind="restore"):
+            (backup,) = record.list_events("disk", node=member, kind="backup")
+            entries = [entry for entry in record.list_showings(note) if entry.node == member]
+            has_entry = any(entry.get_item(backup["end"]) for entry in entries)
+            if note.earliest < backup["end"] and not has_entry:
+                return True
+    return False
+
+
 def find_wrong_quarantines(record):
     for entry in record.entries:
         for version in entry.list_versions(kind="quarantined"):
+            note = record.notes.get(entry.first["message_id"])
+            if entry.first["kind"] == "quarantined" and may_be_restored(record, note, entry.latest):
+                continue
             if version.latest < record.get_roster_time("revoke", entry.first["sender"]):
                 # A counter can prove that its device has forgotten some revocation.
                 has_loss = record.list_losses(entry.node, end=version.latest)

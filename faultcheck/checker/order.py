@@ -128,6 +128,8 @@ def find_unmarked_reordering(record):
                 if (
                     item["kind"] == "message"
                     and not is_marked
+                    # A successor takes the order of its quarantined entry; see find_duplicates.
+                    and "accepted_from" not in item
                     and is_listed_before(entry, late_entry)
                 ):
                     yield entry, late_entry

@@ -42,6 +42,23 @@ def show_original_after_deleted_repeat(sample, repeat_indexes):
     sample.show_note("m1", "1", repeated_as=repeat_indexes)
 
 
+@check_rule(delivery.find_unmarked_repeats, [1], [], [3])
+def show_original_after_repeat(sample, repeat_indexes):
+    sample.send_note("1", "ward")
+    sample.lose_disk("a")
+    sample.send_note("2", "ward", digest="1")
+    sample.show_note("m1", "2")
+    sample.show_note("m1", "1", repeated_as=repeat_indexes)
+
+
+@check_rule(delivery.find_duplicates, ("quarantined", 1), ("quarantined", 3), ("message", 1))
+def show_successor(sample, values):
+    kind, index = values
+    sample.send_note("1", "ward")
+    sample.show_note("m1", "1", kind)
+    sample.show_note("m1", "1", accepted_from=index)
+
+
 @check_rule(delivery.find_unmarked_repeats, {"repeat_of": "1"}, {})
 def show_retry(sample, fields):
     sample.send_note("1")
@@ -76,6 +93,35 @@ def show_revoked_note(sample, kind):
     sample.add_event("roster", kind="revoke", node="a")
     sample.send_note("1")
     sample.show_note("b", "1", kind, sender_status="revoked")
+
+
+@check_rule(delivery.find_wrong_quarantines, {"node": "m2"})
+@check_rule(
+    delivery.find_wrong_quarantines,
+    {},
+    {"ttl_s": 1000},
+    {"destination": "m1"},
+    {"restored_node": "carrier"},
+    {"steps": "send backup quarantine"},
+    {"steps": "send backup wipe quarantine"},
+    {"steps": "backup send restore quarantine"},
+    {"steps": "send backup quarantine restore"},
+    {"steps": "send show backup restore quarantine"},
+    {"steps": "send backup restore show quarantine"},
+)
+def quarantine_restored_note(sample, values):
+    node, restored_node = values.get("node", "m1"), values.get("restored_node", "m1")
+    destination, ttl_s = values.get("destination", "ward"), values.get("ttl_s", 1)
+    actions = {
+        "send": lambda: sample.send_note("1", destination, ttl_s=ttl_s),
+        "backup": lambda: sample.save_backup(restored_node),
+        "restore": lambda: sample.lose_disk(restored_node, "restore"),
+        "wipe": lambda: sample.lose_disk(restored_node),
+        "show": lambda: sample.show_note(node, "1", index=1),
+        "quarantine": lambda: sample.show_note(node, "1", "quarantined", index=1),
+    }
+    for step in values.get("steps", "send backup restore quarantine").split():
+        actions[step]()
 
 
 @check_rule(delivery.find_wrong_content, "photo", "truncated")

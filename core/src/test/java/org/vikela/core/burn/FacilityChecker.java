@@ -48,6 +48,9 @@ final class FacilityChecker implements NetworkObserver {
   private final Set<Long> secondReceiptIds = new HashSet<>();
   private final Set<TestDevice> changed = new HashSet<>();
 
+  /** The expired notes that a fenced member has listed as quarantined. */
+  private final Set<FacilityNote> restoredNotes = new HashSet<>();
+
   FacilityChecker(
       World world,
       List<FacilityNote> notes,
@@ -264,6 +267,11 @@ final class FacilityChecker implements NetworkObserver {
         }
       }
       attachments.checkEntry(device, note, entry, messages);
+      if (entry.kind() == InboxEntry.Kind.QUARANTINED
+          && entry.destinationIncarnation() > 1
+          && isExpired(note)) {
+        restoredNotes.add(note);
+      }
       if (isReleasedFromQuarantine(entry, entries, note)) {
         continue;
       }
@@ -301,14 +309,16 @@ final class FacilityChecker implements NetworkObserver {
   }
 
   /**
-   * Returns whether {@code entry} is the only successor of a revoked handset's quarantined entry,
-   * with equal content, of a note that a colleague has had. Deletion erases both entries.
+   * Returns whether {@code entry} is the only successor of an entry that a revocation or a restore
+   * quarantined, with equal content, of a note that a colleague has had. Deletion erases both
+   * entries.
    */
   private boolean isReleasedFromQuarantine(
       InboxEntry entry, List<InboxEntry> entries, FacilityNote note) {
     return entry.acceptedFromIndex() != 0
         && note.holders.size() > 1
-        && world.isWithdrawn(note.sender, Member.getGenerationOf(note.incarnation))
+        && (restoredNotes.contains(note)
+            || world.isWithdrawn(note.sender, Member.getGenerationOf(note.incarnation)))
         && (entry.message() == null
             || Arrays.equals(entry.message().content().body(), note.request.body()))
         && entries.stream()

@@ -2,7 +2,6 @@ package org.vikela.core.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -12,10 +11,11 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 
-/** Members that get the notes of one request in different orders mark the same ones as repeats. */
+/** Members that get the notes of one request in different orders never mark the first one. */
 class FacilityRepeatTest extends FacilityFixture {
   @Test
   void membersAgreeOnTheOriginalOfAResend() {
@@ -29,7 +29,28 @@ class FacilityRepeatTest extends FacilityFixture {
     network.runSessions(dayNurse, nightNurse);
     nightNurse.boot();
 
-    assertOnlySecondIsRepeat(firstId, secondId);
+    assertRepeatMarks(firstId, secondId, dayNurse, nightNurse);
+  }
+
+  @Test
+  void quarantinedOriginalMakesNoRepeatOfItsResend() {
+    sendNote(worker, "predecessor", Priority.ROUTINE, Micros.DAY);
+    discardSpareTokens(copy -> true);
+    long firstId = sendReferral(null);
+    network.runSessions(worker, carrier, dayNurse);
+    dayNurse.getCounter().write(CommitCounter.LOST);
+    dayNurse.boot();
+    network.runFor(3 * Micros.DAY);
+    assertThat(TestApp.readInbox(dayNurse).get(1).kind()).isEqualTo(InboxEntry.Kind.QUARANTINED);
+
+    long secondId = sendReferral(firstId);
+    network.runSessions(worker, dayNurse, nightNurse);
+
+    assertThat(getMessage(dayNurse, secondId).repeatedMessageId()).isNull();
+    assertThat(getMessage(nightNurse, secondId).repeatedMessageId()).isNull();
+    InboxEntry accepted = dayNurse.call(services -> services.messages().getInbox().acceptEntry(2));
+    assertThat(Objects.requireNonNull(accepted.message()).repeatIndexes()).containsExactly(3L);
+    assertThat(getMessage(dayNurse, secondId).repeatedMessageId()).isNull();
   }
 
   @ParameterizedTest
@@ -45,18 +66,22 @@ class FacilityRepeatTest extends FacilityFixture {
 
     network.runSessions(dayNurse, nightNurse);
 
-    if (delayMicros > 0) {
-      assertOnlySecondIsRepeat(firstId, secondId);
+    if (delayMicros > 0 || firstId < secondId) {
+      assertRepeatMarks(firstId, secondId, dayNurse, nightNurse);
     } else {
-      assertOnlySecondIsRepeat(Math.min(firstId, secondId), Math.max(firstId, secondId));
+      assertRepeatMarks(secondId, firstId, nightNurse, dayNurse);
     }
   }
 
-  private void assertOnlySecondIsRepeat(long firstId, long secondId) {
-    for (TestDevice member : List.of(dayNurse, nightNurse)) {
-      assertThat(getMessage(member, firstId).repeatedMessageId()).isNull();
-      assertThat(getMessage(member, secondId).repeatedMessageId()).isEqualTo(firstId);
-    }
+  private static void assertRepeatMarks(
+      long originalId, long repeatId, TestDevice inOrderMember, TestDevice reorderedMember) {
+    assertThat(getMessage(inOrderMember, originalId).repeatedMessageId()).isNull();
+    assertThat(getMessage(inOrderMember, repeatId).repeatedMessageId()).isEqualTo(originalId);
+    assertThat(getMessage(reorderedMember, originalId).repeatedMessageId()).isNull();
+    assertThat(getMessage(reorderedMember, repeatId).repeatedMessageId()).isNull();
+    assertThat(getMessage(reorderedMember, originalId).repeatIndexes())
+        .map(index -> TestApp.readInbox(reorderedMember).get(index.intValue() - 1).messageId())
+        .containsExactly(repeatId);
   }
 
   private long sendReferral(@Nullable Long resendOf) {

@@ -14,6 +14,7 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.AttachmentList;
 import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.InboxEntry;
+import org.vikela.core.message.api.InboxMarks;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.inbox.Inbox;
@@ -109,6 +110,46 @@ class RestoredMemberTest extends FacilityFixture {
 
     assertThat(listKinds(dayNurse))
         .containsExactly(InboxEntry.Kind.MESSAGE, InboxEntry.Kind.MESSAGE);
+  }
+
+  @Test
+  void validCopyOfAColleagueEndsTheQuarantineOfARestoredNote() {
+    restoreWithHeldBackNote();
+    network.runSessions(worker, nightNurse);
+    network.runFor(10 * Micros.DAY);
+    dayNurse.boot();
+    assertThat(listKinds(dayNurse)).endsWith(InboxEntry.Kind.QUARANTINED);
+
+    network.runSessions(nightNurse, dayNurse);
+    dayNurse.boot();
+    network.runSessions(nightNurse, dayNurse);
+
+    assertThat(TestApp.readInbox(dayNurse))
+        .filteredOn(entry -> entry.sequence() == 2)
+        .extracting(InboxEntry::kind)
+        .containsExactly(InboxEntry.Kind.QUARANTINED, InboxEntry.Kind.MESSAGE);
+    assertThat(listKinds(nightNurse))
+        .containsExactly(InboxEntry.Kind.MESSAGE, InboxEntry.Kind.MESSAGE);
+  }
+
+  @Test
+  void restoredNoteOfARevokedSenderStaysQuarantined() {
+    restoreWithHeldBackNote();
+    authority.revokeDevice(worker);
+    network.runFor(Micros.HOUR);
+    network.runSessions(worker, nightNurse);
+    InboxMarks.Update update = new InboxMarks.Update(true, null, null, null);
+    nightNurse.call(services -> services.messages().getInbox().markEntry(2, update));
+    network.runFor(10 * Micros.DAY);
+    authority.pushRoster(dayNurse);
+
+    network.runSessions(nightNurse, dayNurse);
+
+    assertThat(listKinds(nightNurse)).endsWith(InboxEntry.Kind.MESSAGE);
+    assertThat(TestApp.readInbox(dayNurse))
+        .filteredOn(entry -> entry.sequence() == 2)
+        .extracting(InboxEntry::kind)
+        .containsExactly(InboxEntry.Kind.QUARANTINED);
   }
 
   @Test

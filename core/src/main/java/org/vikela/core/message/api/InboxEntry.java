@@ -84,7 +84,7 @@ public record InboxEntry(
    * @param late whether its time to live had probably passed
    * @param repeatedMessageId an earlier note with the same idempotency key and content, which the
    *     sender forgot in a restore
-   * @param repeatIndexes the earlier entries that became repeats after they were appended
+   * @param repeatIndexes the repeats that were messages before this note was, and so are unmarked
    * @param retractionId the note by which its sender has retracted it
    */
   public record Message(

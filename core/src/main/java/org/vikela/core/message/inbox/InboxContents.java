@@ -90,19 +90,34 @@ final class InboxContents {
     transaction.delete(MessageTables.INBOX_CONTENT, key);
   }
 
-  void recordRequest(InboxReplica note) {
+  /**
+   * Records the note at {@code index}. It stays unmarked if a restore has quarantined its original.
+   */
+  void recordRequest(InboxReplica note, long index, InboxRows rows) {
     NoteEnvelope envelope = findEnvelope(note.encodeContentKey());
-    if (envelope != null && findRequest(note, envelope) == null) {
+    if (envelope == null) {
+      return;
+    }
+    RequestRow request = findRequest(note, envelope);
+    if (request == null) {
       saveRequest(
           note, envelope, new RequestRow(note.messageId(), envelope.sentWallMillis(), List.of()));
+    } else if (!note.isQuarantined() && request.repeatIndexes().isEmpty()) {
+      InboxRow original = rows.findByIdentity(MessageTables.encodeKey(request.messageId()));
+      if (original != null && original.entry().isQuarantinedByRestore()) {
+        saveRequest(
+            note,
+            envelope,
+            new RequestRow(request.messageId(), request.sentWallMillis(), List.of(index)));
+      }
     }
   }
 
   /**
    * Makes the appended facility {@code note} the original of its request if it was sent before the
-   * present one. Members share deletions, so they must mark the same notes as repeats.
+   * present one. Members share deletions, so none may mark the first note as a repeat.
    */
-  void replaceLaterOriginal(InboxReplica note, FacilityNotes facilityNotes) {
+  void replaceLaterOriginal(InboxReplica note, long index, FacilityNotes facilityNotes) {
     NoteEnvelope envelope = note.isNote() ? findEnvelope(note.encodeContentKey()) : null;
     RequestRow request = envelope == null ? null : findRequest(note, envelope);
     FacilityNotes.Note other = request == null ? null : facilityNotes.findNote(request.messageId());
@@ -118,6 +133,7 @@ final class InboxContents {
     if (comparison < 0
         || (comparison == 0 && request.isAfter(envelope.sentWallMillis(), note.messageId()))) {
       List<Long> repeatIndexes = new ArrayList<>(request.repeatIndexes());
+      repeatIndexes.remove(Long.valueOf(index));
       repeatIndexes.add(other.index());
       saveRequest(
           note,

@@ -275,7 +275,8 @@ public final class InboxEditor {
     return rows.requireRow(latest.index());
   }
 
-  private InboxRow appendSuccessor(InboxRow row, InboxReplica entry) {
+  /** Appends {@code entry}, unquarantined, as the successor of the latest {@code row} of a note. */
+  InboxRow appendSuccessor(InboxRow row, InboxReplica entry) {
     InboxRow.Origin first = row.origin();
     rows.updateRow(row, entry, rows.getCount() + 1);
     kernel.getTransaction().audit(new NoteEvent.EntryAccepted(rows.getCount() + 1));

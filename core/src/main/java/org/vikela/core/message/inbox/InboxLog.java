@@ -230,7 +230,14 @@ public final class InboxLog {
     }
     if (row != null && row.source().equals(replica.source()) && !replica.isElsewhere()) {
       forwarders.observeMarks(replica, row.entry().marks());
-      editor.mergeMarks(row, replica.marks());
+      InboxRow latest = editor.mergeMarks(row, replica.marks());
+      // This copy would have replaced the restored note if it had arrived earlier.
+      if (latest.entry().isQuarantinedByRestore()
+          && replica.isNote()
+          && !replica.isQuarantined()
+          && !mayBeRevoked(replica.source().stream())) {
+        editor.appendSuccessor(latest, latest.entry());
+      }
       exemptions.mergeEntry(replica);
     }
   }
@@ -261,13 +268,7 @@ public final class InboxLog {
   /** Appends a note whose content is saved; a {@code recovered} one follows its placeholder. */
   void appendMessage(ArrivedNote note, boolean recovered) {
     NoteHeader header = note.header();
-    SenderStatus status = view.getSenderStatus(header.stream());
-    boolean revocationForgotten = membership.getVersion() < kernel.getRevocationVersion();
     boolean wasRestored = restored.removeNote(note.encodeKey());
-    boolean quarantined =
-        wasRestored
-            || status == SenderStatus.REVOKED
-            || (status == SenderStatus.UNVERIFIED && revocationForgotten);
     appendNote(
         InboxReplica.ofNote(
             header.getSource(),
@@ -277,9 +278,19 @@ public final class InboxLog {
                 header.priority() == Priority.URGENT,
                 header.ttlSeconds(),
                 note.getAge(kernel.getClock()),
-                quarantined)),
+                wasRestored || mayBeRevoked(header.stream()),
+                null,
+                false,
+                wasRestored)),
         recovered,
         false);
+  }
+
+  private boolean mayBeRevoked(StreamId stream) {
+    SenderStatus status = view.getSenderStatus(stream);
+    boolean revocationForgotten = membership.getVersion() < kernel.getRevocationVersion();
+    return status == SenderStatus.REVOKED
+        || (status == SenderStatus.UNVERIFIED && revocationForgotten);
   }
 
   /**
@@ -349,7 +360,7 @@ public final class InboxLog {
     InboxRow row = appendRow(entry, recovered);
     contents.recordRetraction(entry);
     if (entry.isNote()) {
-      contents.recordRequest(entry);
+      contents.recordRequest(entry, row.index(), rows);
       NoteEnvelope envelope = contents.findEnvelope(entry.encodeContentKey());
       NoteContent content = envelope == null ? null : envelope.content();
       notifyAppendListeners(row.index(), entry, content);

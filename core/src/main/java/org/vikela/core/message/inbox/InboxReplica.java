@@ -40,6 +40,7 @@ record InboxReplica(
   private static final int MARKS_TAG = 16;
   private static final int RETRACTED_ID_TAG = 18;
   private static final int BEFORE_REVOCATION_TAG = 19;
+  private static final int QUARANTINED_BY_RESTORE_TAG = 20;
 
   /**
    * What an entry states about a note that has arrived.
@@ -47,6 +48,7 @@ record InboxReplica(
    * @param retractedId in the tombstone of a retraction that applied, the note that it retracts
    * @param beforeRevocation whether a member had the note before its handset's revocation was
    *     signed
+   * @param quarantinedByRestore whether it is quarantined as one of the {@link RestoredNotes}
    */
   record Note(
       long messageId,
@@ -55,9 +57,10 @@ record InboxReplica(
       Age delay,
       boolean quarantined,
       @Nullable Long retractedId,
-      boolean beforeRevocation) {
+      boolean beforeRevocation,
+      boolean quarantinedByRestore) {
     Note(long messageId, boolean urgent, long ttlSeconds, Age delay, boolean quarantined) {
-      this(messageId, urgent, ttlSeconds, delay, quarantined, null, false);
+      this(messageId, urgent, ttlSeconds, delay, quarantined, null, false, false);
     }
   }
 
@@ -92,7 +95,8 @@ record InboxReplica(
                 Age.read(fields.getSection(DELAY_TAG)),
                 fields.getBoolean(QUARANTINED_TAG),
                 fields.findLong(RETRACTED_ID_TAG),
-                fields.getBoolean(BEFORE_REVOCATION_TAG))
+                fields.getBoolean(BEFORE_REVOCATION_TAG),
+                fields.getBoolean(QUARANTINED_BY_RESTORE_TAG))
             : null,
         fields.getBoolean(ELSEWHERE_TAG),
         fields.getBoolean(ERASED_TAG),
@@ -122,7 +126,8 @@ record InboxReplica(
           .writeBytes(DELAY_TAG, note.delay.write(new ByteWriter()).toByteArray())
           .writeBoolean(QUARANTINED_TAG, note.quarantined)
           .writeOptionalLong(RETRACTED_ID_TAG, note.retractedId)
-          .writeBoolean(BEFORE_REVOCATION_TAG, note.beforeRevocation);
+          .writeBoolean(BEFORE_REVOCATION_TAG, note.beforeRevocation)
+          .writeBoolean(QUARANTINED_BY_RESTORE_TAG, note.quarantinedByRestore);
     }
     return fields
         .writeBoolean(ELSEWHERE_TAG, isElsewhere)
@@ -189,8 +194,13 @@ record InboxReplica(
                 old.delay,
                 quarantined,
                 null,
-                old.beforeRevocation),
+                old.beforeRevocation,
+                quarantined && old.quarantinedByRestore),
         erased);
+  }
+
+  boolean isQuarantinedByRestore() {
+    return note != null && note.quarantinedByRestore;
   }
 
   boolean isBeforeRevocation() {
@@ -207,7 +217,8 @@ record InboxReplica(
                 old.delay,
                 old.quarantined,
                 old.retractedId,
-                true),
+                true,
+                old.quarantinedByRestore),
         erased);
   }
 
@@ -221,7 +232,8 @@ record InboxReplica(
                 old.delay.add(added),
                 old.quarantined,
                 old.retractedId,
-                old.beforeRevocation),
+                old.beforeRevocation,
+                old.quarantinedByRestore),
         erased);
   }
 
@@ -231,7 +243,7 @@ record InboxReplica(
 
   InboxReplica toTombstone(@Nullable Long retractedId) {
     return mapNote(
-        old -> new Note(old.messageId, false, 0, Age.ZERO, false, retractedId, false), true);
+        old -> new Note(old.messageId, false, 0, Age.ZERO, false, retractedId, false, false), true);
   }
 
   private InboxReplica mapNote(UnaryOperator<Note> mapper, boolean nextErased) {

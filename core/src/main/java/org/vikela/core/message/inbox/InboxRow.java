@@ -73,7 +73,8 @@ record InboxRow(
 
   /** Returns whether this note has a successor that a repair appended. It stays damaged. */
   boolean isReplacedByRepair() {
-    boolean exempted = entry.isQuarantined() && entry.isBeforeRevocation();
+    boolean exempted =
+        entry.isQuarantinedByRestore() || (entry.isQuarantined() && entry.isBeforeRevocation());
     return entry.isNote()
         && successorIndex != 0
         && (listedAsDamaged || (entry.marks().acceptCount() == 0 && !exempted));

@@ -218,10 +218,23 @@ public final class InboxView {
         clocksAgree ? statedMillis : impliedMillis,
         statedMillis == NoteEnvelope.UNKNOWN_TIME ? null : statedMillis,
         delay.estimateMicros() > note.ttlSeconds() * Micros.SECOND,
-        request == null || original ? null : request.messageId(),
+        request == null || original || isUnmarkedRepeat(request, note.messageId())
+            ? null
+            : request.messageId(),
         request != null && original ? request.repeatIndexes() : List.of(),
         contents.findRetractionId(row.entry()),
         retractsForeignNote(row, content) ? content.toReply() : content);
+  }
+
+  /** A note that arrived unmarked stays so, since a person may have acted on it. */
+  private boolean isUnmarkedRepeat(RequestRow request, long messageId) {
+    for (long index : request.repeatIndexes()) {
+      InboxRow row = rows.findRow(index);
+      if (row != null && row.entry().isNote() && row.entry().messageId() == messageId) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean retractsForeignNote(InboxRow row, NoteContent content) {

@@ -162,7 +162,8 @@ final class StreamAppender {
     long index = log.getEntryCount();
     if (!SendOrder.of(header).isAfter(facilityNotes.findLatest(header.stream()))) {
       log.getContents()
-          .replaceLaterOriginal(Objects.requireNonNull(log.exportEntry(index)), facilityNotes);
+          .replaceLaterOriginal(
+              Objects.requireNonNull(log.exportEntry(index)), index, facilityNotes);
     }
     facilityNotes.addNote(messageId, header, receipt, index);
     facilityGaps.appendPassedGaps(header);

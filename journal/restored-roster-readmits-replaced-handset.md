@@ -2,10 +2,9 @@
 
 **Found by** a tester. A note was delivered to the lost handset, and the new one was told that it is withdrawn.
 
-**Cause.** The edit had the old handset's generation at a higher version, and the latest entry won.
+**Cause.** The edit had the old handset's generation at a higher version, and the latest entry wins.
 
-**Fix.** An entry that lowers a device's generation is [not in force](restored-roster-reattributes-referrals.md).
+**Failed attempt.** Devices ignored an entry that lowered a device's generation. They thus ignored a restored programme's
+revocation too, and still took a second replacement of equal generation for an edit. It was reverted.
 
-**Cost.** That edit misses the devices that have the replacement.
-
-**Test.** `LongerBranchTest.editOfTheOldHandsetUndoesNoReplacement`.
+**Test.** `LongerBranchTest.editOfTheOldHandsetUndoesNoReplacement`, expected to fail.

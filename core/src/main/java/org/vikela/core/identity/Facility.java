@@ -44,18 +44,6 @@ public record Facility(
         readIndexes(fields.getSection(ALIASES_TAG)));
   }
 
-  /** Returns {@code entry} with this facility. */
-  Member createEntry(Member entry) {
-    return new Member(
-        entry.version(),
-        entry.index(),
-        entry.villageIndex(),
-        0,
-        entry.revoked(),
-        entry.enrolment(),
-        this);
-  }
-
   FieldWriter encode() {
     return new FieldWriter()
         .writeVarint(KEY_GENERATION_TAG, keyGeneration)

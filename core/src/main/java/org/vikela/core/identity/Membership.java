@@ -465,9 +465,9 @@ public final class Membership {
 
   private void saveEntry(RosterEntry entry) {
     log.saveEntry(entry);
-    Member member = roster.findMemberStatedBy(entry.getMember());
+    Member member = entry.getMember();
     recordChange(entry);
-    if (member != null) {
+    if (member.equals(findMember(member.index()))) {
       int previousVillageIndex = self.villageIndex();
       if (member.index() == self.index()) {
         self = roster.findLatestEdit(self);
@@ -476,7 +476,7 @@ public final class Membership {
       if (self.villageIndex() != previousVillageIndex) {
         moveListeners.forEach(Runnable::run);
       }
-    } else if (entry.getMember().index() == RosterEntry.SETTINGS_INDEX) {
+    } else if (member.index() == RosterEntry.SETTINGS_INDEX) {
       settingsListeners.forEach(Runnable::run);
     }
   }

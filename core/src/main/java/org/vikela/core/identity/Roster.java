@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,7 +15,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.wire.ByteReader;
 
@@ -53,15 +51,6 @@ public final class Roster {
 
   /** By device index: the facilities that have named it in any entry. */
   private final Map<Integer, Set<Integer>> facilityIndexes = new HashMap<>();
-
-  /** The latest generation of each device that has been replaced. */
-  private final LongIntMap generations = new LongIntMap();
-
-  /** The entries that contradict earlier ones. The log relays them, but they are not in force. */
-  private final Set<Integer> ignoredVersions = new HashSet<>();
-
-  /** The indexes that an ignored entry gives to another id. */
-  private final Set<Integer> ambiguousIndexes = new HashSet<>();
 
   private int memberCount;
   private int villageCount;
@@ -209,16 +198,6 @@ public final class Roster {
     return revocation != null ? revocation : log.getEntry(member.version());
   }
 
-  /** Returns the member in force if {@code entry} states it, ambiguous indexes aside. */
-  @Nullable Member findMemberStatedBy(Member entry) {
-    Member latest = findMember(entry.index());
-    return latest != null
-            && latest.version() == entry.version()
-            && latest.revoked() == entry.revoked()
-        ? latest
-        : null;
-  }
-
   Revocations getRevocations() {
     return revocations;
   }
@@ -285,10 +264,6 @@ public final class Roster {
       earlier = findPreviousVersion(later);
     }
     if (earlier != LongIntMap.ABSENT) {
-      if (detectConflict(member, earlier, later == LongIntMap.ABSENT)) {
-        ignoredVersions.add(member.version());
-        return;
-      }
       previousVersions.put(member.version(), earlier);
     }
     if (later != LongIntMap.ABSENT) {
@@ -300,9 +275,7 @@ public final class Roster {
       return;
     }
     if (member.facility() != null) {
-      addFacility(member, removeAmbiguousIndexes(member.index(), member.facility()));
-    } else if (member.generation() > 0) {
-      generations.put(member.index(), member.generation());
+      addFacility(member, member.facility());
     }
     indexesByIdHash.put(hashId(member.enrolment().deviceId()), member.index());
     while (latestVersions.get(memberCount) != LongIntMap.ABSENT) {
@@ -312,8 +285,7 @@ public final class Roster {
 
   /** Counts an entry in its village; entries must come in version order. */
   void addToVillage(Member member) {
-    if (member.index() == RosterEntry.SETTINGS_INDEX
-        || ignoredVersions.contains(member.version())) {
+    if (member.index() == RosterEntry.SETTINGS_INDEX) {
       return;
     }
     if (!member.isFacility()) {
@@ -328,44 +300,7 @@ public final class Roster {
     villageCount = Math.max(villageCount, member.villageIndex() + 1);
   }
 
-  /**
-   * Returns whether {@code entry} must be of another branch: its index has another id at {@code
-   * earlierVersion}, or it would undo a replacement.
-   */
-  private boolean detectConflict(Member entry, int earlierVersion, boolean latest) {
-    String id = entry.enrolment().deviceId();
-    if (entry.index() != RosterEntry.SETTINGS_INDEX
-        && findValue(roster -> roster.indexesByIdHash, hashId(id)) != entry.index()
-        && !log.getMember(earlierVersion).enrolment().deviceId().equals(id)) {
-      ambiguousIndexes.add(entry.index());
-      return true;
-    }
-    return latest && entry.generation() < findValue(roster -> roster.generations, entry.index());
-  }
-
-  /** Lets no ambiguous index join a facility, since its entry may mean the other device. */
-  private Facility removeAmbiguousIndexes(int facilityIndex, Facility facility) {
-    if (ambiguousIndexes.isEmpty()) {
-      return facility;
-    }
-    Member entry = findFacility(facilityIndex);
-    Facility previous =
-        entry == null ? new Facility(List.of()) : Objects.requireNonNull(entry.facility());
-    return new Facility(
-        facility.keyGeneration(),
-        filterIndexes(facility.memberIndexes(), previous.listAssignedIndexes()),
-        filterIndexes(facility.suspendedIndexes(), previous.listAssignedIndexes()),
-        filterIndexes(facility.aliasIndexes(), previous.aliasIndexes()));
-  }
-
-  private List<Integer> filterIndexes(List<Integer> indexes, Collection<Integer> previousIndexes) {
-    return indexes.stream()
-        .filter(index -> !ambiguousIndexes.contains(index) || previousIndexes.contains(index))
-        .collect(Collectors.toList());
-  }
-
-  private void addFacility(Member signed, Facility facility) {
-    Member entry = facility.createEntry(signed);
+  private void addFacility(Member entry, Facility facility) {
     int position = facilityPositions.get(entry.index());
     if (position == LongIntMap.ABSENT) {
       facilityPositions.put(entry.index(), facilities.size());

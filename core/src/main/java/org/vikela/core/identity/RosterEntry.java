@@ -97,7 +97,15 @@ public final class RosterEntry {
     PublicKeys keys = PublicKeys.read(reader);
     FieldReader fields = readFields(reader);
     if (fields.hasField(FACILITY_TAG)) {
-      member = Facility.decode(fields.getFields(FACILITY_TAG)).createEntry(member);
+      member =
+          new Member(
+              member.version(),
+              member.index(),
+              member.villageIndex(),
+              0,
+              member.revoked(),
+              member.enrolment(),
+              Facility.decode(fields.getFields(FACILITY_TAG)));
     }
     return new RosterEntry(member, keys, encoded);
   }

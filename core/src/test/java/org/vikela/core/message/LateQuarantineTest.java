@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
@@ -60,6 +61,23 @@ class LateQuarantineTest {
 
     assertThat(new TestInbox(clinic).listKinds()).containsExactly(MESSAGE, QUARANTINED);
     assertThat(new TestInbox(office).listKinds()).containsExactly(QUARANTINED);
+  }
+
+  @Test
+  @ExpectedToFail(message = "retraction in force")
+  void laterRetractionCeasesToApplyAfterAReboot() {
+    authority.revokeDevice(sender, office);
+    network.runFor(Micros.MINUTE);
+    TestApp.retractNote(sender, messageId, "");
+    network.runSessions(sender, clinic);
+    clinic.crash();
+    clinic.boot();
+
+    network.runSessions(office, clinic);
+
+    assertThat(TestApp.getMessage(clinic, messageId).retractionId())
+        .as("retraction in force")
+        .isNull();
   }
 
   @Test

@@ -8,7 +8,6 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.message.note.MessageTables;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestInbox;
 
 /** A member deletes the gap that stands for her damaged copy of a note. */
@@ -26,7 +25,6 @@ class DamagedEntryDeletionTest extends FacilityFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "DELETED 1-1")
   void deletionLeavesTheNoteOfAColleague() {
     inbox.deleteEntry(1);
 
@@ -36,7 +34,17 @@ class DamagedEntryDeletionTest extends FacilityFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "Expecting code to raise a throwable")
+  void retriedDeletionLeavesTheNoteOfAColleague() {
+    inbox.deleteEntry(1);
+    dayNurse.boot();
+    inbox.deleteEntry(1);
+
+    network.runSessions(dayNurse, nightNurse);
+
+    assertThat(readEntries(nightNurse)).containsExactly("referral");
+  }
+
+  @Test
   void deletionAfterARepairIsRejected() {
     inbox.runAction(notes -> notes.registerForwarder("records", 0));
     network.runSessions(dayNurse, nightNurse);
@@ -45,5 +53,9 @@ class DamagedEntryDeletionTest extends FacilityFixture {
     assertThatThrownBy(() -> inbox.deleteEntry(1)).hasMessageContaining("repaired as entry 2");
 
     assertThat(readEntries(dayNurse)).contains("referral");
+    inbox.deleteEntry(2);
+    inbox.deleteEntry(1);
+    network.runSessions(dayNurse, nightNurse);
+    assertThat(readEntries(nightNurse)).containsExactly("DELETED 1-1");
   }
 }

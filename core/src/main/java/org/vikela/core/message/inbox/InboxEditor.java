@@ -95,12 +95,27 @@ public final class InboxEditor {
   }
 
   /**
-   * Erases every entry of the note with {@code index}, here and, if this device is a member, on the
-   * others.
+   * Erases every entry of the note with {@code index}, here and, if this device is a member and its
+   * copy is not damaged, on the others.
    */
   public void deleteEntry(long index) {
     InboxRow row = rows.findLatest(rows.requireRow(index));
-    if (membership.isRecipient(membership.getSelf().index(), row.source().stream().destination())) {
+    boolean damaged = contents.isLost(row.entry());
+    if (rows.requireRow(index).isReplacedByRepair() && row.entry().isNote() && !damaged) {
+      throw new RequestRejectedException(
+          RequestRejectedException.Reason.CONFLICT,
+          "damaged inbox entry "
+              + index
+              + " was repaired as entry "
+              + row.index()
+              + "; delete that to erase the note");
+    }
+    int selfIndex = membership.getSelf().index();
+    int destination = row.source().stream().destination();
+    // A retried request must not share a deletion that was local.
+    boolean localOnly = damaged || row.entry().marks().deletedByFormerMember();
+    if (destination == selfIndex
+        || (membership.isRecipient(selfIndex, destination) && !localOnly)) {
       mergeMarks(row, MarkState.DELETED);
     } else if (!row.entry().erased()) {
       kernel.getTransaction().requireErasure();

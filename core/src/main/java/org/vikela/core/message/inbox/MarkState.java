@@ -16,8 +16,8 @@ import org.vikela.core.wire.FieldWriter;
  * @param retryCount how many of those acceptances lifted no quarantine; 0 from release 0.4.0
  * @param deleted whether a person deleted the entry; retention acts on each member separately
  * @param forwarderIndexes the members that marked the entry while they had a registered forwarder
- * @param deletedByFormerMember whether this device deleted the entry while it was no member; this
- *     is never shared
+ * @param deletedByFormerMember whether this device deleted the entry while it was no member, or its
+ *     copy was damaged; this is never shared
  */
 record MarkState(
     long readVersion,

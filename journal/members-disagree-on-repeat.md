@@ -8,3 +8,4 @@
 - **Cost:** about 10 bytes for each note with an idempotency key. A client must also follow `repeated_as`.
   A member that runs 0.4.0, or had both notes before her upgrade, still marks by arrival.
 - **Tests:** `FacilityRepeatTest`, `WebhookTest.repeatThatArrivedBeforeItsOriginalIsLinkedToIt`.
+  The tester's script expects a repeat on both members, but only the one who got the original first has one now.

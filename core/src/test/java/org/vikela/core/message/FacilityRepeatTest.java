@@ -2,17 +2,22 @@ package org.vikela.core.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.AttachmentList;
+import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.platform.CommitCounter;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
 
 /** Members that get the notes of one request in different orders never mark the first one. */
@@ -71,6 +76,40 @@ class FacilityRepeatTest extends FacilityFixture {
     } else {
       assertRepeatMarks(secondId, firstId, nightNurse, dayNurse);
     }
+  }
+
+  @Test
+  @ExpectedToFail(message = "the facility's only photo")
+  void deletionOfARepeatKeepsThePhotoThatItsOriginalLacks() {
+    NoteRequest request =
+        new NoteRequest(CLINIC, new byte[1], Priority.URGENT, Micros.DAY, "", "first")
+            .withAttachments(List.of(TestAttachments.createPhoto("wound.jpg", 20_000)));
+    long firstId = worker.call(services -> services.messages().send(request)).messageId();
+    discardSpareTokens(copy -> copy.getMessageId() != firstId);
+    network.runSessions(worker, carrier, dayNurse);
+    network.runFor(3 * Micros.DAY);
+    long secondId = sendReferral(firstId);
+    network.runSessions(worker, dayNurse);
+    assertThat(getMessage(dayNurse, secondId).repeatedMessageId()).isEqualTo(firstId);
+    assertThat(listAttachmentStates(dayNurse))
+        .hasSize(2)
+        .containsOnlyOnce(AttachmentState.COMPLETE);
+
+    dayNurse.call(services -> services.messages().getInbox().deleteEntry(2));
+
+    assertThat(listAttachmentStates(dayNurse))
+        .as("the facility's only photo")
+        .contains(AttachmentState.COMPLETE);
+  }
+
+  private static List<AttachmentState> listAttachmentStates(TestDevice member) {
+    return TestApp.readInbox(member).stream()
+        .map(
+            entry ->
+                member.read(services -> services.messages().getAttachments().listReceived(entry)))
+        .flatMap(attachments -> attachments.items().stream())
+        .map(AttachmentList.Item::state)
+        .toList();
   }
 
   private static void assertRepeatMarks(

@@ -45,6 +45,9 @@ public final class WithdrawalTimes {
   /** Ends a provisional cutoff, since this device may have been the first to have the entry. */
   private static final long PROVISIONAL_TIMEOUT_MICROS = 7 * Micros.DAY;
 
+  /** A replacement that reaches no device this soon may be planned, with the old handset in use. */
+  private static final long MAX_REPLACEMENT_DELAY_MICROS = 5 * Micros.MINUTE;
+
   /** Two measurements of one age differ by at most this, plus their clocks' drift. */
   private static final long AGE_TOLERANCE_MICROS = 5 * Micros.SECOND;
 
@@ -120,7 +123,10 @@ public final class WithdrawalTimes {
     if (hasRow(withdrawal)) {
       recordAge(withdrawal, age.orElse(0));
     } else {
-      saveRow(withdrawal, limitAge(age.orElse(0)), !age.isPresent());
+      saveRow(
+          withdrawal,
+          limitAge(age.orElse(0)),
+          withdrawal.getMember().revoked() && !age.isPresent());
     }
   }
 
@@ -203,18 +209,26 @@ public final class WithdrawalTimes {
     // This handset's own entry was signed before it started.
     ClockStamp enrolmentStamp =
         identity.roster().getLog().getEntry(self.version()).getSigningStamp();
-    long minimumMicros =
-        uptimeMicros + enrolmentStamp.findMicrosSince(withdrawal.getSigningStamp()).orElse(0);
+    long minimumMicros = uptimeMicros;
+    if (entry.revoked()) {
+      minimumMicros += enrolmentStamp.findMicrosSince(withdrawal.getSigningStamp()).orElse(0);
+    }
     OptionalLong age = measureAge(withdrawal, ClockStamp.UNKNOWN);
     saveRow(withdrawal, Math.max(minimumMicros, age.orElse(0)), !ownEnrolment && !age.isPresent());
     commitPending = true;
   }
 
-  /** Returns the entry's age if this device, or {@code otherStamp}, has its signer's boot id. */
+  /**
+   * Returns the entry's age if this device, or {@code otherStamp}, has its signer's boot id, unless
+   * it is a replacement older than {@link #MAX_REPLACEMENT_DELAY_MICROS}.
+   */
   private OptionalLong measureAge(RosterEntry withdrawal, ClockStamp otherStamp) {
     ClockStamp signed = withdrawal.getSigningStamp();
-    OptionalLong age = getClockStamp().findMicrosSince(signed);
-    return age.isPresent() ? age : otherStamp.findMicrosSince(signed);
+    OptionalLong ownAge = getClockStamp().findMicrosSince(signed);
+    OptionalLong age = ownAge.isPresent() ? ownAge : otherStamp.findMicrosSince(signed);
+    return withdrawal.getMember().revoked() || age.orElse(0) <= MAX_REPLACEMENT_DELAY_MICROS
+        ? age
+        : OptionalLong.empty();
   }
 
   private ClockStamp getClockStamp() {

@@ -376,6 +376,31 @@ class RevocationDateTest {
     FileFixture.assertContent(carrier, genuine);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacementKeepsATitleFromBeforeAnyDeviceHadIt(boolean pushed) {
+    authority
+        .getAuthority()
+        .replace(
+            stolen.getIdentity().getMember().enrolment(),
+            new PrivateKeys(new byte[32]).getPublicKeys());
+    network.runFor(Micros.HOUR);
+    TestFile genuine = fixture.publishFile(stolen, 100);
+    network.runSessions(stolen, carrier);
+    network.runFor(Micros.HOUR);
+
+    if (pushed) {
+      authority.pushRoster(worker);
+      network.runSessions(worker, carrier, worker);
+      assertThat(listIds(worker)).contains(genuine.id());
+    } else {
+      network.runSessions(authority.enrollDevice(FileFixture.createSettings(1_000)), carrier);
+    }
+
+    assertThat(listIds(carrier)).contains(genuine.id());
+    FileFixture.assertContent(carrier, genuine);
+  }
+
   private void setAuthorityLag(long lagMicros) {
     authority
         .getAuthority()

@@ -35,7 +35,7 @@ class VillageRenameTest {
   void correctedVillageKeepsItsIndexForAllOfItsEntries() throws IOException {
     runProgram("invite", "juma", "--village", "Maseno", "--facility", "laboratory");
     runProgram("revoke", "joy");
-    String rows = "grace,Masseno\nward,\n";
+    String rows = "grace,Masseno\njuma,Masseno\nward,\n";
 
     String output = syncVillages(rows);
 
@@ -77,6 +77,17 @@ class VillageRenameTest {
 
     assertThat(readMember("grace").villageIndex()).isPositive();
     assertThat(output.contains("reach nobody")).as(output).isEqualTo(emptiesVillage);
+  }
+
+  @Test
+  void moveLeavesAnUnlistedInvitationInItsVillage() throws IOException {
+    runProgram("invite", "juma", "--village", "Kisian");
+
+    syncVillages("amina,Ahero\n");
+
+    Invitation invitation = new Invitations(directory, Clock.systemUTC()).readInvitations().get(0);
+    assertThat(invitation.enrolment().village()).isEqualTo("Kisian");
+    assertThat(readMember("amina").villageIndex()).isEqualTo(2);
   }
 
   @Test

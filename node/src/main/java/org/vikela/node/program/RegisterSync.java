@@ -180,7 +180,8 @@ public final class RegisterSync {
 
   private void planRenames() {
     renames
-        .detectRenames(trial, register)
+        .detectRenames(
+            trial, register, invitations.listInvitations(trial, Set.of(Invitation.State.OPEN)))
         .forEach(
             (index, name) -> {
               String detail =

@@ -14,7 +14,7 @@ import org.vikela.core.identity.ProgramAuthority;
 
 /**
  * The villages that a register renames: all their working devices get one name that the roster
- * lacks, and no row states the former name.
+ * lacks, and no row or open invitation keeps the former name.
  */
 final class VillageRenames {
   private final Map<Integer, String> namesByIndex = new TreeMap<>();
@@ -23,7 +23,8 @@ final class VillageRenames {
   /**
    * Returns the new names by village index. Of two villages with one new name, the first has it.
    */
-  Map<Integer, String> detectRenames(ProgramAuthority authority, Register register) {
+  Map<Integer, String> detectRenames(
+      ProgramAuthority authority, Register register, List<Invitation> openInvitations) {
     Map<String, String> statedById = new HashMap<>();
     Set<String> statedKeys = new HashSet<>();
     for (Enrolment row : register.enrolments()) {
@@ -33,6 +34,11 @@ final class VillageRenames {
           .contains("village")) {
         statedById.put(row.deviceId(), row.village());
         statedKeys.add(Names.getComparisonKey(row.village()));
+      }
+    }
+    for (Invitation invitation : openInvitations) {
+      if (!statedById.containsKey(invitation.enrolment().deviceId())) {
+        statedKeys.add(Names.getComparisonKey(invitation.enrolment().village()));
       }
     }
     Map<Integer, List<String>> targetsByIndex =

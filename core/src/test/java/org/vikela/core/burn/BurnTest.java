@@ -244,6 +244,11 @@ class BurnTest {
     assertThat(runSeedWithoutReboot(seed)).containsKey("carrier verified");
   }
 
+  @Test
+  void seedThatOnceLeftACopyWithoutASecondReceiptPasses() {
+    assertThat(FacilityRun.runSeed(2_442)).isNotEmpty();
+  }
+
   /** In each seed an enrolled device gets no second receipt for a copy. */
   @ParameterizedTest
   @ValueSource(longs = {2_334, 2_404, 2_581})

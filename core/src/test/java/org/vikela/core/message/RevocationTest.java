@@ -266,6 +266,50 @@ class RevocationTest extends NoteFixture {
   }
 
   @Test
+  void noteCarriedInAfterARestoreIsQuarantinedForAnotherBranchsRevocation() {
+    authority.revokeDevice(thirdCarrier, destination);
+    MemoryStore snapshot = destination.getStore().takeSnapshot();
+    new TestAuthority(network).revokeDevice(sender, secondCarrier);
+    network.runSessions(secondCarrier, destination);
+    // The sender must learn of the fence, or its note is refused, but not of its revocation.
+    List<byte[]> rosterRecords = List.copyOf(destination.getCounter().getRosterRecords());
+    destination.getCounter().getRosterRecords().clear();
+    restoreAndBoot(destination, snapshot);
+    network.runSessions(destination, carrier, sender);
+    destination.getCounter().appendRosterRecords(rosterRecords);
+    destination.boot();
+    network.runFor(Micros.HOUR);
+
+    sendNote("forged");
+    network.runSessions(sender, carrier);
+    network.runSessions(carrier, destination);
+
+    assertThat(TestApp.readInbox(destination))
+        .extracting(InboxEntry::kind, InboxEntry::senderStatus)
+        .containsExactly(tuple(InboxEntry.Kind.QUARANTINED, SenderStatus.REVOKED));
+  }
+
+  @Test
+  void restoreOfStoreAndCommitNumberRepeatsTheQuarantine() {
+    authority.revokeDevice(sender);
+    network.runFor(Micros.HOUR);
+    sendNote("forged");
+    network.runSessions(sender, destination);
+    MemoryStore snapshot = destination.getStore().takeSnapshot();
+    long commitNumber = destination.getCounter().read();
+    authority.pushRoster(destination);
+    destination.getCounter().write(commitNumber);
+
+    restoreAndBoot(destination, snapshot);
+
+    boolean fenced = destination.read(services -> services.status().isFencedAtBoot());
+    assertThat(fenced).isFalse();
+    assertThat(new TestInbox(destination).listKinds()).containsExactly(InboxEntry.Kind.QUARANTINED);
+    destination.boot();
+    assertThat(new TestInbox(destination).listKinds()).containsExactly(InboxEntry.Kind.QUARANTINED);
+  }
+
+  @Test
   void retractionBeforeALateFirstPushCeasesToApply() {
     assertLatePushEndsRetraction(() -> authority.pushRoster(destination));
   }

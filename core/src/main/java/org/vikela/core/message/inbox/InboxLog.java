@@ -79,9 +79,7 @@ public final class InboxLog {
                   .wallMillis());
         });
     InboxRepair.repairDamage(transaction, rows, contents);
-    if (kernel.isFencedAtBoot()) {
-      membership.notifyRestoredRevocations();
-    }
+    membership.notifyRestoredRevocations();
     exemptions = new QuarantineExemptions(kernel, membership, this, changeLog);
   }
 

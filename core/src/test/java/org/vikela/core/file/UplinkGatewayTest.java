@@ -1,0 +1,119 @@
+package org.vikela.core.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.vikela.core.file.model.Audience;
+import org.vikela.core.file.model.FileId;
+import org.vikela.core.file.model.FileState;
+import org.vikela.core.file.model.PublishOptions;
+import org.vikela.core.kernel.DeviceSettings;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.testing.ExpectedToFail;
+import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestNetwork;
+
+/**
+ * A publisher and a gateway each have an uplink to a hub. Devices 6 to 8 are the gateway's village,
+ * and device 9 is a visitor from another.
+ */
+class UplinkGatewayTest {
+  private final TestNetwork network = new TestNetwork(10);
+  private final TestDevice publisher = network.getDevice(0);
+  private final TestDevice hub = network.getDevice(3);
+  private final TestDevice gateway = network.getDevice(6);
+  private final TestDevice resident = network.getDevice(7);
+
+  @BeforeEach
+  void connectSites() {
+    network.getRadio().startUplink(publisher, hub);
+    network.getRadio().startUplink(gateway, hub);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, false, true", "8, true, true", "9, false, false", "9, true, false"})
+  void titleCrossesForAWorkerBehindARelayOnlyIfSheIsOfTheGatewaysVillage(
+      int workerIndex, boolean assigned, boolean expectedComplete) {
+    TestDevice worker = network.getDevice(workerIndex);
+    network.getRadio().startContact(gateway, resident);
+    network.getRadio().startContact(resident, worker);
+    FileId id = publishFile(1_000);
+    network.runFor(10 * Micros.MINUTE);
+
+    if (assigned) {
+      String village = worker.getIdentity().getMember().enrolment().village();
+      publisher.call(
+          services -> services.files().assignFile(id, Audience.ofVillages(List.of(village))));
+    } else {
+      requestFile(worker, id);
+    }
+    network.runFor(2 * Micros.HOUR);
+
+    assertThat(getState(worker, id) == FileState.COMPLETE).isEqualTo(expectedComplete);
+  }
+
+  @Test
+  void visitorsRequestCrossesADirectUplink() {
+    network.getRadio().startUplink(gateway, publisher);
+
+    assertVisitorsRequestCompletes();
+  }
+
+  @Test
+  @ExpectedToFail(message = "the visitor's title")
+  void visitorsRequestCrossesAHub() {
+    assertVisitorsRequestCompletes();
+  }
+
+  @Test
+  void requestsCompleteThroughTwoSmallCaches() {
+    DeviceSettings defaults = DeviceSettings.DEFAULT;
+    for (TestDevice device : List.of(hub, gateway)) {
+      device.setSettings(
+          new DeviceSettings(
+              defaults.radio(), 32, 16, 3_500, defaults.fileScale(), defaults.policies()));
+      device.boot();
+    }
+    network.getRadio().startContact(gateway, resident);
+    List<FileId> ids = IntStream.range(1_000, 1_008).mapToObj(this::publishFile).toList();
+    network.runFor(10 * Micros.MINUTE);
+
+    ids.forEach(id -> requestFile(resident, id));
+    network.runFor(12 * Micros.HOUR);
+
+    assertThat(ids).map(id -> getState(resident, id)).containsOnly(FileState.COMPLETE);
+  }
+
+  private void assertVisitorsRequestCompletes() {
+    TestDevice visitor = network.getDevice(9);
+    network.getRadio().startContact(gateway, visitor);
+    FileId id = publishFile(1_000);
+    network.runFor(10 * Micros.MINUTE);
+
+    requestFile(visitor, id);
+    network.runFor(3 * Micros.HOUR);
+
+    assertThat(getState(visitor, id)).as("the visitor's title").isEqualTo(FileState.COMPLETE);
+  }
+
+  private FileId publishFile(int sizeBytes) {
+    return publisher.call(
+        services ->
+            TestApp.publishFile(
+                services, "lesson " + sizeBytes, new byte[sizeBytes], PublishOptions.NO_EXPIRY));
+  }
+
+  private static void requestFile(TestDevice device, FileId id) {
+    device.call(services -> services.files().requestFile(id, 7 * Micros.DAY));
+  }
+
+  private static FileState getState(TestDevice device, FileId id) {
+    return device.read(services -> services.files().findFile(id).state());
+  }
+}

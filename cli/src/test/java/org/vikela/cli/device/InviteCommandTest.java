@@ -106,6 +106,36 @@ class InviteCommandTest {
     assertThat(listFacilityVillages()).containsExactly("Kisian");
   }
 
+  @Test
+  void enrollingTheSecondMemberCreatesTheFacilityInItsInvitedVillage() throws IOException {
+    assertThat(runProgram("enroll", "joy")).isZero();
+
+    assertThat(readEnrolledVillage("ward")).isEqualTo("Maseno");
+  }
+
+  @Test
+  void enrollingTheFirstMemberCreatesTheFacilityInHerCorrectedVillage() throws IOException {
+    assertThat(runProgram("enroll", "grace", "--village", "Luanda")).isZero();
+
+    assertThat(readEnrolledVillage("ward")).isEqualTo("Luanda");
+  }
+
+  @Test
+  void newFacilityFollowsTheFirstMemberOfALaterRegister() throws IOException {
+    String register = REGISTER.replace("grace,", "mary,Mary,Luanda,ward,no\ngrace,");
+
+    assertThat(runProgram("invite", "--csv", writeRegister(register))).isZero();
+
+    assertThat(listFacilityVillages()).containsExactly("Luanda", "Luanda", "Luanda");
+    assertThat(runProgram("invite", "grace", "mary")).isZero();
+    assertThat(listFacilityVillages()).containsExactly("Luanda", "Luanda", "Luanda");
+  }
+
+  private String readEnrolledVillage(String id) throws IOException {
+    Roster roster = RosterFile.decode(Files.readAllBytes(directory.resolve("roster.bin")));
+    return roster.findMember(id).enrolment().village();
+  }
+
   private List<String> listFacilityVillages() throws IOException {
     return readInvitations().stream()
         .flatMap(invitation -> invitation.facilities().stream())

@@ -84,6 +84,11 @@ public final class Membership {
     backup.getRestoredRevocations().forEach(this::notifyRevocation);
   }
 
+  /** During a load, returns the facilities whose key rotation only the commit counter had. */
+  public List<Member> listRestoredRotations() {
+    return listMembers().stream().filter(backup::isKeyNewerThanStored).collect(Collectors.toList());
+  }
+
   /** Returns when the handset that had {@code incarnation} was withdrawn, if it was. */
   public WithdrawalTimes.@Nullable Cutoff findCutoff(int index, long incarnation) {
     RosterEntry withdrawal = roster.findFirstWithdrawal(index, Member.getGenerationOf(incarnation));
@@ -160,9 +165,7 @@ public final class Membership {
     return roster.getMembers();
   }
 
-  /**
-   * Returns the versions above {@link #getVersion} that a note file or a handshake has supplied.
-   */
+  /** Returns the versions above {@link #getVersion} from a note file or a handshake. */
   public int[] listDetachedVersions() {
     return log.listDetachedVersions().toArray();
   }
@@ -193,9 +196,7 @@ public final class Membership {
     return roster.listFacilities(deviceIndex);
   }
 
-  /**
-   * Returns the address of a new note to {@code id}: its entry, or the facility that it aliases.
-   */
+  /** Returns the address of a new note to {@code id}: its entry, or its aliased facility. */
   public @Nullable Member findDestination(String id) {
     Member named = findMember(id);
     if (named == null) {

@@ -40,6 +40,7 @@ final class RosterBackup {
   private final Map<Long, byte[]> pendingRecords = new LinkedHashMap<>();
 
   private final Set<Member> restoredRevocations = new LinkedHashSet<>();
+  private final Map<Integer, Long> storedKeyGenerations = new LinkedHashMap<>();
   private long availableBytes;
   private @Nullable GroupKey recordedKey;
 
@@ -55,6 +56,9 @@ final class RosterBackup {
 
   /** Gives the store and the counter what only the other has. */
   void reconcileEntries() {
+    log.getRoster().getMembers().stream()
+        .filter(Member::isFacility)
+        .forEach(entry -> storedKeyGenerations.put(entry.index(), getKeyGeneration(entry)));
     availableBytes = computeAvailableBytes();
     LongIntMap recordedVersions = new LongIntMap();
     Map<Long, FieldReader> cutoffRecords = new LinkedHashMap<>();
@@ -109,6 +113,16 @@ final class RosterBackup {
   /** Returns the revocations that the store lacked, or had with a later cutoff. */
   Set<Member> getRestoredRevocations() {
     return restoredRevocations;
+  }
+
+  /** Returns whether the key of {@code facility} is newer than the store's was at this load. */
+  boolean isKeyNewerThanStored(Member facility) {
+    return getKeyGeneration(facility) > storedKeyGenerations.getOrDefault(facility.index(), 0L);
+  }
+
+  private static long getKeyGeneration(Member entry) {
+    Facility facility = entry.facility();
+    return facility == null ? 0 : facility.keyGeneration();
   }
 
   /** Copies the stored {@code entry} and its present cutoff after the next commit. */

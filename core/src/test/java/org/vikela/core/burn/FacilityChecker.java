@@ -309,16 +309,14 @@ final class FacilityChecker implements NetworkObserver {
   }
 
   /**
-   * Returns whether {@code entry} is the only successor of an entry that a revocation or a restore
-   * quarantined, with equal content, of a note that a colleague has had. Deletion erases both
-   * entries.
+   * Returns whether {@code entry} is the only successor of an entry that a restore quarantined,
+   * with equal content, of a note that a colleague has had. Deletion erases both entries.
    */
   private boolean isReleasedFromQuarantine(
       InboxEntry entry, List<InboxEntry> entries, FacilityNote note) {
     return entry.acceptedFromIndex() != 0
         && note.holders.size() > 1
-        && (restoredNotes.contains(note)
-            || world.isWithdrawn(note.sender, Member.getGenerationOf(note.incarnation)))
+        && restoredNotes.contains(note)
         && (entry.message() == null
             || Arrays.equals(entry.message().content().body(), note.request.body()))
         && entries.stream()

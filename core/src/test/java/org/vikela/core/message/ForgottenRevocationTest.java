@@ -15,7 +15,10 @@ import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.platform.Table;
+import org.vikela.core.platform.WriteBatch;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestInbox;
@@ -194,6 +197,29 @@ class ForgottenRevocationTest extends FacilityFixture {
     OutboxEntry entry = TestApp.getOutboxEntry(worker, messageId);
     boolean warned = worker.read(services -> services.messages().isLossSuspected(entry));
     assertThat(warned).isTrue();
+  }
+
+  @Test
+  void backupWithoutRotationTimesRaisesNoWarningOfAnEarlierRemoval() {
+    authority.getAuthority().removeFacilityMembers(CLINIC, List.of(nightNurse.getDeviceId()));
+    authority.pushRoster(worker, dayNurse);
+    network.runFor(Micros.HOUR);
+    long messageId = sendNote("referral");
+    network.runSessions(worker, dayNurse);
+    MemoryStore snapshot = worker.getStore().takeSnapshot();
+    // Release 0.4.0 does not write this table.
+    Table rotations = new Table(54, "facility_key_rotation");
+    WriteBatch.Write deletion =
+        new WriteBatch.Write(rotations, MessageTables.encodeKey(clinic.index()), null);
+    assertThat(snapshot.get(rotations, deletion.key())).isNotNull();
+    snapshot.commit(new WriteBatch(List.of(deletion), List.of()));
+    sendNote("after the backup");
+
+    restoreAndBoot(worker, snapshot);
+
+    OutboxEntry entry = TestApp.getOutboxEntry(worker, messageId);
+    boolean warned = worker.read(services -> services.messages().isLossSuspected(entry));
+    assertThat(warned).isFalse();
   }
 
   private static boolean isRevoked(TestDevice observer, TestDevice device) {

@@ -153,6 +153,24 @@ class RestoredMemberTest extends FacilityFixture {
   }
 
   @Test
+  void secondRestoreRestartsTheGracePeriod() {
+    dayNurse.restoreDisk(backUpWithHeldBackNote());
+    fenceDevice(dayNurse);
+    MemoryStore secondBackup = dayNurse.getStore().takeSnapshot();
+    network.runSessions(worker, nightNurse, dayNurse);
+    network.runFor(10 * Micros.DAY);
+    dayNurse.restoreDisk(secondBackup);
+    dayNurse.restartProcess();
+    network.runFor(Micros.DAY);
+
+    network.runSessions(nightNurse, dayNurse);
+    network.runFor(10 * Micros.DAY);
+
+    assertThat(listKinds(dayNurse))
+        .containsExactly(InboxEntry.Kind.MESSAGE, InboxEntry.Kind.MESSAGE);
+  }
+
+  @Test
   void restoredNoteSurvivesARestartAndASecondRestore() {
     restoreWithHeldBackNote();
     dayNurse.boot();

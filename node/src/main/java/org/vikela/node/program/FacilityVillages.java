@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Enrolment;
 
 /**
@@ -13,39 +14,61 @@ import org.vikela.core.identity.Enrolment;
  * those invitations, when any of them is corrected, renewed or cancelled.
  */
 final class FacilityVillages {
-  private final Map<String, String> firstMemberIdsByFacility = new HashMap<>();
+  private final Map<String, Enrolment> storedFirstMembers;
 
   FacilityVillages(Collection<Invitation> stored) {
-    findFirstMembers(stored, FacilityVillages::isResident)
-        .forEach((id, member) -> firstMemberIdsByFacility.put(id, member.deviceId()));
+    storedFirstMembers = findFirstMembers(stored, FacilityVillages::isResident);
   }
 
-  /** A facility follows its stored first member, or else a resident member, or else any member. */
+  /** Returns the invited village of a facility, unless its first member is in {@code memberIds}. */
+  @Nullable String findInvitedVillage(String facilityId, List<String> memberIds) {
+    Enrolment first = storedFirstMembers.get(facilityId);
+    return first == null || memberIds.contains(first.deviceId()) ? null : first.village();
+  }
+
+  /**
+   * A facility follows its stored first member, or else a resident member, or else any member. A
+   * register that lists the stored first member may state another village for it.
+   */
   List<Invitation> updateVillages(Collection<Invitation> edited) {
     Map<String, Enrolment> firstMembers = findFirstMembers(edited, (member, facility) -> true);
     firstMembers.putAll(findFirstMembers(edited, FacilityVillages::isResident));
     firstMembers.putAll(findFirstMembers(edited, this::wasFirstMember));
+    Map<String, String> villages = new HashMap<>();
+    firstMembers.forEach((id, member) -> villages.put(id, member.village()));
+    for (Invitation invitation : edited) {
+      invitation.facilities().stream()
+          .filter(facility -> isVillageRestated(invitation.enrolment(), facility))
+          .forEach(facility -> villages.put(facility.deviceId(), facility.village()));
+    }
     return edited.stream()
         .map(
             invitation ->
                 invitation.withDetails(
                     invitation.enrolment(),
                     invitation.facilities().stream()
-                        .map(facility -> updateVillage(facility, firstMembers))
+                        .map(facility -> updateVillage(facility, villages))
                         .toList()))
         .toList();
   }
 
-  private boolean wasFirstMember(Enrolment member, Enrolment facility) {
-    return member.deviceId().equals(firstMemberIdsByFacility.get(facility.deviceId()));
+  boolean wasFirstMember(Enrolment member, Enrolment facility) {
+    Enrolment first = storedFirstMembers.get(facility.deviceId());
+    return first != null && first.deviceId().equals(member.deviceId());
+  }
+
+  private boolean isVillageRestated(Enrolment member, Enrolment facility) {
+    return wasFirstMember(member, facility)
+        && !isResident(
+            Objects.requireNonNull(storedFirstMembers.get(facility.deviceId())), facility);
   }
 
   private static boolean isResident(Enrolment member, Enrolment facility) {
     return member.village().equals(facility.village());
   }
 
-  private static Enrolment updateVillage(Enrolment facility, Map<String, Enrolment> firstMembers) {
-    String village = Objects.requireNonNull(firstMembers.get(facility.deviceId())).village();
+  private static Enrolment updateVillage(Enrolment facility, Map<String, String> villages) {
+    String village = Objects.requireNonNull(villages.get(facility.deviceId()));
     return new Enrolment(facility.deviceId(), facility.name(), village, false);
   }
 

@@ -203,8 +203,12 @@ public final class ProgramDirectory implements Closeable {
       handsets.add(new Handset(member, new DataDirectory(path)));
       items.add(new HandsetStaging.Item(name, enrolment.deviceId(), seed));
     }
+    FacilityVillages villages =
+        new FacilityVillages(new Invitations(directory, Clock.systemUTC()).readInvitations());
     memberIdsByFacility.forEach(
-        (id, memberIds) -> Facilities.joinFacility(authority, id, null, memberIds));
+        (id, memberIds) ->
+            Facilities.joinFacility(
+                authority, id, villages.findInvitedVillage(id, memberIds), memberIds));
     byte[] roster = authority.encodeRoster();
     try {
       staging.writeDirectories(items, roster);

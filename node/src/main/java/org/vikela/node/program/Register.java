@@ -41,6 +41,7 @@ public record Register(
     enrolments.forEach(enrolment -> enrolmentsById.put(enrolment.deviceId(), enrolment));
     Map<String, List<String>> memberIds = new LinkedHashMap<>();
     memberIdsByFacility.forEach((id, ids) -> memberIds.put(id, new ArrayList<>(ids)));
+    FacilityVillages villages = new FacilityVillages(invitations);
     for (Invitation invitation : invitations) {
       String id = invitation.enrolment().deviceId();
       Enrolment listed = enrolmentsById.get(id);
@@ -54,7 +55,9 @@ public record Register(
       }
       if (!statedFacilities.containsKey(id) && (columns == null || !listsAllMemberships)) {
         for (Enrolment facility : invitation.facilities()) {
-          memberIds.computeIfAbsent(facility.deviceId(), key -> new ArrayList<>()).add(id);
+          List<String> ids =
+              memberIds.computeIfAbsent(facility.deviceId(), key -> new ArrayList<>());
+          ids.add(villages.wasFirstMember(listed, facility) ? 0 : ids.size(), id);
         }
       }
     }

@@ -61,8 +61,7 @@ final class HeldBackNotes {
       boolean forFacility = stream.destination() != membership.getSelf().index();
       if (kernel.isFencedAtBoot() && forFacility && !damaged && restored.hasRoom()) {
         removeNote(note);
-        restored.addNote(
-            note.withAge(note.getAge(kernel.getClock()), kernel.getClock().getAgeMicros()));
+        restored.addNote(note, kernel.getClock());
       } else if (kernel.isFencedAtBoot()) {
         discardNote(note);
         Member sender = Correspondents.describeMember(membership, stream.sender());

@@ -165,7 +165,6 @@ public final class InboxEditor {
       if (row != null
           && row.entry().isNote()
           && row.successorIndex() == 0
-          && !row.entry().isBeforeRevocation()
           && row.entry().marks().countQuarantineAcceptances() == 0
           && (row.origin().wallMillis() > revokedMillis || isYoungerThanCutoff(row))
           && Member.getGenerationOf(row.source().stream().senderIncarnation())
@@ -183,17 +182,6 @@ public final class InboxEditor {
           recordOtherRetractions(handset.index(), retractedId);
         }
       }
-    }
-  }
-
-  /** Records that a colleague had entry {@code index} before its handset's revocation. */
-  void exemptFromQuarantine(long index) {
-    InboxRow row = rows.requireRow(index);
-    InboxReplica entry = row.entry().withArrivalBeforeRevocation();
-    if (entry.isQuarantined()) {
-      appendSuccessor(row, entry);
-    } else {
-      rows.updateRow(row, entry, row.successorIndex());
     }
   }
 

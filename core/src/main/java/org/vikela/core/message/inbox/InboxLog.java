@@ -43,7 +43,6 @@ public final class InboxLog {
   private final RestoredNotes restored;
   private final InboxView view;
   private final InboxEditor editor;
-  private final QuarantineExemptions exemptions;
   private final Forwarders forwarders;
   private final FacilityNotes facilityNotes;
   private final CancelledNotes cancelledNotes;
@@ -80,7 +79,6 @@ public final class InboxLog {
         });
     InboxRepair.repairDamage(transaction, rows, contents);
     membership.notifyRestoredRevocations();
-    exemptions = new QuarantineExemptions(kernel, membership, this, changeLog);
   }
 
   InboxContents getContents() {
@@ -236,7 +234,6 @@ public final class InboxLog {
           && !mayBeRevoked(replica.source().stream())) {
         editor.appendSuccessor(latest, latest.entry());
       }
-      exemptions.mergeEntry(replica);
     }
   }
 

@@ -73,8 +73,7 @@ record InboxRow(
 
   /** Returns whether this note has a successor that a repair appended. It stays damaged. */
   boolean isReplacedByRepair() {
-    boolean exempted =
-        entry.isQuarantinedByRestore() || (entry.isQuarantined() && entry.isBeforeRevocation());
+    boolean exempted = entry.isQuarantinedByRestore();
     return entry.isNote()
         && successorIndex != 0
         && (listedAsDamaged || (entry.marks().acceptCount() == 0 && !exempted));

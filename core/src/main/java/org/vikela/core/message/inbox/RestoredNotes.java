@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.vikela.core.kernel.DamagedItem;
+import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.LostRows;
 import org.vikela.core.kernel.Transaction;
@@ -35,6 +36,8 @@ final class RestoredNotes {
         removeNote(note.encodeKey());
         lostRows.reportItem(
             DamagedItem.Kind.HELD_BACK_NOTE, MessageIds.format(note.messageId()), false);
+      } else if (kernel.isFencedAtBoot()) {
+        addNote(note, kernel.getClock());
       }
     }
   }
@@ -56,10 +59,11 @@ final class RestoredNotes {
     return new ArrayList<>(notes.values());
   }
 
-  /** Adds {@code note}, whose content is saved, and whose {@code arrivedMicros} is the fence. */
-  void addNote(ArrivedNote note) {
-    notes.put(createKey(note.encodeKey()), note);
-    transaction.put(MessageTables.HELD_BACK, note.encodeKey(), note.encodeAsRestored());
+  /** Adds {@code note}, whose content is saved, with this fence as its {@code arrivedMicros}. */
+  void addNote(ArrivedNote note, DeviceClock clock) {
+    ArrivedNote stamped = note.withAge(note.getAge(clock), clock.getAgeMicros());
+    notes.put(createKey(note.encodeKey()), stamped);
+    transaction.put(MessageTables.HELD_BACK, note.encodeKey(), stamped.encodeAsRestored());
   }
 
   /** Removes the note with {@code key}, but not its content. Returns false if there is none. */

@@ -69,7 +69,7 @@ public final class ResetNotices implements Topic {
     if (kernel.isFencedAtBoot()) {
       addNotice(incarnations.getOwnAnnouncement(), membership.getSelf());
       // A rotation that this load has restored from the commit counter calls no listener.
-      membership.listMembers().stream().filter(Member::isFacility).forEach(this::warnOfRotation);
+      membership.listRestoredRotations().forEach(this::warnOfRotation);
     }
   }
 

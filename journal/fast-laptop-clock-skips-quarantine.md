@@ -11,4 +11,4 @@ Another tester saw such a member exempt the note on her colleague too.
 **Cost.** None. A retraction stays in force if such a clinic has rebooted since its arrival: one from before the
 revocation has the same readings if the clinic's clock stood still while it was off.
 
-**Test.** `LateQuarantineTest`.
+**Test.** `LateQuarantineTest`; its `laterRetractionCeasesToApplyAfterAReboot` is expected to fail.

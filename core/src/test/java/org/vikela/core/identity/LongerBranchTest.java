@@ -3,6 +3,7 @@ package org.vikela.core.identity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.Services;
@@ -72,6 +73,76 @@ class LongerBranchTest {
     assertThat(TestApp.readTexts(worker)).as("inbox of the new handset").containsExactly("result");
     assertThat(worker.read(Services::membership).isWithdrawn()).isFalse();
     assertThat(office.read(Services::membership).findMember(worker.getIndex()).revoked()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revocationOfTheOldHandsetAppliesToItsReplacement(boolean reboots) {
+    original.replaceHandset(worker);
+    network.runSessions(worker, clinic);
+    signer.setSettings(new ProgramSettings(1_000_000));
+    signer.revoke(worker.getDeviceId());
+
+    spreadRestoredRoster(reboots);
+
+    assertThat(clinic.read(Services::membership).findMember(worker.getIndex()).revoked()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void highestVersionOfAnIndexIsInForce(boolean reboots) {
+    original
+        .getAuthority()
+        .enroll(createEnrolment("mercy"), new PrivateKeys(new byte[32]).getPublicKeys());
+    original.pushRoster(clinic);
+    signer.setSettings(new ProgramSettings(1_000_000));
+    TestDevice newcomer = restored.enrollDevice(DeviceSettings.DEFAULT);
+
+    spreadRestoredRoster(reboots);
+
+    assertThat(clinic.read(Services::membership).findMember(newcomer.getIndex()))
+        .isEqualTo(newcomer.getIdentity().getMember());
+  }
+
+  @Test
+  @ExpectedToFail(message = "new handset is revoked")
+  void earlierReplacementsOfAnotherBranchWithdrawNoNewHandset() {
+    Enrolment enrolment = worker.getIdentity().getMember().enrolment();
+    for (byte generation = 1; generation <= 2; generation++) {
+      byte[] seed = new byte[32];
+      seed[0] = generation;
+      original.getAuthority().replace(enrolment, new PrivateKeys(seed).getPublicKeys());
+      signer.setSettings(new ProgramSettings(generation * 1_000_000L));
+    }
+    original.pushRoster(office);
+    restored.replaceHandset(worker);
+    restored.pushRoster(clinic);
+
+    network.runSessions(office, clinic, office, clinic);
+
+    assertThat(clinic.read(Services::membership).findMember(worker.getIndex()).revoked())
+        .as("new handset is revoked")
+        .isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(message = "inbox of the second replacement")
+  void repeatedReplacementGetsItsNotes() {
+    original.replaceHandset(worker);
+    network.runSessions(worker, clinic);
+    TestApp.sendNote(clinic, worker, "first");
+    network.runSessions(clinic, worker);
+    signer.setSettings(new ProgramSettings(1_000_000));
+    PrivateKeys keys = new PrivateKeys(new byte[32]);
+    signer.replace(worker.getIdentity().getMember().enrolment(), keys.getPublicKeys());
+    worker.replaceHandset(new Identity(signer.getRoster(), worker.getIndex(), keys));
+    worker.boot();
+    spreadRestoredRoster(false);
+
+    TestApp.sendNote(clinic, worker, "second");
+    network.runSessions(clinic, worker);
+
+    assertThat(TestApp.readTexts(worker)).as("inbox of the second replacement").contains("second");
   }
 
   private void spreadRestoredRoster(boolean reboots) {

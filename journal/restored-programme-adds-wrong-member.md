@@ -1,0 +1,9 @@
+# A worker who was never a member read a facility's referrals
+
+**Found by** a tester. A restored programme had added another worker to the facility.
+
+**Cause.** Both branches gave out one index, and a facility names its members by index.
+
+**Open** once [the roster has forked](restored-roster-reattributes-referrals.md).
+
+**Test.** `LongerBranchTest.otherDeviceAtTheSameIndexTakesOverNothing`, expected to fail.

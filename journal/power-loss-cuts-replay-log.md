@@ -9,7 +9,8 @@ as in [resumed-clock-hides-erased-notes](resumed-clock-hides-erased-notes.md).
 **Fix.** The replayer syncs the log before it sends a batch of steps to a host. Concurrent batches share a sync.
 
 **Cost.** Up to one sync for each batch. One day of `tiny` at `--speed max` took 38 s against 44 s before, in one run each on a
-busy machine whose disk syncs in 0.2 ms. A slower disk will show the cost; that and larger scenarios are not measured.
+busy machine whose disk syncs in 0.2 ms. A tester's one concurrent pair of replays took 128 s against 65 s, with the cause not isolated.
+Slower disks and larger scenarios are not measured.
 
 **Open.** A full disk still ends the log, and a restart before it has space again then has both effects. Refusing the steps
 meanwhile would switch the devices off, so a replay could no longer test them on a full disk.

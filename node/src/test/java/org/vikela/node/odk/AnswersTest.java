@@ -85,7 +85,7 @@ class AnswersTest {
             .getBytes(UTF_8));
 
     assertThat(readLines(clinic, "/v1/messages/" + sendXml(clinic, SUBMISSION) + "/answers"))
-        .startsWith("By which means?: On foot");
+        .startsWith("By which means? (transport): On foot");
   }
 
   @Test

@@ -114,8 +114,14 @@ record AnswerFormatter(Element root, FormLabels labels, String language) {
 
   private Optional<String> findLabel(Control control, Element context, String contextPath) {
     Optional<String> label = labels.findText(control.label, language);
-    return (label.isPresent() ? label : labels.findText(control.hint, language))
-        .map(text -> insertOutputs(text, context, contextPath));
+    if (!label.isPresent()) {
+      // Several questions can have one hint, such as "Choose one".
+      label =
+          labels
+              .findText(control.hint, language)
+              .map(hint -> hint + " (" + context.getLocalName() + ")");
+    }
+    return label.map(text -> insertOutputs(text, context, contextPath));
   }
 
   private String formatValue(Control control, String rawValue) {

@@ -154,6 +154,9 @@ public final class PublishCommand extends ClientCommand {
     if (renamed && !keptNames.isEmpty()) {
       throw new IllegalArgumentException(
           "nothing was published: " + message + ", and --name without --replaces only that name");
+    } else if (!renamed && !names.isEmpty() && Files.exists(file) && !Files.isRegularFile(file)) {
+      throw new IllegalArgumentException(
+          "nothing was published: replacing several names needs a regular file, not " + file);
     }
     JsonNode published = uploadFile(client, file, parameters.put("replaces", title.sha256()));
     parameters.remove(List.of("course", "language"));

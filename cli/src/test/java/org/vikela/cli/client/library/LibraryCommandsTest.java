@@ -36,6 +36,18 @@ class LibraryCommandsTest {
   private final StringWriter output = new StringWriter();
 
   @Test
+  void replacingSeveralNamesNeedsARegularFile() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    clinic.publishFile("a.pdf", new byte[1]);
+    String path = clinic.publishFile("b.pdf", new byte[1]);
+    String option = "--replaces=" + clinic.callApi("GET", path).getField("sha256");
+
+    assertThat(runCommand("clinic", "publish", "/dev/null", "--name=a.pdf", option)).isEqualTo(2);
+
+    assertThat(output.toString()).contains("nothing was published", "regular file");
+  }
+
+  @Test
   void nameOfAnEndedTitleIsNotReportedAsUnknown() throws Exception {
     TestNode clinic = program.startNode("clinic");
     clinic.client().deleteResource(clinic.publishFile("dosage.pdf", new byte[1]));

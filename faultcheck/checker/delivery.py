@@ -26,14 +26,19 @@ def find_wrong_notes(record):
                 yield note, entry, item
 
 
-def is_successor(first, second):
-    """Returns whether `second` ends the quarantine of `first`."""
-    item = first.get_item(second.latest)
+def is_successor(record, first, second):
+    """Returns whether a colleague's copy lets `second` end the initial quarantine of `first`."""
+    item, message_id = first.get_item(second.latest), second.first["message_id"]
+    kinds = {("quarantined", "message"), ("quarantined", "deleted"), ("deleted", "deleted")}
     return (
-        item.get("kind") in ("quarantined", "deleted")
-        and item["message_id"] == second.first["message_id"]
+        (item.get("kind"), second.first["kind"]) in kinds
+        and (first.node, item["message_id"]) == (second.node, message_id)
         and item["index"] == second.first.get("accepted_from")
-        and (first.first["kind"] == "deleted" or bool(first.list_versions(kind="quarantined")))
+        and not first.list_versions(kind="message")
+        and any(
+            other.node != second.node and other.earliest < second.latest
+            for other in record.showings[message_id]
+        )
     )
 
 
@@ -42,7 +47,9 @@ def find_duplicates(record):
     for entries in record.showings.values():
         for first, second in combinations(entries, 2):
             if first.first["destination"] == record.facility:
-                is_allowed = not first.get_item(second.latest) or is_successor(first, second)
+                is_allowed = not first.get_item(second.latest) or is_successor(
+                    record, first, second
+                )
             else:
                 is_allowed = record.is_rolled_back(first.node, first.latest, second)
             if first.node == second.node and not is_allowed:
@@ -57,7 +64,7 @@ def find_unmarked_repeats(record):
             previous = previous_entries.get((entry.node, entry.first["digest"]))
             previous_entries[entry.node, entry.first["digest"]] = entry
             other = previous.get_item(entry.latest) if previous else {}
-            if not other or is_successor(previous, entry):
+            if not other or is_successor(record, previous, entry):
                 continue
             # A repeat that arrives first has no mark, but its original names it.
             is_linked = other["index"] in entry.first.get("repeated_as", [])

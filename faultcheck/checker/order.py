@@ -4,6 +4,7 @@ import functools
 from collections import defaultdict
 from itertools import pairwise
 
+from .delivery import is_successor
 from .record import may_have_expired
 
 
@@ -129,7 +130,10 @@ def find_unmarked_reordering(record):
                     item["kind"] == "message"
                     and not is_marked
                     # A successor takes the order of its quarantined entry; see find_duplicates.
-                    and "accepted_from" not in item
+                    and not any(
+                        is_successor(record, first, late_entry)
+                        for first in record.list_showings(earlier)
+                    )
                     and is_listed_before(entry, late_entry)
                 ):
                     yield entry, late_entry

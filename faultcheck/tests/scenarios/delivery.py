@@ -51,12 +51,24 @@ def show_original_after_repeat(sample, repeat_indexes):
     sample.show_note("m1", "1", repeated_as=repeat_indexes)
 
 
-@check_rule(delivery.find_duplicates, ("quarantined", 1), ("quarantined", 3), ("message", 1))
+@check_rule(
+    delivery.find_duplicates,
+    {},
+    {"index": 9},
+    {"kinds": ["message"]},
+    {"kinds": ["message", "quarantined"]},
+    {"kinds": ["deleted"]},
+    {"successor_kind": "quarantined"},
+    {"colleagues": []},
+)
 def show_successor(sample, values):
-    kind, index = values
     sample.send_note("1", "ward")
-    sample.show_note("m1", "1", kind)
-    sample.show_note("m1", "1", accepted_from=index)
+    for kind in values.get("kinds", ["quarantined"]):
+        sample.show_note("m1", "1", kind, index=1)
+    for colleague in values.get("colleagues", ["m2"]):
+        sample.show_note(colleague, "1")
+    kind = values.get("successor_kind", "message")
+    sample.show_note("m1", "1", kind, index=2, accepted_from=values.get("index", 1))
 
 
 @check_rule(delivery.find_unmarked_repeats, {"repeat_of": "1"}, {})

@@ -10,8 +10,12 @@ import org.junit.jupiter.api.Test;
 import org.vikela.core.file.FileFixture.TestFile;
 import org.vikela.core.file.model.Alert;
 import org.vikela.core.file.model.Audience;
+import org.vikela.core.file.model.FileInfo;
+import org.vikela.core.file.model.FileState;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.testing.ExpectedToFail;
+import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
 
@@ -59,6 +63,24 @@ class WithdrawalNoticeTest {
     network.runSessions(publisher, worker);
 
     assertThat(listUnopened()).extracting("reason").containsExactly("Overdose");
+  }
+
+  @Test
+  @ExpectedToFail(message = "notices on the replacement handset")
+  void replacementHandsetGetsTheNoticeForATitleOfItsPredecessor() {
+    TestFile chart = fixture.publishFile(publisher, 100, "chart.pdf");
+    network.runSessions(publisher, worker);
+    assertThat(listFileStates()).containsExactly(FileState.COMPLETE);
+    TestAuthority authority = new TestAuthority(network);
+    authority.replaceHandset(worker);
+
+    withdrawTitle(chart);
+
+    assertThat(listFileStates()).containsExactly(FileState.WITHDRAWN);
+    assertThat(listUnopened())
+        .as("notices on the replacement handset")
+        .extracting("text")
+        .containsExactly("chart.pdf");
   }
 
   @Test
@@ -116,6 +138,12 @@ class WithdrawalNoticeTest {
   private void openAlerts() {
     listUnopened()
         .forEach(alert -> callFiles(worker, files -> files.getAlerts().markOpened(alert.id())));
+  }
+
+  private List<FileState> listFileStates() {
+    return worker.read(services -> services.files().listPublications()).stream()
+        .map(FileInfo::state)
+        .toList();
   }
 
   private List<Alert> listUnopened() {

@@ -28,8 +28,11 @@ function showFormDialog(heading, fields, submitButton, onSubmit) {
   const fieldset = createElement('fieldset.stack', createElement('h2', heading), ...fields, alert,
     createGroup(createButton('button', translate('action.cancel'), () => closeDialog()), submitButton));
   const form = createElement('form', fieldset);
+  let attemptCount = 0;
   form.addEventListener('submit', async (event) => {
     event.preventDefault();
+    attemptCount += 1;
+    const attemptNumber = attemptCount;
     fieldset.disabled = true;
     try {
       await onSubmit();
@@ -38,7 +41,7 @@ function showFormDialog(heading, fields, submitButton, onSubmit) {
     } catch (error) {
       // Only the device's own words name the defect of a form.
       showText(alert, joinParts(error.message, error.request?.response?.detail));
-      reopenDialog(heading, form);
+      reopenDialog(heading, form, () => attemptNumber === attemptCount);
     }
     fieldset.disabled = false;
     requestRefresh();

@@ -5,6 +5,8 @@ import { createElement, setAttributes } from './dom.js';
 const CONFIRMED = 'confirmed';
 const UNLOCK_POLL_MS = 500;
 
+const isAccessDenied = () => document.body.classList.contains('no-access');
+
 export function closeDialog(result = '') {
   Array.from(document.querySelectorAll('dialog[open]')).pop()?.close(result);
 }
@@ -20,13 +22,20 @@ export function showDialog(selector, label, ...children) {
   }));
 }
 
-/** Shows `content` again if the lock or a navigation has closed its dialog. A locked app shows it once it is unlocked. */
-export function reopenDialog(label, content) {
-  if (document.body.classList.contains('no-access')) {
-    setTimeout(() => reopenDialog(label, content), UNLOCK_POLL_MS);
-  } else if (!content.isConnected) {
+/**
+ * Shows `content` again if the lock or a navigation has closed its dialog, and after each later lock, while `isCurrent`
+ * returns true. A locked app shows it once it is unlocked.
+ */
+export function reopenDialog(label, content, isCurrent = () => true) {
+  const scheduleReopen = () => setTimeout(() => isCurrent() && reopenDialog(label, content, isCurrent), UNLOCK_POLL_MS);
+  if (isAccessDenied()) {
+    scheduleReopen();
+    return;
+  }
+  if (!content.isConnected) {
     showDialog('dialog', label, content);
   }
+  content.closest('dialog').addEventListener('close', () => isAccessDenied() && scheduleReopen());
 }
 
 /** Resolves with whether the user chose `actionLabel`. The other button has the focus. */

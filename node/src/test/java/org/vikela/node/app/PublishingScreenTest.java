@@ -54,6 +54,30 @@ class PublishingScreenTest {
   }
 
   @Test
+  void undismissedImportOutcomeIsShownAgainAfterALock() throws Exception {
+    browser.openApp(clinic, "library");
+    chooseFile("#library-import", "card.titles");
+    browser.waitForCount("dialog[open] #import-result .danger", 1);
+
+    lockAndUnlock();
+
+    browser.waitForCount("dialog[open] #import-result .danger", 1);
+  }
+
+  @Test
+  void undismissedRefusalIsShownAgainAfterALock() throws Exception {
+    clinic.client().deleteResource(clinic.publishFile("chart.pdf", new byte[2]));
+    browser.openApp(clinic, "library");
+    chooseFile("#library-publish", "chart.pdf");
+    browser.clickElement("#title-publish");
+    browser.waitForText("dialog[open] #title-error", "withdrawn");
+
+    lockAndUnlock();
+
+    browser.waitForText("dialog[open] #title-error", "withdrawn");
+  }
+
+  @Test
   void replaceLeavesTheEqualMediaFileOfAnotherForm() throws Exception {
     clinic.publishFile("adult-media/choices.csv", new byte[1]);
     clinic.publishFile("child-media/choices.csv", new byte[1]);

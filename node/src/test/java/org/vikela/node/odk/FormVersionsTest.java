@@ -38,10 +38,7 @@ class FormVersionsTest {
   @ValueSource(strings = {"a", "b"})
   void formWithTwoNamesGetsTheMediaThatWereCorrectedUnderEither(String stem) throws Exception {
     TestNode clinic = program.startNode("clinic");
-    clinic.publishFile("a-media/itemsets.csv", new byte[10]);
-    clinic.publishFile("b-media/itemsets.csv", new byte[10]);
-    clinic.publishFile("a.xml", createForm("Referral", 1, EXTERNAL_SELECT));
-    String formPath = clinic.publishFile("b.xml", createForm("Referral", 1, EXTERNAL_SELECT));
+    String formPath = publishFormWithTwoNames(clinic);
 
     String mediaPath = clinic.publishFile(stem + "-media/itemsets.csv", new byte[20]);
 
@@ -49,6 +46,33 @@ class FormVersionsTest {
     String manifestPath = formPath.replace("/v1/files", "/forms") + "/manifest";
     assertThat(Reply.sendGet(clinic.node().getOdkUrl() + manifestPath).getText())
         .contains(clinic.callApi("GET", mediaPath).getField("sha256"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, 10", "a, 30", "b, 30"})
+  void withdrawnCorrectionUnlistsAFormWithTwoNamesUntilTheNextOne(String stem, int sizeBytes)
+      throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    publishFormWithTwoNames(clinic);
+
+    clinic.client().deleteResource(clinic.publishFile("a-media/itemsets.csv", new byte[20]));
+
+    assertThat(listForms(clinic)).doesNotContain("Referral");
+    clinic.publishFile(stem + "-media/itemsets.csv", new byte[sizeBytes]);
+    assertThat(listForms(clinic)).contains("<name>Referral</name>");
+  }
+
+  @Test
+  void formIsFlaggedIfOnlyItsWithdrawnNameHasTheCorrectedMedia() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    String formPath = publishFormWithTwoNames(clinic);
+    clinic.publishFile("a-media/itemsets.csv", new byte[20]);
+
+    clinic.client().deleteResource(formPath + "?name=a.xml");
+
+    assertThat(listForms(clinic)).contains("Referral (conflicting versions)");
+    clinic.publishFile("b-media/itemsets.csv", new byte[20]);
+    assertThat(listForms(clinic)).contains("<name>Referral</name>");
   }
 
   @Test
@@ -314,5 +338,12 @@ class FormVersionsTest {
 
   private static String listForms(TestNode node) throws Exception {
     return Reply.sendGet(node.node().getOdkUrl() + "/formList").getText();
+  }
+
+  private static String publishFormWithTwoNames(TestNode clinic) throws Exception {
+    clinic.publishFile("a-media/itemsets.csv", new byte[10]);
+    clinic.publishFile("b-media/itemsets.csv", new byte[10]);
+    clinic.publishFile("a.xml", createForm("Referral", 1, EXTERNAL_SELECT));
+    return clinic.publishFile("b.xml", createForm("Referral", 1, EXTERNAL_SELECT));
   }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.vikela.core.file.model.FileId;
+import org.vikela.core.file.model.FileNames;
 import org.vikela.runtime.odk.FormCatalog.Form;
 
 /** Chooses among the listings of one form file, each of which has its own media. */
@@ -17,7 +18,9 @@ final class FormListings {
   static List<Form> selectForms(List<Form> forms, List<NamedFile> files) {
     Map<FileId, List<Form>> formsById = new LinkedHashMap<>();
     for (Form form : forms) {
-      formsById.computeIfAbsent(form.file().info().id(), id -> new ArrayList<>()).add(form);
+      if (!hasWithdrawnCorrection(form, files)) {
+        formsById.computeIfAbsent(form.file().info().id(), id -> new ArrayList<>()).add(form);
+      }
     }
     return formsById.values().stream()
         .map(candidates -> selectForm(candidates, files))
@@ -40,20 +43,64 @@ final class FormListings {
         selected.definition(),
         selected.file(),
         selected.mediaByName(),
-        remaining.stream().anyMatch(other -> hasDifferentMedia(selected, other)));
+        remaining.stream().anyMatch(other -> hasDifferentMedia(selected, other))
+            || hasUnusedCorrection(selected, candidates, files));
+  }
+
+  /**
+   * Returns whether required media of {@code form} were replaced under another live name by a
+   * version that is now withdrawn.
+   */
+  private static boolean hasWithdrawnCorrection(Form form, List<NamedFile> files) {
+    return listOtherNames(form, files)
+        .filter(NamedFile::isLive)
+        .flatMap(
+            other ->
+                listReplacedNames(other, form, files).filter(name -> !hasMedia(other, name, files)))
+        .anyMatch(form.definition()::mayUseMedia);
+  }
+
+  /** Returns whether a name outside {@code candidates} has a correction for {@code form}. */
+  private static boolean hasUnusedCorrection(
+      Form form, List<Form> candidates, List<NamedFile> files) {
+    return listOtherNames(form, files)
+        // The new media of a replaced name belong to the next version of the form.
+        .filter(other -> other.listing().replacedBy() == null)
+        .filter(other -> candidates.stream().map(Form::file).noneMatch(other::equals))
+        .anyMatch(
+            other ->
+                listReplacedNames(other, form, files)
+                    .anyMatch(name -> hasMedia(other, name, files)));
+  }
+
+  private static boolean hasMedia(NamedFile form, String mediaName, List<NamedFile> files) {
+    return form.findMedia(files).containsKey(FileNames.toKey(mediaName));
+  }
+
+  private static Stream<NamedFile> listOtherNames(Form form, List<NamedFile> files) {
+    return files.stream()
+        .filter(file -> file.info().id().equals(form.file().info().id()))
+        .filter(file -> file.mayBeForm() && !file.equals(form.file()));
   }
 
   /** Returns whether a media file of {@code form} is a replaced version of one of {@code newer}. */
   private static boolean hasReplacedMedia(Form newer, Form form, List<NamedFile> files) {
-    String prefix = FormNames.getMediaPrefix(newer.file().listing().name());
+    return listReplacedNames(newer.file(), form, files).findAny().isPresent();
+  }
+
+  /** Returns the media names of {@code form} whose content was replaced under {@code other}. */
+  private static Stream<String> listReplacedNames(
+      NamedFile other, Form form, List<NamedFile> files) {
+    String prefix = FormNames.getMediaPrefix(other.listing().name());
     return form.mediaByName().entrySet().stream()
-        .anyMatch(
+        .filter(
             media ->
-                listReplacedFiles(files, newer.file().listing().publisher())
+                listReplacedFiles(files, other.listing().publisher())
                     .anyMatch(
                         file ->
                             file.info().id().equals(media.getValue().info().id())
-                                && file.hasName(prefix + media.getKey())));
+                                && file.hasName(prefix + media.getKey())))
+        .map(Map.Entry::getKey);
   }
 
   private static Stream<NamedFile> listReplacedFiles(List<NamedFile> files, String publisher) {

@@ -4,6 +4,6 @@
   colleague lost the intact referral.
 - **Cause:** The entry is the note's own row, so its deletion was shared, and also covered a repaired successor.
 - **Fix:** The deletion is local, like a former member's, also when it is retried. After a repair as a new entry it gets 409.
-- **Cost:** That member does not get the note back, and her tombstone can count towards a second receipt. A member who
+- **Cost:** That member does not get the note back. A member who
   rejoins cannot share a deletion from her absence by repeating it.
 - **Test:** `DamagedEntryDeletionTest`.

@@ -160,7 +160,10 @@ public final class SharedEntries implements SharedItems {
 
   private void recordReplication(InboxReplica entry) {
     FacilityNotes.Note note = notes.findNote(entry.messageId());
-    if (note == null || note.replicated()) {
+    // The tombstone of a local deletion is no second copy of a note that colleagues still need.
+    if (note == null
+        || note.replicated()
+        || (!entry.marks().deleted() && isDeletedOnlyLocally(log.exportEntry(note.index())))) {
       return;
     }
     notes.markReplicated(entry.messageId(), note);
@@ -191,8 +194,10 @@ public final class SharedEntries implements SharedItems {
   private @Nullable InboxReplica findEntry(byte[] key) {
     InboxReplica entry = log.exportEntry(new ByteReader(key).readVarint());
     // A member that took such a tombstone would refuse the note.
-    return entry != null && entry.marks().deletedByFormerMember() && !entry.marks().deleted()
-        ? null
-        : entry;
+    return isDeletedOnlyLocally(entry) ? null : entry;
+  }
+
+  private static boolean isDeletedOnlyLocally(@Nullable InboxReplica entry) {
+    return entry != null && entry.marks().deletedByFormerMember() && !entry.marks().deleted();
   }
 }

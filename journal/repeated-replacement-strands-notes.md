@@ -6,4 +6,7 @@
 
 **Open** once [the roster has forked](restored-roster-reattributes-referrals.md).
 
+**Fix on the same machine.** The programme [refuses to change an outdated roster](restored-roster-reattributes-referrals.md).
+The tester's case stops at that refusal.
+
 **Test.** `LongerBranchTest.repeatedReplacementGetsItsNotes`, expected to fail.

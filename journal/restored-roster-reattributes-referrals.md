@@ -9,4 +9,11 @@ entry in force then depended on the order of arrival, so a restart or an upgrade
 missed two enrolments at one version. It was reverted. Refusing the entry would stop the log at that version, and with it
 the group keys and the [exchange of revocations](forked-roster-misses-revocation.md).
 
-**Test.** `LongerBranchTest.otherDeviceAtTheSameIndexTakesOverNothing`, expected to fail.
+**Fix.** Each save also writes `RosterCopy`, in the user's state directory. A `roster.bin` that is a strict prefix of it is
+refused. The tester's case stops there, so no fork arises: devices still mishandle one, as after a restore on
+another machine, or before the first save of this release.
+
+**Cost.** One more write for each change. After a restore, the operator must take the copy or discard it.
+Catching up unasked was tried first: a tester showed that it spread revocations that had been rolled back, and rewrote backups.
+
+**Test.** `RosterCopyTest`; `LongerBranchTest.otherDeviceAtTheSameIndexTakesOverNothing`, expected to fail.

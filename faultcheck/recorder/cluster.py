@@ -1,5 +1,6 @@
 """The programme, its nodes with their clients, and the network between them."""
 
+import os
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -25,7 +26,9 @@ class Cluster:
         self.started_names = set()
 
     def run_command(self, *arguments):
-        return subprocess.check_output([self.launcher, *arguments], cwd=self.directory)
+        environment = os.environ | {"XDG_STATE_HOME": str(self.directory.resolve() / "state")}
+        command = [self.launcher, *arguments]
+        return subprocess.check_output(command, cwd=self.directory, env=environment)
 
     def create_program(self):
         rows = {

@@ -2,6 +2,7 @@ package org.vikela.cli.device;
 
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.vikela.node.store.UserDirectories;
 import picocli.CommandLine.Option;
 
 /** The option that says where this machine keeps the keys of data directories. */

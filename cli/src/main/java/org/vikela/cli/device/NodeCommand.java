@@ -13,6 +13,7 @@ import org.vikela.core.platform.RadioProfile;
 import org.vikela.core.routing.Routing;
 import org.vikela.node.LanNode;
 import org.vikela.node.NodeSettings;
+import org.vikela.node.store.UserDirectories;
 import org.vikela.runtime.enrol.EnrolmentClient;
 import org.vikela.runtime.enrol.EnrolmentCode;
 import org.vikela.runtime.enrol.ServerDiscovery;
@@ -165,9 +166,7 @@ public final class NodeCommand implements Callable<Integer> {
                 Map.of(Routing.ROUTINE_SPEND.key(), (double) routineSpend)));
     return new NodeSettings(
         new DataDirectory(dataDirectory),
-        counterDirectory == null
-            ? UserDirectories.getDirectory("XDG_STATE_HOME", ".local/state")
-            : counterDirectory,
+        counterDirectory == null ? UserDirectories.getStateDirectory() : counterDirectory,
         keyDirectory.getDirectory(),
         device,
         network.createLanSettings(),

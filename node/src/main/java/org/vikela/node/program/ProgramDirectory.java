@@ -30,7 +30,7 @@ import org.vikela.runtime.store.KeyFile;
  * or not at all.
  */
 public final class ProgramDirectory implements Closeable {
-  private static final String KEY_FILE = "program.key";
+  static final String KEY_FILE = "program.key";
 
   /** A new handset's roster entry, and the data directory that is to be moved to the handset. */
   public record Handset(Member member, DataDirectory dataDirectory) {}
@@ -45,7 +45,8 @@ public final class ProgramDirectory implements Closeable {
     lock = DirectoryLock.acquireWhenFree(directory);
     try {
       staging.resolveDirectories();
-    } catch (IOException e) {
+      new RosterCopy(directory).requireLatestRoster();
+    } catch (IOException | IllegalArgumentException e) {
       lock.close();
       throw e;
     }
@@ -237,6 +238,8 @@ public final class ProgramDirectory implements Closeable {
 
   void saveRoster(byte[] roster) throws IOException {
     DurableFiles.writeAtomically(getRosterFile(directory), roster);
+    // Second, or the next open would miss a change that had failed.
+    new RosterCopy(directory).saveRoster(roster);
   }
 
   private interface RosterChange {

@@ -179,6 +179,7 @@ class EnrolmentServerTest {
     enrollDevice("grace", code);
 
     Files.write(rosterFile, backup);
+    program.deleteRosterCopy();
 
     assertRefused(code, Refusal.USED);
   }

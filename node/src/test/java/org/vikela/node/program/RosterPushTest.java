@@ -63,6 +63,7 @@ class RosterPushTest {
     byte[] backup = Files.readAllBytes(rosterFile);
     program.changeRoster(authority -> authority.setWallClock(() -> 1_000).revoke("juma"), clinic);
     Files.write(rosterFile, backup);
+    program.deleteRosterCopy();
     program.changeRoster(authority -> authority.revoke("juma"));
 
     program.changeRoster(authority -> authority.revoke("amina"), clinic);
@@ -103,6 +104,7 @@ class RosterPushTest {
         authority -> authority.editMember(new Enrolment("amina", "Amina", "Kisian", false)),
         clinic);
     Files.write(rosterFile, backup);
+    program.deleteRosterCopy();
     program.changeRoster(authority -> {}, clinic);
     program.changeRoster(authority -> authority.revoke("juma"));
 

@@ -35,6 +35,7 @@ import org.vikela.node.LanNode;
 import org.vikela.node.NodeSettings;
 import org.vikela.node.client.DeviceClient;
 import org.vikela.node.program.ProgramDirectory;
+import org.vikela.node.program.RosterCopy;
 import org.vikela.node.store.JdbcConnection;
 import org.vikela.runtime.lan.LanSettings;
 import org.vikela.runtime.store.CiphertextScanner;
@@ -115,6 +116,11 @@ public final class TestProgram implements BeforeEachCallback, AfterEachCallback 
     for (TestNode node : nodes) {
       node.client().uploadFile("PUT", "/v1/roster", ProgramDirectory.getRosterFile(directory));
     }
+  }
+
+  /** Deletes the {@link RosterCopy}, as if the programme had moved to another machine. */
+  public void deleteRosterCopy() throws IOException {
+    Files.deleteIfExists(new RosterCopy(directory).getFile());
   }
 
   public void setRadioProfile(RadioProfile profile) {

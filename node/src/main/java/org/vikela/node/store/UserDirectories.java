@@ -1,14 +1,19 @@
-package org.vikela.cli.device;
+package org.vikela.node.store;
 
 import java.nio.file.Path;
 import java.util.Optional;
 
 /** Vikela's directories under the XDG base directories. */
-final class UserDirectories {
+public final class UserDirectories {
   private UserDirectories() {}
 
+  /** Returns the directory of the state that must survive the restore of a backup. */
+  public static Path getStateDirectory() {
+    return getDirectory("XDG_STATE_HOME", ".local/state");
+  }
+
   /** {@code defaultBase} is relative to the home directory. */
-  static Path getDirectory(String variableName, String defaultBase) {
+  public static Path getDirectory(String variableName, String defaultBase) {
     // user.home ignores HOME, and a service account's own home directory may not exist.
     Path homeDirectory = findPathVariable("HOME").orElse(Path.of(System.getProperty("user.home")));
     return findPathVariable(variableName)

@@ -21,6 +21,7 @@ import org.vikela.cli.VikelaCommand;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Roster;
 import org.vikela.core.identity.RosterFile;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.program.Facilities;
 import org.vikela.node.program.Invitation;
 import org.vikela.node.program.Invitations;
@@ -60,6 +61,37 @@ class InviteCommandTest {
     assertThat(renewed.facilities())
         .containsExactly(new Enrolment("ward", "ward", "Maseno", false));
     assertThat(renewed.symbols().equals(symbols)).isEqualTo(!expired);
+  }
+
+  @Test
+  void expiredInvitationDecidesNoFacilitysVillage() throws IOException {
+    inviteExpiredWorker("Luanda");
+
+    runProgram("enroll", "--csv", writeRegister("device_id,village,facility\nruth,Ahero,lab\n"));
+
+    assertThat(readEnrolledVillage("lab")).isEqualTo("Ahero");
+  }
+
+  @Test
+  void moveLeavesAnExpiredInvitationInItsVillage() throws IOException {
+    inviteExpiredWorker("Town");
+
+    runProgram("sync", "--apply", "--csv", writeRegister("device_id,village\noffice,Ahero\n"));
+
+    assertThat(readEnrolledVillage("office")).isEqualTo("Ahero");
+    assertThat(readInvitations().get(2).enrolment().village()).isEqualTo("Town");
+  }
+
+  @Test
+  @ExpectedToFail(message = "invitations after a restore")
+  void restoreReopensNoCancelledCode() throws IOException {
+    Path file = directory.resolve("invitations.json");
+    byte[] backup = Files.readAllBytes(file);
+    assertThat(runProgram("uninvite", "joy")).isZero();
+
+    Files.write(file, backup);
+
+    assertThat(readInvitations()).as("invitations after a restore").hasSize(1);
   }
 
   @Test
@@ -129,6 +161,12 @@ class InviteCommandTest {
     assertThat(listFacilityVillages()).containsExactly("Luanda", "Luanda", "Luanda");
     assertThat(runProgram("invite", "grace", "mary")).isZero();
     assertThat(listFacilityVillages()).containsExactly("Luanda", "Luanda", "Luanda");
+  }
+
+  private void inviteExpiredWorker(String village) throws IOException {
+    List<Enrolment> workers = List.of(new Enrolment("mary", "Mary", village, false));
+    new Invitations(directory, Clock.systemUTC())
+        .issueInvitations(workers, Map.of("lab", List.of("mary")), false, Duration.ofDays(-1));
   }
 
   private String readEnrolledVillage(String id) throws IOException {

@@ -6,6 +6,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -205,7 +206,13 @@ public final class ProgramDirectory implements Closeable {
       items.add(new HandsetStaging.Item(name, enrolment.deviceId(), seed));
     }
     FacilityVillages villages =
-        new FacilityVillages(new Invitations(directory, Clock.systemUTC()).readInvitations());
+        new FacilityVillages(
+            new Invitations(directory, Clock.systemUTC())
+                .readInvitations().stream()
+                    .filter(
+                        invitation ->
+                            invitation.getState(null, Instant.now()) != Invitation.State.EXPIRED)
+                    .toList());
     memberIdsByFacility.forEach(
         (id, memberIds) ->
             Facilities.joinFacility(

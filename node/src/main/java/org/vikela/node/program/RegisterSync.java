@@ -181,7 +181,10 @@ public final class RegisterSync {
   private void planRenames() {
     renames
         .detectRenames(
-            trial, register, invitations.listInvitations(trial, Set.of(Invitation.State.OPEN)))
+            trial,
+            register,
+            invitations.listInvitations(
+                trial, Set.of(Invitation.State.OPEN, Invitation.State.EXPIRED)))
         .forEach(
             (index, name) -> {
               String detail =

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.testing.Reply;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
@@ -60,6 +61,16 @@ class FormVersionsTest {
     assertThat(listForms(clinic)).doesNotContain("Referral");
     clinic.publishFile(stem + "-media/itemsets.csv", new byte[sizeBytes]);
     assertThat(listForms(clinic)).contains("<name>Referral</name>");
+  }
+
+  @Test
+  @ExpectedToFail(message = "form in social-media/")
+  void formInADirectoryWithTheMediaSuffixIsListed() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+
+    clinic.publishFile("social-media/referral.xml", createForm("Referral", 1, ""));
+
+    assertThat(listForms(clinic)).as("form in social-media/").contains("<name>Referral</name>");
   }
 
   @Test

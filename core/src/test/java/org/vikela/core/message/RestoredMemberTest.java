@@ -21,6 +21,7 @@ import org.vikela.core.message.inbox.Inbox;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
@@ -238,10 +239,7 @@ class RestoredMemberTest extends FacilityFixture {
 
   @Test
   void fenceReportsTheSenderOfADroppedPersonalNote() {
-    TestApp.sendNote(worker, dayNurse, "first");
-    discardSpareTokens(copy -> true);
-    TestApp.sendNote(worker, dayNurse, "second");
-    network.runSessions(worker, carrier, dayNurse);
+    holdBackPersonalNote();
 
     fenceDevice(dayNurse);
 
@@ -251,6 +249,23 @@ class RestoredMemberTest extends FacilityFixture {
         .extracting(DamageLog.Entry::item)
         .contains(new DamagedItem(DamagedItem.Kind.DROPPED_NOTES, worker.getDeviceId(), false));
     assertThat(countContents(dayNurse)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(message = "held-back notes after the fence")
+  void fenceKeepsAHeldBackPersonalNote() {
+    holdBackPersonalNote();
+
+    fenceDevice(dayNurse);
+
+    assertThat(countContents(dayNurse)).as("held-back notes after the fence").isOne();
+  }
+
+  private void holdBackPersonalNote() {
+    TestApp.sendNote(worker, dayNurse, "first");
+    discardSpareTokens(copy -> true);
+    TestApp.sendNote(worker, dayNurse, "second");
+    network.runSessions(worker, carrier, dayNurse);
   }
 
   private static List<InboxEntry.Kind> listKinds(TestDevice member) {

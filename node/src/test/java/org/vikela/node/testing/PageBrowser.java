@@ -146,8 +146,13 @@ public class PageBrowser implements BeforeEachCallback, AfterTestExecutionCallba
   public void doubleTapElement(String selector) {
     useElement(
         selector,
-        element ->
-            new Actions(driver).click(element).pause(Duration.ofMillis(200)).click().perform());
+        element -> {
+          Rectangle bounds = element.getRect();
+          new Actions(driver).click(element).pause(Duration.ofMillis(200)).click().perform();
+          lastClick =
+              new Click(
+                  bounds.x + bounds.width / 2.0, bounds.y + bounds.height / 2.0, System.nanoTime());
+        });
   }
 
   public void typeText(String selector, CharSequence... keys) {

@@ -1,0 +1,12 @@
+# A browser test's click was taken for a double tap
+
+`LibraryScreenTest` failed once: its video never opened.
+
+**Cause.** From reading: the app drops a click within 500 ms of the last one at the same point. The test's browser waits
+that long after a click, but did not after a double tap.
+
+**Fix.** It waits after both.
+
+**Cost.** None.
+
+**Test.** `LibraryScreenTest.videoIsFoundFetchedAndPlayedUntilTheLibraryIsLeft`; the failure was not reproduced.

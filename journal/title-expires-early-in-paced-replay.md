@@ -3,11 +3,15 @@
 `BlackBoxIT` failed once with `RECEIVED_FILE_LOST`. Nine devices listed a title as expired 14.5 to 14.7 wall seconds
 after it was sent, and its publisher after 14.9. The checker allows 250 ms of error.
 
-**Cause.** Not established. The publication's call took 925 ms, so the publisher's replayed clock may have lagged behind
-the wall clock by which the checker judges.
+**Cause.** A device that lags the pace adds its lag to a lifetime. A publication is several calls, and its lifetime starts
+in the last, but the handler read the lag before the first. That was the lag of the device's previous call, so the title
+expired early by as much as the lag had grown since. The failed run's 925 ms fit calls that each wait 100 ms for a
+lagging device; its record is lost, so the lag itself is not known. Alerts added no lag at all. Notes and file requests
+were right.
 
-**Fix.** None was tried, and the checker is unchanged.
+**Fix.** The lag is read in the call that lists the title, and in the one that sends an alert. An alert's is added to the
+unsigned expiry, so that a repeat under its key still has the same `ttl_s`.
 
-**Cost.** The test can fail again.
+**Cost.** None.
 
-**Test.** None shows it reliably.
+**Test.** `LaggingDeviceTest`, for titles, alerts, notes and requests.

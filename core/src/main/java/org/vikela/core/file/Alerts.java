@@ -45,15 +45,27 @@ public final class Alerts {
 
   /** Sends {@code text} to each device of {@code audience} that it reaches in {@code ttlMicros}. */
   public Alert sendAlert(String text, Audience audience, long ttlMicros) {
-    return sendAlert(text, audience, ttlMicros, null);
+    return sendAlert(text, audience, ttlMicros, 0, null);
   }
 
-  /** Sends an alert, unless this device has sent it with the same {@code idempotencyKey}. */
+  /**
+   * Sends an alert that expires {@code extensionMicros} later than requested, unless this device
+   * has sent it with the same {@code idempotencyKey}. A repeat may have another extension.
+   */
   public Alert sendAlert(
-      String text, Audience audience, long ttlMicros, @Nullable String idempotencyKey) {
+      String text,
+      Audience audience,
+      long ttlMicros,
+      long extensionMicros,
+      @Nullable String idempotencyKey) {
     long id =
         editor.sendAlert(
-            text, audience, ttlMicros, idempotencyKey, clock.getReading().wallMillis());
+            text,
+            audience,
+            ttlMicros,
+            extensionMicros,
+            idempotencyKey,
+            clock.getReading().wallMillis());
     protocol.announceChange();
     return inbox.getAlert(id);
   }

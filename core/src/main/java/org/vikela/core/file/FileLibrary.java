@@ -83,7 +83,13 @@ public final class FileLibrary {
 
   /** Signs and saves the title. After a refusal, abort the upload. */
   public FileInfo finishPublish(long uploadId) {
-    Publisher.Publication publication = files.getPublisher().finishUpload(uploadId);
+    return finishPublish(uploadId, 0);
+  }
+
+  /** Saves a title whose time to live is {@code extensionMicros} longer than requested. */
+  public FileInfo finishPublish(long uploadId, long extensionMicros) {
+    Publisher.Publication publication =
+        files.getPublisher().finishUpload(uploadId, extensionMicros);
     files.onCopyCompleted(files.getCopies().getOrCreateCopy(publication.title()));
     protocol.announceChange();
     return view.getNamedFile(publication.title().getId(), publication.name());

@@ -226,8 +226,9 @@ public final class Catalog {
     }
   }
 
-  public void publishAlert(AlertStatement alert) {
-    logs.appendStatement(alert);
+  /** Appends {@code alert}, which expires {@code extensionMicros} after its signed lifetime. */
+  public void publishAlert(AlertStatement alert, long extensionMicros) {
+    logs.appendStatement(alert, extensionMicros);
   }
 
   /** Returns at least 1, or {@link PublishOptions#NO_EXPIRY}. */

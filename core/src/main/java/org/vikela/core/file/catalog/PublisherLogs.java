@@ -256,6 +256,11 @@ public final class PublisherLogs {
 
   /** Signs {@code statement}, whose lifetime starts now, and appends it to this device's log. */
   void appendStatement(Statement statement) {
+    appendStatement(statement, 0);
+  }
+
+  /** Adds {@code extensionMicros} to the entry's expiry, which is not signed. */
+  void appendStatement(Statement statement, long extensionMicros) {
     if (ownLog == null) {
       long nonce = new ByteReader(kernel.getEntropy().nextBytes(Long.BYTES)).readLong() | 1;
       ownLog = new LogId(membership.getSelf().index(), kernel.getIncarnation(), nonce);
@@ -263,7 +268,8 @@ public final class PublisherLogs {
     long expiryMicros =
         statement.ttlMicros() == PublishOptions.NO_EXPIRY
             ? PublishOptions.NO_EXPIRY
-            : kernel.getClock().getAgeMicros() + statement.ttlMicros();
+            : kernel.getClock().getAgeMicros()
+                + PublishOptions.extendTtl(statement.ttlMicros(), extensionMicros);
     List<LogEntry> entries = List.of(new LogEntry(statement.encode(), statement, expiryMicros));
     LogHead head = computeHead(ownLog, entries);
     byte[] signature = membership.getPrivateKeys().sign(PURPOSE, head.chainHash());

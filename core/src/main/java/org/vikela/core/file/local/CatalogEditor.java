@@ -110,6 +110,7 @@ public final class CatalogEditor {
       String text,
       Audience audience,
       long ttlMicros,
+      long extensionMicros,
       @Nullable String idempotencyKey,
       long wallMillis) {
     requirePublishingRight();
@@ -133,7 +134,8 @@ public final class CatalogEditor {
               villages,
               ttlMicros,
               Math.max(0, wallMillis),
-              Math.max(wallMillis, findMaxOrderKey() + 1)));
+              Math.max(wallMillis, findMaxOrderKey() + 1)),
+          extensionMicros);
     } else if (!first.statement().text().equals(text)
         || !first.statement().villages().equals(villages)
         || first.statement().ttlMicros() != ttlMicros) {
@@ -160,7 +162,7 @@ public final class CatalogEditor {
       throw Arguments.createAlertNotFound(id);
     }
     if (catalog.getAlerts().findWithdrawal(id) == null) {
-      catalog.publishAlert(new AlertStatement(id, reason, VillageSet.EMPTY, 0, 0, 0));
+      catalog.publishAlert(new AlertStatement(id, reason, VillageSet.EMPTY, 0, 0, 0), 0);
     }
   }
 

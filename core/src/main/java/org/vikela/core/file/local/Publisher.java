@@ -79,7 +79,7 @@ public final class Publisher {
     uploads.spillIdleBuffers();
   }
 
-  public Publication finishUpload(long uploadId) {
+  public Publication finishUpload(long uploadId, long extensionMicros) {
     Upload upload = uploads.resumeUpload(uploadId);
     PublishOptions options = upload.getOptions();
     Arguments.validateUploadedLength(upload);
@@ -95,7 +95,10 @@ public final class Publisher {
     }
     // Publishing a title again never shortens the lifetime that was confirmed before.
     Listing previous = known == null ? null : known.findListing(ownIndex, options.name());
-    long ttlMicros = Math.max(options.ttlMicros(), getRemainingMicros(previous));
+    long ttlMicros =
+        Math.max(
+            PublishOptions.extendTtl(options.ttlMicros(), extensionMicros),
+            getRemainingMicros(previous));
     Listing longest = known == null ? null : findLongestListing(known);
     kernel
         .getTransaction()

@@ -78,4 +78,14 @@ public record PublishOptions(
         assignedTo,
         "");
   }
+
+  /**
+   * Returns the sum, at most {@link #MAX_TTL_MICROS}. An infinite or invalid {@code ttlMicros} is
+   * returned unchanged.
+   */
+  public static long extendTtl(long ttlMicros, long extensionMicros) {
+    return ttlMicros > 0 && ttlMicros < MAX_TTL_MICROS
+        ? Math.min(MAX_TTL_MICROS, ttlMicros + extensionMicros)
+        : ttlMicros;
+  }
 }

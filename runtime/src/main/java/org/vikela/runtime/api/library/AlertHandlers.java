@@ -44,7 +44,10 @@ final class AlertHandlers {
     long ttlMicros = body.findMicros("ttl_s").orElse(Alert.DEFAULT_TTL_MICROS);
     String key = request.findHeader("Idempotency-Key").orElse(null);
     return changeAlert(
-        request, Status.CREATED, alerts -> alerts.sendAlert(text, audience, ttlMicros, key));
+        request,
+        Status.CREATED,
+        alerts ->
+            alerts.sendAlert(text, audience, ttlMicros, request.getDevice().getLagMicros(), key));
   }
 
   static Response markOpened(Request request) {

@@ -54,7 +54,8 @@ final class FileHandlers {
         }
         device.run(services -> services.files().appendPublish(uploadId, bytes));
       }
-      FileInfo file = device.call(services -> services.files().finishPublish(uploadId));
+      FileInfo file =
+          device.call(services -> services.files().finishPublish(uploadId, device.getLagMicros()));
       return Response.fromJson(Status.CREATED, encodeFile(request, file))
           .setHeader("Location", request.target().basePath() + "/v1/files/" + file.id());
     } catch (IOException | RuntimeException e) {
@@ -123,7 +124,10 @@ final class FileHandlers {
             .findMicros("ttl_s")
             .orElse(FileLibrary.DEFAULT_REQUEST_TTL_MICROS);
     return changeFile(
-        request, files -> files.requestFile(id, extendTtl(ttlMicros, request.getDevice())));
+        request,
+        files ->
+            files.requestFile(
+                id, PublishOptions.extendTtl(ttlMicros, request.getDevice().getLagMicros())));
   }
 
   static Response cancelRequest(Request request) {
@@ -145,7 +149,7 @@ final class FileHandlers {
             .query(services -> services.status().getSettings().fileScale().getRatio() > 1);
     return new PublishOptions(
         query.getText("name"),
-        extendTtl(query.findMicros("ttl_s").orElse(PublishOptions.NO_EXPIRY), request.getDevice()),
+        query.findMicros("ttl_s").orElse(PublishOptions.NO_EXPIRY),
         request.findContentLength().filter(length -> !scaled).orElse(PublishOptions.UNKNOWN_SIZE),
         replaces,
         query.getFlag("reinstate"),
@@ -180,13 +184,6 @@ final class FileHandlers {
   private static Response changeFile(Request request, Function<FileLibrary, FileInfo> change) {
     FileInfo file = request.getDevice().call(services -> change.apply(services.files()));
     return Response.fromJson(Status.OK, encodeFile(request, file));
-  }
-
-  /** Leaves an infinite or invalid lifetime as it is. */
-  private static long extendTtl(long ttlMicros, DeviceAccess device) {
-    return ttlMicros > 0 && ttlMicros < PublishOptions.MAX_TTL_MICROS
-        ? Math.min(PublishOptions.MAX_TTL_MICROS, ttlMicros + device.getLagMicros())
-        : ttlMicros;
   }
 
   private static FileId getFileId(Request request) {

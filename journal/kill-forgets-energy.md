@@ -7,10 +7,10 @@ unpaced run can be days.
 
 **Fix.** Ahead of a step, the replayer appends the device's state to a log beside the checkpoint. At first it
 [omitted most steps](resumed-clock-hides-erased-notes.md). Each entry carries the history since the previous one, so a
-state is never recovered without the charge periods that it has closed. A checkpoint empties the log.
+state is never recovered without the charge periods that it has closed.
 
-**Cost.** One write for each step, which is [now synced](power-loss-cuts-replay-log.md). A full disk can still cut the
-log short, and the run then resumes from the checkpoint as before. Energy since a device's last hourly state counts as
+**Cost.** One write for each step, which is [now synced](power-loss-cuts-replay-log.md).
+Energy since a device's last hourly state counts as
 transfer energy, and its silence in that time is not counted.
 
 **Test.** `ReplayerRecoveryTest.spentEnergySurvivesAKillBeforeThePeriodicCheckpoint` and

@@ -12,7 +12,6 @@ as in [resumed-clock-hides-erased-notes](resumed-clock-hides-erased-notes.md).
 busy machine whose disk syncs in 0.2 ms. A tester's one concurrent pair of replays took 128 s against 65 s, with the cause not isolated.
 Slower disks and larger scenarios are not measured.
 
-**Open.** A full disk still ends the log, and a restart before it has space again then has both effects. Refusing the steps
-meanwhile would switch the devices off, so a replay could no longer test them on a full disk.
+A [full disk](full-disk-cuts-replay-log.md) had both effects too.
 
-**Test.** `ReplayerPowerLossTest`, which keeps each file as it was at its last sync. Its full-disk case is expected to fail.
+**Test.** `ReplayerPowerLossTest`, which keeps each file as it was at its last sync.

@@ -10,7 +10,6 @@ before the last commits, and `check` took that for a hole in the history.
 **Fix.** The replayer logs every step, at any speed.
 
 **Cost.** One write for each step. One day of `tiny` took 132 and 135 CPU seconds on a busy machine, against 133
-in two runs before. On a [full disk](power-loss-cuts-replay-log.md), the log can still end early. If a store is
-then also erased, the verdict can be `INCOMPLETE`, with exit status 1.
+in two runs before.
 
 **Test.** `ReplayerRecoveryTest.deviceResumesAfterItsLastStepEvenIfThatStepSpentNoEnergy`.

@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -74,15 +73,13 @@ record Checkpoint(
   }
 
   private Checkpoint applyEntries(List<CheckpointLog.Entry> entries) {
-    Comparator<DeviceState> order =
-        Comparator.comparingLong(DeviceState::timeMicros)
-            .thenComparingLong(DeviceState::getResumeMicros);
     Map<Integer, DeviceState> statesByDevice = new LinkedHashMap<>();
     states.forEach(state -> statesByDevice.put(state.device(), state));
     Map<Integer, Long> outageStarts = new HashMap<>(outageStartMicros);
     for (CheckpointLog.Entry entry : entries) {
       int device = entry.state().device();
-      if (order.compare(entry.state(), Objects.requireNonNull(statesByDevice.get(device))) > 0) {
+      DeviceState known = Objects.requireNonNull(statesByDevice.get(device));
+      if (CheckpointLog.STATE_ORDER.compare(entry.state(), known) > 0) {
         statesByDevice.put(device, entry.state());
         outageStarts.put(device, entry.outageStartMicros());
       }

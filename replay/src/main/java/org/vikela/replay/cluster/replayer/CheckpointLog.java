@@ -1,5 +1,6 @@
 package org.vikela.replay.cluster.replayer;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -7,23 +8,32 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Consumer;
+import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.zip.CRC32;
 import org.vikela.history.HistoryRecord;
 import org.vikela.replay.cluster.recording.SharedHistory;
 import org.vikela.replay.cluster.transport.RecordCodec;
+import org.vikela.replay.cluster.transport.Threads;
 import org.vikela.replay.state.DeviceState;
 import org.vikela.runtime.store.DurableFiles;
 
 /**
  * The devices' progress since the {@link Checkpoint}, written and synced ahead of their steps. Two
- * files alternate, so that steps continue while a checkpoint is saved. Thread-safe.
+ * preallocated files alternate, so that the log continues on a full disk. When one is full, the
+ * other is overwritten with each device's latest entry and the history that is in no part yet.
+ * Stale entries are harmless: the latest state wins, and a record may repeat. Thread-safe.
  */
 final class CheckpointLog {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  /** Orders a device's states by how far it has run. */
+  static final Comparator<DeviceState> STATE_ORDER =
+      Comparator.comparingLong(DeviceState::timeMicros)
+          .thenComparingLong(DeviceState::getResumeMicros);
 
   /**
    * A state from which a device can resume.
@@ -39,34 +49,47 @@ final class CheckpointLog {
     void syncFile(LogFile file) throws IOException;
   }
 
+  /** A record, and its position for {@link SharedHistory#isSynced}. */
+  private record QueuedRecord(HistoryRecord record, long position) {}
+
   private static final RecordCodec<Entry> CODEC = new RecordCodec<>(Entry.class);
 
   /** The current file, then the previous one. */
   private final List<LogFile> files = new ArrayList<>();
 
-  private final List<HistoryRecord> pendingRecords = new ArrayList<>();
-  private final Set<LogFile> unsyncedFiles = new HashSet<>();
+  private final Map<Integer, Entry> latestEntriesByDevice = new HashMap<>();
+  private final List<QueuedRecord> queuedRecords = new ArrayList<>();
   private final Object syncLock = new Object();
+  private final SharedHistory history;
+  private final int reservedBytes;
   private final FileSyncer syncer;
-  private boolean writable;
+
+  /** How many of {@code queuedRecords} are in the current file. */
+  private int loggedRecordCount;
+
+  private long freeBytes;
+  private boolean rotationRequired;
   private long entryCount;
   private long syncedEntryCount;
 
-  CheckpointLog(FileSyncer syncer) {
+  /** Creates a log whose two files each have at least {@code reservedBytes}. */
+  CheckpointLog(SharedHistory history, int reservedBytes, FileSyncer syncer) {
+    this.history = history;
+    this.reservedBytes = reservedBytes;
     this.syncer = syncer;
   }
 
   static List<Entry> readEntries(Path checkpointFile) throws IOException {
     List<Entry> entries = new ArrayList<>();
     for (Path file : listFiles(checkpointFile)) {
-      readFile(file, entries::add);
+      entries.addAll(readFile(file));
     }
     return entries;
   }
 
-  /** Passes the entries before the first torn one to {@code consumer}, and returns their length. */
-  private static int readFile(Path file, Consumer<Entry> consumer) throws IOException {
-    int validBytes = 0;
+  /** Returns the entries before the first torn one. */
+  private static List<Entry> readFile(Path file) throws IOException {
+    List<Entry> entries = new ArrayList<>();
     ByteBuffer buffer =
         ByteBuffer.wrap(Files.exists(file) ? Files.readAllBytes(file) : new byte[0]);
     while (buffer.remaining() > HEADER_BYTES) {
@@ -80,90 +103,125 @@ final class CheckpointLog {
       if (computeChecksum(payload) != checksum) {
         break;
       }
-      consumer.accept(CODEC.decode(payload));
-      validBytes = buffer.position();
+      entries.add(CODEC.decode(payload));
     }
-    return validBytes;
+    return entries;
   }
 
-  /** Continues the log, and passes the records of its entries to {@code history} again. */
-  synchronized void open(Path checkpointFile, SharedHistory history) throws IOException {
+  /**
+   * Moves the records of the stored entries to the history, and empties the log. Their states must
+   * already be in {@code checkpointFile}.
+   */
+  synchronized void open(Path checkpointFile) throws IOException {
+    readEntries(checkpointFile).forEach(entry -> history.appendRecords(entry.records()));
+    if (!history.syncRecords()) {
+      throw new IOException("cannot write the history that is logged beside " + checkpointFile);
+    }
     for (Path path : listFiles(checkpointFile)) {
-      RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw");
-      file.setLength(readFile(path, entry -> history.appendRecords(entry.records())));
-      file.seek(file.length());
-      files.add(new LogFile(path, file));
+      LogFile file = new LogFile(path, new RandomAccessFile(path.toFile(), "rw"));
+      file.content().write(new byte[reservedBytes]);
+      file.content().seek(0);
+      syncer.syncFile(file);
+      files.add(file);
     }
     DurableFiles.syncDirectory(DurableFiles.getParent(checkpointFile));
-    writable = true;
+    freeBytes = reservedBytes;
   }
 
+  /** Appends {@code record} to the history, and to the log with the next entry. */
   synchronized void addRecord(HistoryRecord record) {
-    pendingRecords.add(record);
+    queuedRecords.add(new QueuedRecord(record, history.appendRecords(List.of(record))));
   }
 
-  /** After a refused write, does nothing until the next {@link #rotateFiles}. */
   synchronized void appendEntry(DeviceState state, long outageStartMicros) {
-    if (!writable) {
+    Entry entry = new Entry(state, outageStartMicros, List.of());
+    latestEntriesByDevice.merge(
+        state.device(),
+        entry,
+        BinaryOperator.maxBy(Comparator.comparing(Entry::state, STATE_ORDER)));
+    entryCount++;
+    if (rotationRequired) {
       return;
     }
-    byte[] payload = CODEC.encode(new Entry(state, outageStartMicros, pendingRecords));
-    ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + payload.length);
-    frame.putInt(payload.length).putInt(computeChecksum(payload)).put(payload);
+    byte[] frame = encodeFrame(entry);
+    freeBytes -= frame.length;
+    rotationRequired = freeBytes < 0;
     try {
-      files.get(0).content().write(frame.array());
-      pendingRecords.clear();
-      unsyncedFiles.add(files.get(0));
-      entryCount++;
+      if (!rotationRequired) {
+        files.get(0).content().write(frame);
+      }
     } catch (IOException e) {
-      writable = false;
+      rotationRequired = true;
     }
   }
 
   /**
-   * Makes the appended entries durable, unless the disk refuses. Concurrent callers share a sync.
+   * Blocks until the appended entries are durable. Concurrent callers share a sync. A full disk
+   * delays it only if the unwritten history exceeds a file, or the file system copies on write.
    */
   void syncEntries() {
     long requiredCount = getEntryCount();
     synchronized (syncLock) {
-      if (requiredCount > syncedEntryCount) {
-        syncedEntryCount = getEntryCount();
-        takeUnsyncedFiles().forEach(this::syncFile);
+      while (requiredCount > syncedEntryCount) {
+        try {
+          syncedEntryCount = syncCurrentFile();
+        } catch (IOException e) {
+          requireRotation();
+          Threads.sleepMillis(ProcessLink.TICK_MILLIS);
+        }
       }
     }
   }
 
-  /** Called before a checkpoint is taken. Does nothing if the last one was not saved. */
-  synchronized void rotateFiles() throws IOException {
-    if (files.get(1).content().length() == 0) {
-      Collections.reverse(files);
-      writable = true;
+  /** Returns how many entries are then durable. */
+  private long syncCurrentFile() throws IOException {
+    long writtenCount;
+    LogFile current;
+    synchronized (this) {
+      writtenCount = entryCount;
+      if (rotationRequired) {
+        rotateFiles();
+        return writtenCount;
+      }
+      current = files.get(0);
     }
+    syncer.syncFile(current);
+    return writtenCount;
   }
 
-  /** Called once the checkpoint that followed {@link #rotateFiles} is saved. */
-  synchronized void clearPreviousFile() throws IOException {
-    files.get(1).content().setLength(0);
+  /** The current file stays valid until the other is synced. */
+  private void rotateFiles() throws IOException {
+    queuedRecords.removeIf(queued -> history.isSynced(queued.position()));
+    loggedRecordCount = 0;
+    ByteArrayOutputStream frames = new ByteArrayOutputStream();
+    latestEntriesByDevice.values().forEach(entry -> frames.writeBytes(encodeFrame(entry)));
+    LogFile next = files.get(1);
+    next.content().seek(0);
+    next.content().write(frames.toByteArray());
+    syncer.syncFile(next);
+    Collections.reverse(files);
+    freeBytes = Math.max(reservedBytes - frames.size(), frames.size());
+    rotationRequired = false;
+  }
+
+  /** Encodes {@code entry} with the records that are not logged, and counts them as logged. */
+  private byte[] encodeFrame(Entry entry) {
+    List<HistoryRecord> records =
+        queuedRecords.subList(loggedRecordCount, queuedRecords.size()).stream()
+            .map(QueuedRecord::record)
+            .toList();
+    loggedRecordCount = queuedRecords.size();
+    byte[] payload = CODEC.encode(new Entry(entry.state(), entry.outageStartMicros(), records));
+    ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + payload.length);
+    return frame.putInt(payload.length).putInt(computeChecksum(payload)).put(payload).array();
   }
 
   private synchronized long getEntryCount() {
     return entryCount;
   }
 
-  private synchronized List<LogFile> takeUnsyncedFiles() {
-    List<LogFile> taken = List.copyOf(unsyncedFiles);
-    unsyncedFiles.clear();
-    return taken;
-  }
-
-  private void syncFile(LogFile file) {
-    try {
-      syncer.syncFile(file);
-    } catch (IOException e) {
-      synchronized (this) {
-        writable = false;
-      }
-    }
+  private synchronized void requireRotation() {
+    rotationRequired = true;
   }
 
   private static List<Path> listFiles(Path checkpointFile) {

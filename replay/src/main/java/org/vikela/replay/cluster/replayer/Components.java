@@ -35,6 +35,8 @@ record Components(
     LocalDevices devices,
     Peers peers,
     Scheduler scheduler) {
+  private static final int MIN_LOG_BYTES = 512 << 10;
+  private static final int LOG_BYTES_PER_DEVICE = 2 << 10;
 
   /**
    * Loads the slice of the assigned replayer and plans it.
@@ -56,17 +58,19 @@ record Components(
     Supplier<ProcessLink> links = () -> new ProcessLink(config.timing(), clock, initialGraceMillis);
     SharedHistory history =
         new SharedHistory(HistoryWriter.open(config.getLayout().getHistoryDirectory(), "replayer"));
-    CheckpointLog checkpointLog = new CheckpointLog(file -> file.content().getFD().sync());
-    Consumer<HistoryRecord> recorder =
-        record -> {
-          history.appendRecords(List.of(record));
-          checkpointLog.addRecord(record);
-        };
+    List<List<Integer>> devicesByHost = placement.packDevices(replayer, config.devicesPerProcess());
+    int deviceCount = devicesByHost.stream().mapToInt(List::size).sum();
+    CheckpointLog checkpointLog =
+        new CheckpointLog(
+            history,
+            MIN_LOG_BYTES + LOG_BYTES_PER_DEVICE * deviceCount,
+            file -> file.content().getFD().sync());
+    Consumer<HistoryRecord> recorder = checkpointLog::addRecord;
     ParallelLoop loop = new WorkerPool(threads.loopThreadCount());
     LocalDevices devices =
         new LocalDevices(config.settings(), clock.getJumps(), loop, threads, recorder);
     SyncPolicy syncPolicy = SyncPolicy.create(config.timing(), slice.durationMicros());
-    for (List<Integer> hostDevices : placement.packDevices(replayer, config.devicesPerProcess())) {
+    for (List<Integer> hostDevices : devicesByHost) {
       Placement.divideIntoShards(hostDevices, threads.maxShardCount())
           .forEach(
               shard -> devices.addShard(new LocalDevices.Shard(links.get(), shard), syncPolicy));

@@ -105,18 +105,16 @@ final class RunStatus {
                 components.devices().getDevices(),
                 startMicros,
                 startMicros == 0 ? listPeerDiskIds() : List.of());
-    if (saved == null) {
-      start.write(components.config().getLayout().getCheckpointFile(replayer));
-    } else {
+    Path checkpointFile = components.config().getLayout().getCheckpointFile(replayer);
+    start.write(checkpointFile);
+    if (saved != null) {
       components.devices().restoreOutages(saved.outageStartMicros());
       saved.states().stream()
           .filter(state -> state.timeMicros() < durationMicros)
           .forEach(components.devices()::beginOutage);
     }
     checkpoint = start;
-    components
-        .checkpointLog()
-        .open(components.config().getLayout().getCheckpointFile(replayer), components.history());
+    components.checkpointLog().open(checkpointFile);
     components
         .devices()
         .startLogging(components.checkpointLog(), components.scheduler()::getCheckpoint);
@@ -131,11 +129,6 @@ final class RunStatus {
 
   /** Returns false if the disk refused; the previous checkpoint then stays valid. */
   synchronized boolean saveCheckpoint() {
-    try {
-      components.checkpointLog().rotateFiles();
-    } catch (IOException e) {
-      return false;
-    }
     Scheduler scheduler = components.scheduler();
     Checkpoint next =
         new Checkpoint(
@@ -153,7 +146,6 @@ final class RunStatus {
     try {
       saveKnownDisks();
       next.write(components.config().getLayout().getCheckpointFile(replayer));
-      components.checkpointLog().clearPreviousFile();
       return true;
     } catch (IOException e) {
       return false;

@@ -10,11 +10,15 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.vikela.core.platform.Reading;
-import org.vikela.core.testing.ExpectedToFail;
+import org.vikela.history.HistoryRecord;
 import org.vikela.replay.cluster.config.ClusterConfig;
 import org.vikela.replay.cluster.config.Fingerprint;
 import org.vikela.replay.cluster.config.ThreadPlan;
@@ -31,11 +35,20 @@ import org.vikela.scenario.io.ScenarioReader;
 
 /** A power loss keeps each log file as it was at its last sync. No step is ever answered. */
 class ReplayerPowerLossTest {
+  private static final int RESERVED_BYTES = 4_096;
 
   @TempDir Path directory;
   @TempDir Path durableDirectory;
   private Components components;
-  private boolean diskFull;
+  private CheckpointLog log;
+
+  /** No file can grow. */
+  private volatile boolean diskFull;
+
+  /** No file can be overwritten either, as on a full file system that copies on write. */
+  private volatile boolean overwriteRefused;
+
+  private final Semaphore refusals = new Semaphore(0);
 
   @BeforeEach
   void startReplayer() throws IOException {
@@ -60,8 +73,10 @@ class ReplayerPowerLossTest {
 
     Checkpoint.createEmpty(List.of(0, 1), 0, List.of())
         .write(durableDirectory.resolve("checkpoint"));
-    CheckpointLog log = new CheckpointLog(file -> copyToDurableDirectory(file.path()));
-    log.open(directory.resolve("checkpoint"), components.history());
+    log =
+        new CheckpointLog(
+            components.history(), RESERVED_BYTES, file -> copyToDurableDirectory(file.path()));
+    log.open(directory.resolve("checkpoint"));
     components.devices().startLogging(log, DeviceState::createInitial);
   }
 
@@ -83,14 +98,75 @@ class ReplayerPowerLossTest {
   }
 
   @Test
-  @ExpectedToFail(message = "energy spent while the disk was full")
   void ledgersKeepTheEnergyOfAStepOnAFullDisk() throws IOException {
     diskFull = true;
-    startStep(1, 700);
+    List<HistoryRecord> expectedRecords = new ArrayList<>();
+    for (int step = 1; step <= 700; step++) {
+      if (step % 50 == 0) {
+        expectedRecords.add(addRecord(step));
+      }
+      startStep(step, step);
 
-    assertThat(readDurableStates().get(0).ledger().spentJoules())
-        .as("energy spent while the disk was full")
-        .isPositive();
+      assertDurableProgress(step, expectedRecords);
+    }
+  }
+
+  @Test
+  void historyThatIsInAPartNeedsNoSpaceInTheLog() throws IOException {
+    diskFull = true;
+    for (int step = 1; step <= 700; step++) {
+      assertThat(components.history().syncRecords()).isTrue();
+      HistoryRecord record = addRecord(step);
+      startStep(step, step);
+
+      assertDurableProgress(step, List.of(record));
+    }
+    assertThat(refusals.availablePermits()).isZero();
+  }
+
+  @Test
+  void stepWaitsUntilTheDiskAcceptsAnOverwrite() throws Exception {
+    startStep(1, 100);
+    overwriteRefused = true;
+
+    assertStepWaitsForSpace(List.of(addRecord(1)));
+  }
+
+  @Test
+  void stepWaitsUntilTheDiskHasSpaceForHistoryBeyondTheReserve() throws Exception {
+    startStep(1, 100);
+    diskFull = true;
+
+    assertStepWaitsForSpace(IntStream.range(0, 700).mapToObj(this::addRecord).toList());
+  }
+
+  private void assertStepWaitsForSpace(List<HistoryRecord> expectedRecords) throws Exception {
+    CompletableFuture<Void> dispatch = CompletableFuture.runAsync(() -> startStep(2, 700));
+    assertThat(refusals.tryAcquire(3, 1, TimeUnit.MINUTES)).as("three refused syncs").isTrue();
+    assertThat(dispatch).isNotDone();
+    assertDurableProgress(100, List.of());
+
+    diskFull = false;
+    overwriteRefused = false;
+    dispatch.get(1, TimeUnit.MINUTES);
+
+    assertDurableProgress(700, expectedRecords);
+  }
+
+  private HistoryRecord addRecord(int timeMicros) {
+    HistoryRecord record = new HistoryRecord.EnergyPeriod(0, timeMicros, timeMicros + 1, 2_000, 30);
+    log.addRecord(record);
+    return record;
+  }
+
+  private void assertDurableProgress(long expectedJoules, List<HistoryRecord> expectedRecords)
+      throws IOException {
+    assertThat(readDurableStates())
+        .extracting(state -> Math.round(state.ledger().spentJoules()))
+        .containsExactly(expectedJoules, expectedJoules);
+    assertThat(CheckpointLog.readEntries(durableDirectory.resolve("checkpoint")))
+        .flatExtracting(CheckpointLog.Entry::records)
+        .containsAll(expectedRecords);
   }
 
   private void startStep(long timeMicros, double spentJoules) {
@@ -112,11 +188,12 @@ class ReplayerPowerLossTest {
   }
 
   private void copyToDurableDirectory(Path file) throws IOException {
-    if (diskFull) {
+    Path durableFile = durableDirectory.resolve(file.getFileName());
+    if (overwriteRefused || (diskFull && Files.size(file) > Files.size(durableFile))) {
+      refusals.release();
       throw new SyncFailedException("no space left on device");
     }
-    Files.copy(
-        file, durableDirectory.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+    Files.copy(file, durableFile, StandardCopyOption.REPLACE_EXISTING);
   }
 
   private List<DeviceState> readDurableStates() throws IOException {

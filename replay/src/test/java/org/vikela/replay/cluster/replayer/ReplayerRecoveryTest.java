@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -178,10 +178,12 @@ class ReplayerRecoveryTest {
     HistoryRecord period = new HistoryRecord.EnergyPeriod(1, 0, Micros.PER_HOUR, 2_000, 30);
     home.components().recorder().accept(period);
     advanceDevice(home, 1);
-    Files.write(
-        directory.resolve("run/cluster-state/replayer-1.checkpoint.log-0"),
-        new byte[] {0, 0, 0, 2, 9, 9, 9, 9, 9, 9},
-        StandardOpenOption.APPEND);
+    Path logFile = directory.resolve("run/cluster-state/replayer-1.checkpoint.log-0");
+    ByteBuffer log = ByteBuffer.wrap(Files.readAllBytes(logFile));
+    while (log.getInt(log.position()) > 0) {
+      log.position(log.position() + 2 * Integer.BYTES + log.getInt(log.position()));
+    }
+    Files.write(logFile, log.put(new byte[] {0, 0, 0, 2, 9, 9, 9, 9, 9, 9}).array());
     DeviceState expected = advanceDevice(startHome(), 2);
 
     Instance restarted = startHome();

@@ -1,11 +1,15 @@
-# A replacement handset gets no notice for its predecessor's titles
+# A replacement handset got no notice for its predecessor's titles
 
-Noted during [the fix for restored handsets](restore-silences-withdrawals.md). A worker who had a title only on her
-previous handset gets no "Stop using" notice when it is withdrawn.
+**Found by** a review of [the fix for restored handsets](restore-silences-withdrawals.md). A worker who had a title only on
+her previous handset got no "Stop using" notice when it was withdrawn. Nor did the withdrawal of an alert ring.
 
 **Cause.** The record that a title was whole is in the handset's own store, and a replacement starts with an empty one.
 
-**Still open.** No fix was tried. A replacement could announce every withdrawal, as a restored handset does, but all earlier
-withdrawals would then ring once.
+**Fix.** A replacement announces every withdrawal, as a wiped handset does. That includes those from before its enrolment,
+which a lost predecessor never showed.
 
-**Test.** `WithdrawalNoticeTest.replacementHandsetGetsTheNoticeForATitleOfItsPredecessor` is expected to fail.
+**Cost.** All earlier withdrawals ring once on a new replacement, and it gets notices for titles that its user never had.
+Withdrawals that it stored before the upgrade stay silent.
+
+**Test.** `WithdrawalNoticeTest.replacementHandsetGetsTheNoticeForATitleOfItsPredecessor` and
+`replacementHandsetRingsOnceForWithdrawalsThatItsPredecessorMissed`

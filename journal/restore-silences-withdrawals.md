@@ -9,6 +9,6 @@ village. Two narrower designs were rejected unbuilt. The commit counter has no r
 rule once the catalog is confirmed fails if a stale peer confirms it.
 
 **Cost.** Such a handset also gets notices for titles that it never had. After a wipe, all earlier withdrawals ring
-once. A replacement handset has had nothing, and still gets no notice for its predecessor's titles. No format changes.
+once. [A replacement handset](replacement-handset-gets-no-withdrawal-notice.md) follows the same rule. No format changes.
 
 **Test.** `WithdrawalNoticeTest`

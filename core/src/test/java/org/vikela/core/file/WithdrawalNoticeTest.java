@@ -14,7 +14,6 @@ import org.vikela.core.file.model.FileInfo;
 import org.vikela.core.file.model.FileState;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.platform.MemoryStore;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
@@ -66,7 +65,6 @@ class WithdrawalNoticeTest {
   }
 
   @Test
-  @ExpectedToFail(message = "notices on the replacement handset")
   void replacementHandsetGetsTheNoticeForATitleOfItsPredecessor() {
     TestFile chart = fixture.publishFile(publisher, 100, "chart.pdf");
     network.runSessions(publisher, worker);
@@ -81,6 +79,26 @@ class WithdrawalNoticeTest {
         .as("notices on the replacement handset")
         .extracting("text")
         .containsExactly("chart.pdf");
+  }
+
+  @Test
+  void replacementHandsetRingsOnceForWithdrawalsThatItsPredecessorMissed() {
+    long alertId = sendOpenedAlert();
+    TestFile chart = fixture.publishFile(publisher, 100, "chart.pdf");
+    network.runSessions(publisher, worker);
+    callFiles(publisher, files -> files.getAlerts().withdrawAlert(alertId, "Overdose"));
+    callFiles(publisher, files -> files.withdrawFile(chart.id(), null, "Wrong dose"));
+
+    new TestAuthority(network).replaceHandset(worker);
+    network.runSessions(publisher, worker);
+
+    assertThat(listUnopened())
+        .extracting("text")
+        .containsExactlyInAnyOrder("Two tablets", "chart.pdf");
+    openAlerts();
+    worker.boot();
+    network.runSessions(publisher, worker);
+    assertThat(listUnopened()).isEmpty();
   }
 
   @Test

@@ -22,6 +22,7 @@ import org.vikela.core.file.model.AssignedItem;
 import org.vikela.core.file.model.Audience;
 import org.vikela.core.file.model.FileEvent;
 import org.vikela.core.identity.Enrolment;
+import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
@@ -43,7 +44,10 @@ public final class AlertInbox {
   private final AlertMarks marks;
   private final int ownIndex;
 
-  /** Whether this handset was ever fenced, so that a missing mark or held title proves nothing. */
+  /**
+   * Whether this handset replaces another or was ever fenced, so that a missing mark or held title
+   * proves nothing.
+   */
   private final boolean historyLost;
 
   /** The alerts and titles whose withdrawals were stored, and thus reviewed, before this load. */
@@ -60,7 +64,7 @@ public final class AlertInbox {
     index = catalog.getAlerts();
     marks = new AlertMarks(kernel);
     ownIndex = membership.getSelf().index();
-    historyLost = kernel.getIncarnation() > membership.getSelf().getFirstIncarnation();
+    historyLost = kernel.getIncarnation() > Member.getFirstIncarnationOf(0);
     index.getIds().stream()
         .filter(id -> index.findWithdrawal(id) != null)
         .forEach(reviewedIds::add);

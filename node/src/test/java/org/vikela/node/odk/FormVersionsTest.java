@@ -15,7 +15,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.testing.Reply;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
@@ -43,10 +42,7 @@ class FormVersionsTest {
 
     String mediaPath = clinic.publishFile(stem + "-media/itemsets.csv", new byte[20]);
 
-    assertThat(listForms(clinic)).contains("<name>Referral</name>");
-    String manifestPath = formPath.replace("/v1/files", "/forms") + "/manifest";
-    assertThat(Reply.sendGet(clinic.node().getOdkUrl() + manifestPath).getText())
-        .contains(clinic.callApi("GET", mediaPath).getField("sha256"));
+    assertListedWithMedia(clinic, formPath, mediaPath);
   }
 
   @ParameterizedTest
@@ -63,27 +59,97 @@ class FormVersionsTest {
     assertThat(listForms(clinic)).contains("<name>Referral</name>");
   }
 
-  @Test
-  @ExpectedToFail(message = "form in social-media/")
-  void formInADirectoryWithTheMediaSuffixIsListed() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"social-media/referral", "social-media/forms/referral"})
+  void formInADirectoryWithTheMediaSuffixIsListed(String stem) throws Exception {
     TestNode clinic = program.startNode("clinic");
+    byte[] form = createForm("Referral", 1, EXTERNAL_SELECT);
+    assertThat(clinic.callApi("POST", "/v1/files?name=" + stem + ".xml", form).getStatus())
+        .as("status of a form without its media")
+        .isEqualTo(400);
 
-    clinic.publishFile("social-media/referral.xml", createForm("Referral", 1, ""));
+    clinic.publishFile(stem + "-media/itemsets.csv", new byte[10]);
+    clinic.publishFile(stem + ".xml", form);
 
-    assertThat(listForms(clinic)).as("form in social-media/").contains("<name>Referral</name>");
+    assertThat(listForms(clinic)).contains("<name>Referral</name>");
+    TestNode amina = program.startNode("amina", clinic);
+    await().until(() -> listForms(amina).contains("<name>Referral</name>"));
   }
 
   @Test
-  void formIsFlaggedIfOnlyItsWithdrawnNameHasTheCorrectedMedia() throws Exception {
+  void xmlMediaFileWithTheXformsNamespaceMayExceedTheLimitOfAForm() throws Exception {
+    byte[] choices =
+        ("<root xmlns='http://www.w3.org/2002/xforms'>" + "<item/>".repeat(700_000) + "</root>")
+            .getBytes(UTF_8);
+
+    Reply reply =
+        program.startNode("clinic").callApi("POST", "/v1/files?name=a-media/list.xml", choices);
+
+    assertThat(reply.getStatus()).isEqualTo(201);
+  }
+
+  @Test
+  void formKeepsTheMediaThatWereCorrectedUnderItsWithdrawnName() throws Exception {
     TestNode clinic = program.startNode("clinic");
     String formPath = publishFormWithTwoNames(clinic);
-    clinic.publishFile("a-media/itemsets.csv", new byte[20]);
+    String correctionPath = clinic.publishFile("a-media/itemsets.csv", new byte[20]);
 
     clinic.client().deleteResource(formPath + "?name=a.xml");
 
-    assertThat(listForms(clinic)).contains("Referral (conflicting versions)");
+    assertListedWithMedia(clinic, formPath, correctionPath);
+    TestNode amina = program.startNode("amina", clinic);
+    await().until(() -> listForms(amina).contains("Referral"));
+    assertListedWithMedia(amina, formPath, correctionPath);
+    assertListedWithMedia(
+        clinic, formPath, clinic.publishFile("b-media/itemsets.csv", new byte[30]));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, 10", "b, 30"})
+  void withdrawnCorrectionOfAWithdrawnNameUnlistsTheFormUntilTheNextOne(String stem, int sizeBytes)
+      throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    String formPath = publishFormWithTwoNames(clinic);
+    String correctionPath = clinic.publishFile("a-media/itemsets.csv", new byte[20]);
+
+    clinic.client().deleteResource(formPath + "?name=a.xml");
+    clinic.client().deleteResource(correctionPath);
+
+    assertThat(listForms(clinic)).doesNotContain("Referral");
+    assertListedWithMedia(
+        clinic, formPath, clinic.publishFile(stem + "-media/itemsets.csv", new byte[sizeBytes]));
+  }
+
+  @Test
+  void rollbackUnderTheRemainingNameOverridesTheCorrectionOfAWithdrawnName() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    String formPath = publishFormWithTwoNames(clinic);
+    String correctionPath = clinic.publishFile("a-media/itemsets.csv", new byte[20]);
     clinic.publishFile("b-media/itemsets.csv", new byte[20]);
-    assertThat(listForms(clinic)).contains("<name>Referral</name>");
+    clinic.client().deleteResource(formPath + "?name=a.xml");
+
+    String originalPath = clinic.publishFile("b-media/itemsets.csv", new byte[10]);
+
+    assertListedWithMedia(clinic, formPath, originalPath);
+    clinic.client().deleteResource(correctionPath + "?name=a-media/itemsets.csv");
+    assertListedWithMedia(clinic, formPath, originalPath);
+  }
+
+  @Test
+  void formTakesNoMediaFromAnotherFormThatReusesItsWithdrawnName() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    String formPath = publishFormWithTwoNames(clinic);
+    clinic.client().deleteResource(formPath + "?name=a.xml");
+
+    String otherMediaPath = clinic.publishFile("a-media/itemsets.csv", new byte[20]);
+    clinic.publishFile(
+        "a.xml",
+        FORM.replace("referral", "survey").formatted("Survey", 1, EXTERNAL_SELECT).getBytes(UTF_8));
+
+    assertThat(listForms(clinic)).contains("Referral (conflicting versions)", "Survey");
+    assertThat(getManifest(clinic, formPath))
+        .contains("itemsets.csv")
+        .doesNotContain(clinic.callApi("GET", otherMediaPath).getField("sha256"));
   }
 
   @Test
@@ -228,8 +294,7 @@ class FormVersionsTest {
 
     assertThat(listForms(office)).contains("<name>Referral</name>");
     assertThat(media.getField("assigned_to")).isEqualTo("everyone");
-    String manifestPath = formPath.replace("/v1/files", "/forms") + "/manifest";
-    assertThat(Reply.sendGet(office.node().getOdkUrl() + manifestPath).getText())
+    assertThat(getManifest(office, formPath))
         .contains("<filename>itemsets.csv</filename>", media.getField("sha256"));
   }
 
@@ -349,6 +414,18 @@ class FormVersionsTest {
 
   private static String listForms(TestNode node) throws Exception {
     return Reply.sendGet(node.node().getOdkUrl() + "/formList").getText();
+  }
+
+  private static String getManifest(TestNode node, String formPath) throws Exception {
+    String manifestPath = formPath.replace("/v1/files", "/forms") + "/manifest";
+    return Reply.sendGet(node.node().getOdkUrl() + manifestPath).getText();
+  }
+
+  private static void assertListedWithMedia(TestNode node, String formPath, String mediaPath)
+      throws Exception {
+    assertThat(listForms(node)).contains("<name>Referral</name>");
+    assertThat(getManifest(node, formPath))
+        .contains(node.callApi("GET", mediaPath).getField("sha256"));
   }
 
   private static String publishFormWithTwoNames(TestNode clinic) throws Exception {

@@ -20,7 +20,12 @@ final class FormNames {
   private FormNames() {}
 
   static boolean isFormName(String name) {
-    return name.toLowerCase(Locale.ROOT).endsWith(FORM_SUFFIX) && !name.contains(MEDIA_SUFFIX);
+    return name.toLowerCase(Locale.ROOT).endsWith(FORM_SUFFIX);
+  }
+
+  /** Returns whether the parent directory of {@code name} may hold the media of a form. */
+  static boolean isInMediaDirectory(String name) {
+    return name.substring(0, name.lastIndexOf('/') + 1).endsWith(MEDIA_SUFFIX);
   }
 
   /** Returns whether a client can use {@code name} for a file inside its media directory. */

@@ -32,6 +32,9 @@ public final class FormValidator {
   private static final Pattern FORM_START =
       Pattern.compile("<\\w+:html\\b|www\\.w3\\.org/2002/xforms");
 
+  /** Tells a form from an external instance, which may have the XForms namespace too. */
+  private static final Pattern FORM_ROOT = Pattern.compile("<(\\w+:)?html\\b");
+
   /**
    * An upload that may be published.
    *
@@ -153,6 +156,9 @@ public final class FormValidator {
   private static Optional<FormDefinition> parseDefinition(String name, byte[] document) {
     // Without its zero bytes, ASCII markup is the same in UTF-16 and UTF-32, in either byte order.
     String markup = new String(document, StandardCharsets.ISO_8859_1).replace("\0", "");
+    if (FormNames.isInMediaDirectory(name) && !FORM_ROOT.matcher(markup).find()) {
+      return Optional.empty();
+    }
     boolean startsAsForm = FORM_START.matcher(markup).find();
     if (document.length > FormNames.MAX_FORM_BYTES) {
       if (startsAsForm) {

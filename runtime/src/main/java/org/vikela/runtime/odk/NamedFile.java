@@ -46,8 +46,10 @@ record NamedFile(FileInfo info, FileInfo.Listing listing) {
     return info.state() == FileState.OUTDATED;
   }
 
+  /** In a media directory, only the content key from its validation marks a file as a form. */
   boolean mayBeForm() {
     return FormNames.isFormName(listing.name())
+        && !(FormNames.isInMediaDirectory(listing.name()) && listing.contentKey().isEmpty())
         && listing.contentBytes() <= FormNames.MAX_FORM_BYTES;
   }
 

@@ -75,8 +75,9 @@ final class DirectoryPublisher {
           }
         };
     // A form is accepted only after its media.
-    publishSources(sources.stream().filter(source -> !source.mayBeForm()), reporter);
-    publishSources(sources.stream().filter(Source::mayBeForm), reporter);
+    for (int rank : sources.stream().map(Source::getUploadRank).distinct().sorted().toList()) {
+      publishSources(sources.stream().filter(source -> source.getUploadRank() == rank), reporter);
+    }
     return report;
   }
 

@@ -35,8 +35,11 @@ final class TitleDirectory extends SimpleFileVisitor<Path> {
    * @param problem why it cannot be published; null if none is known
    */
   record Source(Path path, String name, @Nullable String course, @Nullable String problem) {
-    boolean mayBeForm() {
-      return name.toLowerCase(Locale.ROOT).endsWith(".xml") && !name.contains(MEDIA_SUFFIX + "/");
+    /** Returns a rank that is lower for the media of a form than for the form. */
+    int getUploadRank() {
+      return name.toLowerCase(Locale.ROOT).endsWith(".xml")
+          ? -name.split(MEDIA_SUFFIX + "/", -1).length
+          : Integer.MIN_VALUE;
     }
   }
 

@@ -1,6 +1,9 @@
 package org.vikela.cli.client.library;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.mapping;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -14,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -269,14 +273,26 @@ class LibraryCommandsTest {
   }
 
   @Test
-  void mediaOfAFormAreNeitherACourseNorForms() throws IOException {
+  void mediaOfAFormAreNoCourseAndPrecedeIt() throws IOException {
     writeFile("a.xml", "form");
     writeFile("a-media/list.xml", "choices");
     writeFile("b/c/d.mp4", "video");
+    writeFile("social-media/e.xml", "form");
+    writeFile("social-media/e-media/list.xml", "choices");
 
-    assertThat(TitleDirectory.listSources(directory))
-        .map(source -> source.name() + " " + source.course() + " " + source.mayBeForm())
-        .containsExactly("a-media/list.xml null false", "a.xml null true", "b/c/d.mp4 b false");
+    assertThat(
+            TitleDirectory.listSources(directory).stream()
+                .collect(
+                    groupingBy(
+                        TitleDirectory.Source::getUploadRank,
+                        TreeMap::new,
+                        mapping(source -> source.name() + " " + source.course(), joining(", "))))
+                .values())
+        .containsExactly(
+            "b/c/d.mp4 b",
+            "social-media/e-media/list.xml social-media",
+            "a-media/list.xml null, social-media/e.xml social-media",
+            "a.xml null");
   }
 
   @Test

@@ -39,6 +39,9 @@ public final class DemandTable {
   /** For each open demand, the peer for which an uplink may carry the title. */
   private int[] sources = new int[0];
 
+  /** The open demands that a requester of another village has stated here, over no uplink. */
+  private final BitSet visitorSlots = new BitSet();
+
   private long[] requesterMasks = new long[0];
   private int[] referenceMinutes = new int[0];
   private int[] appUseMinutes = new int[0];
@@ -55,6 +58,7 @@ public final class DemandTable {
     OpenDemand known = findOpenDemand(demand.slot());
     if (known == null) {
       sources[demand.slot()] = NO_SOURCE;
+      visitorSlots.clear(demand.slot());
     }
     if (known == null || (known.local() == local ? known.minute() < minute : local)) {
       boolean firstHand =
@@ -88,14 +92,18 @@ public final class DemandTable {
   /**
    * Returns requests of other members of the village, for titles not in {@code excludedSlots}: the
    * freshest, most urgent and rarest.
+   *
+   * @param withVisitors whether the requests of {@link #recordVisitor visitors} compete too
    */
-  public List<Demand> listRelayed(BitSet excludedSlots) {
+  public List<Demand> listRelayed(BitSet excludedSlots, boolean withVisitors) {
     int nowMinute = clock.getMinute();
     List<Demand> demands = new ArrayList<>();
     double[] penalties = new double[openDemands.length];
     for (int slot = 0; slot < openDemands.length; slot++) {
       OpenDemand open = findOpenDemand(slot);
-      if (open != null && open.local() && !excludedSlots.get(slot)) {
+      if (open != null
+          && ((open.local() && !excludedSlots.get(slot))
+              || (withVisitors && visitorSlots.get(slot)))) {
         int ageHours = clock.toAgeHours(open.minute());
         demands.add(new Demand(slot, open.requesterTag(), open.deadlineDays(), ageHours));
         penalties[slot] =
@@ -145,6 +153,11 @@ public final class DemandTable {
   public void recordSource(int slot, int peerIndex) {
     sources[slot] =
         sources[slot] == NO_SOURCE || sources[slot] == peerIndex ? peerIndex : SEVERAL_SOURCES;
+  }
+
+  /** Records that the demand that was just recorded is a visitor's own. */
+  public void recordVisitor(int slot) {
+    visitorSlots.set(slot);
   }
 
   /** Returns the titles whose open demand has a source. */

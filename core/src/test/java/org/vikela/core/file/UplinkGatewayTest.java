@@ -14,7 +14,6 @@ import org.vikela.core.file.model.FileState;
 import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Micros;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
@@ -66,9 +65,18 @@ class UplinkGatewayTest {
   }
 
   @Test
-  @ExpectedToFail(message = "the visitor's title")
   void visitorsRequestCrossesAHub() {
     assertVisitorsRequestCompletes();
+  }
+
+  @Test
+  void visitorsRequestBringsTheTitleToNoOtherSite() {
+    TestDevice otherSite = network.getDevice(4);
+    network.getRadio().startUplink(otherSite, hub);
+
+    FileId id = assertVisitorsRequestCompletes();
+
+    assertThat(getState(otherSite, id)).isNotEqualTo(FileState.COMPLETE);
   }
 
   @Test
@@ -90,7 +98,7 @@ class UplinkGatewayTest {
     assertThat(ids).map(id -> getState(resident, id)).containsOnly(FileState.COMPLETE);
   }
 
-  private void assertVisitorsRequestCompletes() {
+  private FileId assertVisitorsRequestCompletes() {
     TestDevice visitor = network.getDevice(9);
     network.getRadio().startContact(gateway, visitor);
     FileId id = publishFile(1_000);
@@ -100,6 +108,7 @@ class UplinkGatewayTest {
     network.runFor(3 * Micros.HOUR);
 
     assertThat(getState(visitor, id)).as("the visitor's title").isEqualTo(FileState.COMPLETE);
+    return id;
   }
 
   private FileId publishFile(int sizeBytes) {

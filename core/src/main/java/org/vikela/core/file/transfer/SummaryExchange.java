@@ -146,7 +146,9 @@ final class SummaryExchange {
     BitSet inVillage = sameVillage ? villageCopies.listFresh() : villageCopies.listKnown();
     List<Demand> demands = ownDemands.get();
     // Another village can help only with the titles that this one lacks.
-    demands.addAll(knowledge.getDemand().listRelayed(sameVillage ? new BitSet() : inVillage));
+    BitSet excludedSlots = sameVillage ? new BitSet() : inVillage;
+    demands.addAll(
+        knowledge.getDemand().listRelayed(excludedSlots, channel.getSession().isUplink()));
     return new FileSummary(
         // Two damaged copies can repair each other.
         copies.listSlots(copy -> copy.isWhole() || (copy.isPinned() && copy.hasManifest())),
@@ -169,6 +171,9 @@ final class SummaryExchange {
         demand.recordDemand(news, sameVillage);
         if (uplink || sameVillage || news.ageHours() == 0) {
           demand.recordSource(news.slot(), peerIndex);
+          if (!uplink && !sameVillage) {
+            demand.recordVisitor(news.slot());
+          }
         }
       }
     }

@@ -8,8 +8,8 @@ apply.
 **Fix.** Every revocation now has [a cutoff by age clocks](laptop-clock-deletes-library.md), and only a retraction that
 arrived after it is quarantined. The check repeats if a peer reports an earlier cutoff.
 
-**Cost.** A row, and a few bytes in a session, for each revocation. A thief's retraction applies if it arrives between
-`revoke` and a `push` after the laptop's reboot, since [an early date looks the same](laptop-minutes-behind-deletes-titles.md).
+**Cost.** A row, and a few bytes in a session, for each revocation. After the laptop's reboot,
+[the date counts again](reboot-keeps-stolen-retraction.md).
 
 **Test.** `RevocationTest.earlyDateOfTheAuthorityUndoesNoRetraction` and
 `retractionAfterThePushToAnotherDeviceCeasesToApply`, and `retractionBeforeALateFirstPushCeasesToApply`.

@@ -8,7 +8,6 @@ Another tester saw such a member exempt the note on her colleague too.
 **Fix.** A note also counts as late if the clinic's date and age clock both make it younger than the revocation's
 [proven age](laptop-minutes-behind-deletes-titles.md).
 
-**Cost.** None. A retraction stays in force if such a clinic has rebooted since its arrival: one from before the
-revocation has the same readings if the clinic's clock stood still while it was off.
+**Cost.** None. For a clinic that has rebooted since, see [the later fix](reboot-keeps-stolen-retraction.md).
 
-**Test.** `LateQuarantineTest`; its `laterRetractionCeasesToApplyAfterAReboot` is expected to fail.
+**Test.** `LateQuarantineTest`.

@@ -14,10 +14,9 @@ ignored the age that it stated, as they took it for the revoked one.
 
 **Still open.** After the laptop's reboot, take a correct clock and a revocation an hour ago, or a revocation a minute ago
 on a clock that was an hour behind until that reboot. All readings are equal, and what the handset sent in that hour is a
-thief's only in the first. It stays valid in both. Only Linux has a boot id here.
+thief's only in the first. A title stays valid in both, and [a retraction is quarantined](reboot-keeps-stolen-retraction.md). Only Linux has a boot id here.
 
 **Cost.** 20 bytes in each dated entry. Without a boot id, the minutes before a prompt `push` no longer count.
 
 **Test.** `RevocationDateTest.authorityThatIsMinutesBehindDeletesNoTitle`, `lateFirstPushDiscardsTheEntriesSinceTheRevocation`
 and `replacementHandsetTimesTheRevocationWhateverTheAuthoritysDate`; `RosterPushTest.pushDiscardsATitleFromAfterTheSigning`.
-`RevocationTest.retractionBeforeTheFirstPushOfARebootedAuthorityCeasesToApply` is expected to fail.

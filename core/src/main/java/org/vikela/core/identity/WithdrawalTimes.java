@@ -42,6 +42,9 @@ public final class WithdrawalTimes {
   private static final int BACKUP_BOOT_ID_TAG = 7;
   private static final int BACKUP_UPTIME_TAG = 8;
 
+  /** In a row, a backup and a message: monotonic clocks have counted the time since the signing. */
+  private static final int MEASURED_TAG = 9;
+
   /** Ends a provisional cutoff, since this device may have been the first to have the entry. */
   private static final long PROVISIONAL_TIMEOUT_MICROS = 7 * Micros.DAY;
 
@@ -60,10 +63,11 @@ public final class WithdrawalTimes {
    * When a withdrawal took effect, as of the current step.
    *
    * @param wallMillis by this device's date, and never before the entry's
+   * @param measured whether it is the time of the signing; otherwise that may be earlier
    * @param provisional the cutoff by the entry's date, while the true one is unknown; it may delay
    *     entries, and must delete none
    */
-  public record Cutoff(long wallMillis, Age age, @Nullable Cutoff provisional) {}
+  public record Cutoff(long wallMillis, Age age, boolean measured, @Nullable Cutoff provisional) {}
 
   private final Kernel kernel;
   private final Identity identity;
@@ -89,13 +93,15 @@ public final class WithdrawalTimes {
         new Age(minimumMicros, minimumMicros + row.getVarint(EXCESS_TAG, 0), false)
             .add(clock.getAgeSince(row.getVarint(STAMP_TAG)));
     long signedMillis = withdrawal.getSigningWallMillis();
+    boolean measured = row.getBoolean(MEASURED_TAG);
     if (!row.getBoolean(PROVISIONAL_TAG)
         || signedMillis >= wallMillis
         || age.estimateMicros() >= PROVISIONAL_TIMEOUT_MICROS) {
-      return new Cutoff(wallMillis, age, null);
+      return new Cutoff(wallMillis, age, measured, null);
     }
     Age delay = new Age(0, (wallMillis - signedMillis) * Micros.MILLISECOND, false);
-    return new Cutoff(wallMillis, age, new Cutoff(signedMillis, age.add(delay), null));
+    return new Cutoff(
+        wallMillis, age, measured, new Cutoff(signedMillis, age.add(delay), false, null));
   }
 
   /** Returns whether this device's cutoff precedes the one that {@code senderFields} state. */
@@ -114,34 +120,42 @@ public final class WithdrawalTimes {
 
   /** Writes the fields that the receiver passes to {@link #recordArrival}. */
   static void writeFields(Cutoff cutoff, ByteWriter message) {
-    new FieldWriter(message).writeVarint(AGE_TAG, cutoff.age().minimumMicros());
+    // After an outage of this device, the minimum omits part of the time since the signing.
+    new FieldWriter(message)
+        .writeVarint(AGE_TAG, cutoff.age().minimumMicros())
+        .writeBoolean(MEASURED_TAG, cutoff.measured() && cutoff.age().getExcessCode() == 0);
   }
 
   /** Times a {@code withdrawal} of a roster whose uploader's clocks read {@code uploadStamp}. */
   void recordImport(RosterEntry withdrawal, ClockStamp uploadStamp) {
     OptionalLong age = measureAge(withdrawal, uploadStamp);
     if (hasRow(withdrawal)) {
-      recordAge(withdrawal, age.orElse(0));
+      recordAge(withdrawal, age.orElse(0), age.isPresent());
     } else {
       saveRow(
           withdrawal,
           limitAge(age.orElse(0)),
+          age.isPresent(),
           withdrawal.getMember().revoked() && !age.isPresent());
     }
   }
 
   /** Returns whether the cutoff is new or earlier. Only a peer supplies {@code senderFields}. */
   boolean recordArrival(RosterEntry withdrawal, FieldReader senderFields) {
-    long measuredMicros =
-        hasRow(withdrawal) ? 0 : measureAge(withdrawal, ClockStamp.UNKNOWN).orElse(0);
-    return recordAge(withdrawal, Math.max(measuredMicros, senderFields.getVarint(AGE_TAG, 0)));
+    OptionalLong age =
+        hasRow(withdrawal) ? OptionalLong.empty() : measureAge(withdrawal, ClockStamp.UNKNOWN);
+    return recordAge(
+        withdrawal,
+        Math.max(age.orElse(0), senderFields.getVarint(AGE_TAG, 0)),
+        age.isPresent() || senderFields.getBoolean(MEASURED_TAG));
   }
 
   /** Encodes the stored cutoff for {@link #restoreCutoff}. */
   FieldWriter encodeBackup(RosterEntry withdrawal) {
     Cutoff cutoff = getCutoff(withdrawal);
     Reading now = clock.getReading();
-    return encodeCutoff(cutoff.age(), cutoff.wallMillis(), cutoff.provisional() != null)
+    return encodeCutoff(
+            cutoff.age(), cutoff.wallMillis(), cutoff.measured(), cutoff.provisional() != null)
         .writeLong(BACKUP_DATE_TAG, now.wallMillis())
         .writeLong(BACKUP_BOOT_ID_TAG, now.bootId())
         .writeLong(BACKUP_UPTIME_TAG, now.monotonicMicros());
@@ -172,14 +186,18 @@ public final class WithdrawalTimes {
     Age age = new Age(minimumMicros, Math.max(minimumMicros, estimateMicros), false);
     writeRow(
         withdrawal,
-        encodeCutoff(age, backup.getLong(DATE_TAG), backup.getBoolean(PROVISIONAL_TAG)));
+        encodeCutoff(
+            age,
+            backup.getLong(DATE_TAG),
+            backup.getBoolean(MEASURED_TAG),
+            backup.getBoolean(PROVISIONAL_TAG)));
   }
 
   private static long limitAge(long ageMicros) {
     return Math.min(MAX_AGE_MICROS, ageMicros);
   }
 
-  private boolean recordAge(RosterEntry withdrawal, long statedMicros) {
+  private boolean recordAge(RosterEntry withdrawal, long statedMicros, boolean measured) {
     long ageMicros = limitAge(statedMicros);
     Cutoff previous = hasRow(withdrawal) ? getCutoff(withdrawal) : null;
     if (previous != null && ageMicros <= previous.age().minimumMicros()) {
@@ -189,6 +207,7 @@ public final class WithdrawalTimes {
     saveRow(
         withdrawal,
         ageMicros,
+        measured || (previous != null && previous.measured()),
         previous != null
             && previous.provisional() != null
             && !exceedsAge(ageMicros, previous.age().estimateMicros()));
@@ -214,7 +233,11 @@ public final class WithdrawalTimes {
       minimumMicros += enrolmentStamp.findMicrosSince(withdrawal.getSigningStamp()).orElse(0);
     }
     OptionalLong age = measureAge(withdrawal, ClockStamp.UNKNOWN);
-    saveRow(withdrawal, Math.max(minimumMicros, age.orElse(0)), !ownEnrolment && !age.isPresent());
+    saveRow(
+        withdrawal,
+        Math.max(minimumMicros, age.orElse(0)),
+        age.isPresent(),
+        !ownEnrolment && !age.isPresent());
     commitPending = true;
   }
 
@@ -245,7 +268,8 @@ public final class WithdrawalTimes {
     return new FieldReader(row == null ? new byte[0] : row);
   }
 
-  private void saveRow(RosterEntry withdrawal, long ageMicros, boolean provisional) {
+  private void saveRow(
+      RosterEntry withdrawal, long ageMicros, boolean measured, boolean provisional) {
     long wallMillis = clock.getReading().wallMillis() - ageMicros / Micros.MILLISECOND;
     long estimateMicros = ageMicros;
     if (readRow(withdrawal).hasField(EXCESS_TAG)) {
@@ -260,6 +284,7 @@ public final class WithdrawalTimes {
         encodeCutoff(
             new Age(ageMicros, estimateMicros, false),
             signedMillis == Long.MAX_VALUE ? wallMillis : Math.max(wallMillis, signedMillis),
+            measured,
             provisional));
   }
 
@@ -268,12 +293,14 @@ public final class WithdrawalTimes {
     transaction.writeDeferred(StoredRosterLog.STATE, createKey(withdrawal), row);
   }
 
-  private static FieldWriter encodeCutoff(Age age, long wallMillis, boolean provisional) {
+  private static FieldWriter encodeCutoff(
+      Age age, long wallMillis, boolean measured, boolean provisional) {
     return new FieldWriter()
         .writeVarint(AGE_TAG, age.minimumMicros())
         .writeNonZero(EXCESS_TAG, age.estimateMicros() - age.minimumMicros())
         .writeBoolean(PROVISIONAL_TAG, provisional)
-        .writeLong(DATE_TAG, wallMillis);
+        .writeLong(DATE_TAG, wallMillis)
+        .writeBoolean(MEASURED_TAG, measured);
   }
 
   private static byte[] createKey(RosterEntry withdrawal) {

@@ -64,7 +64,6 @@ class LateQuarantineTest {
   }
 
   @Test
-  @ExpectedToFail(message = "retraction in force")
   void laterRetractionCeasesToApplyAfterAReboot() {
     authority.revokeDevice(sender, office);
     network.runFor(Micros.MINUTE);
@@ -81,7 +80,50 @@ class LateQuarantineTest {
   }
 
   @Test
-  void uncountedOutageUndoesNoEarlierRetraction() {
+  void laterRetractionCeasesToApplyAfterTheAuthoritysReboot() {
+    assertLatePushEndsRetraction();
+  }
+
+  @Test
+  @ExpectedToFail(message = "retraction in force")
+  void backdatedRetractionCeasesToApplyAfterTheAuthoritysReboot() {
+    sender.setWallMillis(clinic.getWallMillis());
+
+    assertLatePushEndsRetraction();
+  }
+
+  private void assertLatePushEndsRetraction() {
+    authority.revokeDevice(sender);
+    network.runFor(Micros.HOUR);
+    TestApp.retractNote(sender, messageId, "");
+    network.runSessions(sender, clinic);
+    network.runFor(Micros.MINUTE);
+
+    authority.pushRosterAfterReboot(clinic);
+
+    assertThat(TestApp.getMessage(clinic, messageId).retractionId())
+        .as("retraction in force")
+        .isNull();
+  }
+
+  @Test
+  void earlierRetractionStillAppliesAfterAReboot() {
+    long retractionId = TestApp.retractNote(sender, messageId, "");
+    network.runSessions(sender, clinic);
+    clinic.crash();
+    network.runFor(Micros.MINUTE);
+    authority.revokeDevice(sender, office);
+    network.runFor(Micros.HOUR);
+    clinic.boot();
+
+    network.runSessions(office, clinic);
+
+    assertThat(TestApp.getMessage(clinic, messageId).retractionId()).isEqualTo(retractionId);
+  }
+
+  /** The clinic's clocks read as in {@link #laterRetractionCeasesToApplyAfterAReboot}. */
+  @Test
+  void retractionBeforeAnUncountedOutageNeedsAcceptance() {
     long retractionId = TestApp.retractNote(sender, messageId, "");
     network.runSessions(sender, clinic);
     long stopMillis = clinic.getWallMillis();
@@ -93,6 +135,9 @@ class LateQuarantineTest {
 
     network.runSessions(office, clinic);
 
+    assertThat(new TestInbox(clinic).listKinds()).endsWith(QUARANTINED);
+    assertThat(TestApp.getMessage(clinic, messageId).retractionId()).isNull();
+    new TestInbox(clinic).runAction(inbox -> inbox.acceptEntry(2));
     assertThat(TestApp.getMessage(clinic, messageId).retractionId()).isEqualTo(retractionId);
   }
 }

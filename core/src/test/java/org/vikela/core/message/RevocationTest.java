@@ -315,9 +315,66 @@ class RevocationTest extends NoteFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "the thief's retraction")
   void retractionBeforeTheFirstPushOfARebootedAuthorityCeasesToApply() {
     assertLatePushEndsRetraction(() -> authority.pushRosterAfterReboot(destination));
+  }
+
+  @Test
+  void retractionBeforeARebootedAuthoritysPushToAnotherDeviceCeasesToApply() {
+    assertLatePushEndsRetraction(
+        () -> {
+          authority.pushRosterAfterReboot(carrier);
+          network.runSessions(carrier, destination);
+        });
+  }
+
+  @Test
+  void retractionWhileTheRevocationsCarrierWasOffCeasesToApply() {
+    long messageId = TestApp.sendNote(sender, destination, "referral");
+    network.runSessions(sender, destination);
+    authority.revokeDevice(sender, carrier);
+    carrier.crash();
+    network.runFor(Micros.HOUR);
+    TestApp.retractNote(sender, messageId, "");
+    network.runSessions(sender, destination);
+    network.runFor(Micros.HOUR);
+    carrier.boot();
+
+    network.runSessions(carrier, destination);
+
+    assertThat(TestApp.getMessage(destination, messageId).retractionId()).isNull();
+  }
+
+  @Test
+  void earlyDateUndoesNoRetractionIfACarrierBringsAMeasuredCutoff() {
+    long messageId = TestApp.sendNote(sender, destination, "referral");
+    network.runSessions(sender, destination);
+    long laptopMillis = destination.getWallMillis();
+    network.runFor(Micros.DAY);
+    long retractionId = TestApp.retractNote(sender, messageId, "");
+    network.runSessions(sender, destination);
+    network.runFor(Micros.MINUTE);
+    authority.getAuthority().setWallClock(() -> laptopMillis);
+    authority.revokeDevice(sender, carrier);
+
+    network.runSessions(carrier, secondCarrier, destination);
+
+    assertThat(TestApp.getMessage(destination, messageId).retractionId()).isEqualTo(retractionId);
+  }
+
+  @Test
+  void retractionBeforeTheDateOfAnUnmeasuredRevocationStillApplies() {
+    long messageId = TestApp.sendNote(sender, destination, "referral");
+    network.runSessions(sender, destination);
+    long retractionId = TestApp.retractNote(sender, messageId, "");
+    network.runSessions(sender, destination);
+    network.runFor(Micros.MINUTE);
+    authority.revokeDevice(sender);
+    network.runFor(Micros.HOUR);
+
+    authority.pushRosterAfterReboot(destination);
+
+    assertThat(TestApp.getMessage(destination, messageId).retractionId()).isEqualTo(retractionId);
   }
 
   private void assertLatePushEndsRetraction(Runnable push) {

@@ -15,6 +15,7 @@ import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.InboxMarks;
 import org.vikela.core.message.api.NoteEvent;
 import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.message.note.NoteEnvelope;
 import org.vikela.core.message.note.StreamId;
 
 /** Marks, accepts and deletes inbox entries, for an app or for another member of a facility. */
@@ -149,11 +150,11 @@ public final class InboxEditor {
 
   /**
    * Quarantines the unread and unforwarded notes of {@code handset} that arrived after {@code
-   * revokedMillis}. That date may be too early, so a retraction ceases to apply, until it is
-   * accepted, only if it also arrived after {@code cutoffMillis}. Either may also be too late,
-   * which the cutoff's age reveals.
+   * revokedMillis}. That date may be too late, which the age of {@code cutoff} reveals, or too
+   * early. A quarantined retraction ceases to apply until it is accepted. A retraction in force
+   * hides a referral, so it is exempt only if it arrived before a measured {@code cutoff}.
    */
-  void quarantineUnhandledNotes(Member handset, long revokedMillis, long cutoffMillis) {
+  void quarantineUnhandledNotes(Member handset, long revokedMillis, WithdrawalTimes.Cutoff cutoff) {
     for (long index = 1; index <= rows.getCount(); index++) {
       int summary = rows.getSummaries().getSummary(index);
       InboxRow row =
@@ -166,15 +167,16 @@ public final class InboxEditor {
           && row.entry().isNote()
           && row.successorIndex() == 0
           && row.entry().marks().countQuarantineAcceptances() == 0
-          && (row.origin().wallMillis() > revokedMillis || isYoungerThanCutoff(row))
+          && (row.origin().wallMillis() > revokedMillis
+              || isYoungerThanCutoff(row)
+              || (!cutoff.measured() && isRetractionDatedAfter(row.entry(), revokedMillis)))
           && Member.getGenerationOf(row.source().stream().senderIncarnation())
               == handset.generation()) {
         Long retractedId = contents.findRetractedId(row.entry());
-        boolean ageExact =
-            kernel.getClock().getAgeSince(row.origin().ageMicros()).getExcessCode() == 0;
         if (retractedId != null
-            && row.origin().wallMillis() <= cutoffMillis
-            && !(ageExact && isYoungerThanCutoff(row))) {
+            && cutoff.measured()
+            && row.origin().wallMillis() <= cutoff.wallMillis()
+            && !isYoungerThanCutoff(row)) {
           continue;
         }
         quarantineRows(row);
@@ -183,6 +185,15 @@ public final class InboxEditor {
         }
       }
     }
+  }
+
+  /** A thief controls the sender's date, so it can only be evidence against {@code note}. */
+  private boolean isRetractionDatedAfter(InboxReplica note, long revokedMillis) {
+    NoteEnvelope envelope =
+        contents.findRetractedId(note) == null
+            ? null
+            : contents.findEnvelope(note.encodeContentKey());
+    return envelope != null && envelope.sentWallMillis() > revokedMillis;
   }
 
   /**

@@ -74,8 +74,7 @@ public final class InboxLog {
               member,
               membership.getRoster().getSignedEntry(member).getSigningWallMillis(),
               Objects.requireNonNull(
-                      membership.findCutoff(member.index(), member.getFirstIncarnation()))
-                  .wallMillis());
+                  membership.findCutoff(member.index(), member.getFirstIncarnation())));
         });
     InboxRepair.repairDamage(transaction, rows, contents);
     membership.notifyRestoredRevocations();

@@ -48,8 +48,7 @@ final class FacilityChecker implements NetworkObserver {
   private final Set<Long> secondReceiptIds = new HashSet<>();
   private final Set<TestDevice> changed = new HashSet<>();
 
-  /** The expired notes that a fenced member has listed as quarantined. */
-  private final Set<FacilityNote> restoredNotes = new HashSet<>();
+  private final RestoredNoteChecker restoredNotes;
 
   FacilityChecker(
       World world,
@@ -63,6 +62,7 @@ final class FacilityChecker implements NetworkObserver {
     this.notes = notes;
     this.pastMembers = pastMembers;
     copies = new CopyChecker(world);
+    restoredNotes = new RestoredNoteChecker(world);
   }
 
   FacilityNote getNote(long messageId) {
@@ -78,6 +78,9 @@ final class FacilityChecker implements NetworkObserver {
         device,
         batch,
         (messageId, cancellation) -> getNote(messageId).cancellation = cancellation);
+    if (pastMembers.contains(device)) {
+      restoredNotes.recordCommit(device, batch);
+    }
     FacilityNote savedNote = null;
     for (AuditEvent event : batch.events()) {
       if (event instanceof NoteEvent.NoteSaved saved) {
@@ -93,7 +96,11 @@ final class FacilityChecker implements NetworkObserver {
           && held.cause() == NoteEvent.CopyHeld.Cause.CREATED) {
         notesByCopyId.put(held.messageId(), savedNote);
       } else if (event instanceof FacilityEvent.NoteAppended appended) {
-        checkShowing(device, getNote(appended.entry().messageId()));
+        FacilityNote note = getNote(appended.entry().messageId());
+        checkShowing(device, note);
+        if (!appended.copied() && isExpired(note)) {
+          restoredNotes.recordExpiredAppend(device, note);
+        }
         world.countEvent(appended.copied() ? "note copied" : "note received");
         world.countEvent(appended.recovered() ? "note recovered" : "note in order");
       } else if (event instanceof FacilityEvent.RangeAppended range) {
@@ -267,17 +274,13 @@ final class FacilityChecker implements NetworkObserver {
         }
       }
       attachments.checkEntry(device, note, entry, messages);
-      if (entry.kind() == InboxEntry.Kind.QUARANTINED
-          && entry.destinationIncarnation() > 1
-          && isExpired(note)) {
-        restoredNotes.add(note);
+      boolean released = restoredNotes.isRelease(device, note, entry, entries);
+      if (released) {
+        world.countEvent("restored note released");
       }
-      if (isReleasedFromQuarantine(entry, entries, note)) {
-        continue;
-      }
-      world.assertTrue(shown.add(note), "a member showed a note twice", device, note);
+      world.assertTrue(shown.add(note) || released, "a member showed a note twice", device, note);
       world.assertTrue(
-          entry.outOfOrder() || !overtaken.contains(note),
+          entry.outOfOrder() || !overtaken.contains(note) || released,
           "a late note is not marked",
           device,
           note);
@@ -306,30 +309,6 @@ final class FacilityChecker implements NetworkObserver {
           device,
           note);
     }
-  }
-
-  /**
-   * Returns whether {@code entry} is the only successor of an entry that a restore quarantined,
-   * with equal content, of a note that a colleague has had. Deletion erases both entries.
-   */
-  private boolean isReleasedFromQuarantine(
-      InboxEntry entry, List<InboxEntry> entries, FacilityNote note) {
-    return entry.acceptedFromIndex() != 0
-        && note.holders.size() > 1
-        && restoredNotes.contains(note)
-        && (entry.message() == null
-            || Arrays.equals(entry.message().content().body(), note.request.body()))
-        && entries.stream()
-            .anyMatch(
-                earlier ->
-                    earlier.index() == entry.acceptedFromIndex()
-                        && earlier.successorIndex() == entry.index()
-                        && Objects.equals(earlier.messageId(), entry.messageId())
-                        && switch (entry.kind()) {
-                          case MESSAGE -> earlier.kind() == InboxEntry.Kind.QUARANTINED;
-                          case DELETED -> earlier.kind() == InboxEntry.Kind.DELETED;
-                          default -> false;
-                        });
   }
 
   void checkOutboxEntry(OutboxEntry entry, @Nullable Replication replication, Services services) {

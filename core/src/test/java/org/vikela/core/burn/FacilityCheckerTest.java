@@ -5,6 +5,7 @@ import static org.vikela.core.burn.DoctoredRuns.assertViolation;
 import static org.vikela.core.burn.DoctoredRuns.createBatch;
 import static org.vikela.core.burn.DoctoredRuns.replaceComponent;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -130,6 +131,44 @@ class FacilityCheckerTest {
   }
 
   @Test
+  void fenceExplainsNoSecondEntryOfANoteThatWasNotHeldBack() {
+    fenceMember();
+    run.sendNote(sender, Micros.DAY);
+    network.runSessions(sender, member, colleague);
+    network.runFor(2 * Micros.DAY);
+    InboxEntry shown = TestApp.readInbox(member).get(0);
+    InboxEntry quarantined =
+        replaceComponent(InboxEntry.class, shown, "kind", InboxEntry.Kind.QUARANTINED);
+
+    assertNoteIsShownTwice(
+        member,
+        List.of(
+            replaceComponent(InboxEntry.class, quarantined, "successorIndex", 2L),
+            createSuccessor(shown, 2)));
+  }
+
+  @Test
+  void restoredNoteExplainsNoSecondEntryOnAColleague() {
+    List<InboxEntry> entries = releaseRestoredNote();
+
+    assertNoteIsShownTwice(colleague, entries);
+  }
+
+  @Test
+  void restoredNoteExplainsNoThirdEntry() {
+    List<InboxEntry> entries = new ArrayList<>(releaseRestoredNote());
+    InboxEntry release =
+        entries.stream().filter(entry -> entry.acceptedFromIndex() != 0).findAny().orElseThrow();
+    long thirdIndex = entries.size() + 1;
+    entries.set(
+        entries.indexOf(release),
+        replaceComponent(InboxEntry.class, release, "successorIndex", thirdIndex));
+    entries.add(createSuccessor(release, thirdIndex));
+
+    assertNoteIsShownTwice(member, entries);
+  }
+
+  @Test
   void attachmentNeedsOneHolderForDeliveryAndTwoAtOnceForConfirmation() {
     run.sendNote(sender, Micros.DAY);
     FacilityNote note = run.sendNote(sender, Micros.DAY);
@@ -196,6 +235,45 @@ class FacilityCheckerTest {
     network.runSessions(member, colleague, sender, member);
 
     assertThat(run.checker.hasGracePeriod(sender, note)).isFalse();
+  }
+
+  /** Returns the member's inbox, in which a colleague's copy has ended a fence's quarantine. */
+  private List<InboxEntry> releaseRestoredNote() {
+    run.sendNote(sender, Micros.DAY);
+    sender.getCounter().write(CommitCounter.LOST);
+    world.restoreDisk(sender, world.disks.takeSnapshot(sender));
+    sender.boot();
+    FacilityNote second = run.sendNote(sender, Micros.DAY);
+    network.runSessions(sender, network.getDevice(2), member);
+    assertThat(Inbox.readHeldBackIds(member.getStore())).contains(second.messageId);
+    fenceMember();
+    network.runSessions(sender, colleague);
+    network.runFor(10 * Micros.DAY);
+    network.runSessions(colleague, member);
+    assertThat(world.eventCounts).containsKey("restored note released");
+    return TestApp.readInbox(member);
+  }
+
+  private void fenceMember() {
+    member.getCounter().write(CommitCounter.LOST);
+    world.restoreDisk(member, world.disks.takeSnapshot(member));
+    member.boot();
+  }
+
+  private static InboxEntry createSuccessor(InboxEntry entry, long index) {
+    return replaceComponent(
+        InboxEntry.class,
+        replaceComponent(InboxEntry.class, entry, "index", index),
+        "acceptedFromIndex",
+        entry.index());
+  }
+
+  private void assertNoteIsShownTwice(TestDevice device, List<InboxEntry> entries) {
+    assertViolation(
+        "a member showed a note twice",
+        () ->
+            runCheck(
+                device, services -> run.checker.checkInbox(device, entries, services.messages())));
   }
 
   private void appendRange(FacilityNote note, FacilityEvent.RangeAppended.Kind kind) {

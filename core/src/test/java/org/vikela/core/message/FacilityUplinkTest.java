@@ -6,7 +6,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Replication;
-import org.vikela.core.testing.ExpectedToFail;
+import org.vikela.core.testing.TestAttachments;
+import org.vikela.core.testing.TestDevice;
 
 /** A sender and both members of a facility each have an uplink to a hub. */
 class FacilityUplinkTest extends FacilityFixture {
@@ -18,14 +19,153 @@ class FacilityUplinkTest extends FacilityFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "replication of a note that both members have")
   void membersThatOnlyAHubJoinsConfirmANote() {
     assertNoteIsConfirmed();
   }
 
-  private void assertNoteIsConfirmed() {
+  @Test
+  void membersThatOnlyAHubJoinsConfirmAnAttachment() {
+    connectToHub(worker, dayNurse, nightNurse);
+
+    long messageId =
+        TestAttachments.sendReferral(worker, CLINIC, TestAttachments.createPhoto("a.jpg", 40_000));
+    network.runFor(3 * Micros.HOUR);
+
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
+    for (TestDevice member : List.of(dayNurse, nightNurse)) {
+      assertThat(TestAttachments.listReceived(member))
+          .singleElement()
+          .matches(item -> TestAttachments.readContent(member, item.id()) != null);
+    }
+  }
+
+  @Test
+  void memberWithoutTheAttachmentConfirmsNoNote() {
+    // This is enough space for a text, but not for a fragment.
+    nightNurse.getStore().setMaxFreeBytes(8 << 20);
+    connectToHub(worker, dayNurse, nightNurse);
+
+    long messageId =
+        TestAttachments.sendReferral(worker, CLINIC, TestAttachments.createPhoto("a.jpg", 40_000));
+    network.runFor(3 * Micros.HOUR);
+
+    assertThat(readEntries(nightNurse)).containsExactly("referral");
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.PENDING);
+  }
+
+  @Test
+  void memberWithoutTheNoteConfirmsNoNote() {
+    nightNurse.getStore().setMaxFreeBytes(512 << 10);
+    connectToHub(worker, dayNurse, nightNurse);
+
+    long messageId = sendNote("referral");
+    network.runFor(3 * Micros.HOUR);
+
+    assertThat(readEntries(nightNurse)).isEmpty();
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.PENDING);
+  }
+
+  @Test
+  void membersThatAreNeverConnectedTogetherConfirmANote() {
+    long messageId = deliverInTwoShifts();
+    dayNurse.boot();
+
+    runShift(dayNurse);
+
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
+  }
+
+  /** Each member has had the note, but never while the other had it. */
+  @Test
+  void wipedMembersChallengeConfirmsNoNote() {
+    connectToHub(worker);
+    runShift(nightNurse);
+    long messageId = sendNote("referral");
+    runShift(dayNurse);
+    wipeDevice(dayNurse);
+    runShift(nightNurse);
+    wipeDevice(nightNurse);
+
+    runShift(dayNurse);
+
+    assertThat(readEntries(dayNurse)).containsExactly("referral");
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.PENDING);
+  }
+
+  @Test
+  void removedMembersResponseConfirmsNoNote() {
+    long messageId = deliverInTwoShifts();
+    addMember(newNurse);
+    removeMember(nightNurse, dayNurse, worker);
+
+    runShift(dayNurse);
+
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.PENDING);
+  }
+
+  @Test
+  void absentThirdMemberStillGetsTheNote() {
+    long messageId = sendNoteWithoutThirdMember();
+    network.runFor(Micros.DAY);
+
+    runShift(newNurse);
+
+    assertThat(readEntries(newNurse)).containsExactly("referral");
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
+  }
+
+  @Test
+  void twoOfThreeMembersConfirmANoteAfterHalfItsLifetime() {
+    long messageId = sendNoteWithoutThirdMember();
+
+    network.runFor(88 * Micros.HOUR);
+
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
+  }
+
+  @Test
+  void membersBehindARelayOnTheRadioConfirmANote() {
     List.of(worker, dayNurse, nightNurse)
-        .forEach(device -> network.getRadio().startUplink(device, carrier));
+        .forEach(device -> network.getRadio().startContact(device, carrier));
+
+    long messageId = sendNote("referral");
+    network.runFor(3 * Micros.HOUR);
+
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
+  }
+
+  private long sendNoteWithoutThirdMember() {
+    addMember(newNurse);
+    authority.pushRoster(worker, carrier, dayNurse, nightNurse);
+    connectToHub(worker, dayNurse, nightNurse);
+    return sendNote("referral");
+  }
+
+  /** Leaves the night nurse's response to the day nurse's challenge on the hub. */
+  private long deliverInTwoShifts() {
+    connectToHub(worker);
+    runShift(nightNurse);
+    long messageId = sendNote("referral");
+    runShift(dayNurse);
+    runShift(nightNurse);
+    assertThat(readEntries(nightNurse)).containsExactly("referral");
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.PENDING);
+    return messageId;
+  }
+
+  private void runShift(TestDevice member) {
+    connectToHub(member);
+    network.runFor(8 * Micros.HOUR);
+    network.getRadio().endContact(member, carrier);
+    network.runFor(Micros.HOUR);
+  }
+
+  private void connectToHub(TestDevice... devices) {
+    List.of(devices).forEach(device -> network.getRadio().startUplink(device, carrier));
+  }
+
+  private void assertNoteIsConfirmed() {
+    connectToHub(worker, dayNurse, nightNurse);
 
     long messageId = sendNote("referral");
     network.runFor(3 * Micros.HOUR);

@@ -206,7 +206,25 @@ public final class MessageProtocol implements Protocol {
         new AgeCodec(kernel.getClock()),
         hasEnergyFor,
         routing::onNoteReceived,
+        sealedId ->
+            relay.proofs().issueChallenges(sealedId, facility -> needsProof(session, facility)),
         freeSpace);
+  }
+
+  /**
+   * Returns whether no colleague of {@code facility} is a neighbor, and carriers may reach one:
+   * over a live path, or behind the uplink of {@code session}.
+   */
+  private boolean needsProof(Session session, int facility) {
+    boolean reachable = session.isUplink();
+    for (int memberIndex : membership.listRecipients(facility)) {
+      int nextHop = paths.findNextHop(memberIndex);
+      if (nextHop == memberIndex) {
+        return false;
+      }
+      reachable |= nextHop != LivePaths.NO_PATH;
+    }
+    return reachable;
   }
 
   PeerExchange.Senders createSenders(

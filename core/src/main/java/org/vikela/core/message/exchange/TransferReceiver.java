@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.discovery.EnergyUse;
@@ -47,6 +48,7 @@ final class TransferReceiver {
   private final AgeCodec ages;
   private final Predicate<EnergyUse> hasEnergyFor;
   private final IntConsumer arrivalListener;
+  private final LongConsumer sealedIdListener;
   private final FreeSpaceMonitor freeSpace;
   private final NoteDeltaCodec codec = new NoteDeltaCodec();
   private final Deque<StagedBody> staged = new ArrayDeque<>();
@@ -58,7 +60,10 @@ final class TransferReceiver {
   /** Notes for this device that were accepted and have not arrived. */
   private int awaitedCount;
 
-  /** {@code arrivalListener} gets the sender of each note that arrives for this device. */
+  /**
+   * {@code arrivalListener} gets the sender of each note that arrives for this device. {@code
+   * sealedIdListener} gets its sealed id, and that of each offer for this device's facility.
+   */
   TransferReceiver(
       Session session,
       AnnouncementSender announcements,
@@ -69,6 +74,7 @@ final class TransferReceiver {
       AgeCodec ages,
       Predicate<EnergyUse> hasEnergyFor,
       IntConsumer arrivalListener,
+      LongConsumer sealedIdListener,
       FreeSpaceMonitor freeSpace) {
     this.session = session;
     this.announcements = announcements;
@@ -79,6 +85,7 @@ final class TransferReceiver {
     this.ages = ages;
     this.hasEnergyFor = hasEnergyFor;
     this.arrivalListener = arrivalListener;
+    this.sealedIdListener = sealedIdListener;
     this.freeSpace = freeSpace;
     peerIndex = session.getPeer().index();
   }
@@ -209,6 +216,7 @@ final class TransferReceiver {
   }
 
   private Reply answerFacilityOffer(long messageId) {
+    sealedIdListener.accept(messageId);
     List<Rumor> completions =
         receiptSender.sendCompletionReceipts(IdIndex.getPrefix(messageId), true);
     return intake.answerFacilityOffer(messageId, completions, receiptSender::sendOwnSecondReceipt);
@@ -247,6 +255,7 @@ final class TransferReceiver {
     } else if (intake.isForThisDevice(stream)) {
       arrivalListener.accept(stream.sender());
       cursors.onNoteBrought(stream.sender());
+      sealedIdListener.accept(body.note().getMessageId());
     }
     return reply;
   }

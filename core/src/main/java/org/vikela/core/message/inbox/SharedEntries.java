@@ -59,6 +59,32 @@ public final class SharedEntries implements SharedItems {
     return note == null ? null : new Delivery(note.header(), note.receipt(), note.replicated());
   }
 
+  /** Returns whether a colleague could copy the note with {@code messageId}, or its tombstone. */
+  public boolean hasSharedNote(long messageId) {
+    FacilityNotes.Note note = notes.findNote(messageId);
+    return note != null && summarizeItem(encodeKey(note.index())) != null;
+  }
+
+  /** Also returns true for a tombstone, which has no age. */
+  public boolean isPastHalfLifetime(long messageId) {
+    InboxReplica entry = findNoteEntry(messageId);
+    InboxReplica.Note note = entry == null ? null : entry.note();
+    return entry != null
+        && (entry.isTombstone()
+            || (note != null
+                && 2 * note.delay().estimateMicros() >= note.ttlSeconds() * Micros.SECOND));
+  }
+
+  /** Records a proof that a colleague had the note with {@code messageId} while this member did. */
+  public void recordProvenReplication(long messageId) {
+    recordReplication(Objects.requireNonNull(findNoteEntry(messageId)));
+  }
+
+  private @Nullable InboxReplica findNoteEntry(long messageId) {
+    FacilityNotes.Note note = notes.findNote(messageId);
+    return note == null ? null : log.exportEntry(note.index());
+  }
+
   @Override
   public int getCode() {
     return ENTRY_CODE;

@@ -34,6 +34,7 @@ public record Relay(
     Receipts receipts,
     SecondReceipts secondReceipts,
     CompletionReceipts completions,
+    PossessionProofs proofs,
     FacilityItems shared,
     ResetNotices notices,
     AttachmentRequests attachmentRequests,
@@ -80,13 +81,7 @@ public record Relay(
             changeLog,
             new SharedEntries(membership, inbox, secondReceipts::issueReceipt),
             new SharedReplies(
-                kernel,
-                membership,
-                inbox.getLog(),
-                outbox.getLog(),
-                attachments,
-                fragments,
-                changeLog),
+                kernel, membership, inboxLog, outbox.getLog(), attachments, fragments, changeLog),
             sharedFragments);
     ResetNotices notices = new ResetNotices(kernel, membership, incarnations, buffer, outbox);
     AttachmentRequests requests =
@@ -103,6 +98,16 @@ public record Relay(
             receipts,
             secondReceipts,
             completions,
+            new PossessionProofs(
+                kernel,
+                membership,
+                incarnations,
+                receipts,
+                secondReceipts,
+                completions,
+                shared.entries(),
+                fragments,
+                changes),
             shared,
             notices,
             requests,
@@ -110,15 +115,19 @@ public record Relay(
             publisher,
             new CursorCache(kernel.getClock(), membership, buffer),
             changes);
-    inbox.getLog().addAppendListener(relay.notices()::announceFence);
+    relay.startTasks(kernel, cipher, selfIndex);
+    return relay;
+  }
+
+  private void startTasks(Kernel kernel, NoteCipher cipher, int selfIndex) {
+    inbox.getLog().addAppendListener(notices::announceFence);
     if (kernel.isFencedAtBoot()) {
-      relay.requestAttachments();
+      requestAttachments();
     }
     if (incarnations.hasLegacyRows()) {
-      kernel.getTimers().createTimer(() -> relay.applyLegacyFences(selfIndex)).scheduleAfter(0);
+      kernel.getTimers().createTimer(() -> applyLegacyFences(selfIndex)).scheduleAfter(0);
     }
-    new Sweeper(kernel, relay, cipher).start();
-    return relay;
+    new Sweeper(kernel, this, cipher).start();
   }
 
   private void requestAttachments() {
@@ -153,6 +162,7 @@ public record Relay(
   }
 
   public List<Topic> listTopics() {
-    return List.of(receipts, attachmentRequests, notices, repairs, completions, secondReceipts);
+    return List.of(
+        receipts, attachmentRequests, notices, repairs, completions, secondReceipts, proofs);
   }
 }

@@ -8,7 +8,8 @@ photo. An open form still quoted the note, and the viewer showed its photo.
 **Fix.** The commit that erases a note also erases the drafts of replies to it. An open page clears its form, says
 why, and closes the viewer.
 
-**Cost.** A reply that a member is still writing is lost when a colleague, or retention, deletes its note.
+**Cost.** A reply that a member is still writing is lost when a colleague deletes its note.
+[Retention spares such a note](retention-erases-reply-draft.md).
 
 **Test.** `FacilityNotesTest.deletionByAColleagueErasesTheDraftOfAReplyWhileTheAppIsClosed`,
 `OpenNoteTest.deletionElsewhereClosesTheViewerAndErasesTheReply`.

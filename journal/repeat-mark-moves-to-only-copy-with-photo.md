@@ -6,5 +6,5 @@
 - **Fix:** an entry that arrives unmarked stays so. Only the late original has a mark, `repeated_as`.
   Undoing the earlier fix would again let two members delete both notes as repeats.
 - **Cost:** one more row read for each such repeat. As in 0.4.0, a member who gets the original first sees the resend as a repeat,
-  even if only the resend has the photo, and her deletion erases that photo.
+  even if only the resend has the photo. [She cannot delete it](repeat-deletion-erases-only-photo.md) before the original.
 - **Test:** `FacilityRepeatTest.membersAgreeOnTheOriginalOfAResend`.

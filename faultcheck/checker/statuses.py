@@ -38,6 +38,18 @@ def follows_disk_loss(record, call):
     return bool(record.list_losses(call["node"], sends[-1]["end"] if sends else 0, call["end"]))
 
 
+def has_incomplete_original(record, call):
+    """Returns whether the node may have had another note of the request without its attachment."""
+    digests = {entry.first.get("digest") for entry in record.showings[call["id"]]}
+    return any(
+        attachment["state"] != "complete" or entry.latest > call["start"]
+        for entry in record.entries
+        if entry.node == call["node"] and entry.earliest < call["end"]
+        if entry.first.get("digest") in digests and entry.first["message_id"] != call["id"]
+        for attachment in (entry.get_item(call["start"]) or entry.first).get("attachments", [])
+    )
+
+
 def has_coded_cause(record, call):
     node, time, request = call["node"], call["end"], call["request"]
     match call["answer"].get("code"):
@@ -50,6 +62,8 @@ def has_coded_cause(record, call):
             entries = [e for e in record.showings[request["in_reply_to"]] if e.node == node]
             is_deleted = record.may_be_deleted("delete_entry", request["in_reply_to"], time)
             return is_deleted or not any(entry.get_item(call["start"]) for entry in entries)
+        case "original_incomplete":
+            return call["operation"] == "delete_entry" and has_incomplete_original(record, call)
     return False
 
 

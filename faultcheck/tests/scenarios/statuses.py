@@ -1,5 +1,6 @@
 from faultcheck.checker import statuses
 
+from ..sample import PHOTO
 from . import check_rule
 
 
@@ -16,6 +17,17 @@ def fail_call(sample, values):
 def refuse_revoked_sender(sample, revoked_node):
     sample.add_event("roster", kind="revoke", node=revoked_node)
     sample.add_call("retract", "a", 403, answer={"code": "sender_revoked"})
+
+
+@check_rule(statuses.find_unexplained_failures, ("1", "pending"), ("1", "complete"))
+@check_rule(statuses.find_unexplained_failures, ("1", "expired"), ("2", "expired"))
+def reject_deletion_of_repeat(sample, values):
+    digest, state = values
+    sample.send_note("1")
+    sample.send_note("2", digest=digest)
+    sample.show_note("b", "1", attachments=[PHOTO | {"state": state}])
+    sample.show_note("b", "2", attachments=[PHOTO | {"state": "complete"}])
+    sample.add_call("delete_entry", "b", 409, id="2", answer={"code": "original_incomplete"})
 
 
 @check_rule(statuses.find_unexplained_failures, 2, 1)

@@ -6,6 +6,7 @@ import { createHint } from '../ui/controls.js';
 import { createElement, renderList, showText } from '../ui/dom.js';
 import { Composer } from './composer.js';
 import { NEW_DRAFT_NAME, resolveDraftName } from './draft.js';
+import { createErasedReplyNotice } from './erased-replies.js';
 
 async function describeDraft(name, roster) {
   const content = await callIfPresent(`drafts/${name}`);
@@ -28,12 +29,15 @@ export function createComposeScreen(parameter) {
   composer.onReplyCleared = () => location.hash === `#compose/${parameter}` && location.replace('#compose');
   const replyHeading = Object.assign(createElement('h3.heading'), { hidden: true });
   const replyList = createElement('ul#draft-list.list');
+  const erasedNotice = createErasedReplyNotice();
   let listedNames = '';
 
   async function refresh(status) {
     await composer.refresh(status);
-    // The keys of photos and of queued ODK forms have a dot.
-    const names = (await callApi('drafts')).keys.filter((name) => name !== composer.draft.name && !name.includes('.'));
+    const { keys } = await callApi('drafts');
+    erasedNotice.renderNotice(keys);
+    // The keys of photos, of erased replies and of queued ODK forms have a dot.
+    const names = keys.filter((name) => name !== composer.draft.name && !name.includes('.'));
     if (names.join() !== listedNames) {
       const roster = await loadRoster(status);
       const rows = (await Promise.all(names.map((name) => describeDraft(name, roster)))).filter(Boolean);
@@ -44,7 +48,7 @@ export function createComposeScreen(parameter) {
   }
 
   const element = createElement('section.stack',
-    createElement('h2', translate('compose.heading')), composer.element, createHint(translate('compose.delayHint')),
-    replyHeading, replyList);
+    createElement('h2', translate('compose.heading')), erasedNotice.element, composer.element,
+    createHint(translate('compose.delayHint')), replyHeading, replyList);
   return { element, refresh, dispose: () => composer.dispose() };
 }

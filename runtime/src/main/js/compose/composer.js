@@ -8,6 +8,7 @@ import { createElement, revealElement, setAttributes, showText } from '../ui/dom
 import { showConfirmation, showFailure } from '../ui/toast.js';
 import { createAuthorField } from './author-field.js';
 import { openDraft, reopenDraft } from './draft.js';
+import { dismissErasedReply } from './erased-replies.js';
 import { PhotoField } from './photo-field.js';
 import { shrinkPhoto } from './photo.js';
 import { RecipientPicker } from './recipient-picker.js';
@@ -90,10 +91,14 @@ export class Composer {
     showText(this.retractionAlert, answeredNote?.retracted_by && translate('retracted.answered'));
     if (this.answeredNoteEpoch === epoch && !answeredNoteFound) {
       this.summary = null;
-      if (!this.draft.isEmpty()) {
+      const hadContent = !this.draft.isEmpty();
+      if (hadContent) {
         showFailure(new Error(translate('error.code.answered_note_missing')));
       }
       await this.draft.clearContent();
+      if (hadContent) {
+        await dismissErasedReply(messageId);
+      }
     }
     this.answeredNoteEpoch = answeredNoteFound ? epoch : null;
     this.summary ??= await loadSummaryById(messageId);

@@ -47,6 +47,10 @@ export const CATALOG = {
     'error.status.423': 'Unlock Vikela first.',
     'error.status.507': 'This phone has no room for that. Free some storage and try again.',
     'error.code.erasure_pending': 'It is deleted, but this phone is too full to erase it. Free some storage to finish.',
+    'error.code.original_incomplete': 'This repeat has a photo or file that the first note lacks, so it was kept. To erase '
+      + 'both, delete the first note, then this one.',
+    'error.code.repair_pending': 'This note is damaged, and is not yet in the records system. It is kept so that a '
+      + 'colleague’s phone can repair it.',
     'error.code.delivery_pending': 'This note cannot be deleted yet, because it or an attachment still waits for a confirmation.',
     'error.code.sender_revoked': 'This phone has been removed from the programme, and cannot send notes.',
     'error.code.destination_revoked': 'That recipient has left the programme. Choose another.',
@@ -200,6 +204,8 @@ export const CATALOG = {
     'compose.discardQuestion': 'Discard this draft?',
     'compose.discardExplanation': 'Its text and photos are erased, and nothing is sent.',
     'compose.discardAttempted': 'It may have been sent already. Look for it in the outbox.',
+    'compose.replyErased': 'A reply that you had not sent was erased, because someone deleted the note that it answers.',
+    'compose.dismissNotice': 'Close this notice',
     'compose.unfinished': { one: '{count} other draft not sent yet', other: '{count} other drafts not sent yet' },
     'author.prompt': 'Not your phone? Sign your name',
     'author.label': 'Your name',
@@ -286,7 +292,7 @@ export const CATALOG = {
     'retention.heading': 'Patient notes',
     'retention.none': 'Notes stay on this phone until you delete them.',
     'retention.period': 'Your programme deletes notes after {duration}. Those that are unread, '
-      + 'not yet in the records system or still without a receipt are kept.',
+      + 'not yet in the records system or still without a receipt are kept, and so are those with an unsent reply.',
     'export.action': 'Export all notes',
     'export.question': 'Export all notes?',
     'export.explanation': 'The file holds every note and photo, and anyone who has it can read them. Keep it safe.',

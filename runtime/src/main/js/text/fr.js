@@ -47,6 +47,10 @@ export const CATALOG = {
     'error.status.423': 'Déverrouillez d’abord Vikela.',
     'error.status.507': 'Ce téléphone n’a pas assez de place. Libérez de l’espace et réessayez.',
     'error.code.erasure_pending': 'C’est supprimé, mais ce téléphone est trop plein pour l’effacer. Libérez de l’espace pour terminer.',
+    'error.code.original_incomplete': 'Ce doublon a une photo ou un fichier qui manque au premier message, il est donc '
+      + 'conservé. Pour effacer les deux, supprimez le premier, puis celui-ci.',
+    'error.code.repair_pending': 'Ce message est endommagé et n’est pas encore dans le système de dossiers. Il est '
+      + 'conservé pour que le téléphone d’un collègue puisse le réparer.',
     'error.code.delivery_pending': 'Ce message ne peut pas encore être supprimé, car lui ou une pièce jointe attend encore une confirmation.',
     'error.code.sender_revoked': 'Ce téléphone a été retiré du programme, et ne peut plus envoyer de messages.',
     'error.code.destination_revoked': 'Ce destinataire a quitté le programme. Choisissez-en un autre.',
@@ -203,6 +207,8 @@ export const CATALOG = {
     'compose.discardQuestion': 'Effacer ce brouillon ?',
     'compose.discardExplanation': 'Son texte et ses photos seront effacés, et rien ne sera envoyé.',
     'compose.discardAttempted': 'Il a peut-être déjà été envoyé. Cherchez-le dans les envois.',
+    'compose.replyErased': 'Une réponse non envoyée a été effacée, car quelqu’un a supprimé le message auquel elle répondait.',
+    'compose.dismissNotice': 'Fermer cet avis',
     'compose.unfinished': { one: '{count} autre brouillon pas encore envoyé', other: '{count} autres brouillons pas encore envoyés' },
     'author.prompt': 'Téléphone emprunté ? Signez ici',
     'author.label': 'Votre nom',
@@ -289,7 +295,7 @@ export const CATALOG = {
     'retention.heading': 'Messages sur les patients',
     'retention.none': 'Les messages restent sur ce téléphone jusqu’à ce que vous les supprimiez.',
     'retention.period': 'Votre programme supprime les messages après {duration}. Ceux qui sont non lus, '
-      + 'pas encore dans le système de dossiers ou toujours sans accusé de réception sont conservés.',
+      + 'pas encore dans le système de dossiers ou toujours sans accusé de réception sont conservés, comme ceux dont la réponse n’est pas envoyée.',
     'export.action': 'Exporter tous les messages',
     'export.question': 'Exporter tous les messages ?',
     'export.explanation': 'Le fichier contient tous les messages et toutes les photos, et quiconque le détient peut les lire. Gardez-le en lieu sûr.',

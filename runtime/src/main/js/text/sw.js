@@ -47,6 +47,10 @@ export const CATALOG = {
     'error.status.423': 'Fungua Vikela kwanza.',
     'error.status.507': 'Simu hii haina nafasi ya kutosha. Ongeza nafasi kisha ujaribu tena.',
     'error.code.erasure_pending': 'Imefutwa, lakini simu hii imejaa mno kuiondoa kabisa. Ongeza nafasi ili kumaliza.',
+    'error.code.original_incomplete': 'Ujumbe huu uliorudiwa una picha au faili ambayo ujumbe wa kwanza hauna, kwa hiyo '
+      + 'umebaki. Ili kufuta zote mbili, futa ujumbe wa kwanza, kisha huu.',
+    'error.code.repair_pending': 'Ujumbe huu umeharibika, na haujaingia kwenye mfumo wa rekodi. Unabaki ili simu ya '
+      + 'mwenzako iweze kuurekebisha.',
     'error.code.delivery_pending': 'Ujumbe huu hauwezi kufutwa bado, kwa sababu wenyewe au kiambatisho chake bado kinasubiri uthibitisho.',
     'error.code.sender_revoked': 'Simu hii imeondolewa kwenye mpango, na haiwezi kutuma jumbe.',
     'error.code.destination_revoked': 'Mpokeaji huyo ameondolewa kwenye mpango. Chagua mwingine.',
@@ -200,6 +204,8 @@ export const CATALOG = {
     'compose.discardQuestion': 'Unataka kutupa rasimu hii?',
     'compose.discardExplanation': 'Maandishi na picha zake vitafutwa, na hakuna kitakachotumwa.',
     'compose.discardAttempted': 'Huenda imeshatumwa. Itafute katika Zinazotoka.',
+    'compose.replyErased': 'Jibu ambalo hukuwa umelituma limefutwa, kwa sababu mtu alifuta ujumbe uliokuwa ukiujibu.',
+    'compose.dismissNotice': 'Funga taarifa hii',
     'compose.unfinished': { one: 'Rasimu nyingine {count} bado haijatumwa', other: 'Rasimu nyingine {count} bado hazijatumwa' },
     'author.prompt': 'Si simu yako? Andika jina lako',
     'author.label': 'Jina lako',
@@ -286,7 +292,7 @@ export const CATALOG = {
     'retention.heading': 'Jumbe kuhusu wagonjwa',
     'retention.none': 'Jumbe hubaki kwenye simu hii hadi uzifute.',
     'retention.period': 'Mpango wako hufuta jumbe baada ya muda wa {duration}. Zile ambazo hazijasomwa, '
-      + 'hazijaingia kwenye mfumo wa rekodi au bado hazina uthibitisho hubaki.',
+      + 'hazijaingia kwenye mfumo wa rekodi au bado hazina uthibitisho hubaki, pamoja na zile zenye jibu ambalo halijatumwa.',
     'export.action': 'Nakili jumbe zote kwenye faili',
     'export.question': 'Unataka kunakili jumbe zote kwenye faili?',
     'export.explanation': 'Faili hiyo ina jumbe na picha zote, na yeyote aliye nayo anaweza kuzisoma. Itunze vizuri.',

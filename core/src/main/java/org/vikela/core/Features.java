@@ -51,7 +51,15 @@ record Features(
     Witnesses witnesses = new Witnesses(kernel, identity.keys());
     sessions.register(Channel.WITNESS, witnesses);
     Routing routing = new Routing(kernel, membership, sessions, policies.routing());
-    Messages messages = new Messages(kernel, membership, sessions, discovery, routing);
+    Drafts drafts = new Drafts(kernel.getTransaction());
+    Messages messages =
+        new Messages(
+            kernel,
+            membership,
+            sessions,
+            discovery,
+            routing,
+            messageId -> drafts.hasReply(MessageIds.format(messageId)));
     FileLibrary files =
         new FileLibrary(kernel, membership, sessions, discovery, policies.caching());
     Fleet fleet = new Fleet(kernel, membership, sessions, discovery, messages, files);
@@ -59,7 +67,6 @@ record Features(
     if (kernel.getSettings().radio().wifi() != null) {
       sessions.setPolicy(policies.crowd().createPolicy(kernel, sessions, discovery, files));
     }
-    Drafts drafts = new Drafts(kernel.getTransaction());
     messages
         .getInbox()
         .addDeletionListener(

@@ -102,6 +102,28 @@ class DamagedNodeTest {
   }
 
   @Test
+  void deletionOfANoteThatWasRepairedInPlaceNeedsItsMessageId() throws Exception {
+    TestNode clinic = startClinicWithFacilityNote();
+    String messageId = clinic.client().getJson("/v1/inbox/1").required("message_id").asText();
+    clinic = restartWithDamagedNote(clinic);
+    clinic.waitForValue("/v1/inbox/1", "/reason", "damaged");
+    TestNode juma = program.startNode("juma", clinic);
+    clinic.waitForValue("/v1/inbox/1", "/kind", "message");
+    clinic.client().patchJson("/v1/inbox/1", Json.createObject().put("read", true));
+
+    assertThat(clinic.callApi("DELETE", "/v1/inbox/1").getText()).contains("entry_repaired");
+    assertThat(clinic.callApi("DELETE", "/v1/inbox/1?message_id=1").getText())
+        .contains("message_id must be");
+    assertThat(clinic.callApi("DELETE", "/v1/inbox/1?message_id=" + "0".repeat(16)).getText())
+        .contains("no entry with index 1 and message_id");
+    assertThat(clinic.readInboxTexts()).containsExactly(NOTE);
+
+    clinic.client().deleteResource("/v1/inbox/1?message_id=" + messageId);
+    clinic.client().deleteResource("/v1/inbox/1?message_id=" + messageId);
+    juma.waitForValue("/v1/inbox/1", "/kind", "deleted");
+  }
+
+  @Test
   void noteRepairedWhileSetAsideStaysIntactAfterItsRetry(@TempDir Path directory) throws Exception {
     TestNode clinic = startClinicWithFacilityNote();
     Path cursor = directory.resolve("note.cursor");

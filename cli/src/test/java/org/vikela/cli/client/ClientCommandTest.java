@@ -376,6 +376,7 @@ class ClientCommandTest {
     assertThat(runCommand("clinic", "inbox", "--delete", "2")).isZero();
     assertThat(runCommand("clinic", "inbox")).isZero();
     assertThat(output.toString()).contains("toux", "DELETED").doesNotContain("rash");
+    assertThat(runCommand("clinic", "inbox", "--delete-repaired", "1")).isZero();
   }
 
   @Test

@@ -83,13 +83,29 @@ public final class Drafts {
     }
   }
 
-  /** Erases the drafts whose key starts with {@code reply-} and the formatted {@code messageId}. */
+  /** Returns whether a draft answers the note with the formatted {@code messageId}. */
+  public boolean hasReply(String messageId) {
+    return !listReplyKeys(messageId).isEmpty();
+  }
+
+  /**
+   * Erases the drafts that answer the note with the formatted {@code messageId}. An empty record,
+   * whose key is {@code erased.} and that id, replaces them until the app has told its user.
+   */
   public void deleteReplies(String messageId) {
-    for (String key : listKeys()) {
-      if (key.startsWith("reply-" + messageId)) {
-        deleteDraft(key, false);
-      }
+    List<String> keys = listReplyKeys(messageId);
+    keys.forEach(key -> deleteDraft(key, false));
+    if (!keys.isEmpty()) {
+      byte[] noticeKey = encodeKey("erased." + messageId);
+      transaction.put(KEYS, noticeKey, new byte[0]);
+      transaction.put(CONTENTS, noticeKey, "{}".getBytes(US_ASCII));
     }
+  }
+
+  private List<String> listReplyKeys(String messageId) {
+    List<String> keys = listKeys();
+    keys.removeIf(key -> !key.startsWith("reply-" + messageId));
+    return keys;
   }
 
   /** Makes the listing name exactly the drafts that damage has left, and reports the others. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.identity.Member;
@@ -28,6 +29,7 @@ import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.api.WaitingNotes;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.exchange.MessageProtocol;
+import org.vikela.core.message.inbox.DeletionGuard;
 import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.outbox.OutboxLog;
 import org.vikela.core.message.relay.Relay;
@@ -56,13 +58,16 @@ public final class Messages {
   private final AnsweredMarks answeredMarks;
   private final SentNoteEraser sentNoteEraser;
   private final CancellationRecord cancellations;
+  private final DeletionGuard deletionGuard;
 
+  /** {@code hasReplyDraft} tests the id of a received note, which retention then spares. */
   public Messages(
       Kernel kernel,
       Membership membership,
       Sessions sessions,
       Discovery discovery,
-      Routing routing) {
+      Routing routing,
+      LongPredicate hasReplyDraft) {
     this.membership = membership;
     relay = Relay.load(kernel, membership, routing.isPriorityInherited());
     cancellations = new CancellationRecord(kernel);
@@ -107,11 +112,17 @@ public final class Messages {
         .getLog()
         .addDeletionListener(
             entry -> conversations.packNote(Objects.requireNonNull(entry.messageId())));
+    deletionGuard = new DeletionGuard(kernel, relay.inbox().getLog(), relay.attachments());
+    LongPredicate isNoteSpared =
+        index ->
+            deletionGuard.isRepairAwaited(index)
+                || hasReplyDraft.test(
+                    Objects.requireNonNull(getInbox().getEntry(index).messageId()));
     Retention.startSweeping(
         kernel,
         membership,
         sessions,
-        relay.inbox().getLog().getRetainedLog(relay.attachments()::getSettledMicros));
+        relay.inbox().getLog().getRetainedLog(relay.attachments()::getSettledMicros, isNoteSpared));
     Retention.startSweeping(kernel, membership, sessions, sentNoteEraser);
   }
 
@@ -305,7 +316,7 @@ public final class Messages {
   }
 
   public ReceivedNotes getInbox() {
-    return new ReceivedNotes(relay.inbox().getLog());
+    return new ReceivedNotes(relay.inbox().getLog(), deletionGuard);
   }
 
   /** Lists the senders of held-back notes, those with the most urgent notes first. */

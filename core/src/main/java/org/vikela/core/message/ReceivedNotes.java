@@ -7,6 +7,7 @@ import org.vikela.core.message.api.InboxCounts;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.InboxFilter;
 import org.vikela.core.message.api.InboxMarks;
+import org.vikela.core.message.inbox.DeletionGuard;
 import org.vikela.core.message.inbox.InboxLog;
 
 /**
@@ -15,9 +16,11 @@ import org.vikela.core.message.inbox.InboxLog;
  */
 public final class ReceivedNotes {
   private final InboxLog log;
+  private final DeletionGuard deletionGuard;
 
-  ReceivedNotes(InboxLog log) {
+  ReceivedNotes(InboxLog log, DeletionGuard deletionGuard) {
     this.log = log;
+    this.deletionGuard = deletionGuard;
   }
 
   public InboxEntry getEntry(long index) {
@@ -96,6 +99,15 @@ public final class ReceivedNotes {
 
   /** Erases a note, on every member if it is a facility's, and returns its tombstone. */
   public InboxEntry deleteEntry(long index) {
+    return deleteEntry(index, null);
+  }
+
+  /**
+   * Also requires that the entry has {@code expectedMessageId}, unless that is null. An entry that
+   * was repaired in place needs the id, since the client may have read it as a gap.
+   */
+  public InboxEntry deleteEntry(long index, @Nullable Long expectedMessageId) {
+    deletionGuard.requireDeletable(index, expectedMessageId);
     log.getEditor().deleteEntry(index);
     return getEntry(index);
   }

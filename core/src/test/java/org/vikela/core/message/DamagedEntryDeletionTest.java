@@ -7,10 +7,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.vikela.core.identity.ProgramSettings;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.note.MessageTables;
-import org.vikela.core.testing.ExpectedToFail;
+import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestInbox;
 
 /** A member deletes the gap that stands for her damaged copy of a note. */
@@ -21,14 +23,14 @@ class DamagedEntryDeletionTest extends FacilityFixture {
   void damageNote() {
     sendNote("referral");
     network.runSessions(worker, dayNurse, nightNurse, worker);
-    loseInboxContent();
+    loseInboxContent(dayNurse);
   }
 
-  private void loseInboxContent() {
+  private static void loseInboxContent(TestDevice member) {
     List<byte[]> keys = new ArrayList<>();
-    dayNurse.getStore().scan(MessageTables.INBOX_CONTENT, (key, row) -> keys.add(key));
-    keys.forEach(key -> dayNurse.getStore().loseRow(MessageTables.INBOX_CONTENT, key));
-    dayNurse.boot();
+    member.getStore().scan(MessageTables.INBOX_CONTENT, (key, row) -> keys.add(key));
+    keys.forEach(key -> member.getStore().loseRow(MessageTables.INBOX_CONTENT, key));
+    member.boot();
   }
 
   @Test
@@ -92,7 +94,6 @@ class DamagedEntryDeletionTest extends FacilityFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "DELETED 1-1")
   void deletionAfterARepairInPlaceLeavesTheNoteOfAColleague() {
     assertThat(readEntries(dayNurse)).containsExactly("DAMAGED 1-1");
     network.runSessions(dayNurse, nightNurse);
@@ -108,21 +109,83 @@ class DamagedEntryDeletionTest extends FacilityFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "DELETED 1-1")
   void forwarderGetsTheNoteThatAColleagueKeepsAfterADeletion() {
     inbox.runAction(notes -> notes.registerForwarder("records", 0));
-    inbox.deleteEntry(1);
+    assertDeletionAwaitsRepair(1);
 
     network.runSessions(dayNurse, nightNurse, dayNurse);
 
     assertThat(readEntries(dayNurse)).contains("referral");
   }
 
+  @Test
+  void forwarderGetsTheNoteThatAColleagueKeepsAfterTheRetentionPeriod() {
+    authority.getAuthority().setSettings(new ProgramSettings(3_600));
+    authority.pushRoster(dayNurse, nightNurse);
+    inbox.runAction(notes -> notes.registerForwarder("records", 1));
+    inbox.markEntries(TestInbox.READ, 1);
+    network.runFor(Micros.DAY);
+
+    network.runSessions(dayNurse, nightNurse, dayNurse);
+
+    assertThat(readEntries(dayNurse)).contains("referral");
+  }
+
+  @Test
+  void forwarderGetsTheNoteThatOnlyItsSenderKeepsAfterADeletion() {
+    inbox.runAction(notes -> notes.registerForwarder("records", 0));
+    sendNote("second referral");
+    network.runSessions(worker, dayNurse);
+    loseInboxContent(dayNurse);
+    network.runSessions(dayNurse, nightNurse);
+    assertDeletionAwaitsRepair(2);
+
+    network.runSessions(worker, nightNurse, dayNurse);
+
+    assertThat(readEntries(dayNurse)).contains("second referral");
+  }
+
+  @Test
+  void entryIsDeletableOnceNoMemberHasOfferedACopy() {
+    addMember(newNurse);
+    authority.pushRoster(dayNurse, nightNurse);
+    inbox.runAction(notes -> notes.registerForwarder("records", 0));
+    loseInboxContent(nightNurse);
+    // dayNurse knows of no second copy, so the sessions must also follow the grace period.
+    network.runFor(11 * Micros.DAY);
+    network.runSessions(dayNurse, nightNurse);
+    assertDeletionAwaitsRepair(1);
+    network.runSessions(dayNurse, newNurse);
+    inbox.markEntries(TestInbox.READ, 1);
+    dayNurse.boot();
+
+    inbox.deleteEntry(1);
+
+    assertThat(readEntries(dayNurse)).containsExactly("DELETED 1-1");
+  }
+
+  @Test
+  void entryOfTheOnlyMemberIsDeletableAtOnce() {
+    inbox.runAction(notes -> notes.registerForwarder("records", 0));
+    removeMember(nightNurse, dayNurse);
+
+    inbox.deleteEntry(1);
+
+    assertThat(readEntries(dayNurse)).containsExactly("DELETED 1-1");
+  }
+
+  private void assertDeletionAwaitsRepair(long index) {
+    assertThatThrownBy(() -> inbox.deleteEntry(index))
+        .isInstanceOfSatisfying(
+            RequestRejectedException.class,
+            rejection -> assertThat(rejection.getCode()).isEqualTo("repair_pending"));
+  }
+
   /** Returns the id of a note that only {@code dayNurse} received, and deleted after damage. */
   private long deleteUnreplicatedNote() {
     long messageId = sendNote("second referral");
     network.runSessions(worker, dayNurse);
-    loseInboxContent();
+    loseInboxContent(dayNurse);
     inbox.deleteEntry(2);
     return messageId;
   }

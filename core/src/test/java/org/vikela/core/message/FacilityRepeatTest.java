@@ -1,6 +1,7 @@
 package org.vikela.core.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Objects;
@@ -9,16 +10,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.message.api.AttachmentList;
 import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.platform.CommitCounter;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestInbox;
 
 /** Members that get the notes of one request in different orders never mark the first one. */
 class FacilityRepeatTest extends FacilityFixture {
@@ -79,15 +81,8 @@ class FacilityRepeatTest extends FacilityFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "the facility's only photo")
   void deletionOfARepeatKeepsThePhotoThatItsOriginalLacks() {
-    NoteRequest request =
-        new NoteRequest(CLINIC, new byte[1], Priority.URGENT, Micros.DAY, "", "first")
-            .withAttachments(List.of(TestAttachments.createPhoto("wound.jpg", 20_000)));
-    long firstId = worker.call(services -> services.messages().send(request)).messageId();
-    discardSpareTokens(copy -> copy.getMessageId() != firstId);
-    network.runSessions(worker, carrier, dayNurse);
-    network.runFor(3 * Micros.DAY);
+    long firstId = deliverReferralWithoutItsPhoto();
     long secondId = sendReferral(firstId);
     network.runSessions(worker, dayNurse);
     assertThat(getMessage(dayNurse, secondId).repeatedMessageId()).isEqualTo(firstId);
@@ -95,11 +90,82 @@ class FacilityRepeatTest extends FacilityFixture {
         .hasSize(2)
         .containsOnlyOnce(AttachmentState.COMPLETE);
 
-    dayNurse.call(services -> services.messages().getInbox().deleteEntry(2));
+    assertDeletionIsRejected(dayNurse, 2);
 
     assertThat(listAttachmentStates(dayNurse))
         .as("the facility's only photo")
         .contains(AttachmentState.COMPLETE);
+  }
+
+  @Test
+  void deletionOfARepeatKeepsAPhotoThatIsOnItsWay() {
+    long secondId = sendReferral(deliverReferralWithoutItsPhoto());
+    discardSpareTokens(copy -> copy.getMessageId() != secondId && copy.getTokenCount() > 1);
+    network.runSessions(worker, secondCarrier, dayNurse);
+    assertThat(listAttachmentStates(dayNurse)).hasSize(2).doesNotContain(AttachmentState.COMPLETE);
+
+    assertDeletionIsRejected(dayNurse, 2);
+
+    network.runSessions(worker, dayNurse);
+    assertThat(listAttachmentStates(dayNurse)).contains(AttachmentState.COMPLETE);
+  }
+
+  @Test
+  void deletionOfAnUnmarkedRepeatKeepsThePhotoThatItsOriginalLacks() {
+    long secondId = sendReferral(deliverReferralWithoutItsPhoto());
+    network.runSessions(worker, nightNurse, dayNurse);
+    assertThat(getMessage(nightNurse, secondId).repeatedMessageId()).isNull();
+
+    assertDeletionIsRejected(nightNurse, TestApp.readInbox(nightNurse).size() - 1);
+  }
+
+  @Test
+  void repeatIsDeletableAfterItsOriginal() {
+    sendReferral(deliverReferralWithoutItsPhoto());
+    network.runSessions(worker, dayNurse, nightNurse);
+
+    new TestInbox(dayNurse).deleteEntry(1);
+    new TestInbox(dayNurse).deleteEntry(2);
+
+    network.runSessions(dayNurse, nightNurse);
+    assertThat(readEntries(nightNurse)).containsExactly("DELETED 1-1", "DELETED 2-2");
+  }
+
+  @Test
+  void repeatIsDeletableIfItsOriginalHasThePhoto() {
+    long firstId = sendReferralWithPhoto();
+    network.runSessions(worker, carrier, dayNurse);
+    network.runFor(3 * Micros.DAY);
+    long secondId = sendReferral(firstId);
+    network.runSessions(worker, dayNurse);
+    assertThat(getMessage(dayNurse, secondId).repeatedMessageId()).isEqualTo(firstId);
+
+    new TestInbox(dayNurse).deleteEntry(2);
+
+    assertThat(listAttachmentStates(dayNurse)).containsExactly(AttachmentState.COMPLETE);
+  }
+
+  /** Returns the id of an expired note of which only {@code dayNurse} has the text. */
+  private long deliverReferralWithoutItsPhoto() {
+    long messageId = sendReferralWithPhoto();
+    discardSpareTokens(copy -> copy.getMessageId() != messageId);
+    network.runSessions(worker, carrier, dayNurse);
+    network.runFor(3 * Micros.DAY);
+    return messageId;
+  }
+
+  private long sendReferralWithPhoto() {
+    NoteRequest request =
+        new NoteRequest(CLINIC, new byte[1], Priority.URGENT, Micros.DAY, "", "first")
+            .withAttachments(List.of(TestAttachments.createPhoto("wound.jpg", 20_000)));
+    return worker.call(services -> services.messages().send(request)).messageId();
+  }
+
+  private static void assertDeletionIsRejected(TestDevice member, long index) {
+    assertThatThrownBy(() -> new TestInbox(member).deleteEntry(index))
+        .isInstanceOfSatisfying(
+            RequestRejectedException.class,
+            rejection -> assertThat(rejection.getCode()).isEqualTo("original_incomplete"));
   }
 
   private static List<AttachmentState> listAttachmentStates(TestDevice member) {

@@ -182,6 +182,16 @@ class FacilityNotesTest {
     juma.client().deleteResource("/v1/inbox/1");
 
     clinic.waitForValue("/v1/inbox/1", "/kind", "deleted");
+    assertThat(clinic.client().getJson("/v1/drafts").required("keys"))
+        .map(key -> key.asText())
+        .containsExactly("erased." + messageId);
+    assertThat(clinic.callApi("GET", "/v1/drafts/erased." + messageId).getText()).isEqualTo("{}");
+
+    browser.openApp(clinic, "compose");
+    browser.waitForText(
+        "#erased-replies:not([hidden])", "A reply that you had not sent was erased");
+    browser.clickElement("#erased-replies button");
+    browser.waitForCount("#erased-replies[hidden]", 1);
     assertThat(clinic.client().getJson("/v1/drafts").required("keys")).isEmpty();
   }
 

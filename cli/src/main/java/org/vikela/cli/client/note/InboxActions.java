@@ -59,6 +59,13 @@ final class InboxActions {
   private List<Long> deletedIndexes = new ArrayList<>();
 
   @Option(
+      names = "--delete-repaired",
+      paramLabel = "INDEX",
+      split = ",",
+      description = "As --delete, also for damaged entries that a copy has repaired.")
+  private List<Long> deletedRepairedIndexes = new ArrayList<>();
+
+  @Option(
       names = "--export",
       paramLabel = "FILE",
       description = "Write all received and sent notes to a new zip file, which is not encrypted.")
@@ -76,9 +83,12 @@ final class InboxActions {
     acceptEntries(command, client, acceptedIndexes, "");
     acceptEntries(command, client, retriedIndexes, "?retry=true");
     for (long index : deletedIndexes) {
-      client.deleteResource("/v1/inbox/" + index);
-      command.printResult(
-          client.getJson("/v1/inbox/" + index), shown -> InboxFormat.formatEntry(client, shown));
+      deleteEntry(command, client, index, "");
+    }
+    for (long index : deletedRepairedIndexes) {
+      JsonNode messageId = client.getJson("/v1/inbox/" + index).path("message_id");
+      deleteEntry(
+          command, client, index, messageId.isTextual() ? "?message_id=" + messageId.asText() : "");
     }
     if (archiveFile != null) {
       Downloads.downloadNewFile(client, "/v1/archive", "--export", archiveFile);
@@ -97,6 +107,13 @@ final class InboxActions {
       client.deleteResource("/v1/forwarders");
       command.printNotice("Retention no longer waits for a forwarder, until one runs again.");
     }
+  }
+
+  private static void deleteEntry(
+      ClientCommand command, DeviceClient client, long index, String query) throws IOException {
+    client.deleteResource("/v1/inbox/" + index + query);
+    command.printResult(
+        client.getJson("/v1/inbox/" + index), shown -> InboxFormat.formatEntry(client, shown));
   }
 
   private static void acceptEntries(

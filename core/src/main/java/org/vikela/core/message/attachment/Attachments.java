@@ -204,6 +204,11 @@ public final class Attachments {
     return new AttachmentList(items, pending);
   }
 
+  /** Returns whether another member of {@code facility} had no sync in {@code windowMicros}. */
+  public boolean lacksSyncWithin(int facility, long windowMicros) {
+    return syncTimes.lacksSyncWithin(facility, windowMicros);
+  }
+
   /** Returns whether a part of an attachment of an undeleted note is not on this device. */
   public boolean lacksFragments(int sender, long messageId) {
     AttachmentSet set = store.findSet(sender, messageId);

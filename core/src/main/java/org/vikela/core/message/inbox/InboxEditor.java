@@ -128,7 +128,7 @@ public final class InboxEditor {
   public InboxEntry recordDamagedListing(long index) {
     InboxRow row = rows.requireRow(index);
     boolean changed = contents.isLost(row.entry()) && !row.listedAsDamaged();
-    return view.createEntry(changed ? rows.setListedAsDamaged(row, true) : row);
+    return view.createEntry(changed ? rows.setListedAsDamaged(row) : row);
   }
 
   /**
@@ -142,9 +142,8 @@ public final class InboxEditor {
         && (forwarders.isAwaitedLocally(row.entry())
             || (row.listedAsDamaged() && !forwarders.isForwardedLocally(row.entry())))) {
       appendSuccessor(row, row.entry());
-    } else if (row != null && row.listedAsDamaged()) {
-      // With this flag, a later acceptance would turn the entry into a gap again.
-      rows.setListedAsDamaged(row, false);
+    } else if (row != null) {
+      rows.setRepairedInPlace(row);
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
@@ -76,12 +77,16 @@ public final class InboxLog {
               Objects.requireNonNull(
                   membership.findCutoff(member.index(), member.getFirstIncarnation())));
         });
-    InboxRepair.repairDamage(transaction, rows, contents);
+    InboxRepair.repairDamage(kernel, rows, contents);
     membership.notifyRestoredRevocations();
   }
 
   InboxContents getContents() {
     return contents;
+  }
+
+  InboxRows getRows() {
+    return rows;
   }
 
   RestoredNotes getRestoredNotes() {
@@ -116,9 +121,13 @@ public final class InboxLog {
     return forwarders;
   }
 
-  /** {@code attachmentAge} maps a sender and a message id to the age of those attachments. */
-  public RetainedLog getRetainedLog(ToLongBiFunction<Integer, Long> attachmentAge) {
-    return new InboxRetention(kernel, rows, editor, forwarders, attachmentAge);
+  /**
+   * {@code attachmentAge} maps a sender and a message id to the age of those attachments. {@code
+   * isNoteSpared} tests the index of a note that is otherwise due.
+   */
+  public RetainedLog getRetainedLog(
+      ToLongBiFunction<Integer, Long> attachmentAge, LongPredicate isNoteSpared) {
+    return new InboxRetention(kernel, rows, editor, forwarders, attachmentAge, isNoteSpared);
   }
 
   public long getEntryCount() {

@@ -93,6 +93,7 @@ public final class InboxMigration implements TableMigration {
                 row.origin(),
                 0,
                 row.changedMicros(),
+                false,
                 false)
             .encode());
     InboxRows.saveIdentity(row, target);
@@ -121,7 +122,7 @@ public final class InboxMigration implements TableMigration {
                     Age.ofExact(reader.readVarint()),
                     false))
             : InboxReplica.ofGap(source, sequence, lastSequence);
-    return new InboxRow(index, entry, origin, 0, InboxRow.UNDATED, false);
+    return new InboxRow(index, entry, origin, 0, InboxRow.UNDATED, false, false);
   }
 
   private static ArrivedNote readHeldBack(ByteReader reader) {

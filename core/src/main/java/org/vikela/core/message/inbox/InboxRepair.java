@@ -2,15 +2,27 @@ package org.vikela.core.message.inbox;
 
 import java.util.function.Predicate;
 import org.vikela.core.kernel.DamagedItem;
+import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.LostRows;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.wire.ByteReader;
 
 /** Reports the inbox entries that damage destroyed, and marks their positions as used. */
 final class InboxRepair {
+  private static final byte[] DAMAGE_AGE_KEY = {3};
+
   private InboxRepair() {}
 
-  static void repairDamage(Transaction transaction, InboxRows rows, InboxContents contents) {
+  /** Returns a lower bound on the time since the content of a note was last found lost. */
+  static long getMicrosSinceDamage(Kernel kernel) {
+    byte[] row = kernel.getTransaction().get(MessageTables.RETENTION, DAMAGE_AGE_KEY);
+    long damageMicros = row == null ? 0 : new ByteReader(row).readLong();
+    return kernel.getClock().getAgeSince(damageMicros).minimumMicros();
+  }
+
+  static void repairDamage(Kernel kernel, InboxRows rows, InboxContents contents) {
+    Transaction transaction = kernel.getTransaction();
     LostRows lostRows = transaction.getLostRows();
     if (!lostRows.affectsAny(
         MessageTables.INBOX,
@@ -29,6 +41,10 @@ final class InboxRepair {
         lostRows.reportItem(DamagedItem.Kind.INBOX_ENTRY, Long.toString(index), false);
         if (entry != null) {
           contents.markLost(entry.encodeContentKey());
+          transaction.put(
+              MessageTables.RETENTION,
+              DAMAGE_AGE_KEY,
+              MessageTables.encodeKey(kernel.getClock().getAgeMicros()));
         }
       } else if (receiptsLost
           && entry.isTombstone()

@@ -1,5 +1,6 @@
 package org.vikela.core.message.inbox;
 
+import java.util.function.LongPredicate;
 import java.util.function.ToLongBiFunction;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.message.note.MessageTables;
@@ -15,18 +16,21 @@ final class InboxRetention implements RetainedLog {
   private final InboxEditor editor;
   private final Forwarders forwarders;
   private final ToLongBiFunction<Integer, Long> attachmentAge;
+  private final LongPredicate isNoteSpared;
 
   InboxRetention(
       Kernel kernel,
       InboxRows rows,
       InboxEditor editor,
       Forwarders forwarders,
-      ToLongBiFunction<Integer, Long> attachmentAge) {
+      ToLongBiFunction<Integer, Long> attachmentAge,
+      LongPredicate isNoteSpared) {
     this.kernel = kernel;
     this.rows = rows;
     this.editor = editor;
     this.forwarders = forwarders;
     this.attachmentAge = attachmentAge;
+    this.isNoteSpared = isNoteSpared;
   }
 
   @Override
@@ -56,8 +60,9 @@ final class InboxRetention implements RetainedLog {
         || row.entry().needsAcceptance()
         || forwarders.isAwaited(row)
         || (row.entry().isNote()
-            && attachmentAge.applyAsLong(row.source().stream().sender(), row.entry().messageId())
-                < periodMicros)) {
+            && (attachmentAge.applyAsLong(row.source().stream().sender(), row.entry().messageId())
+                    < periodMicros
+                || isNoteSpared.test(index)))) {
       return false;
     }
     editor.eraseRow(row, row.entry().marks());

@@ -9,6 +9,7 @@ import org.vikela.core.wire.FieldReader;
  * @param changedMicros the age clock when the entry was appended or last marked
  * @param listedAsDamaged whether a client's cursor may have passed the note while its content was
  *     lost
+ * @param repairedInPlace whether a copy restored the lost content without a new entry
  */
 record InboxRow(
     long index,
@@ -16,7 +17,8 @@ record InboxRow(
     Origin origin,
     long successorIndex,
     long changedMicros,
-    boolean listedAsDamaged) {
+    boolean listedAsDamaged,
+    boolean repairedInPlace) {
   /** The {@code changedMicros} of an entry from storage format 1. */
   static final long UNDATED = 0;
 
@@ -29,6 +31,7 @@ record InboxRow(
   private static final int SUCCESSOR_TAG = 29;
   private static final int CHANGED_TAG = 30;
   private static final int LISTED_AS_DAMAGED_TAG = 31;
+  private static final int REPAIRED_IN_PLACE_TAG = 32;
 
   /** How an entry was appended. The two clock readings are those of the note's arrival. */
   record Origin(
@@ -53,7 +56,8 @@ record InboxRow(
             fields.getVarint(ACCEPTED_FROM_TAG, 0)),
         fields.getVarint(SUCCESSOR_TAG, 0),
         fields.getVarint(CHANGED_TAG, 0),
-        fields.getBoolean(LISTED_AS_DAMAGED_TAG));
+        fields.getBoolean(LISTED_AS_DAMAGED_TAG),
+        fields.getBoolean(REPAIRED_IN_PLACE_TAG));
   }
 
   byte[] encode() {
@@ -68,6 +72,7 @@ record InboxRow(
         .writeNonZero(SUCCESSOR_TAG, successorIndex)
         .writeNonZero(CHANGED_TAG, entry.erased() ? 0 : changedMicros)
         .writeBoolean(LISTED_AS_DAMAGED_TAG, listedAsDamaged)
+        .writeBoolean(REPAIRED_IN_PLACE_TAG, repairedInPlace)
         .toByteArray();
   }
 

@@ -120,7 +120,7 @@ final class InboxRows {
 
   InboxRow appendRow(InboxReplica entry, InboxRow.Origin origin) {
     transaction.put(MessageTables.INBOX, COUNT_KEY, MessageTables.encodeKey(++count));
-    InboxRow row = saveRow(count, entry, origin, 0, false);
+    InboxRow row = saveRow(count, entry, origin, 0, false, false);
     InboxRow owner = findByIdentity(entry.encodeIdentityKey());
     // A sender chooses its note's id, and must not take over that of another sender's note.
     if (!entry.erased()
@@ -135,7 +135,13 @@ final class InboxRows {
   InboxRow updateRow(InboxRow row, InboxReplica entry, long successorIndex) {
     boolean wasListed = isListed(row.index());
     InboxRow updated =
-        saveRow(row.index(), entry, row.origin(), successorIndex, row.listedAsDamaged());
+        saveRow(
+            row.index(),
+            entry,
+            row.origin(),
+            successorIndex,
+            row.listedAsDamaged(),
+            row.repairedInPlace());
     if (!wasListed || isListed(row.index())) {
       return updated;
     }
@@ -148,8 +154,14 @@ final class InboxRows {
     return updated;
   }
 
-  InboxRow setListedAsDamaged(InboxRow row, boolean listed) {
-    return saveRow(row.index(), row.entry(), row.origin(), row.successorIndex(), listed);
+  InboxRow setListedAsDamaged(InboxRow row) {
+    return saveRow(
+        row.index(), row.entry(), row.origin(), row.successorIndex(), true, row.repairedInPlace());
+  }
+
+  /** Clears {@code listedAsDamaged}, with which a later acceptance would make the row a gap. */
+  void setRepairedInPlace(InboxRow row) {
+    saveRow(row.index(), row.entry(), row.origin(), row.successorIndex(), false, true);
   }
 
   private boolean isListed(long index) {
@@ -161,10 +173,18 @@ final class InboxRows {
       InboxReplica entry,
       InboxRow.Origin origin,
       long successorIndex,
-      boolean listedAsDamaged) {
+      boolean listedAsDamaged,
+      boolean repairedInPlace) {
 
     InboxRow row =
-        new InboxRow(index, entry, origin, successorIndex, clock.getAgeMicros(), listedAsDamaged);
+        new InboxRow(
+            index,
+            entry,
+            origin,
+            successorIndex,
+            clock.getAgeMicros(),
+            listedAsDamaged,
+            repairedInPlace);
     byte[] key = MessageTables.encodeKey(index);
     if (entry.erased()) {
       table.putPacked(key, row.encode());

@@ -63,7 +63,10 @@ public final class MessageTables {
   public static final Table INBOX_TOMBSTONE = new Table(82, "inbox_tombstone");
   public static final Table ERASED_RECEIPT = new Table(83, "erased_receipt");
 
-  /** Key 0: the forwarders. 1: the date of undated entries. 2: present while an erasure is due. */
+  /**
+   * Key 0: the forwarders. 1: the date of undated entries. 2: present while an erasure is due. 3:
+   * the age clock when the content of a received note was last found lost.
+   */
   public static final Table RETENTION = new Table(84, "retention");
 
   public static final Table OUTBOX_TOMBSTONE = new Table(85, "outbox_tombstone");

@@ -10,6 +10,7 @@ import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.message.ReceivedNotes;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.InboxMarks;
+import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.QueueStatistics;
 import org.vikela.core.message.api.WaitingNotes;
@@ -89,7 +90,8 @@ final class InboxHandlers {
 
   static Response deleteEntry(Request request) {
     long index = parseIndex(request);
-    changeEntry(request, index, inbox -> inbox.deleteEntry(index));
+    Long expectedMessageId = parseExpectedMessageId(request);
+    changeEntry(request, index, inbox -> inbox.deleteEntry(index, expectedMessageId));
     Erasures.requireFinishedErasure(request);
     return Response.fromStatus(Status.NO_CONTENT);
   }
@@ -141,6 +143,15 @@ final class InboxHandlers {
               }
               return change.apply(services.messages().getInbox());
             });
+  }
+
+  private static @Nullable Long parseExpectedMessageId(Request request) {
+    String text = request.parseQuery().findText("message_id").orElse(null);
+    Long messageId = text == null ? null : MessageIds.parse(text);
+    if (text != null && messageId == null) {
+      throw HttpException.createBadRequest("message_id must be 16 hexadecimal digits");
+    }
+    return messageId;
   }
 
   private static @Nullable String parseSetAsideReason(Fields body) {

@@ -5,7 +5,7 @@
 **Cause.** `counter.roster` gives the node its later entries back. The refusal is right: the node cannot know that no
 other device has them, and one may be a revocation.
 
-**Fix.** The manual has two remedies: repeat the lost changes first, or restore the node without `counter.roster`.
-The error names the first, and that section.
+**Fix.** A `push` of the restored programme [gets the node's later entries](restore-on-another-machine-reuses-index.md),
+and the error says so.
 
-**Test.** Both were run on the tester's case with real processes, and the `push` was then accepted.
+**Test.** `RosterCopyTest.pushAfterARefusedForkTakesTheDevicesBranch`.

@@ -4,8 +4,8 @@ A tester moved a village's only enrolled worker, and an expired invitation moved
 
 **Cause.** Only open invitations kept `sync` from taking the move for a rename.
 
-**Fix.** Expired ones do too.
+**Fix.** Expired ones do too if they have a row. [One without a row](expired-invitation-blocks-rename.md) keeps its village.
 
-**Cost.** A rename needs their rows, or their `uninvite`.
+**Cost.** None.
 
 **Test.** `InviteCommandTest.moveLeavesAnExpiredInvitationInItsVillage`

@@ -10,7 +10,6 @@ first version that differs. Comparing only the last one would miss a fork, since
 both branches. Importing the later entries anyway was rejected: a branch can give an index to another device. Devices
 that got different branches [exchange only their revocations](forked-roster-misses-revocation.md).
 
-**Cost.** A push reads the whole roster once more. A programme that has lost its current `roster.bin` can no longer push
-to a device that has the lost entries.
+**Cost.** A push reads the whole roster once more.
 
 **Test.** `RosterPushTest`.

@@ -10,8 +10,8 @@ missed two enrolments at one version. It was reverted. Refusing the entry would 
 the group keys and the [exchange of revocations](forked-roster-misses-revocation.md).
 
 **Fix.** Each save also writes `RosterCopy`, in the user's state directory. A `roster.bin` that is a strict prefix of it is
-refused. The tester's case stops there, so no fork arises: devices still mishandle one, as after a restore on
-another machine, or before the first save of this release.
+refused. So is one on [a machine without the copy](restore-on-another-machine-reuses-index.md). The tester's case stops
+there, so no fork arises: devices still mishandle one.
 
 **Cost.** One more write for each change. After a restore, the operator must take the copy or discard it.
 Catching up unasked was tried first: a tester showed that it spread revocations that had been rolled back, and rewrote backups.

@@ -961,6 +961,17 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Roster"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/roster/entries:
+    get:
+      operationId: listRosterEntries
+      summary: List the next 100 signed entries, with which a restored programme catches up.
+      parameters:
+        - {name: after, in: query, description: A roster version, schema: {type: integer, minimum: 0, default: 0}}
+      responses:
+        "200":
+          description: The entries in base64, by version
+          content: {application/json: {schema: {type: object, required: [entries], properties: {entries: {type: array, items: {type: string}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /metrics:
     get:
       operationId: getMetrics

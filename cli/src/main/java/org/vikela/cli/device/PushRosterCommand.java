@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.vikela.cli.client.ClientCommand;
 import org.vikela.node.client.DeviceClient;
-import org.vikela.node.program.ProgramDirectory;
+import org.vikela.node.program.RosterExchange;
 import org.vikela.node.program.RosterPusher;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -13,7 +13,8 @@ import picocli.CommandLine.Parameters;
 /** The {@code program push} command. */
 @Command(
     name = "push",
-    description = "Give the roster to one running device, from which it spreads at contacts.",
+    description =
+        "Give the roster to one running device, from which it spreads at contacts. A restored programme gets the changes that it lacks.",
     footer = "  vikela program push program -d program/devices/clinic")
 final class PushRosterCommand extends ClientCommand {
   @Parameters(paramLabel = "ROSTER", description = "The programme's directory, or its roster.bin.")
@@ -21,9 +22,10 @@ final class PushRosterCommand extends ClientCommand {
 
   @Override
   protected int runCommand(DeviceClient client) throws IOException {
-    Path file = Files.isDirectory(roster) ? ProgramDirectory.getRosterFile(roster) : roster;
     printResult(
-        RosterPusher.uploadRoster(client, file, this::printNotice),
+        Files.isDirectory(roster)
+            ? new RosterExchange(roster, client, this::printNotice).exchangeEntries()
+            : RosterPusher.uploadRoster(client, roster, this::printNotice),
         result -> "The device has roster version " + result.path("version").asInt() + ".");
     return 0;
   }

@@ -25,6 +25,7 @@ import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.program.Facilities;
 import org.vikela.node.program.Invitation;
 import org.vikela.node.program.Invitations;
+import org.vikela.node.program.RosterCopy;
 
 /** Commands for ids that are invited, and not yet enrolled. */
 class InviteCommandTest {
@@ -83,7 +84,52 @@ class InviteCommandTest {
   }
 
   @Test
-  @ExpectedToFail(message = "invitations after a restore")
+  void expiredInvitationWithoutARowPreventsNoRename() throws IOException {
+    inviteExpiredWorker("Town");
+
+    runProgram("sync", "--apply", "--csv", writeRegister("device_id,village\noffice,Ahero\n"));
+
+    Roster roster = RosterFile.decode(Files.readAllBytes(directory.resolve("roster.bin")));
+    assertThat(roster.findMember("office").enrolment().village()).isEqualTo("Ahero");
+    assertThat(roster.findMember("office").villageIndex()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreReopensNoReplacedOrRevokedCode(boolean revokes) throws IOException {
+    assertThat(runProgram("revoke", "office")).isZero();
+    assertThat(runProgram("invite", "office", "--replace")).isZero();
+    Path file = directory.resolve("invitations.json");
+    byte[] backup = Files.readAllBytes(file);
+    assertThat(
+            revokes
+                ? runProgram("revoke", "office")
+                : runProgram("invite", "office", "--replace", "--name", "Office 2"))
+        .isZero();
+    assertThat(readInvitations()).hasSize(3);
+
+    Files.write(file, backup);
+
+    assertThat(readInvitations())
+        .map(invitation -> invitation.enrolment().deviceId())
+        .containsExactly("grace", "joy");
+  }
+
+  @Test
+  @ExpectedToFail(message = "invitations on another machine")
+  void restoreOnAnotherMachineReopensNoCancelledCode() throws IOException {
+    Path file = directory.resolve("invitations.json");
+    byte[] backup = Files.readAllBytes(file);
+    assertThat(runProgram("uninvite", "joy")).isZero();
+
+    Files.write(file, backup);
+    Files.delete(
+        Path.of(new RosterCopy(directory).getFile().toString().replaceFirst("bin$", "cancelled")));
+
+    assertThat(readInvitations()).as("invitations on another machine").hasSize(1);
+  }
+
+  @Test
   void restoreReopensNoCancelledCode() throws IOException {
     Path file = directory.resolve("invitations.json");
     byte[] backup = Files.readAllBytes(file);

@@ -226,12 +226,56 @@ public final class ProgramAuthority {
    * withdrawn since the last one.
    */
   public byte[] encodeRoster() {
-    int generation = groupKey == null ? 0 : groupKey.getGeneration();
-    if (lastWithdrawalVersion > (groupKey == null ? 0 : groupKey.getRosterVersion())
-        && generation < GroupKey.MAX_GENERATION) {
-      groupKey = GroupKey.sign(generation + 1, lastWithdrawalVersion, programKeys);
+    if (isGroupKeyOutdated()) {
+      advanceGroupKey(1);
     }
     return RosterFile.encode(entries, groupKey, programKeys);
+  }
+
+  /**
+   * Appends {@code signedEntries}, which a restored roster has lost. The group key advances by one
+   * generation for each withdrawal that it does not exclude, so it is at least as new as a lost
+   * key.
+   */
+  public void appendSignedEntries(List<RosterEntry> signedEntries) {
+    int withdrawalCount = isGroupKeyOutdated() ? 1 : 0;
+    for (RosterEntry entry : signedEntries) {
+      int version = entries.size() + 1;
+      if (entry.getMember().version() != version
+          || !entry.isSignedBy(programKeys.getPublicKeys())) {
+        throw new IllegalArgumentException(
+            "the entry for version " + version + " has another version or an invalid signature");
+      } else if (!isIndexConsistent(entry.getMember())) {
+        throw new IllegalArgumentException(
+            "the device's entry for version "
+                + version
+                + " is from another branch of the roster, so none of its entries was added");
+      }
+      appendEntry(entry);
+      if (lastWithdrawalVersion == version) {
+        withdrawalCount++;
+      }
+    }
+    advanceGroupKey(withdrawalCount);
+  }
+
+  /** Returns whether {@code member} has the index of its id, or the next index for a new id. */
+  private boolean isIndexConsistent(Member member) {
+    Member previous = roster.findMember(member.enrolment().deviceId());
+    return member.index() == RosterEntry.SETTINGS_INDEX
+        || member.index() == (previous == null ? roster.getMembers().size() : previous.index());
+  }
+
+  private boolean isGroupKeyOutdated() {
+    return lastWithdrawalVersion > (groupKey == null ? 0 : groupKey.getRosterVersion());
+  }
+
+  private void advanceGroupKey(int generationCount) {
+    int generation = groupKey == null ? 0 : groupKey.getGeneration();
+    int nextGeneration = Math.min(generation + generationCount, GroupKey.MAX_GENERATION);
+    if (nextGeneration > generation) {
+      groupKey = GroupKey.sign(nextGeneration, lastWithdrawalVersion, programKeys);
+    }
   }
 
   /** As {@link #findMember}, but throws an {@link IllegalArgumentException} for an unknown id. */

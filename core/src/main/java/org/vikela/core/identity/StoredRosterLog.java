@@ -195,7 +195,7 @@ public final class StoredRosterLog implements RosterLog {
                 Locale.ROOT,
                 "the rosters have forked, so nothing was imported: version %d is a change to '%s' in this roster, and another change, to '%s', on the device. "
                     + "Restore the roster.bin from which the device got its changes, and repeat yours there. "
-                    + "If it is lost, restore an earlier one, and repeat the device's changes before yours; see 'Backups and restarts' in docs/deployment.md",
+                    + "If it is lost, restore an earlier one, and push its programme directory to get the device's changes; see 'Managing a programme' in docs/deployment.md",
                 entryVersion,
                 other.getMember(entryVersion).enrolment().deviceId(),
                 getMember(entryVersion).enrolment().deviceId()));

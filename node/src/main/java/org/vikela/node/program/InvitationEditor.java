@@ -25,10 +25,12 @@ final class InvitationEditor {
   private final Set<String> usedSelectors = new HashSet<>();
   private final SecureRandom random = new SecureRandom();
   private final FacilityVillages facilityVillages;
+  private final List<Invitation> storedInvitations;
 
   InvitationEditor(Invitations invitations) throws IOException {
     this.invitations = invitations;
-    invitations.readInvitations().forEach(this::putInvitation);
+    storedInvitations = invitations.readInvitations();
+    storedInvitations.forEach(this::putInvitation);
     facilityVillages = new FacilityVillages(invitationsById.values());
   }
 
@@ -102,6 +104,9 @@ final class InvitationEditor {
     DurableFiles.writeAtomically(
         invitations.getFile(),
         Json.MAPPER.writeValueAsBytes(facilityVillages.updateVillages(invitationsById.values())));
+    // Second, so that a command that fails cancels no code.
+    new CancelledCodes(invitations.directory())
+        .recordRemovals(storedInvitations, invitationsById.values());
   }
 
   private Invitation.State getState(Invitation invitation, ProgramAuthority authority) {

@@ -17,10 +17,13 @@ import org.vikela.runtime.http.Json;
 
 /** The latest invitation of each id of the programme in {@code directory}. Changes are atomic. */
 public record Invitations(Path directory, Clock clock) {
+  /** Omits the {@link CancelledCodes} that a restored file has. */
   public List<Invitation> readInvitations() throws IOException {
     try {
       return Files.exists(getFile())
-          ? List.of(Json.MAPPER.readValue(Files.readAllBytes(getFile()), Invitation[].class))
+          ? new CancelledCodes(directory)
+              .omitCancelled(
+                  List.of(Json.MAPPER.readValue(Files.readAllBytes(getFile()), Invitation[].class)))
           : List.of();
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException(

@@ -40,13 +40,15 @@ public final class ProgramDirectory implements Closeable {
   private final DirectoryLock lock;
   private final HandsetStaging staging;
 
-  private ProgramDirectory(Path directory) throws IOException {
+  private ProgramDirectory(Path directory, boolean requiresLatestRoster) throws IOException {
     this.directory = directory;
     staging = new HandsetStaging(directory);
     lock = DirectoryLock.acquireWhenFree(directory);
     try {
       staging.resolveDirectories();
-      new RosterCopy(directory).requireLatestRoster();
+      if (requiresLatestRoster) {
+        new RosterCopy(directory).requireLatestRoster();
+      }
     } catch (IOException | IllegalArgumentException e) {
       lock.close();
       throw e;
@@ -65,8 +67,8 @@ public final class ProgramDirectory implements Closeable {
       throws IOException {
     requireValidIds(enrolments);
     DurableFiles.createDirectories(directory);
-    try (ProgramDirectory program = new ProgramDirectory(directory)) {
-      boolean hasKey = Files.exists(directory.resolve(KEY_FILE));
+    try (ProgramDirectory program = new ProgramDirectory(directory, true)) {
+      boolean hasKey = hasProgramKey(directory);
       if (Files.exists(getRosterFile(directory)) ? program.readRoster().getVersion() > 0 : hasKey) {
         throw new IllegalArgumentException(
             directory + " already holds a programme; add devices with 'vikela program enroll'");
@@ -81,11 +83,20 @@ public final class ProgramDirectory implements Closeable {
   }
 
   public static ProgramDirectory open(Path directory) throws IOException {
-    if (!Files.exists(directory.resolve(KEY_FILE))) {
+    if (!hasProgramKey(directory)) {
       throw new IllegalArgumentException(
           directory + " has no " + KEY_FILE + "; create a programme with 'vikela program init'");
     }
-    return new ProgramDirectory(directory);
+    return new ProgramDirectory(directory, true);
+  }
+
+  /** Opens a programme whose roster may be outdated, so the caller must sign no entry. */
+  static ProgramDirectory openUnchecked(Path directory) throws IOException {
+    return new ProgramDirectory(directory, false);
+  }
+
+  static boolean hasProgramKey(Path directory) {
+    return Files.exists(directory.resolve(KEY_FILE));
   }
 
   public static PrivateKeys readProgramKeys(Path directory) throws IOException {

@@ -178,13 +178,24 @@ public final class RegisterSync {
     }
   }
 
+  /**
+   * An expired invitation without a row stays expired, so it neither prevents its village's rename
+   * nor follows it.
+   */
   private void planRenames() {
+    Set<Invitation> abandoned =
+        invitations.listInvitations(trial, Set.of(Invitation.State.EXPIRED)).stream()
+            .filter(invitation -> !listedIds.contains(invitation.enrolment().deviceId()))
+            .collect(Collectors.toSet());
     renames
         .detectRenames(
             trial,
             register,
-            invitations.listInvitations(
-                trial, Set.of(Invitation.State.OPEN, Invitation.State.EXPIRED)))
+            invitations
+                .listInvitations(trial, Set.of(Invitation.State.OPEN, Invitation.State.EXPIRED))
+                .stream()
+                .filter(invitation -> !abandoned.contains(invitation))
+                .toList())
         .forEach(
             (index, name) -> {
               String detail =
@@ -196,6 +207,9 @@ public final class RegisterSync {
     for (Invitation invitation :
         invitations.listInvitations(trial, Set.of(Invitation.State.values()))) {
       Invitation renamed = renames.renameVillages(invitation);
+      if (abandoned.contains(invitation)) {
+        renamed = renamed.withDetails(invitation.enrolment(), renamed.facilities());
+      }
       if (!renamed.equals(invitation)) {
         putInvitation(renamed);
       }

@@ -178,8 +178,7 @@ class EnrolmentServerTest {
     byte[] backup = Files.readAllBytes(rosterFile);
     enrollDevice("grace", code);
 
-    Files.write(rosterFile, backup);
-    program.deleteRosterCopy();
+    program.rollBackRoster(backup);
 
     assertRefused(code, Refusal.USED);
   }

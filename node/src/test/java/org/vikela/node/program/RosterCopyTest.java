@@ -6,20 +6,28 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Member;
+import org.vikela.core.identity.PrivateKeys;
+import org.vikela.core.identity.ProgramAuthority;
+import org.vikela.core.identity.ProgramSettings;
 import org.vikela.core.identity.Roster;
+import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.testing.ExpectedToFail;
+import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 import org.vikela.runtime.store.DataDirectory;
 
 class RosterCopyTest {
   @RegisterExtension final TestProgram program = new TestProgram();
 
+  private final List<String> events = new ArrayList<>();
   private Path rosterFile;
   private Path copyFile;
   private byte[] backup;
@@ -44,11 +52,27 @@ class RosterCopyTest {
   }
 
   @Test
-  @ExpectedToFail(message = "index of the second device")
   void programRestoredOnAnotherMachineReusesNoIndex() throws IOException {
+    TestNode clinic = program.startNode("clinic");
     Member mercy = enrollDevice("mercy");
-    Files.write(rosterFile, backup);
-    program.deleteRosterCopy();
+    pushRoster(clinic);
+    restoreOnAnotherMachine();
+
+    assertThatThrownBy(() -> enrollDevice("zawadi")).hasMessageContaining("moved or restored");
+    pushRoster(clinic);
+
+    assertThat(enrollDevice("zawadi").index()).isEqualTo(mercy.index() + 1);
+    assertThat(readRoster().findMember("mercy")).isEqualTo(mercy);
+  }
+
+  @Test
+  @ExpectedToFail(message = "index of the second device")
+  void pushToAnOutdatedDeviceReusesNoIndex() throws IOException {
+    TestNode clinic = program.startNode("clinic");
+    Member mercy = enrollDevice("mercy");
+    restoreOnAnotherMachine();
+
+    pushRoster(clinic);
 
     assertThat(enrollDevice("zawadi").index())
         .as("index of the second device")
@@ -56,10 +80,133 @@ class RosterCopyTest {
   }
 
   @Test
-  void deletingTheCopyDiscardsAnUnpushedRevocation() throws IOException {
+  void restoredDeviceConfirmsNoRoster() throws IOException {
+    TestNode clinic = program.startWipedNode("clinic");
+    enrollDevice("mercy");
+    restoreOnAnotherMachine();
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> pushRoster(clinic)).hasMessageContaining("nothing was pushed");
+    }
+
+    assertThatThrownBy(this::readRoster).hasMessageContaining("moved or restored");
+  }
+
+  @Test
+  void recoveredEntriesKeepTheGroupKeyAheadOfRevokedHandsets() throws IOException {
+    TestNode clinic = program.startNode("clinic");
     program.changeRoster(authority -> authority.revoke("juma"));
+    program.changeRoster(authority -> authority.revoke("amina"));
+    program.changeRoster(
+        authority -> {
+          for (int dayCount = 1; dayCount <= 120; dayCount++) {
+            authority.setSettings(new ProgramSettings(dayCount * 86_400L));
+          }
+        },
+        clinic);
+    byte[] expected = Files.readAllBytes(rosterFile);
+    restoreOnAnotherMachine();
+
+    pushRoster(clinic);
+
+    assertThat(rosterFile).hasBinaryContent(expected);
+  }
+
+  @Test
+  void entryOfAnotherProgramOrVersionIsNotAppended() throws IOException {
+    ProgramAuthority other = new ProgramAuthority(new PrivateKeys(new byte[32]));
+    for (int dayCount = 1; dayCount <= 4; dayCount++) {
+      other.setSettings(new ProgramSettings(dayCount * 86_400L));
+    }
+    RosterEntry ownEntry = readRoster().getLog().getEntry(3);
+
+    try (ProgramDirectory directory = ProgramDirectory.open(program.getDirectory())) {
+      for (RosterEntry entry : List.of(ownEntry, other.getRoster().getLog().getEntry(4))) {
+        assertThatThrownBy(() -> directory.loadAuthority().appendSignedEntries(List.of(entry)))
+            .hasMessageContaining("version 4");
+      }
+    }
+  }
+
+  @Test
+  void entryThatReusesAnIndexIsNotAppended() throws IOException {
+    program.changeRoster(authority -> authority.revoke("juma"));
+    enrollDevice("zawadi");
+    List<RosterEntry> entries = List.of(readRoster().getLog().getEntry(5));
+    program.rollBackRoster(backup);
+    enrollDevice("mercy");
+
+    try (ProgramDirectory directory = ProgramDirectory.open(program.getDirectory())) {
+      assertThatThrownBy(() -> directory.loadAuthority().appendSignedEntries(entries))
+          .hasMessageContaining("another branch");
+    }
+  }
+
+  @Test
+  void pushChangesNoBackupWhoseLaterEntriesTheCopyHas() throws IOException {
+    TestNode clinic = program.startNode("clinic");
+    program.changeRoster(authority -> authority.revoke("juma"), clinic);
     Files.write(rosterFile, backup);
+
+    pushRoster(clinic);
+
+    assertThat(rosterFile).hasBinaryContent(backup);
+    assertThatThrownBy(this::readRoster).hasMessageContaining("lacks changes");
+  }
+
+  @Test
+  void pushAfterARefusedForkTakesTheDevicesBranch() throws IOException {
+    TestNode clinic = program.startNode("clinic");
+    Member mercy = enrollDevice("mercy");
+    pushRoster(clinic);
+    program.rollBackRoster(backup);
+    enrollDevice("zawadi");
+    assertThatThrownBy(() -> pushRoster(clinic)).hasMessageContaining("forked");
+    Files.write(rosterFile, backup);
+
+    assertThatThrownBy(this::readRoster).hasMessageContaining("refused them as a fork");
+    pushRoster(clinic);
+
+    assertThat(readRoster().findMember(mercy.index())).isEqualTo(mercy);
+    assertThat(events).anyMatch(event -> event.contains("repeat those that are missing"));
+  }
+
+  @Test
+  void programOfAnEarlierReleaseGetsItsCopyWhenItIsOpened() throws IOException {
+    enrollDevice("mercy");
     program.deleteRosterCopy();
+    Files.delete(program.getDirectory().resolve("roster.stamp"));
+
+    assertThat(readRoster().findMember("mercy")).isNotNull();
+    Files.write(rosterFile, backup);
+
+    assertThatThrownBy(this::readRoster).hasMessageContaining("lacks changes");
+  }
+
+  @Test
+  void backupOfOnlyKeyAndRosterIsRefusedUntilItIsCopied(@TempDir Path target) throws IOException {
+    for (String name : List.of("program.key", "roster.bin")) {
+      Files.copy(program.getDirectory().resolve(name), target.resolve(name));
+    }
+    program.deleteRosterCopy();
+
+    assertThatThrownBy(() -> ProgramDirectory.open(target)).hasMessageContaining("or restored");
+    Files.copy(rosterFile, copyFile);
+
+    ProgramDirectory.open(target).close();
+  }
+
+  @Test
+  void directoryThatWasNotRestoredNeedsNoCopy() throws IOException {
+    program.deleteRosterCopy();
+
+    assertThat(enrollDevice("mercy").index()).isEqualTo(3);
+  }
+
+  @Test
+  void overwritingTheCopyDiscardsAnUnpushedRevocation() throws IOException {
+    program.changeRoster(authority -> authority.revoke("juma"));
+    program.rollBackRoster(backup);
 
     enrollDevice("zawadi");
 
@@ -67,18 +214,28 @@ class RosterCopyTest {
   }
 
   @Test
-  void longerCopyOfAnotherBranchChangesNothing() throws IOException {
+  void rosterOfAnotherBranchIsRefusedAndChangesNoFile() throws IOException {
     enrollDevice("mercy");
-    byte[] expected = Files.readAllBytes(rosterFile);
-    Files.write(rosterFile, backup);
-    program.deleteRosterCopy();
+    byte[] duplicate = Files.readAllBytes(rosterFile);
+    program.rollBackRoster(backup);
     enrollDevice("zawadi");
     enrollDevice("joy");
-    Files.write(rosterFile, expected);
+    byte[] expectedCopy = Files.readAllBytes(copyFile);
+    Files.write(rosterFile, duplicate);
 
-    ProgramDirectory.open(program.getDirectory()).close();
+    assertThatThrownBy(() -> enrollDevice("ruth")).hasMessageContaining("conflicts");
 
-    assertThat(rosterFile).hasBinaryContent(expected);
+    assertThat(rosterFile).hasBinaryContent(duplicate);
+    assertThat(copyFile).hasBinaryContent(expectedCopy);
+  }
+
+  @Test
+  void damagedRosterDoesNotReplaceTheCopy() throws IOException {
+    Files.write(rosterFile, new byte[100]);
+
+    assertThatThrownBy(() -> enrollDevice("mercy")).hasMessageContaining("roster");
+
+    assertThat(copyFile).hasBinaryContent(backup);
   }
 
   @Test
@@ -97,7 +254,7 @@ class RosterCopyTest {
     Files.write(copyFile, copy);
     Files.write(rosterFile, backup);
 
-    ProgramDirectory.open(program.getDirectory()).close();
+    assertThatThrownBy(this::readRoster).hasMessageContaining("moved or restored");
 
     assertThat(rosterFile).hasBinaryContent(backup);
   }
@@ -110,6 +267,15 @@ class RosterCopyTest {
     program.changeRoster(authority -> authority.revoke("juma"));
 
     assertThat(readRoster().findMember("juma").revoked()).isTrue();
+  }
+
+  private void restoreOnAnotherMachine() throws IOException {
+    Files.write(rosterFile, backup);
+    program.deleteRosterCopy();
+  }
+
+  private void pushRoster(TestNode node) throws IOException {
+    new RosterExchange(program.getDirectory(), node.client(), events::add).exchangeEntries();
   }
 
   private Member enrollDevice(String deviceId) throws IOException {

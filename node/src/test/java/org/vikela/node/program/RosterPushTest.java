@@ -62,8 +62,7 @@ class RosterPushTest {
     Path rosterFile = ProgramDirectory.getRosterFile(program.getDirectory());
     byte[] backup = Files.readAllBytes(rosterFile);
     program.changeRoster(authority -> authority.setWallClock(() -> 1_000).revoke("juma"), clinic);
-    Files.write(rosterFile, backup);
-    program.deleteRosterCopy();
+    program.rollBackRoster(backup);
     program.changeRoster(authority -> authority.revoke("juma"));
 
     program.changeRoster(authority -> authority.revoke("amina"), clinic);
@@ -103,8 +102,7 @@ class RosterPushTest {
     program.changeRoster(
         authority -> authority.editMember(new Enrolment("amina", "Amina", "Kisian", false)),
         clinic);
-    Files.write(rosterFile, backup);
-    program.deleteRosterCopy();
+    program.rollBackRoster(backup);
     program.changeRoster(authority -> {}, clinic);
     program.changeRoster(authority -> authority.revoke("juma"));
 

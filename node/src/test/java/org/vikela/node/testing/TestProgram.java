@@ -123,6 +123,15 @@ public final class TestProgram implements BeforeEachCallback, AfterEachCallback 
     Files.deleteIfExists(new RosterCopy(directory).getFile());
   }
 
+  /**
+   * Restores {@code roster} and copies it over the {@link RosterCopy}, which discards later
+   * changes.
+   */
+  public void rollBackRoster(byte[] roster) throws IOException {
+    Files.write(ProgramDirectory.getRosterFile(directory), roster);
+    Files.write(new RosterCopy(directory).getFile(), roster);
+  }
+
   public void setRadioProfile(RadioProfile profile) {
     radioProfile = profile;
   }

@@ -22,6 +22,7 @@ public final class ApiRoutes {
           new Route("GET", "/v1/status", DeviceHandlers::getStatus),
           new Route("GET", "/v1/roster", RosterHandlers::getRoster),
           new Route("PUT", "/v1/roster", RosterHandlers::importRoster),
+          new Route("GET", "/v1/roster/entries", RosterHandlers::listEntries),
           new Route("GET", "/metrics", Metrics::getMetrics));
 
   public static final List<Route> ROUTES =

@@ -2,6 +2,8 @@ package org.vikela.runtime.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +31,7 @@ final class RosterHandlers {
   private static final long MAX_ROSTER_BYTES = 32 << 20;
 
   private static final int PAGE_ENTRY_COUNT = 500;
+  private static final int SIGNED_PAGE_ENTRY_COUNT = 100;
   private static final int PAGE_HEAP_BYTES = PAGE_ENTRY_COUNT << 10;
 
   private RosterHandlers() {}
@@ -38,6 +41,18 @@ final class RosterHandlers {
     DeviceAccess device = request.getDevice();
     int version = device.query(services -> services.membership().getVersion());
     return Response.streamJsonObject(json -> writeRoster(device, version, json));
+  }
+
+  static Response listEntries(Request request) throws IOException {
+    long afterVersion = request.parseQuery().findInteger("after", 0).orElse(0L);
+    request.exchange().heap().reserveBytes(PAGE_HEAP_BYTES);
+    ObjectNode page = Json.createObject();
+    ArrayNode entries = page.putArray("entries");
+    request
+        .getDevice()
+        .query(services -> readEntries(services.membership().getRoster().getLog(), afterVersion))
+        .forEach(entries::add);
+    return Response.fromJson(Status.OK, page);
   }
 
   static Response importRoster(Request request) throws IOException {
@@ -61,6 +76,16 @@ final class RosterHandlers {
     }
     int version = device.query(services -> services.membership().getVersion());
     return Response.fromJson(Status.OK, Json.createObject().put("version", version));
+  }
+
+  private static List<byte[]> readEntries(RosterLog log, long afterVersion) {
+    List<byte[]> entries = new ArrayList<>();
+    for (long version = afterVersion;
+        version < log.getVersion() && entries.size() < SIGNED_PAGE_ENTRY_COUNT;
+        version++) {
+      entries.add(log.getEntry((int) version + 1).getEncoded());
+    }
+    return entries;
   }
 
   private static ClockStamp parseStamp(Fields query) {

@@ -1,0 +1,122 @@
+package org.vikela.node.program;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.vikela.core.identity.ProgramAuthority;
+import org.vikela.core.identity.RosterEntry;
+import org.vikela.core.identity.RosterLog;
+import org.vikela.node.client.ApiException;
+import org.vikela.node.client.DeviceClient;
+import org.vikela.runtime.store.DataDirectory;
+import org.vikela.runtime.store.DurableFiles;
+
+/**
+ * Pushes the roster of {@code programDirectory}, and adds the device's later entries to it. The
+ * result is then the latest roster, unless the {@link RosterCopy} continues it.
+ */
+public record RosterExchange(
+    Path programDirectory, DeviceClient client, Consumer<String> eventLog) {
+  /** Returns the device's response to the upload. A read-only programme is only uploaded. */
+  public JsonNode exchangeEntries() throws IOException {
+    Path rosterFile = ProgramDirectory.getRosterFile(programDirectory);
+    if (!ProgramDirectory.hasProgramKey(programDirectory)
+        || !Files.isReadable(programDirectory.resolve(ProgramDirectory.KEY_FILE))
+        || !Files.isWritable(programDirectory)) {
+      return RosterPusher.uploadRoster(client, rosterFile, eventLog);
+    }
+    FileVersion uploadedVersion = FileVersion.readVersion(rosterFile);
+    RosterLog log = DataDirectory.readRoster(rosterFile).getLog();
+    requireCurrentDevice(log);
+    JsonNode result = RosterPusher.uploadRoster(client, rosterFile, eventLog);
+    int deviceVersion = result.path("version").asInt();
+    List<RosterEntry> entries;
+    try {
+      entries = deviceVersion > log.getVersion() ? downloadEntries(log.getVersion()) : List.of();
+    } catch (ApiException e) {
+      if (e.getStatus() != 404) {
+        throw e;
+      }
+      eventLog.accept(
+          "Warning: %s has version %d, and the device has %d. Upgrade the device and push again before any change"
+              .formatted(rosterFile, log.getVersion(), deviceVersion));
+      return result;
+    }
+    boolean extended;
+    // The lock is not held during requests, so that a stalled device blocks no other command.
+    try (ProgramDirectory program = ProgramDirectory.openUnchecked(programDirectory)) {
+      extended =
+          uploadedVersion.equals(FileVersion.readVersion(rosterFile))
+              && confirmRoster(program, entries);
+    }
+    // The extended roster may have a new group key.
+    return extended ? RosterPusher.uploadRoster(client, rosterFile, eventLog) : result;
+  }
+
+  /** A device that was restored with the programme lacks the same entries, so it confirms none. */
+  private void requireCurrentDevice(RosterLog log) throws IOException {
+    RosterCopy copy = new RosterCopy(programDirectory);
+    RosterCopy.State state = copy.getState(log);
+    if ((state == RosterCopy.State.UNCONFIRMED || state == RosterCopy.State.FORKED)
+        && !client.getJson("/v1/status").path("roster_current").asBoolean(true)) {
+      throw new IllegalArgumentException(
+          "this device was restored, so it is up to date only after it has met two others; nothing was pushed. "
+              + copy.createRefusal(state).getMessage());
+    }
+  }
+
+  private List<RosterEntry> downloadEntries(int afterVersion) throws IOException {
+    List<RosterEntry> entries = new ArrayList<>();
+    JsonNode page;
+    do {
+      page =
+          client
+              .getJson("/v1/roster/entries?after=" + (afterVersion + entries.size()))
+              .path("entries");
+      for (JsonNode entry : page) {
+        entries.add(RosterEntry.decode(entry.binaryValue()));
+      }
+    } while (!page.isEmpty());
+    return entries;
+  }
+
+  /** Returns whether {@code entries} were added to the roster file. */
+  private boolean confirmRoster(ProgramDirectory program, List<RosterEntry> entries)
+      throws IOException {
+    Path rosterFile = ProgramDirectory.getRosterFile(programDirectory);
+    byte[] roster;
+    if (entries.isEmpty()) {
+      roster = Files.readAllBytes(rosterFile);
+    } else {
+      ProgramAuthority authority = program.loadAuthority();
+      authority.appendSignedEntries(entries);
+      roster = authority.encodeRoster();
+    }
+    RosterCopy copy = new RosterCopy(programDirectory);
+    RosterLog log = copy.decodeLog(roster);
+    RosterCopy.State state = copy.getState(log);
+    if (state == RosterCopy.State.BEHIND || (!entries.isEmpty() && copy.hasEntries(log))) {
+      // The copy has these entries, so programDirectory may be a backup, which must not change.
+      return false;
+    } else if (state == RosterCopy.State.FORKED) {
+      Path forkFile = RosterCopy.getStateFile(programDirectory, ".forked.bin");
+      DurableFiles.writeAtomically(forkFile, Files.readAllBytes(copy.getFile()));
+      eventLog.accept(
+          "Warning: this machine has signed changes that conflict with the device's. Their roster is now %s. Check 'vikela program list', and repeat those that are missing"
+              .formatted(forkFile));
+    }
+    if (entries.isEmpty()) {
+      copy.saveRoster(roster);
+      return false;
+    }
+    program.saveRoster(roster);
+    eventLog.accept(
+        "%s lacked %d of the device's entries, and now has them. Back it up."
+            .formatted(rosterFile, entries.size()));
+    return true;
+  }
+}

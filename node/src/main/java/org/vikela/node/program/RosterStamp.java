@@ -1,0 +1,66 @@
+package org.vikela.node.program;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.vikela.runtime.store.DurableFiles;
+
+/**
+ * The inode number, change time and size of the latest roster file of {@code programDirectory}. No
+ * copy or restore of that file keeps them, so it stays valid for a user without a {@link
+ * RosterCopy}.
+ */
+record RosterStamp(Path programDirectory) {
+  private static final Logger LOG = LoggerFactory.getLogger(RosterStamp.class);
+
+  /**
+   * Returns whether the roster file may be from a backup. Without a stamp, a {@code devices}
+   * directory distinguishes an earlier release's programme from a backup of only key and roster.
+   */
+  boolean isRosterRestored() {
+    if (!Files.exists(getFile())) {
+      return !Files.isDirectory(ProgramDirectory.getDevicesDirectory(programDirectory));
+    }
+    try {
+      byte[] stamp = computeStamp();
+      return stamp.length == 0 || !isSaved(stamp);
+    } catch (IOException e) {
+      return true;
+    }
+  }
+
+  void saveStamp() {
+    try {
+      byte[] stamp = computeStamp();
+      if (!isSaved(stamp)) {
+        DurableFiles.writeAtomically(getFile(), stamp);
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot write {}: {}", getFile(), e.toString());
+    }
+  }
+
+  private boolean isSaved(byte[] stamp) throws IOException {
+    return Files.isReadable(getFile()) && Arrays.equals(stamp, Files.readAllBytes(getFile()));
+  }
+
+  /** Returns no bytes on a file system without these attributes. */
+  private byte[] computeStamp() throws IOException {
+    Path rosterFile = ProgramDirectory.getRosterFile(programDirectory);
+    return rosterFile.getFileSystem().supportedFileAttributeViews().contains("unix")
+        ? new TreeMap<>(Files.readAttributes(rosterFile, "unix:ino,ctime,size"))
+            .toString()
+            .getBytes(UTF_8)
+        : new byte[0];
+  }
+
+  private Path getFile() {
+    return programDirectory.resolve("roster.stamp");
+  }
+}

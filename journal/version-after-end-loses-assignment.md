@@ -6,6 +6,6 @@ A tester withdrew a chart, or let it expire, and published the correction under 
 
 **Fix.** Content that is new under a name also inherits from this device's ended titles of that name, if none is live.
 
-**Cost.** None. [Ended titles that differ](correction-inherits-from-older-ended-title.md) pass on nothing.
+**Cost.** None. Of several ended titles, [the last counts](correction-inherits-from-older-ended-title.md).
 
 **Test.** `InheritanceTest.correctionInheritsFromTheWithdrawnTitleOfItsName`

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.vikela.core.file.FileFixture.TestFile;
 import org.vikela.core.file.model.Audience;
 import org.vikela.core.file.model.FileInfo;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestDevice;
 
 /** A publication or assignment changes only the labels and villages that it states. */
@@ -51,11 +50,44 @@ class InheritanceTest {
   }
 
   @Test
-  @ExpectedToFail(message = "course of the third version")
   void correctionInheritsFromTheLastOfEndedTitlesThatDiffer() {
     assertThat(getListing(publisher, publishAfterTwoWithdrawals()).course())
         .as("course of the third version")
         .isEqualTo("Fever");
+  }
+
+  @Test
+  void correctionInheritsFromTheLastVersionAfterRebootsAndAnotherPublishersWithdrawal() {
+    callFiles(publisher, files -> files.withdrawFile(first.id()));
+    publisher.boot();
+    TestFile second = fixture.publishFile(publisher, 100, NAME);
+    assignFile(publisher, second, "Luanda");
+    copyCatalog(publisher, otherPublisher);
+    callFiles(otherPublisher, files -> files.withdrawFile(second.id()));
+    copyCatalog(otherPublisher, publisher);
+    publisher.boot();
+
+    assertVillages(fixture.publishFile(publisher, 100, NAME), "Luanda");
+  }
+
+  @Test
+  void correctionInheritsFromTheLastVersionIfItsPredecessorWasWithdrawnLater() {
+    TestFile second = fixture.publishFile(publisher, 100, NAME);
+    assignFile(publisher, second, "Luanda");
+    callFiles(publisher, files -> files.withdrawFile(second.id()));
+    callFiles(publisher, files -> files.withdrawFile(first.id()));
+
+    assertVillages(fixture.publishFile(publisher, 100, NAME), "Luanda");
+  }
+
+  @Test
+  void correctionInheritsFromAReinstatedVersion() {
+    TestFile third = publishAfterTwoWithdrawals();
+    callFiles(publisher, files -> files.withdrawFile(third.id()));
+    fixture.reinstateFile(publisher, first, NAME, null);
+    callFiles(publisher, files -> files.withdrawFile(first.id()));
+
+    assertVillages(fixture.publishFile(publisher, 100, NAME), "Kisian");
   }
 
   @Test

@@ -37,6 +37,7 @@ public final class Catalog {
   private final AssignmentIndex assignments = new AssignmentIndex();
   private final AlertIndex alerts = new AlertIndex();
   private final VersionChains versions = new VersionChains(this::findTitle);
+  private final NameRevisions nameRevisions = new NameRevisions();
   private long changeCount;
   private Consumer<Title> listener = title -> {};
   private @Nullable TitleIndex index;
@@ -195,6 +196,16 @@ public final class Catalog {
             .orElse(null);
   }
 
+  /** Returns the titles that this device's publisher listed last under {@code name}. */
+  public List<Title> listLatestTitles(String name) {
+    List<Listing> listings = listOwnListings(name);
+    long latestRevision = listings.stream().mapToLong(nameRevisions::getRevision).max().orElse(0);
+    return listings.stream()
+        .filter(listing -> nameRevisions.getRevision(listing) == latestRevision)
+        .map(this::getTitle)
+        .collect(Collectors.toList());
+  }
+
   /** Lists a title in this device's log for {@code ttlMicros} from now. */
   public void publishTitle(
       FileDescriptor descriptor, Labels labels, long ttlMicros, List<String> requiredNames) {
@@ -256,7 +267,8 @@ public final class Catalog {
             previous == null ? 0 : previous.retractionCount(),
             "",
             List.of(),
-            title == null ? List.of() : title.listWithdrawalKeys()));
+            title == null ? List.of() : title.listWithdrawalKeys(),
+            getNextNameRevision(descriptor.id(), labels.name())));
   }
 
   private void retractListing(
@@ -285,7 +297,11 @@ public final class Catalog {
             listing.retractionCount() + 1,
             successorName,
             remainingKeys,
-            getTitle(listing).listWithdrawalKeys()));
+            getTitle(listing).listWithdrawalKeys(),
+            // A live listing of release 0.4.0 has no revision that orders it after the ended ones.
+            own && listing.isLive() && replacedBy == null
+                ? getNextNameRevision(descriptor.id(), listing.name())
+                : 0));
   }
 
   private void addRequiredTitles(Listing dependent, List<Title> required) {
@@ -327,6 +343,23 @@ public final class Catalog {
       }
     }
     return revision + 1;
+  }
+
+  private long getNextNameRevision(FileId id, String name) {
+    return listOwnListings(name).stream()
+        .filter(listing -> !listing.statement().descriptor().id().equals(id))
+        .mapToLong(listing -> Math.min(Integer.MAX_VALUE, nameRevisions.getRevision(listing) + 1))
+        .max()
+        .orElse(0);
+  }
+
+  private List<Listing> listOwnListings(String name) {
+    long nameHash = Listing.hashName(name);
+    return titles.stream()
+        .flatMap(title -> title.getListings().stream())
+        .filter(
+            listing -> listing.getPublisherIndex() == ownIndex && listing.nameHash() == nameHash)
+        .collect(Collectors.toList());
   }
 
   private void onDowntimeProved() {
@@ -371,6 +404,7 @@ public final class Catalog {
     if (title.getDescriptor().hasSameContent(descriptor)) {
       int previousCount = title.getRetractionCount();
       title.addListing(listing.applyExpiry(kernel.getClock().getAgeMicros()));
+      nameRevisions.addListing(listing);
       retractionCounts.addRetractions(title, title.getRetractionCount() - previousCount);
       withdrawnTitles.onTitleChanged(title);
       scheduleExpiry(title);

@@ -35,6 +35,8 @@ import org.vikela.core.wire.MalformedDataException;
  *     the signer knows to stay live after this statement ends one
  * @param knownWithdrawalKeys the keys of the title's withdrawals that the signer knows, since
  *     concurrent ones have equal counts
+ * @param nameRevision exceeds that of every other title that the signer knows to have listed under
+ *     this name; 0 if there is none, or if the statement does not tell
  */
 record TitleStatement(
     FileDescriptor descriptor,
@@ -49,7 +51,8 @@ record TitleStatement(
     long retractionCount,
     String successorName,
     List<Long> remainingListingKeys,
-    List<Long> knownWithdrawalKeys)
+    List<Long> knownWithdrawalKeys,
+    long nameRevision)
     implements Statement {
   static final long VERSION_1_REVISION = 0;
 
@@ -67,6 +70,7 @@ record TitleStatement(
   private static final int SUCCESSOR_NAME_TAG = 14;
   private static final int REMAINING_LISTING_TAG = 15;
   private static final int KNOWN_WITHDRAWAL_TAG = 18;
+  private static final int NAME_REVISION_TAG = 19;
 
   TitleStatement {
     int nameLength = labels.name().length();
@@ -96,7 +100,8 @@ record TitleStatement(
         readCount(fields, RETRACTION_COUNT_TAG),
         fields.getString(SUCCESSOR_NAME_TAG, ""),
         List.copyOf(fields.listLongs(REMAINING_LISTING_TAG)),
-        List.copyOf(fields.listLongs(KNOWN_WITHDRAWAL_TAG)));
+        List.copyOf(fields.listLongs(KNOWN_WITHDRAWAL_TAG)),
+        readCount(fields, NAME_REVISION_TAG));
   }
 
   static TitleStatement readVersion1(ByteReader reader) {
@@ -118,7 +123,8 @@ record TitleStatement(
         0,
         "",
         List.of(),
-        List.of());
+        List.of(),
+        0);
   }
 
   /** Returns whether this statement provably withdraws all names. Release 0.4.0's do not tell. */
@@ -153,7 +159,7 @@ record TitleStatement(
     writeNonEmpty(fields, SUCCESSOR_NAME_TAG, successorName);
     remainingListingKeys.forEach(key -> fields.writeLong(REMAINING_LISTING_TAG, key));
     knownWithdrawalKeys.forEach(key -> fields.writeLong(KNOWN_WITHDRAWAL_TAG, key));
-    return fields;
+    return fields.writeNonZero(NAME_REVISION_TAG, nameRevision);
   }
 
   private static long readCount(FieldReader fields, int tag) {

@@ -274,10 +274,10 @@ public final class CatalogEditor {
     return sources.isEmpty() && isNewName ? listEndedVersions(options.name()) : sources;
   }
 
-  /** Ended titles have no order, so this returns none if their labels or villages differ. */
+  /** Returns none if the name's last titles have no order, and their labels or villages differ. */
   private List<Predecessor> listEndedVersions(String name) {
     Map<List<Object>, Predecessor> versionsByFields = new HashMap<>();
-    for (Title title : catalog.getTitles()) {
+    for (Title title : catalog.listLatestTitles(name)) {
       Listing listing = title.findListing(membership.getSelf().index(), name);
       if (listing != null && listing.replacedBy() == null) {
         VillageSet villages = catalog.getAssignments().getVillages(title.getId());

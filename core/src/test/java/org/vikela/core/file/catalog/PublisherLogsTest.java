@@ -144,7 +144,8 @@ class PublisherLogsTest {
             retractionCount,
             "",
             List.of(),
-            List.of());
+            List.of(),
+            0);
 
     importPage(catalog, signStatement(withdrawal.encode(), 0));
 
@@ -189,7 +190,8 @@ class PublisherLogsTest {
             0,
             "",
             List.of(),
-            List.of());
+            List.of(),
+            0);
     byte[] replacementPage = signStatement(replacement.encode());
     byte[] rollbackPage = exportPage(origin, 0);
     Catalog relay = createCatalog(WORKER);

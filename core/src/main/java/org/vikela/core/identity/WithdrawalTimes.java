@@ -48,9 +48,6 @@ public final class WithdrawalTimes {
   /** Ends a provisional cutoff, since this device may have been the first to have the entry. */
   private static final long PROVISIONAL_TIMEOUT_MICROS = 7 * Micros.DAY;
 
-  /** A replacement that reaches no device this soon may be planned, with the old handset in use. */
-  private static final long MAX_REPLACEMENT_DELAY_MICROS = 5 * Micros.MINUTE;
-
   /** Two measurements of one age differ by at most this, plus their clocks' drift. */
   private static final long AGE_TOLERANCE_MICROS = 5 * Micros.SECOND;
 
@@ -242,16 +239,16 @@ public final class WithdrawalTimes {
   }
 
   /**
-   * Returns the entry's age if this device, or {@code otherStamp}, has its signer's boot id, unless
-   * it is a replacement older than {@link #MAX_REPLACEMENT_DELAY_MICROS}.
+   * Returns the entry's age if this device, or {@code otherStamp}, has its signer's boot id. A
+   * replacement has none: it may be planned, with the old handset in use until a device gets it.
    */
   private OptionalLong measureAge(RosterEntry withdrawal, ClockStamp otherStamp) {
+    if (!withdrawal.getMember().revoked()) {
+      return OptionalLong.empty();
+    }
     ClockStamp signed = withdrawal.getSigningStamp();
     OptionalLong ownAge = getClockStamp().findMicrosSince(signed);
-    OptionalLong age = ownAge.isPresent() ? ownAge : otherStamp.findMicrosSince(signed);
-    return withdrawal.getMember().revoked() || age.orElse(0) <= MAX_REPLACEMENT_DELAY_MICROS
-        ? age
-        : OptionalLong.empty();
+    return ownAge.isPresent() ? ownAge : otherStamp.findMicrosSince(signed);
   }
 
   private ClockStamp getClockStamp() {

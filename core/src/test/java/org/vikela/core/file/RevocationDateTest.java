@@ -377,17 +377,17 @@ class RevocationDateTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void replacementKeepsATitleFromBeforeAnyDeviceHadIt(boolean pushed) {
+  @CsvSource({"false, 60", "true, 60", "false, 1", "true, 1"})
+  void replacementKeepsATitleFromBeforeAnyDeviceHadIt(boolean pushed, int intervalMinutes) {
     authority
         .getAuthority()
         .replace(
             stolen.getIdentity().getMember().enrolment(),
             new PrivateKeys(new byte[32]).getPublicKeys());
-    network.runFor(Micros.HOUR);
+    network.runFor(intervalMinutes * Micros.MINUTE);
     TestFile genuine = fixture.publishFile(stolen, 100);
     network.runSessions(stolen, carrier);
-    network.runFor(Micros.HOUR);
+    network.runFor(intervalMinutes * Micros.MINUTE);
 
     if (pushed) {
       authority.pushRoster(worker);

@@ -50,14 +50,19 @@ class RevokedPublisherTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"revoke", "replace"})
+  @ValueSource(strings = {"revoke", "revoke and replace", "replace"})
   void laterEntriesAreRefusedAndDiscardedWhileEarlierTitlesSpread(String change) {
     Enrolment enrolment = stolen.getIdentity().getMember().enrolment();
     ProgramAuthority signer = authority.getAuthority();
-    if (change.equals("revoke")) {
+    if (change.contains("revoke")) {
       signer.revoke(enrolment.deviceId());
-    } else {
+    }
+    if (change.contains("replace")) {
       signer.replace(enrolment, new PrivateKeys(new byte[32]).getPublicKeys());
+    }
+    if (change.equals("replace")) {
+      // A replacement alone takes effect when the first device gets it.
+      authority.pushRoster(publisher);
     }
     releaseForgedEntries();
     authority.pushRoster(publisher, worker);

@@ -107,13 +107,7 @@ class FacilityCheckerTest {
   /** No sender awaits a second receipt for it, but the members must still show it. */
   @Test
   void lossOfAHeldBackNoteFailsTheProgressCheck() {
-    run.sendNote(sender, Micros.DAY);
-    sender.getCounter().write(CommitCounter.LOST);
-    world.restoreDisk(sender, world.disks.takeSnapshot(sender));
-    sender.boot();
-    FacilityNote second = run.sendNote(sender, Micros.DAY);
-    network.runSessions(sender, network.getDevice(2), member);
-    assertThat(Inbox.readHeldBackIds(member.getStore())).contains(second.messageId);
+    holdBackNote();
     for (TestDevice device : List.of(sender, network.getDevice(2))) {
       world.restoreDisk(device, new MemoryStore());
       device.boot();
@@ -132,7 +126,7 @@ class FacilityCheckerTest {
 
   @Test
   void fenceExplainsNoSecondEntryOfANoteThatWasNotHeldBack() {
-    fenceMember();
+    fenceDevice(member);
     run.sendNote(sender, Micros.DAY);
     network.runSessions(sender, member, colleague);
     network.runFor(2 * Micros.DAY);
@@ -239,14 +233,8 @@ class FacilityCheckerTest {
 
   /** Returns the member's inbox, in which a colleague's copy has ended a fence's quarantine. */
   private List<InboxEntry> releaseRestoredNote() {
-    run.sendNote(sender, Micros.DAY);
-    sender.getCounter().write(CommitCounter.LOST);
-    world.restoreDisk(sender, world.disks.takeSnapshot(sender));
-    sender.boot();
-    FacilityNote second = run.sendNote(sender, Micros.DAY);
-    network.runSessions(sender, network.getDevice(2), member);
-    assertThat(Inbox.readHeldBackIds(member.getStore())).contains(second.messageId);
-    fenceMember();
+    holdBackNote();
+    fenceDevice(member);
     network.runSessions(sender, colleague);
     network.runFor(10 * Micros.DAY);
     network.runSessions(colleague, member);
@@ -254,10 +242,18 @@ class FacilityCheckerTest {
     return TestApp.readInbox(member);
   }
 
-  private void fenceMember() {
-    member.getCounter().write(CommitCounter.LOST);
-    world.restoreDisk(member, world.disks.takeSnapshot(member));
-    member.boot();
+  private void holdBackNote() {
+    run.sendNote(sender, Micros.DAY);
+    fenceDevice(sender);
+    FacilityNote second = run.sendNote(sender, Micros.DAY);
+    network.runSessions(sender, network.getDevice(2), member);
+    assertThat(Inbox.readHeldBackIds(member.getStore())).contains(second.messageId);
+  }
+
+  private void fenceDevice(TestDevice device) {
+    device.getCounter().write(CommitCounter.LOST);
+    world.restoreDisk(device, world.disks.takeSnapshot(device));
+    device.boot();
   }
 
   private static InboxEntry createSuccessor(InboxEntry entry, long index) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.WithdrawalTimes;
@@ -20,6 +21,12 @@ import org.vikela.core.message.note.StreamId;
 
 /** Marks, accepts and deletes inbox entries, for an app or for another member of a facility. */
 public final class InboxEditor {
+  /** The age clock and the date drift apart by less than 1/500 of the time that they measure. */
+  private static final long DRIFT_DIVISOR = 500;
+
+  /** Allows for the time that a cutoff's age spent in pushes and frames, which nothing counts. */
+  private static final long TRANSFER_DELAY_MICROS = 10 * Micros.SECOND;
+
   private final Kernel kernel;
   private final InboxRows rows;
   private final InboxContents contents;
@@ -166,6 +173,7 @@ public final class InboxEditor {
           && row.entry().isNote()
           && row.successorIndex() == 0
           && row.entry().marks().countQuarantineAcceptances() == 0
+          && !isProvablyOlderThanCutoff(row)
           && (row.origin().wallMillis() > revokedMillis
               || isYoungerThanCutoff(row)
               || (!cutoff.measured() && isRetractionDatedAfter(row.entry(), revokedMillis)))
@@ -197,17 +205,35 @@ public final class InboxEditor {
 
   /**
    * Returns whether {@code row} arrived after its handset's cutoff, by this device's clocks alone.
-   * The age clock omits some downtime and the date can jump, so both must agree.
+   * The age clock omits drift and short suspends, so the date must agree, unless it has jumped.
    */
   boolean isYoungerThanCutoff(InboxRow row) {
-    StreamId stream = row.source().stream();
-    WithdrawalTimes.Cutoff cutoff =
-        membership.findCutoff(stream.sender(), stream.senderIncarnation());
+    WithdrawalTimes.Cutoff cutoff = findCutoff(row);
     DeviceClock clock = kernel.getClock();
     long elapsedMillis = clock.getReading().wallMillis() - row.origin().wallMillis();
     long ageMicros = clock.getAgeSince(row.origin().ageMicros()).estimateMicros();
+    long excessMicros = Math.max(0, elapsedMillis * Micros.MILLISECOND - ageMicros);
+    boolean dateJumped = excessMicros > Micros.MINUTE + ageMicros / DRIFT_DIVISOR;
     return cutoff != null
-        && Math.max(ageMicros, elapsedMillis * Micros.MILLISECOND) < cutoff.age().minimumMicros();
+        && ageMicros + (dateJumped ? 0 : excessMicros) < cutoff.age().minimumMicros();
+  }
+
+  /** Returns whether age clocks prove that {@code row} preceded the signing, whatever the dates. */
+  boolean isProvablyOlderThanCutoff(InboxRow row) {
+    WithdrawalTimes.Cutoff cutoff = findCutoff(row);
+    long stampMicros = row.origin().ageMicros();
+    // A tombstone, or an entry from release 0.3.0, has no stamp.
+    if (cutoff == null || !cutoff.measured() || stampMicros == 0) {
+      return false;
+    }
+    long cutoffMicros = cutoff.age().estimateMicros();
+    return kernel.getClock().getAgeSince(stampMicros).minimumMicros()
+        > cutoffMicros + cutoffMicros / DRIFT_DIVISOR + TRANSFER_DELAY_MICROS;
+  }
+
+  private WithdrawalTimes.@Nullable Cutoff findCutoff(InboxRow row) {
+    StreamId stream = row.source().stream();
+    return membership.findCutoff(stream.sender(), stream.senderIncarnation());
   }
 
   private void quarantineRows(InboxRow latest) {

@@ -209,9 +209,10 @@ public final class InboxLog {
       return false;
     }
     long revokedMillis = membership.getRoster().getSignedEntry(handset).getSigningWallMillis();
-    return revokedMillis != Long.MAX_VALUE
-        && row.origin().wallMillis() < revokedMillis
-        && !editor.isYoungerThanCutoff(row);
+    return editor.isProvablyOlderThanCutoff(row)
+        || (revokedMillis != Long.MAX_VALUE
+            && row.origin().wallMillis() < revokedMillis
+            && !editor.isYoungerThanCutoff(row));
   }
 
   /** Returns the receipt and envelope of {@code note}, unless they are erased or damaged. */

@@ -7,6 +7,8 @@ import org.vikela.cli.client.ClientCommand;
 import org.vikela.node.client.DeviceClient;
 import org.vikela.node.program.RosterExchange;
 import org.vikela.node.program.RosterPusher;
+import org.vikela.runtime.store.DataDirectory;
+import org.vikela.runtime.store.DurableFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -22,9 +24,11 @@ final class PushRosterCommand extends ClientCommand {
 
   @Override
   protected int runCommand(DeviceClient client) throws IOException {
+    Path directory = Files.isDirectory(roster) ? roster : DurableFiles.getParent(roster);
+    boolean isProgram = Files.isDirectory(roster) || roster.endsWith(DataDirectory.ROSTER_FILE);
     printResult(
-        Files.isDirectory(roster)
-            ? new RosterExchange(roster, client, this::printNotice).exchangeEntries()
+        isProgram
+            ? new RosterExchange(directory, client, this::printNotice).exchangeEntries()
             : RosterPusher.uploadRoster(client, roster, this::printNotice),
         result -> "The device has roster version " + result.path("version").asInt() + ".");
     return 0;

@@ -19,12 +19,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.cli.VikelaCommand;
 import org.vikela.core.identity.Enrolment;
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.PrivateKeys;
 import org.vikela.core.identity.Roster;
+import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.identity.RosterFile;
 import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.program.Facilities;
 import org.vikela.node.program.Invitation;
 import org.vikela.node.program.Invitations;
+import org.vikela.node.program.ProgramDirectory;
 import org.vikela.node.program.RosterCopy;
 
 /** Commands for ids that are invited, and not yet enrolled. */
@@ -138,6 +142,56 @@ class InviteCommandTest {
     Files.write(file, backup);
 
     assertThat(readInvitations()).as("invitations after a restore").hasSize(1);
+  }
+
+  @Test
+  void restoreRevertsNoCorrection() throws IOException {
+    Path file = directory.resolve("invitations.json");
+    byte[] backup = Files.readAllBytes(file);
+    for (String village : List.of("Ahero", "Kisian", "Luanda")) {
+      String register = "device_id,village,publisher,facility\njoy," + village + ",no,\n";
+      assertThat(runProgram("sync", "--apply", "--csv", writeRegister(register))).isZero();
+      assertThat(readInvitations().get(1).enrolment().village()).isEqualTo(village);
+    }
+    List<Invitation> expected = readInvitations();
+
+    Files.write(file, backup);
+
+    assertThat(readInvitations()).isEqualTo(expected);
+  }
+
+  @Test
+  void editLeavesTheReplacementOfAnIdThatDiffersInCase() throws IOException {
+    // Only release 0.3.0 enrols such an id.
+    PrivateKeys keys = ProgramDirectory.readProgramKeys(directory);
+    try (ProgramDirectory program = ProgramDirectory.open(directory)) {
+      Member variant =
+          new Member(2, 1, 0, 0, false, new Enrolment("Office", "Other", "Town", false));
+      RosterEntry entry = RosterEntry.sign(variant, keys.getPublicKeys(), keys);
+      program.changeRoster(
+          authority -> {
+            authority.appendSignedEntries(List.of(entry));
+            return entry;
+          });
+    }
+    assertThat(runProgram("invite", "office", "--replace")).isZero();
+    Invitation expected = readInvitations().get(2);
+
+    assertThat(runProgram("edit", "Office", "--name", "Annex")).isZero();
+    assertThat(runProgram("invite", "Office", "--replace")).isZero();
+
+    assertThat(readInvitations()).hasSize(4).contains(expected);
+  }
+
+  @Test
+  void dataDirectoryOfSyncKeepsTheFacilityOfAnExpiredInvitation() throws IOException {
+    inviteExpiredWorker("Town");
+
+    runProgram("sync", "--apply", "--directories", "--csv", writeRegister("device_id\nmary\n"));
+
+    Roster roster = RosterFile.decode(Files.readAllBytes(directory.resolve("roster.bin")));
+    assertThat(Facilities.listAssignedIndexes(roster.findMember("lab")))
+        .containsExactly(roster.findMember("mary").index());
   }
 
   @Test

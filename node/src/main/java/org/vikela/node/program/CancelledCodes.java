@@ -72,7 +72,7 @@ record CancelledCodes(Path programDirectory) {
   /**
    * Includes {@code predecessorRevoked}, since {@link Invitation#markRevoked} ends a code by it.
    */
-  private static String computeDigest(Invitation invitation) {
+  static String computeDigest(Invitation invitation) {
     String identity = invitation.symbols() + "/" + invitation.predecessorRevoked();
     return HexFormat.of().formatHex(Hashes.computeSha256(identity.getBytes(ISO_8859_1)));
   }

@@ -2,6 +2,7 @@ package org.vikela.node.program;
 
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ import org.vikela.runtime.store.KeyFile;
 final class InvitationEditor {
   private final Invitations invitations;
   private final Map<String, Invitation> invitationsById = new LinkedHashMap<>();
+  private final Map<String, String> newIdsByKey = new HashMap<>();
   private final Set<String> usedSelectors = new HashSet<>();
   private final SecureRandom random = new SecureRandom();
   private final FacilityVillages facilityVillages;
@@ -46,18 +48,25 @@ final class InvitationEditor {
 
   @Nullable Invitation findInvitation(
       String deviceId, ProgramAuthority authority, Invitation.State state) {
-    Invitation invitation = invitationsById.get(Names.getComparisonKey(deviceId));
+    Invitation invitation = invitationsById.get(resolveId(deviceId));
     return invitation != null && getState(invitation, authority) == state ? invitation : null;
   }
 
   /** Replaces any invitation of the same id. */
   void putInvitation(Invitation invitation) {
-    invitationsById.put(Names.getComparisonKey(invitation.enrolment().deviceId()), invitation);
+    String deviceId = invitation.enrolment().deviceId();
+    if (invitation.generation() == 0) {
+      String formerId = newIdsByKey.put(Names.getComparisonKey(deviceId), deviceId);
+      if (formerId != null && !formerId.equals(deviceId)) {
+        invitationsById.remove(formerId);
+      }
+    }
+    invitationsById.put(deviceId, invitation);
     usedSelectors.add(invitation.toCode().getSelector());
   }
 
   @Nullable Invitation removeInvitation(String deviceId) {
-    return invitationsById.remove(Names.getComparisonKey(deviceId));
+    return invitationsById.remove(resolveId(deviceId));
   }
 
   /** Applies {@code edit} to every invitation, and saves them if any has changed. */
@@ -101,12 +110,20 @@ final class InvitationEditor {
   }
 
   void saveInvitations() throws IOException {
-    DurableFiles.writeAtomically(
-        invitations.getFile(),
-        Json.MAPPER.writeValueAsBytes(facilityVillages.updateVillages(invitationsById.values())));
-    // Second, so that a command that fails cancels no code.
-    new CancelledCodes(invitations.directory())
-        .recordRemovals(storedInvitations, invitationsById.values());
+    List<Invitation> saved = facilityVillages.updateVillages(invitationsById.values());
+    DurableFiles.writeAtomically(invitations.getFile(), Json.MAPPER.writeValueAsBytes(saved));
+    // Second, so that a command that fails changes no code.
+    new CancelledCodes(invitations.directory()).recordRemovals(storedInvitations, saved);
+    new InvitationCorrections(invitations.directory()).recordCorrections(storedInvitations, saved);
+  }
+
+  /**
+   * Returns the spelling under which {@code deviceId} is invited. A replacement's must match
+   * exactly, since release 0.3.0 enrolled ids that differ only in case.
+   */
+  private String resolveId(String deviceId) {
+    String newId = newIdsByKey.get(Names.getComparisonKey(deviceId));
+    return newId == null || invitationsById.containsKey(deviceId) ? deviceId : newId;
   }
 
   private Invitation.State getState(Invitation invitation, ProgramAuthority authority) {

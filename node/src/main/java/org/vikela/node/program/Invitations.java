@@ -17,14 +17,16 @@ import org.vikela.runtime.http.Json;
 
 /** The latest invitation of each id of the programme in {@code directory}. Changes are atomic. */
 public record Invitations(Path directory, Clock clock) {
-  /** Omits the {@link CancelledCodes} that a restored file has. */
+  /** Applies {@link CancelledCodes} and {@link InvitationCorrections} to a restored file. */
   public List<Invitation> readInvitations() throws IOException {
+    if (!Files.exists(getFile())) {
+      return List.of();
+    }
     try {
-      return Files.exists(getFile())
-          ? new CancelledCodes(directory)
-              .omitCancelled(
-                  List.of(Json.MAPPER.readValue(Files.readAllBytes(getFile()), Invitation[].class)))
-          : List.of();
+      List<Invitation> stored =
+          List.of(Json.MAPPER.readValue(Files.readAllBytes(getFile()), Invitation[].class));
+      return new InvitationCorrections(directory)
+          .applyCorrections(new CancelledCodes(directory).omitCancelled(stored));
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException(
           getFile() + " is damaged; delete it, and invite the remaining devices again", e);

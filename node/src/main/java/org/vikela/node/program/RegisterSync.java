@@ -3,7 +3,6 @@ package org.vikela.node.program;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -79,6 +78,7 @@ public final class RegisterSync {
   private final Set<String> directoryIds = new HashSet<>();
   private final List<Invitation> newInvitations = new ArrayList<>();
   private final List<Invitation> earlierInvitations = new ArrayList<>();
+  private final List<Invitation> inheritedInvitations = new ArrayList<>();
   private final VillageRenames renames = new VillageRenames();
   private boolean invitationsChanged;
 
@@ -145,7 +145,7 @@ public final class RegisterSync {
     ProgramAuthority authority = program.loadAuthority();
     rosterSteps.forEach(step -> step.accept(authority));
     if (!directoryIds.isEmpty()) {
-      Register added = register.selectDevices(directoryIds::contains);
+      Register added = selectAddedDevices();
       return program.enrollDevices(authority, added.enrolments(), added.memberIdsByFacility());
     } else if (!rosterSteps.isEmpty()) {
       program.saveRoster(authority.encodeRoster());
@@ -248,6 +248,10 @@ public final class RegisterSync {
       changes.add(new Change(Action.KEEP, id, "in the register, but revoked"));
     } else if (open == null && options.createsDirectories()) {
       directoryIds.add(id);
+      if (expired != null) {
+        inheritedInvitations.add(expired);
+        facilities = editInvitation(expired, null, row, facilities).facilities();
+      }
       changes.add(new Change(Action.ENROLL, id, describeDevice(row, facilities)));
     } else if (open == null) {
       planInvitation(row, null, facilities);
@@ -318,12 +322,12 @@ public final class RegisterSync {
       facilities.forEach(this::planDepartures);
     }
     register.memberIdsByFacility().forEach(this::planArrivals);
+    Set<String> joinedIds = selectAddedDevices().memberIdsByFacility().keySet();
     for (Member facility : facilities) {
       String id = facility.enrolment().deviceId();
       if (!facility.revoked()
           && listMemberIds(id).stream().noneMatch(this::isEnrolled)
-          && Collections.disjoint(
-              directoryIds, register.memberIdsByFacility().getOrDefault(id, List.of()))) {
+          && !joinedIds.contains(id)) {
         changes.add(
             new Change(
                 Action.KEEP,
@@ -360,12 +364,17 @@ public final class RegisterSync {
 
   private void validateNewDevices() {
     PublicKeys keys = new PrivateKeys(KeyFile.generateSeed()).getPublicKeys();
-    Register added = register.selectDevices(directoryIds::contains);
+    Register added = selectAddedDevices();
     added.enrolments().forEach(enrolment -> trial.enroll(enrolment, keys));
     added
         .memberIdsByFacility()
         .forEach((id, memberIds) -> Facilities.joinFacility(trial, id, null, memberIds));
     invitations.validateInvitations(trial);
+  }
+
+  /** Returns the devices that get a data directory, with their expired invitations' facilities. */
+  private Register selectAddedDevices() {
+    return register.selectDevices(directoryIds::contains).inheritInvitations(inheritedInvitations);
   }
 
   private boolean isEnrolled(String id) {

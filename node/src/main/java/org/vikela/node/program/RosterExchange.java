@@ -61,7 +61,7 @@ public record RosterExchange(
   private void requireCurrentDevice(RosterLog log) throws IOException {
     RosterCopy copy = new RosterCopy(programDirectory);
     RosterCopy.State state = copy.getState(log);
-    if ((state == RosterCopy.State.UNCONFIRMED || state == RosterCopy.State.FORKED)
+    if (state != RosterCopy.State.LATEST
         && !client.getJson("/v1/status").path("roster_current").asBoolean(true)) {
       throw new IllegalArgumentException(
           "this device was restored, so it is up to date only after it has met two others; nothing was pushed. "
@@ -99,7 +99,10 @@ public record RosterExchange(
     RosterCopy copy = new RosterCopy(programDirectory);
     RosterLog log = copy.decodeLog(roster);
     RosterCopy.State state = copy.getState(log);
-    if (state == RosterCopy.State.BEHIND || (!entries.isEmpty() && copy.hasEntries(log))) {
+    if (state == RosterCopy.State.BEHIND) {
+      throw new IllegalArgumentException(
+          "the device's roster is still outdated: " + copy.createRefusal(state).getMessage());
+    } else if (!entries.isEmpty() && copy.hasEntries(log)) {
       // The copy has these entries, so programDirectory may be a backup, which must not change.
       return false;
     } else if (state == RosterCopy.State.FORKED) {

@@ -155,6 +155,15 @@ class RosterCopyTest {
   }
 
   @Test
+  void pushOfARosterThatLacksASignedRevocationFails() throws IOException {
+    TestNode clinic = program.startNode("clinic");
+    program.changeRoster(authority -> authority.revoke("juma"));
+    Files.write(rosterFile, backup);
+
+    assertThatThrownBy(() -> pushRoster(clinic)).hasMessageContaining("lacks changes");
+  }
+
+  @Test
   void pushAfterARefusedForkTakesTheDevicesBranch() throws IOException {
     TestNode clinic = program.startNode("clinic");
     Member mercy = enrollDevice("mercy");

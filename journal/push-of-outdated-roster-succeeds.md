@@ -1,0 +1,12 @@
+# `push` succeeded with a roster that lacked a signed revocation
+
+**Found by** a tester, who revoked a handset, restored the programme and pushed it. The handset's notes were still shown.
+
+**Cause.** `push` ignored a `RosterCopy` that continued the roster.
+
+**Fix.** It fails if the device lacks the copy's entries afterwards. A recovering device gets no such roster at all.
+The path of a programme's `roster.bin` counts as its directory.
+
+**Cost.** Pushing a backup can now fail.
+
+**Test.** `RosterCopyTest.pushOfARosterThatLacksASignedRevocationFails`.

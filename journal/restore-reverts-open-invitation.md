@@ -1,0 +1,12 @@
+# A restore reverted the corrections of an open invitation
+
+**Found by** a tester. The card enrolled its worker in a misspelled village, with a withdrawn right to publish.
+
+**Cause.** Only the programme directory had a code's details.
+
+**Fix.** `InvitationCorrections` keeps each corrected code's successive details beside the roster's copy. Reading
+`invitations.json` replaces former ones with the latest. Like [a cancellation](restore-reopens-cancelled-code.md), a correction is lost without that file.
+
+**Cost.** One more write for each correction. Discarding roster changes does not discard these.
+
+**Test.** `InviteCommandTest.restoreRevertsNoCorrection`.

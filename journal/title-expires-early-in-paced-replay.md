@@ -14,4 +14,5 @@ unsigned expiry, so that a repeat under its key still has the same `ttl_s`.
 
 **Cost.** None.
 
-**Test.** `LaggingDeviceTest`, for titles, alerts, notes and requests.
+**Test.** `LaggingDeviceTest`, for titles, alerts, notes and requests. In a replay whose device lagged behind a paused peer, a
+title and an alert with 45 wall seconds to live expired after 39.9 and 30.3 before the fix, and both after 46.6 with it.

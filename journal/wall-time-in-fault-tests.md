@@ -18,7 +18,8 @@ confirmations and statistics had the whole tail. `DeadlineRules` closes that, wi
 
 **Cost.** `BlackBoxIT` takes 3 minutes longer, mostly idle. Stopping the cluster when all items had resolved would save
 that, but `check` would then judge an incomplete run. A cluster that lags by more than the tail once covered it between
-two polls, so the launcher is then paused until the last poll. A write that is confirmed after wall second 180 can still fail the test.
+two polls, so the launcher is then paused until the last poll.
+A write that is confirmed after wall second 180 fails the test; see [write-waits-for-lagging-device](write-waits-for-lagging-device.md).
 
 **Reverted after an independent review.**
 

@@ -244,7 +244,7 @@ final class Participant {
     long inputMicros =
         booted && operations.isEmpty() ? roundUpToTick(Math.min(nextTimerMicros, eventMicros)) : 0;
     long dueMicros = Math.max(inputMicros, Math.max(busyUntilMicros, queue.getNowMicros()));
-    boolean ready = isRunning() && commands.isEmpty() && dueMicros < stay.endMicros();
+    boolean ready = condition.isRunning() && commands.isEmpty() && dueMicros < stay.endMicros();
     slot.setDueTime(ready ? dueMicros : NEVER);
   }
 
@@ -302,12 +302,8 @@ final class Participant {
     updateDueTime();
   }
 
-  private boolean isRunning() {
-    return !condition.crashed() && !condition.paused();
-  }
-
   private void updatePower() {
-    radio.setPowered(booted && isRunning() && !condition.radioOff());
+    radio.setPowered(booted && condition.isRunning() && !condition.radioOff());
   }
 
   private void scheduleWithinStay(long timeMicros, Runnable action) {

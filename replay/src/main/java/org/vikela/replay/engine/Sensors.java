@@ -58,12 +58,18 @@ final class Sensors {
   }
 
   Reading takeReading(long timeMicros, long wallStepMicros, EnergyLedger ledger) {
+    return takeReading(
+        timeMicros, wallStepMicros, ledger.getRemainingJoules(), ledger.getNextChargeMicros());
+  }
+
+  Reading takeReading(
+      long timeMicros, long wallStepMicros, double remainingJoules, long nextChargeMicros) {
     long wallMicros =
         clock.hardware().toHardwareMicros(timeMicros) + wallOffsetMicros + wallStepMicros;
     return new Reading(
         clock.toMonotonicMicros(timeMicros),
         Math.floorDiv(wallMicros, MICROS_PER_MILLI),
-        ledger.getRemainingJoules(),
-        Math.max(1, ledger.getNextChargeMicros() - timeMicros));
+        remainingJoules,
+        Math.max(1, nextChargeMicros - timeMicros));
   }
 }

@@ -46,10 +46,8 @@ public final class Handset {
     if (request.timeMicros() < timeMicros) {
       return new HandsetReply.Unavailable(timeMicros + 1);
     }
-    timeMicros = request.timeMicros();
-    reading = request.reading();
+    adoptClocks(request);
     long stateBytes = storage.getStateBytes();
-    store.beginRequest(request);
     if (request.reboot()) {
       device = null;
     }
@@ -65,14 +63,21 @@ public final class Handset {
     return new HandsetReply.Stepped(output, stateBytes);
   }
 
+  /** Takes the time, reading and disk condition of {@code request}, and runs no step. */
+  public void adoptClocks(HandsetRequest request) {
+    timeMicros = request.timeMicros();
+    reading = request.reading();
+    store.beginRequest(request);
+  }
+
   /** Returns whether a request has supplied the clocks that {@link #callDevice} needs. */
   public boolean isRunning() {
     return reading != null;
   }
 
   /**
-   * Runs an app's call at the time of the latest request. A call that changes state must run in the
-   * {@code outsideCalls} of a request: a note saved with a stale clock would expire early.
+   * Runs an app's call at the time of the latest request. Outside the {@code outsideCalls} of a
+   * request that time is stale, so the caller must add its lag to any lifetime.
    */
   public <T extends @Nullable Object> T callDevice(Function<Services, T> action) {
     Reading current = Objects.requireNonNull(reading, "the handset has had no request");

@@ -7,6 +7,14 @@ import org.vikela.scenario.Publication;
 
 /** An event of the scenario that takes effect in the device's own process. */
 public sealed interface Operation {
+  /** Returns whether this copies or replaces the disk, so that no later commit may precede it. */
+  default boolean isDiskOperation() {
+    return this instanceof TakeSnapshot
+        || this instanceof RestoreSnapshot
+        || this instanceof WipeDisk
+        || this instanceof ReplaceHandset;
+  }
+
   /** Sends a note through the device's API. */
   record SendNote(Note note) implements Operation {}
 

@@ -8,6 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.vikela.replay.plan.Encounter;
 import org.vikela.replay.plan.Stay;
+import org.vikela.replay.state.Condition;
 import org.vikela.replay.state.DeviceState;
 import org.vikela.replay.state.Handover;
 import org.vikela.replay.state.WorkloadItem;
@@ -55,6 +56,31 @@ final class DeviceSchedule {
 
   DeviceState getCheckpoint() {
     return checkpoint;
+  }
+
+  Condition findCondition(long timeMicros) {
+    Condition condition = Condition.HEALTHY;
+    for (WorkloadItem item : workload) {
+      if (item instanceof WorkloadItem.ChangeCondition change
+          && change.timeMicros() <= timeMicros) {
+        condition = change.condition();
+      }
+    }
+    return condition;
+  }
+
+  /** Returns whether a disk operation may have to run before {@code state} resumes. */
+  boolean hasDueDiskOperation(DeviceState state) {
+    for (WorkloadItem item : workload) {
+      if (item instanceof WorkloadItem.SubmitOperation submit
+          && submit.timeMicros() >= state.timeMicros()
+          && submit.timeMicros() <= state.getResumeMicros()
+          && submit.operation().operation().isDiskOperation()) {
+        return true;
+      }
+    }
+    return state.process().backlog().operations().stream()
+        .anyMatch(numbered -> numbered.operation().isDiskOperation());
   }
 
   synchronized void addAssignment(Assignment assignment) {

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,15 +13,18 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.vikela.history.HistoryRecord;
+import org.vikela.replay.engine.BootRequests;
 import org.vikela.replay.engine.EnginePorts;
 import org.vikela.replay.engine.RunContext;
 import org.vikela.replay.engine.StayListener;
+import org.vikela.replay.handset.HandsetRequest;
 import org.vikela.replay.handset.SeededProgram;
 import org.vikela.replay.plan.Encounter;
 import org.vikela.replay.plan.Encounters;
 import org.vikela.replay.plan.Stay;
 import org.vikela.replay.plan.Workloads;
 import org.vikela.replay.settings.RunSettings;
+import org.vikela.replay.state.Condition;
 import org.vikela.replay.state.DeviceState;
 import org.vikela.replay.state.Handover;
 import org.vikela.replay.time.EventQueue;
@@ -139,6 +143,30 @@ public final class Scheduler {
   /** Returns whether a local device has left or skipped {@code stay}, and so will not be sent. */
   public boolean hasPassed(Stay stay) {
     return getSchedule(stay.device()).hasPassed(stay);
+  }
+
+  /**
+   * Returns whether the scenario has a local device neither off nor paused at {@code timeMicros}.
+   */
+  public boolean isRunningAt(int device, long timeMicros) {
+    return getSchedule(device).findCondition(timeMicros).isRunning();
+  }
+
+  /**
+   * Returns a request with which a local device can boot at the resume time of {@code recovered},
+   * ahead of its step. Returns nothing if it has never run, is stopped then, or must first run a
+   * disk operation.
+   */
+  public Optional<HandsetRequest> createBootRequest(DeviceState recovered) {
+    DeviceSchedule schedule = getSchedule(recovered.device());
+    long timeMicros = recovered.getResumeMicros();
+    Condition condition = schedule.findCondition(timeMicros);
+    return timeMicros > 0
+            && timeMicros < scenario.durationMicros()
+            && condition.isRunning()
+            && !schedule.hasDueDiskOperation(recovered)
+        ? Optional.of(BootRequests.createRequest(host.run(), recovered, condition))
+        : Optional.empty();
   }
 
   /** Returns a recent state of each local device, for {@link #start} after a restart. */

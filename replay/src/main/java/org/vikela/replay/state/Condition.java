@@ -14,4 +14,8 @@ public record Condition(
     int crashCount,
     long wallStepMicros) {
   public static final Condition HEALTHY = new Condition(false, false, false, false, 0, 0);
+
+  public boolean isRunning() {
+    return !crashed && !paused;
+  }
 }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -21,6 +20,10 @@ import org.vikela.runtime.driver.DeviceUnavailableException;
  */
 final class CallQueue {
   private static final int RETRY_MILLIS = 100;
+
+  /** How many retry intervals an expedited call waits for a step before it is overdue. */
+  private static final int EXPEDITED_ATTEMPT_COUNT = 5;
+
   private static final long UNSCHEDULED = Long.MAX_VALUE;
 
   private record Call(Runnable task, long dueMicros, boolean expedited) {}
@@ -31,6 +34,7 @@ final class CallQueue {
   private final int attemptCount;
   private long lastTicket;
   private long lagMicros;
+  private boolean bootRequired = true;
 
   CallQueue(int device, Consumer<Message> replayer, int failureTimeoutMillis) {
     this.device = device;
@@ -41,7 +45,8 @@ final class CallQueue {
   /**
    * Blocks until a step has run {@code action}. If the device does not reach the present within two
    * failure timeouts, the run is overloaded, and the call runs at the device's own time. So do
-   * later calls, after one retry interval, until one reaches the present again.
+   * later calls, after one retry interval, until one reaches the present again. If no step comes at
+   * that time either, the replayer is asked to allow the call without one.
    *
    * @throws DeviceUnavailableException if no step came, in which case {@code action} never runs
    */
@@ -49,7 +54,7 @@ final class CallQueue {
     FutureTask<T> task = new FutureTask<>(action::get);
     long ticket = enqueueCall(task);
     for (int attempt = 0; attempt < 2 * attemptCount || !cancelCall(ticket); attempt++) {
-      createStepRequest(ticket, attempt).ifPresent(replayer);
+      createRequests(ticket, attempt).forEach(replayer);
       try {
         return task.get(RETRY_MILLIS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException e) {
@@ -76,6 +81,7 @@ final class CallQueue {
 
   /** Removes and returns the calls for a step at {@code timeMicros}, in order of arrival. */
   synchronized List<Runnable> takeDueCalls(long timeMicros) {
+    bootRequired = false;
     List<Runnable> tasks = new ArrayList<>();
     for (Iterator<Call> calls = callsByTicket.values().iterator(); calls.hasNext(); ) {
       Call call = calls.next();
@@ -96,14 +102,20 @@ final class CallQueue {
   /**
    * Only the oldest call repeats its request, for all, so a backlog adds no load to the replayer.
    */
-  private synchronized Optional<Message> createStepRequest(long ticket, int attempt) {
-    boolean late = attempt >= (lagMicros > 0 ? 1 : attemptCount);
+  private synchronized List<Message> createRequests(long ticket, int attempt) {
+    int firstLateAttempt = lagMicros > 0 ? 1 : attemptCount;
+    boolean late = attempt >= firstLateAttempt;
     callsByTicket.computeIfPresent(
         ticket, (key, call) -> new Call(call.task(), call.dueMicros(), late));
     boolean oldest = callsByTicket.lowerKey(ticket) == null;
-    return attempt == 0 || oldest
-        ? Optional.of(new Message.CallsQueued(device, lastTicket, late))
-        : Optional.empty();
+    if (attempt > 0 && !oldest) {
+      return List.of();
+    }
+    Message queued = new Message.CallsQueued(device, lastTicket, late);
+    return attempt < firstLateAttempt + EXPEDITED_ATTEMPT_COUNT
+            || !callsByTicket.containsKey(ticket)
+        ? List.of(queued)
+        : List.of(queued, new Message.CallsOverdue(device, bootRequired));
   }
 
   private synchronized boolean cancelCall(long ticket) {

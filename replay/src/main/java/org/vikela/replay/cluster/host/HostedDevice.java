@@ -8,6 +8,7 @@ import org.vikela.core.Services;
 import org.vikela.core.platform.StoreFullException;
 import org.vikela.replay.cluster.config.SyncPolicy;
 import org.vikela.replay.cluster.protocol.LauncherChannel;
+import org.vikela.replay.cluster.protocol.Message;
 import org.vikela.replay.handset.Handset;
 import org.vikela.replay.handset.HandsetReply;
 import org.vikela.replay.handset.HandsetRequest;
@@ -27,6 +28,9 @@ final class HostedDevice implements DeviceAccess {
   private final CallQueue calls;
   private final SyncPolicy syncPolicy;
   private boolean closed;
+
+  /** Whether a step has run in this process, so that the device has the links of the next one. */
+  private boolean hasStepped;
 
   HostedDevice(Handset handset, DiskStorage storage, CallQueue calls, SyncPolicy syncPolicy) {
     this.handset = handset;
@@ -50,19 +54,40 @@ final class HostedDevice implements DeviceAccess {
     if (closed
         || !isCurrent.getAsBoolean()
         || request.timeMicros() < storage.getTimeMicros()
-        || !(handset.isRunning() || request.reboot())) {
+        || !(hasStepped || request.reboot())) {
       return new HandsetReply.Unavailable(
           Math.max(request.timeMicros(), storage.getTimeMicros()) + 1);
     }
+    hasStepped = true;
     storage.setTimeMicros(request.timeMicros());
-    if (request.reboot() && counterFloor > 0) {
-      storage.getCounter().write(counterFloor);
+    if (request.reboot()) {
+      raiseCounter(counterFloor);
     }
     try {
       return runStep(request);
     } catch (StoreFullException e) {
       // The device survives a full disk, but the record of a scenario operation cannot be omitted.
       return new HandsetReply.Unavailable(request.timeMicros() + FULL_DISK_RETRY_MICROS);
+    }
+  }
+
+  /**
+   * Runs the expedited calls at the time of the latest request. The wake that they have requested
+   * supplies the step that must follow a call.
+   */
+  synchronized void runOverdueCalls(Message.CallsAllowed permission, long counterFloor) {
+    if (closed) {
+      return;
+    }
+    for (HandsetRequest request : permission.bootRequests()) {
+      if (!handset.isRunning() && request.timeMicros() >= storage.getTimeMicros()) {
+        storage.setTimeMicros(request.timeMicros());
+        raiseCounter(counterFloor);
+        handset.adoptClocks(request);
+      }
+    }
+    if (handset.isRunning()) {
+      calls.takeDueCalls(storage.getTimeMicros()).forEach(Runnable::run);
     }
   }
 
@@ -99,6 +124,12 @@ final class HostedDevice implements DeviceAccess {
       storage.appendRecord(handset.createCommitsEnded());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private void raiseCounter(long counterFloor) {
+    if (counterFloor > 0) {
+      storage.getCounter().write(counterFloor);
     }
   }
 

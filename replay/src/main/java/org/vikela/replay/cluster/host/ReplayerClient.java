@@ -57,6 +57,13 @@ final class ReplayerClient implements Connection.Listener<Message> {
       getDevice(scheduled.device())
           .getCalls()
           .scheduleCalls(scheduled.ticket(), scheduled.timeMicros());
+    } else if (message instanceof Message.CallsAllowed permission) {
+      Entry entry = getEntry(permission.device());
+      workers.execute(
+          () -> {
+            entry.device().runOverdueCalls(permission, counterFloor);
+            entry.endpoint().notifyChanged();
+          });
     } else if (message instanceof Message.HostWelcome welcome) {
       connection.watchProcess(welcome.pid());
       counterFloor = welcome.counterFloor();

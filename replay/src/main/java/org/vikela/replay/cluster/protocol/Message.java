@@ -54,6 +54,20 @@ public sealed interface Message {
   record CallsScheduled(int device, long ticket, long timeMicros) implements Message {}
 
   /**
+   * No step has come for expedited calls, as when the device's encounter waits for a lagging one.
+   *
+   * @param bootRequired whether the device has had no request since its host started
+   */
+  record CallsOverdue(int device, boolean bootRequired) implements Message {}
+
+  /**
+   * The overdue calls may run without a step.
+   *
+   * @param bootRequests the time and clocks of the boot, if one is required
+   */
+  record CallsAllowed(int device, List<HandsetRequest> bootRequests) implements Message {}
+
+  /**
    * A replayer's first message; a device host ignores it.
    *
    * @param running whether the sender's part of the run has ever started

@@ -1,6 +1,7 @@
 package org.vikela.replay.cluster.replayer;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -12,13 +13,16 @@ import org.vikela.replay.cluster.config.SyncPolicy;
 import org.vikela.replay.cluster.config.ThreadPlan;
 import org.vikela.replay.cluster.protocol.Control;
 import org.vikela.replay.cluster.protocol.LauncherChannel;
+import org.vikela.replay.cluster.protocol.Message;
 import org.vikela.replay.cluster.recording.SharedHistory;
 import org.vikela.replay.cluster.transport.PollingPool;
 import org.vikela.replay.engine.EnginePorts;
 import org.vikela.replay.handset.HandsetDriver;
+import org.vikela.replay.handset.HandsetRequest;
 import org.vikela.replay.plan.Encounters;
 import org.vikela.replay.scheduler.Scheduler;
 import org.vikela.replay.simulation.WorkerPool;
+import org.vikela.replay.state.DeviceState;
 import org.vikela.replay.time.ParallelLoop;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.ScenarioSource;
@@ -107,5 +111,23 @@ record Components(
         devices,
         peers,
         scheduler);
+  }
+
+  /**
+   * Returns the answer to {@code overdue}, unless the run is not paced, the scenario has stopped
+   * the device at the present, or it needs a boot that only a step can perform.
+   */
+  Optional<Message.CallsAllowed> allowCalls(Message.CallsOverdue overdue) {
+    int device = overdue.device();
+    if (!config.timing().isPaced() || !scheduler.isRunningAt(device, clock.getPresentMicros())) {
+      return Optional.empty();
+    }
+    if (!overdue.bootRequired()) {
+      return Optional.of(new Message.CallsAllowed(device, List.of()));
+    }
+    DeviceState recovered = devices.recoverState(scheduler.getCheckpoint(device));
+    Optional<HandsetRequest> boot = scheduler.createBootRequest(recovered);
+    boot.ifPresent(request -> devices.beginOutage(recovered));
+    return boot.map(request -> new Message.CallsAllowed(device, List.of(request)));
   }
 }

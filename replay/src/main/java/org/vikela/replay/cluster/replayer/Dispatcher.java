@@ -73,6 +73,8 @@ final class Dispatcher implements Connection.Listener<Message> {
       long presentMicros = components.clock().getPresentMicros();
       connection.send(new Message.CallsScheduled(queued.device(), queued.ticket(), presentMicros));
       components.scheduler().wakeDevice(queued.device(), queued.expedited() ? 0 : presentMicros);
+    } else if (message instanceof Message.CallsOverdue overdue) {
+      components.allowCalls(overdue).ifPresent(connection::send);
     } else if (message instanceof Message.HostHello) {
       connection.watchProcess(hello.pid());
       connection.send(

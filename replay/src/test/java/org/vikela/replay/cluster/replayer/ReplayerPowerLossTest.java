@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -19,19 +18,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.vikela.core.platform.Reading;
 import org.vikela.history.HistoryRecord;
-import org.vikela.replay.cluster.config.ClusterConfig;
-import org.vikela.replay.cluster.config.Fingerprint;
-import org.vikela.replay.cluster.config.ThreadPlan;
-import org.vikela.replay.cluster.config.Timing;
-import org.vikela.replay.cluster.config.Topology;
-import org.vikela.replay.cluster.protocol.Control;
 import org.vikela.replay.energy.ChargePeriod;
 import org.vikela.replay.handset.HandsetRequest;
-import org.vikela.replay.settings.RunSettings;
 import org.vikela.replay.state.DeviceState;
 import org.vikela.scenario.Micros;
-import org.vikela.scenario.ScenarioSource;
-import org.vikela.scenario.io.ScenarioReader;
 
 /** A power loss keeps each log file as it was at its last sync. No step is ever answered. */
 class ReplayerPowerLossTest {
@@ -57,19 +47,7 @@ class ReplayerPowerLossTest {
         directory.resolve("devices.csv"), "device_id,village,role\na,A,clinic\nb,A,worker\n");
     Files.writeString(
         directory.resolve("contacts.csv"), "start_s,end_s,device_a,device_b\n0,86400,a,b\n");
-    ScenarioSource source = ScenarioReader.open(directory);
-    ClusterConfig config =
-        new ClusterConfig(
-            directory.toString(),
-            directory.resolve("run").toString(),
-            RunSettings.resolve(source.getHeader(), Map.of(), 1),
-            Topology.createLocal(1),
-            Timing.createDefault(Double.POSITIVE_INFINITY),
-            1,
-            new Fingerprint(Map.of()));
-    Control.RunReplayer assignment =
-        new Control.RunReplayer(config, ThreadPlan.create(config, 1, 1, 1), 0, 0, 0, 0);
-    components = Components.create(assignment, null, source, Timing.START_TIMEOUT_MILLIS);
+    components = TestReplayers.createComponents(directory, Double.POSITIVE_INFINITY);
 
     Checkpoint.createEmpty(List.of(0, 1), 0, List.of())
         .write(durableDirectory.resolve("checkpoint"));

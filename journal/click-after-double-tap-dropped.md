@@ -10,3 +10,5 @@ that long after a click, but did not after a double tap.
 **Cost.** None.
 
 **Test.** `LibraryScreenTest.videoIsFoundFetchedAndPlayedUntilTheLibraryIsLeft`; the failure was not reproduced.
+A review ran it 15 times without the fix on a busy machine. The click came 7 px from the first tap and 740 to 1,844 ms after it,
+so a faster machine can fall within the 500 ms.

@@ -38,7 +38,12 @@ export function preserveMedia(list, renderRows) {
   }
 }
 
-function showMedia(tag, file, button) {
+function showMedia(tag, file) {
+  // A refresh may have replaced or removed the row since the click.
+  const button = findOpenButton(document, file.key);
+  if (!button || button.hidden) {
+    return;
+  }
   const properties = tag === 'img' ? { alt: file.name } : { controls: true, autoplay: true };
   const media = Object.assign(createElement(tag), properties, { src: `.${file.path}` });
   media.addEventListener('error', () => {
@@ -58,7 +63,7 @@ export function createOpenButton(file) {
     const tag = findMediaTag(file.contentType
       ?? (await sendRequest(`.${file.path}`, { method: 'HEAD' })).getResponseHeader('Content-Type'));
     if (tag) {
-      showMedia(tag, file, button);
+      showMedia(tag, file);
     } else {
       saveFile(file);
     }

@@ -26,15 +26,30 @@ class LibraryScreenTest {
       recorder.start(100);
       """;
 
+  private static final String HOLD_HEAD_REQUESTS =
+      """
+      const {open, send} = XMLHttpRequest.prototype;
+      XMLHttpRequest.prototype.open = function(method, url) {
+        this.isHeld = method === 'HEAD';
+        open.call(this, method, url);
+      };
+      XMLHttpRequest.prototype.send = function(body) {
+        if (this.isHeld) {
+          window.releaseRequest = () => send.call(this, body);
+        } else {
+          send.call(this, body);
+        }
+      };
+      window.clickedRow = document.querySelector('#library-list li');
+      """;
+
   @RegisterExtension final TestProgram program = new TestProgram();
   @RegisterExtension final Browser browser = new Browser();
   @RegisterExtension final FaultProxy proxy = new FaultProxy();
 
   @Test
   void videoIsFoundFetchedAndPlayedUntilTheLibraryIsLeft() throws Exception {
-    browser.getDriver().get("about:blank");
-    byte[] video =
-        Base64.getDecoder().decode((String) browser.getDriver().executeAsyncScript(RECORD_VIDEO));
+    byte[] video = recordVideo();
     TestNode clinic = program.startNode("clinic");
     clinic.publishFile("Newborn danger signs", video);
     clinic.publishFile("Malaria dosing chart.pdf", TestNode.createRandomBytes(840_000));
@@ -63,6 +78,25 @@ class LibraryScreenTest {
     browser.getDriver().executeScript("return video.play()");
     browser.clickElement("#tab-inbox");
     browser.waitForCondition("body", "video.paused");
+  }
+
+  @Test
+  void videoOpensAlthoughItsRowChangesWhileItsTypeIsRead() throws Exception {
+    byte[] video = recordVideo();
+    TestNode clinic = program.startNode("clinic");
+    TestNode amina = program.startNode("amina", clinic);
+    amina.waitForState(clinic.publishFile("Newborn danger signs", video), "complete");
+    browser.openApp(amina, "library");
+    browser.waitForText("#library-list button", "Open");
+    browser.getDriver().executeScript(HOLD_HEAD_REQUESTS);
+
+    browser.clickElement("#library-list button");
+    browser.waitForCondition("body", "'releaseRequest' in window");
+    browser.clickElement("#library-seen");
+    browser.waitForCondition("body", "!clickedRow.isConnected");
+    browser.getDriver().executeScript("releaseRequest()");
+
+    browser.waitForCount("#library-list video", 1);
   }
 
   @Test
@@ -219,5 +253,11 @@ class LibraryScreenTest {
 
     browser.waitForCount("#connection-error[hidden]", 1);
     assertThat(browser.getDriver().findElement(By.id("toast")).isDisplayed()).isFalse();
+  }
+
+  private byte[] recordVideo() {
+    browser.getDriver().get("about:blank");
+    return Base64.getDecoder()
+        .decode((String) browser.getDriver().executeAsyncScript(RECORD_VIDEO));
   }
 }

@@ -18,6 +18,9 @@ final class OutcomeDeadline {
   /** The longest lifetime that can end in a run, 15 wall seconds, and 5 for its report. */
   private static final long EXPIRY_WALL_MILLIS = 20_000;
 
+  /** A charge sets the countdown to three days. */
+  private static final long MIN_CHARGE_INCREASE_SECONDS = TimeUnit.DAYS.toSeconds(1);
+
   private final LoadContext context;
   private final String device;
   private long latestTimestampMillis = SCENARIO_START_MILLIS;
@@ -30,6 +33,13 @@ final class OutcomeDeadline {
   OutcomeDeadline(LoadContext context, String device) {
     this.context = context;
     this.device = device;
+  }
+
+  /** Returns a lower bound of the time between two values of the countdown to the next charge. */
+  static long computeMinElapsedMillis(long previousSeconds, long currentSeconds) {
+    boolean charged = currentSeconds - previousSeconds >= MIN_CHARGE_INCREASE_SECONDS;
+    return TimeUnit.SECONDS.toMillis(
+        charged ? previousSeconds : Math.max(0, previousSeconds - currentSeconds));
   }
 
   /** Records a time that the device's clock has shown, and returns it. */
@@ -48,7 +58,7 @@ final class OutcomeDeadline {
     long previousSeconds = untilChargeSeconds;
     JsonNode status = reply.parseJson();
     untilChargeSeconds = status.requiredAt("/battery/until_charge_s").asLong();
-    long stepMillis = TimeUnit.SECONDS.toMillis(Math.max(0, previousSeconds - untilChargeSeconds));
+    long stepMillis = computeMinElapsedMillis(previousSeconds, untilChargeSeconds);
     clockMillis = Math.max(latestTimestampMillis, clockMillis + stepMillis);
 
     RunPlan plan = context.plan();

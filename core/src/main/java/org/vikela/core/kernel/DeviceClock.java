@@ -180,8 +180,8 @@ public final class DeviceClock {
   }
 
   private void recordOutage(long startMicros, long durationMillis, boolean unmeasured) {
-    outages.addOutage(
-        startMicros, Micros.roundUpToSeconds(durationMillis * Micros.MILLISECOND), unmeasured);
+    // Rounded down: Age.raiseEstimate corrects a low estimate, and nothing corrects a high one.
+    outages.addOutage(startMicros, durationMillis * Micros.MILLISECOND / Micros.SECOND, unmeasured);
     // Stamps from before and after the outage must differ.
     startAgeMicros++;
   }

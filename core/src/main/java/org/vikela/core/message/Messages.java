@@ -101,8 +101,14 @@ public final class Messages {
                     new NoteRef(true, note.index()), note.messageId(), note.content()));
     answeredMarks =
         new AnsweredMarks(
-            relay.inbox().getLog(), outboxLog, conversations, relay.shared().replies());
+            membership,
+            relay.inbox().getLog(),
+            outboxLog,
+            conversations,
+            relay.shared().replies(),
+            this::findReplyFacility);
     cancelledIds.forEach(answeredMarks::onNoteRecalled);
+    relay.inbox().getLog().addAppendListener(answeredMarks::onNoteAppended);
     relay.shared().replies().setImportListener(answeredMarks::onReplyImported);
     sentNoteEraser =
         new SentNoteEraser(
@@ -146,7 +152,7 @@ public final class Messages {
     NoteContent content = outboxLog.findContent(entry.messageId());
     if (content != null && content.inReplyTo() != null) {
       if (!content.retraction() && entry.index() > previousEntryCount) {
-        relay.inbox().getLog().markAnswered(content.inReplyTo());
+        answeredMarks.onReplySaved(entry, content.inReplyTo());
       }
       conversations.addNote(new NoteRef(false, entry.index()), entry.messageId(), content);
       relay.shared().replies().shareReply(entry, content);

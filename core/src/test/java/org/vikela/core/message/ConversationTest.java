@@ -6,8 +6,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 
 class ConversationTest extends NoteFixture {
@@ -35,6 +38,45 @@ class ConversationTest extends NoteFixture {
     assertThat(listNotes(destination, referralId)).containsExactly("in 1", "out 1", "in 2");
     assertThat(listNotes(sender, referralId)).containsExactly("out 1");
     assertThat(listNotes(sender, outsiderId)).containsExactly("in 1");
+  }
+
+  @Test
+  void onlyAReplyToTheSenderSetsAndKeepsTheAnsweredMark() {
+    long referralId = sendNote("referral");
+    network.runSessions(sender, destination);
+
+    deliverReply(destination, carrier, referralId);
+    assertThat(isAnswered()).as("answered after a note to a third party").isFalse();
+
+    long replyId = deliverReply(destination, sender, referralId);
+    assertThat(isAnswered()).isTrue();
+
+    TestApp.retractNote(destination, replyId, "");
+    assertThat(isAnswered()).as("answered after the retraction").isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resendOfARetractedReplyKeepsItsReferenceOnlyForTheSameDestination(boolean sameDestination) {
+    long referralId = sendNote("referral");
+    network.runSessions(sender, destination);
+    long replyId = deliverReply(destination, sender, referralId);
+    TestApp.retractNote(destination, replyId, "");
+    TestDevice recipient = sameDestination ? sender : carrier;
+    NoteRequest request =
+        NoteRequest.of(recipient.getDeviceId(), new byte[1], Priority.ROUTINE)
+            .withReferences(null, replyId);
+
+    long resendId = destination.call(services -> services.messages().send(request)).messageId();
+    network.runSessions(destination, recipient);
+
+    assertThat(TestApp.getMessage(recipient, resendId).content().inReplyTo())
+        .isEqualTo(sameDestination ? referralId : null);
+    assertThat(isAnswered()).isEqualTo(sameDestination);
+  }
+
+  private boolean isAnswered() {
+    return TestApp.readInbox(destination).get(0).marks().answered();
   }
 
   private long deliverReply(TestDevice from, TestDevice to, long answeredId) {

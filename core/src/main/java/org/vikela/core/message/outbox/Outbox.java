@@ -199,7 +199,7 @@ public final class Outbox {
       completed = completed.toRetraction(Objects.requireNonNull(content.inReplyTo()));
     }
     OutboxEntry entry =
-        content == null || request.inReplyTo() != null
+        content == null || request.inReplyTo() != null || wasMisaddressed(original, completed)
             ? saveNote(request, completed, rootId, extensionMicros)
             : saveNote(
                 request,
@@ -211,6 +211,20 @@ public final class Outbox {
         new SentNote.Marks(
             original.marks().dismissed(), entry.messageId(), original.marks().retractionId()));
     return entry;
+  }
+
+  /**
+   * Returns whether {@code resend} takes the recalled {@code original} to other recipients. The
+   * original's {@code in_reply_to} then names a note of the wrong correspondent.
+   */
+  private boolean wasMisaddressed(SentNote original, NoteRequest resend) {
+    OutboxEntry entry = log.toEntry(original);
+    Member present = membership.findDestination(entry.destination().enrolment().deviceId());
+    Member destination = resolveDestination(resend);
+    return entry.isRecalled()
+        && !destination.equals(present)
+        && Collections.disjoint(
+            listKnownRecipients(entry.destination()), listKnownRecipients(destination));
   }
 
   private SentNote requireNote(String field, long messageId) {

@@ -3,6 +3,7 @@ package org.vikela.core.message.relay;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
@@ -128,15 +129,17 @@ public final class SharedReplies implements SharedItems {
   }
 
   /**
-   * Returns whether another member has an unretracted reply to the note with {@code noteId}. A
-   * deleted one counts if it was delivered.
+   * Returns whether another member has an unretracted reply to the note with {@code noteId} that
+   * satisfies {@code filter}. A deleted one has no destination, and counts if it was delivered.
    */
-  public boolean hasValidReply(long noteId) {
+  public boolean hasValidReply(long noteId, Predicate<MemberReply> filter) {
     return listReplies(noteId, new ReplyCopy.Reference(noteId, false)).stream()
         .anyMatch(
             reply ->
                 outbox.findEntry(reply.messageId()) == null
-                    && (reply.hasBody() || reply.state() == OutboxState.DELIVERED)
+                    && (reply.hasBody()
+                        ? filter.test(reply.decodeBody(membership, inbox.getView(), null))
+                        : reply.state() == OutboxState.DELIVERED)
                     && findRetractionId(reply) == null);
   }
 

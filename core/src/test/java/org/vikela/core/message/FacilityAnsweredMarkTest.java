@@ -1,0 +1,133 @@
+package org.vikela.core.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.InboxMarks;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.Priority;
+import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestDevice;
+
+class FacilityAnsweredMarkTest extends FacilityFixture {
+  @Test
+  void followUpToAnOwnNoteSetsNoMark() {
+    long noteId = sendMembersNote();
+
+    sendReply(dayNurse, CLINIC, noteId);
+
+    assertThat(getMarks(nightNurse).read()).isFalse();
+    assertAnswered(false);
+  }
+
+  @Test
+  void retractedFollowUpKeepsTheMarkOfAColleaguesReplyToTheFacility() {
+    long noteId = sendMembersNote();
+    long followUpId = sendReply(dayNurse, CLINIC, noteId);
+    sendReply(nightNurse, CLINIC, noteId);
+
+    TestApp.retractNote(dayNurse, followUpId, "");
+
+    assertAnswered(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void colleaguesReplyToTheFacilityKeepsTheMarkUntilItIsRetracted(boolean concurrent) {
+    addMember(newNurse);
+    long noteId = sendNote(newNurse, "Which dose?", Priority.URGENT, Micros.DAY);
+    network.runFor(Micros.MINUTE);
+    network.runSessions(newNurse, dayNurse, nightNurse);
+    long wrongId = sendReply(dayNurse, newNurse.getDeviceId(), noteId);
+    if (concurrent) {
+      // The second reply gives the cleared mark a higher version than that of the colleague.
+      TestApp.retractNote(
+          dayNurse, sendUncopiedReply(dayNurse, newNurse.getDeviceId(), noteId), "");
+      TestApp.retractNote(dayNurse, wrongId, "");
+    }
+    long validId = sendReply(nightNurse, CLINIC, noteId);
+    TestApp.retractNote(dayNurse, wrongId, "");
+    assertAnswered(true);
+
+    TestApp.retractNote(nightNurse, validId, "");
+    assertAnswered(false);
+  }
+
+  @Test
+  void concurrentRetractionsOfRepliesToTheFacilityClearTheMark() {
+    addMember(newNurse);
+    long noteId = sendNote(newNurse, "Which dose?", Priority.URGENT, Micros.DAY);
+    network.runFor(Micros.MINUTE);
+    network.runSessions(newNurse, dayNurse, nightNurse);
+    long dayReplyId = sendReply(dayNurse, CLINIC, noteId);
+    long nightReplyId = sendReply(nightNurse, CLINIC, noteId);
+
+    TestApp.retractNote(dayNurse, dayReplyId, "");
+    TestApp.retractNote(nightNurse, nightReplyId, "");
+
+    assertAnswered(false);
+  }
+
+  @Test
+  void colleaguesNoteToAThirdPartyKeepsNoMark() {
+    long noteId = sendNote("referral");
+    network.runSessions(worker, dayNurse, nightNurse);
+    long replyId = sendReply(dayNurse, worker.getDeviceId(), noteId);
+    sendReply(nightNurse, carrier.getDeviceId(), noteId);
+
+    TestApp.retractNote(dayNurse, replyId, "");
+
+    assertAnswered(false);
+  }
+
+  @Test
+  void replyToTheFacilityAnswersTheNoteOfAFormerMember() {
+    long noteId = sendNote("referral");
+    network.runSessions(worker, dayNurse, nightNurse);
+    long replyId = sendReply(dayNurse, worker.getDeviceId(), noteId);
+    removeMember(dayNurse, worker);
+    network.runSessions(dayNurse, worker);
+
+    sendReply(worker, CLINIC, replyId);
+
+    assertThat(getMarks(worker).answered()).isTrue();
+  }
+
+  private long sendMembersNote() {
+    long messageId = sendNote(dayNurse, "Which dose?", Priority.URGENT, Micros.DAY);
+    copyItems();
+    return messageId;
+  }
+
+  private long sendReply(TestDevice sender, String destination, long answeredId) {
+    long messageId = sendUncopiedReply(sender, destination, answeredId);
+    copyItems();
+    return messageId;
+  }
+
+  private static long sendUncopiedReply(TestDevice sender, String destination, long answeredId) {
+    NoteRequest request =
+        NoteRequest.of(destination, new byte[1], Priority.URGENT).withReferences(answeredId, null);
+    return sender.call(services -> services.messages().send(request)).messageId();
+  }
+
+  private void copyItems() {
+    network.runFor(Micros.MINUTE);
+    network.runSessions(dayNurse, nightNurse, dayNurse);
+  }
+
+  private void assertAnswered(boolean expected) {
+    copyItems();
+    assertThat(List.of(dayNurse, nightNurse))
+        .map(member -> getMarks(member).answered())
+        .containsOnly(expected);
+  }
+
+  private static InboxMarks getMarks(TestDevice device) {
+    return TestApp.readInbox(device).get(0).marks();
+  }
+}

@@ -82,7 +82,7 @@ public final class Forwarder implements InboxReader.Handler {
     boolean due = !sentAhead && sender.isForwardable(entry);
     cursor.setDeleted(Position.of(entry), false);
     if (!due) {
-      handleIfDeleted(entry);
+      recordSkipped(entry);
     }
     listener.handleEntry(redactEntry(due ? forwardEntry(entry) : entry));
     completeProbes();
@@ -230,7 +230,7 @@ public final class Forwarder implements InboxReader.Handler {
       return marked;
     } else if (!result.accepted()) {
       JsonNode current = inbox.findEntry(Position.of(entry)).orElse(entry);
-      handleIfDeleted(current);
+      recordSkipped(current);
       return current;
     }
     notices.sendNotices(entry);
@@ -245,7 +245,8 @@ public final class Forwarder implements InboxReader.Handler {
   }
 
   /** A restore can bring a deleted note back, and a deleted retraction still applies. */
-  private void handleIfDeleted(JsonNode entry) throws IOException, InterruptedException {
+  private void recordSkipped(JsonNode entry) throws IOException, InterruptedException {
+    recordRetraction(entry);
     if (isDeleted(entry)) {
       cursor.setDeleted(Position.of(entry), true);
       cursor.unpinFields(entry);
@@ -255,7 +256,17 @@ public final class Forwarder implements InboxReader.Handler {
     }
   }
 
-  private static boolean isDeleted(JsonNode entry) {
+  /**
+   * Tracks an entry that only its retraction keeps from the system, as a quarantine undoes that.
+   */
+  private void recordRetraction(JsonNode entry) {
+    cursor.setRetracted(
+        Position.of(entry),
+        !sender.isForwardable(entry)
+            && sender.isForwardable(((ObjectNode) entry.deepCopy()).without("retracted_by")));
+  }
+
+  static boolean isDeleted(JsonNode entry) {
     return entry.path("kind").asText().equals("deleted") || entry.has("deleted");
   }
 
@@ -279,6 +290,12 @@ public final class Forwarder implements InboxReader.Handler {
     InboxCursor.Outcome outcome = cursor.findOutcome(position);
     InboxCursor.Incomplete incomplete = cursor.findIncomplete(position);
     if (!sender.isForwardable(entry)) {
+      recordRetraction(entry);
+      if (isDeleted(entry)
+          && ((outcome != null && !outcome.refusal().isEmpty())
+              || (incomplete != null && !incomplete.expired()))) {
+        cursor.setDeleted(position, true);
+      }
       // The mark makes the app say that the records system may have the retracted note.
       if (entry.has("retracted_by")
           && (incomplete != null
@@ -294,15 +311,25 @@ public final class Forwarder implements InboxReader.Handler {
         history.setAttempted(position, false);
       }
       return;
-    } else if (cursor.wasDeleted(position)
+    } else if (cursor.wasRetracted(position)
+        && !Set.of("revoked", "replaced").contains(entry.path("sender_status").asText())) {
+      // No quarantine has undone the retraction, so a restore has erased it.
+      return;
+    } else if (wasSkipped(position)
         || (outcome != null && outcome.marked() && !entry.has("set_aside"))) {
-      cursor.setDeleted(position, false);
-      forwardEntry(entry);
+      // Each attempt saves the cursor, so the entry stays due until the last one has ended.
+      JsonNode current = forwardEntry(entry);
+      cursor.setDeleted(position, isDeleted(current));
+      recordRetraction(current);
       return;
     } else if (outcome != null && !outcome.marked() && !markFailed) {
       markEntry(entry, outcome.refusal());
     }
     sendLateFiles(entry, sender::sendWithRetries);
+  }
+
+  private boolean wasSkipped(Position position) {
+    return cursor.wasDeleted(position) || cursor.wasRetracted(position);
   }
 
   private void sendLateFiles(JsonNode entry, RequestRunner runner)
@@ -313,7 +340,7 @@ public final class Forwarder implements InboxReader.Handler {
     List<String> sentNames = incomplete == null ? listInitialNames(entry) : incomplete.sentNames();
     List<JsonNode> unsent = listUnsent(entry, sentNames);
     if (incomplete == null
-        ? !refused && !unsent.isEmpty() && !cursor.wasDeleted(Position.of(entry))
+        ? !refused && !unsent.isEmpty() && !wasSkipped(Position.of(entry))
         : !incomplete.expired() || !unsent.isEmpty()) {
       List<AttachedFile> files = inbox.downloadFiles(unsent);
       lateFilesFound |= !files.isEmpty();

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -91,6 +92,7 @@ public final class InboxCursor {
       ReviewWindow window,
       Set<String> withdrawnForms,
       byte[] deletedIndexes,
+      List<Position> retracted,
       long reviewedIncarnation,
       Map<String, ObjectNode> postedFields,
       MissingBodies missingBodies,
@@ -105,6 +107,7 @@ public final class InboxCursor {
   private MissingBodies missingBodies;
   private Set<String> withdrawnForms = Set.of();
   private final BitSet deletedIndexes = new BitSet();
+  private final Set<Position> retracted = new LinkedHashSet<>();
   private long reviewedIncarnation;
   private String id = UUID.randomUUID().toString();
   private String programId = "";
@@ -131,6 +134,7 @@ public final class InboxCursor {
       window = stored.window;
       missingBodies = stored.missingBodies;
       deletedIndexes.or(BitSet.valueOf(stored.deletedIndexes));
+      retracted.addAll(stored.retracted);
       reviewedIncarnation = stored.reviewedIncarnation;
       withdrawnForms = stored.withdrawnForms;
       programId = stored.programId;
@@ -196,11 +200,15 @@ public final class InboxCursor {
     return history;
   }
 
-  /** Returns the positions of the incomplete entries, the outcomes and the finished attempts. */
+  /**
+   * Returns the positions of the incomplete and retracted entries, the outcomes and the finished
+   * attempts.
+   */
   List<Position> listTrackedPositions() {
-    return Stream.concat(
-            Stream.concat(incomplete.keySet().stream(), outcomes.keySet().stream()),
-            history.listAttempted().stream().filter(this::isHandled))
+    return Stream.of(
+            incomplete.keySet().stream(), outcomes.keySet().stream(),
+            history.listAttempted().stream().filter(this::isHandled), retracted.stream())
+        .flatMap(positions -> positions)
         .distinct()
         .toList();
   }
@@ -215,7 +223,7 @@ public final class InboxCursor {
         && outcomes.keySet().stream().noneMatch(entry -> entry.index == index);
   }
 
-  /** Returns whether {@code entry} was skipped because it was deleted. */
+  /** Returns whether {@code entry} was deleted before the system had accepted all of it. */
   boolean wasDeleted(Position entry) {
     return deletedIndexes.get(Math.toIntExact(entry.index));
   }
@@ -223,6 +231,15 @@ public final class InboxCursor {
   void setDeleted(Position entry, boolean deleted) {
     unsaved |= wasDeleted(entry) != deleted;
     deletedIndexes.set(Math.toIntExact(entry.index), deleted);
+  }
+
+  /** Returns whether {@code entry}, or a file of it, is unsent only because of a retraction. */
+  boolean wasRetracted(Position entry) {
+    return retracted.contains(entry);
+  }
+
+  void setRetracted(Position entry, boolean isRetracted) {
+    unsaved |= isRetracted ? retracted.add(entry) : retracted.remove(entry);
   }
 
   long getReviewedIncarnation() {
@@ -354,6 +371,7 @@ public final class InboxCursor {
                   window,
                   withdrawnForms,
                   deletedIndexes.toByteArray(),
+                  List.copyOf(retracted),
                   reviewedIncarnation,
                   postedFields,
                   missingBodies,
@@ -381,6 +399,7 @@ public final class InboxCursor {
           new ReviewWindow(index, index, 0),
           Set.of(),
           new byte[0],
+          List.of(),
           0,
           Map.of(),
           new MissingBodies(index),
@@ -399,6 +418,7 @@ public final class InboxCursor {
       fields.putIfAbsent("window", MAPPER.valueToTree(new ReviewWindow(index, index, 0)));
       fields.putIfAbsent("withdrawn_forms", MAPPER.createArrayNode());
       fields.putIfAbsent("deleted_indexes", fields.textNode(""));
+      fields.putIfAbsent("retracted", MAPPER.createArrayNode());
       fields.putIfAbsent("reviewed_incarnation", fields.numberNode(0));
       fields.putIfAbsent("posted_fields", MAPPER.createObjectNode());
       fields.putIfAbsent("missing_bodies", MAPPER.valueToTree(new MissingBodies(index)));

@@ -108,6 +108,7 @@ final class InboxReview {
       } else {
         cursor.removeIncomplete(position);
         cursor.removeOutcome(position);
+        cursor.setRetracted(position, false);
         cursor.getHistory().setAttempted(position, false);
       }
     } else if (!page.isEmpty()) {
@@ -134,7 +135,7 @@ final class InboxReview {
             || entry.path("kind").asText().equals("deleted")
             || entry.has("set_aside")
             || entry.path("recovered").asBoolean();
-    if (cursor.isHandled(position) && cursor.wasDeleted(position)) {
+    if (cursor.isHandled(position) && cursor.wasDeleted(position) && !Forwarder.isDeleted(entry)) {
       reviewer.reviewEntry(entry);
       return;
     } else if (!cursor.isHandled(position) || !posted) {

@@ -133,6 +133,62 @@ class InboxReaderTest {
   }
 
   @Test
+  void revivedNoteIsForwardedAfterAForwarderEndsDuringAnOutage() throws Exception {
+    backUpClinic();
+    clinic.client().deleteResource("/v1/inbox/1");
+    createReader(clinic).readAvailable();
+    restoreClinic();
+    failureStatuses.addAll(List.of(503, 301));
+    assertThatThrownBy(() -> createReader(clinic).readAvailable()).hasMessageContaining("301");
+
+    createReader(clinic).readAvailable();
+    createReader(clinic).readAvailable();
+
+    assertThat(acceptedTexts).containsExactly("two", "one");
+  }
+
+  @Test
+  void refusedAndDeletedNoteThatARestoreRevivesIsForwarded() throws Exception {
+    backUpClinic();
+    failureStatuses.add(422);
+    createReader(clinic).readAvailable();
+    clinic.client().deleteResource("/v1/inbox/1");
+    createReader(clinic).readAvailable();
+    restoreClinic();
+
+    createReader(clinic).readAvailable();
+    createReader(clinic).readAvailable();
+
+    assertThat(acceptedTexts).containsExactly("two", "one");
+  }
+
+  @Test
+  void incompleteAndDeletedNoteThatARestoreRevivesIsForwardedAgain() throws Exception {
+    amina.stopNode();
+    NoteRequest request =
+        NoteRequest.of("clinic", "three".getBytes(UTF_8), Priority.URGENT)
+            .withAttachments(
+                List.of(Attachment.of("a.jpg", "image/jpeg", new byte[1]).withSuccessor()));
+    program
+        .startNode("juma", clinic)
+        .node()
+        .getEndpoint()
+        .device()
+        .call(services -> services.messages().send(request));
+    clinic.waitForValue("/v1/inbox/3", "/attachments/0/state", "complete");
+    backUpClinic();
+    createReader(clinic).readAvailable();
+    clinic.client().deleteResource("/v1/inbox/3");
+    createReader(clinic).readAvailable();
+    restoreClinic();
+
+    createReader(clinic).readAvailable();
+    createReader(clinic).readAvailable();
+
+    assertThat(acceptedTexts).filteredOn("three"::equals).hasSize(2);
+  }
+
+  @Test
   void cursorWithoutFollowUpFieldsResumes() throws Exception {
     createReader(clinic).readAvailable();
     Path file = program.getDirectory().resolve("cursor");

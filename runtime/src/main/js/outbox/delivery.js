@@ -65,7 +65,7 @@ export function describeWarning(note) {
     return translate(note.arrived_probability >= PROBABLY_ARRIVED_FROM ? 'warning.receiptOverdue' : 'warning.overdue');
   }
   if (note.loss_suspected) {
-    return translate('warning.oneCopy', { name: note.destination_name });
+    return translate(note.replication === 'single_member' ? 'warning.lost' : 'warning.oneCopy', { name: note.destination_name });
   }
   return note.priority === 'urgent' && note.arrival_probability_24h < UNLIKELY_BELOW ? translate('warning.unlikely') : '';
 }

@@ -25,7 +25,8 @@ export function prepareSentNote(note, roster, status) {
     addressable: isAddressable(roster, note.destination),
     retractable: (!isRecalled(note) || Boolean(note.retraction_repeatable)) && !note.retracts
       && !status.revoked && isAddressable(roster, note.destination),
-    resendable: (hasFailed(note) || isRecalled(note)) && !note.resent_as && !status.revoked && !note.deleted && 'body_base64' in note,
+    resendable: (hasFailed(note) || isRecalled(note) || Boolean(note.loss_suspected))
+      && !note.resent_as && !status.revoked && !note.deleted && 'body_base64' in note,
     arrival: describeArrival(note),
     warning: !note.resent_as && !note.deleted && describeWarning(note),
   };

@@ -256,6 +256,7 @@ export const CATALOG = {
     'warning.overdue': 'This note is overdue. Do not wait for it: call, send someone, or go yourself.',
     'warning.unlikely': 'This note is unlikely to arrive within a day. Do not wait for it: call, send someone, or go yourself.',
     'warning.receiptOverdue': 'Its receipt is overdue, though the note has probably arrived. Check another way if you can.',
+    'warning.lost': 'The only phone at {name} was reset or replaced, and may have lost this note. Send it again.',
     'warning.oneCopy': 'Only one phone at {name} is known to have this note. Check that someone has read it.',
     'warning.dismiss': 'I reached them another way',
     'warning.dismissed': 'You reached them another way.',

@@ -259,6 +259,7 @@ export const CATALOG = {
     'warning.overdue': 'Ce message est en retard. N’attendez pas : appelez, envoyez quelqu’un ou allez-y vous-même.',
     'warning.unlikely': 'Ce message a peu de chances d’arriver en un jour. N’attendez pas : appelez, envoyez quelqu’un ou allez-y vous-même.',
     'warning.receiptOverdue': 'Son accusé de réception est en retard, mais le message est probablement arrivé. Vérifiez autrement si possible.',
+    'warning.lost': 'Le seul téléphone de {name} a été réinitialisé ou remplacé, et a peut-être perdu ce message. Renvoyez-le.',
     'warning.oneCopy': 'Un seul téléphone de {name} a confirmé avoir ce message. Vérifiez que quelqu’un l’a lu.',
     'warning.dismiss': 'J’ai joint le destinataire autrement',
     'warning.dismissed': 'Vous avez joint le destinataire autrement.',

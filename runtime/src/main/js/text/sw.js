@@ -256,6 +256,7 @@ export const CATALOG = {
     'warning.overdue': 'Ujumbe huu umechelewa. Usiusubiri: piga simu, tuma mtu, au nenda mwenyewe.',
     'warning.unlikely': 'Kuna uwezekano mdogo wa ujumbe huu kufika ndani ya siku moja. Usiusubiri: piga simu, tuma mtu, au nenda mwenyewe.',
     'warning.receiptOverdue': 'Uthibitisho wake umechelewa, ingawa yaelekea ujumbe umefika. Hakikisha kwa njia nyingine ukiweza.',
+    'warning.lost': 'Simu pekee ya {name} imewekwa upya au imebadilishwa, na huenda imepoteza ujumbe huu. Utume tena.',
     'warning.oneCopy': 'Ni simu moja tu ya {name} inayojulikana kuwa na ujumbe huu. Hakikisha kuna aliyeusoma.',
     'warning.dismiss': 'Nimewasiliana nao kwa njia nyingine',
     'warning.dismissed': 'Uliwasiliana nao kwa njia nyingine.',

@@ -2,6 +2,7 @@ package org.vikela.node.odk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.vikela.core.identity.Enrolment;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.NoteContent;
@@ -28,7 +30,7 @@ import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 import org.vikela.runtime.store.SqliteStore;
 
-/** Repeats submissions whose delivered notes are deleted. */
+/** Repeats submissions whose delivered notes are deleted or lost. */
 class DeletedSubmissionTest {
   private static final String INSTANCE =
       "<data id='referral'><name>Zoë</name><meta><instanceID>uuid:1</instanceID></meta></data>";
@@ -67,6 +69,41 @@ class DeletedSubmissionTest {
     assertRefused(second.replace("Zoë", "Anna"), 409, messageId);
     assertRefused(FORM_PART + createPhotos(1, 2, 2) + END, 409, messageId);
     assertThat(amina.getOutboxCount()).isZero();
+  }
+
+  @Test
+  void formThatWasLostWithAFacilitysOnlyMemberIsSentAgainOnce() throws Exception {
+    amina.stopNode();
+    program.setOdkDestination("ward");
+    startNode();
+    TestNode clinic = program.startNode("clinic", amina);
+    program.changeRoster(
+        authority ->
+            authority.createFacility(
+                new Enrolment("ward", "Ward", "Maseno", false), List.of("clinic")),
+        amina,
+        clinic);
+    submitBody(FORM_PART + END);
+    String path = "/v1/messages/" + getFirstMessageId();
+    amina.waitForValue(path, "/replication", "single_member");
+    clinic.stopNode();
+    program.getDataDirectory("clinic").deleteStore();
+    clinic = program.startNode("clinic", amina);
+    amina.waitForValue(path, "/loss_suspected", "true");
+
+    assertStatus(submitBody(FORM_PART + END), 201);
+    assertStatus(submitBody(FORM_PART + END), 201);
+
+    assertThat(amina.getOutboxCount()).isEqualTo(2);
+    TestNode wipedClinic = clinic;
+    await()
+        .until(
+            () ->
+                wipedClinic
+                    .client()
+                    .getJson("/v1/inbox")
+                    .findValuesAsText("kind")
+                    .contains("message"));
   }
 
   @Test

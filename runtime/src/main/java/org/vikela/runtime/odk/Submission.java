@@ -62,7 +62,8 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
 
   /**
    * Saves the form's note, or adds the new files to the note that an earlier request saved. If that
-   * note or one of its attachments has failed, a new note is saved. Returns the form's note.
+   * note or one of its attachments has failed or may be lost, a new note is saved. Returns the
+   * form's note.
    */
   OutboxEntry sendTo(Services services, String destination) {
     Messages messages = services.messages();
@@ -170,6 +171,7 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
             .anyMatch(saved -> saved.isOmitted() && parts.hasContent(saved.name()));
     return tooLateToAdd
         || suppliesOmittedFile
+        || messages.isLossSuspected(note)
         || messages.wasDeletedIncomplete(note.messageId())
         || (note.state() != OutboxState.SAVED && note.state() != OutboxState.DELIVERED)
         || attachments.stream()

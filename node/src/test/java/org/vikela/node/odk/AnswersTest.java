@@ -283,6 +283,8 @@ class AnswersTest {
             "<other/>",
             "<r id='1'><allergy substance='penicillin'/></r>",
             "<r id='1' allergy='penicillin'/>",
+            "<r id='1'>Fatuma</r>",
+            "<r id='1'><meta><patient>Otieno</patient></meta><plan>Refer</plan></r>",
             "<r id='1'><plan>Do not give <drug>amoxicillin</drug></plan></r>",
             "<!DOCTYPE data [<!ENTITY a 'b'>]>" + SUBMISSION)) {
       assertThat(

@@ -107,7 +107,8 @@ public final class AnswerReader {
   }
 
   /**
-   * Answers omit attributes and mixed text, so other XML that has either is shown as a document.
+   * Answers omit attributes, mixed text, the root's text and {@code meta}, so other XML that has
+   * any of them is shown as a document.
    */
   private static boolean isSubmission(Element root) {
     List<Element> descendants = Xml.listDescendants(root, "*");
@@ -116,6 +117,12 @@ public final class AnswerReader {
     }
     return Xml.findText(root, "meta", "instanceID").isPresent()
         || (root.hasAttribute("id")
+            && (!descendants.isEmpty() || root.getTextContent().trim().isEmpty())
+            && Xml.listChildren(root)
+                .noneMatch(
+                    child ->
+                        child.getLocalName().equals("meta")
+                            && !child.getTextContent().trim().isEmpty())
             && Xml.listAttributeNames(root).allMatch(Set.of("id", "version")::contains)
             && !descendants.stream().flatMap(Xml::listAttributeNames).findAny().isPresent());
   }

@@ -41,6 +41,7 @@ public final class ConversationCommand extends ClientCommand {
     String id = reply.path("message_id").asText();
     List<String> labels = NoteFormat.listLabels(reply);
     labels.add(0, reply.path("state").asText());
+    NoteFormat.describeSenderStatus(reply).ifPresent(labels::add);
     String heading =
         "%s  %s  from colleague %s to %s  %s, %s"
             .formatted(

@@ -3,7 +3,6 @@ package org.vikela.cli.client.note;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Stream;
 import org.vikela.cli.client.Terminal;
 import org.vikela.node.client.DeviceClient;
@@ -86,10 +85,7 @@ final class InboxFormat {
     if (entry.path("recovered").asBoolean()) {
       labels.add("recovered");
     }
-    if (!entry.path("sender_status").asText().equals("enrolled")) {
-      labels.add(
-          "sender's handset " + entry.path("sender_status").asText().toUpperCase(Locale.ROOT));
-    }
+    NoteFormat.describeSenderStatus(entry).ifPresent(labels::add);
     return labels;
   }
 }

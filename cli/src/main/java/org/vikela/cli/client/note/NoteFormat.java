@@ -9,6 +9,8 @@ import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import org.vikela.cli.client.Terminal;
 import org.vikela.core.message.api.NoteContent;
 import org.vikela.node.client.DeviceClient;
@@ -55,6 +57,13 @@ final class NoteFormat {
       labels.add("RETRACTED by message " + note.path("retracted_by").asText());
     }
     return labels;
+  }
+
+  /** Returns a warning unless the handset that sent {@code note} is enrolled. */
+  static Optional<String> describeSenderStatus(JsonNode note) {
+    return Optional.of(note.path("sender_status").asText())
+        .filter(status -> !status.equals("enrolled"))
+        .map(status -> "sender's handset " + status.toUpperCase(Locale.ROOT));
   }
 
   private static String formatSubmission(DeviceClient client, String path, JsonNode bodyBase64) {

@@ -6,7 +6,13 @@ import { isBlank } from '../text/search.js';
 import { translate } from '../text/translate.js';
 
 const MAX_BODY_BYTES = 65536;
+const FIRST_SERVER_ERROR_STATUS = 500;
+const INSUFFICIENT_STORAGE = 507;
 const MESSAGE_ID = /[0-9a-f]{16}/;
+
+/** Returns whether the note is certainly not saved by a send that failed with `error`. */
+const isRefusal = (error) => !error.noteSaved && !isUnanswered(error)
+  && (error.status < FIRST_SERVER_ERROR_STATUS || error.status === INSUFFICIENT_STORAGE);
 
 /** Returns the body of POST /v1/messages, or throws an Error that tells the user what to change. */
 function encodeNote({ text, author, urgent, destination, reply }, photos) {
@@ -42,7 +48,8 @@ async function postNote(key, body) {
     (error) => (isKeyConflict(error)
       ? { messageId: MESSAGE_ID.exec(error.request.response.detail)[0], differs: true }
       : Promise.reject(error)));
-  const note = await callIfPresent(`messages/${messageId}`);
+  const note = await callIfPresent(`messages/${messageId}`)
+    .catch((error) => Promise.reject(Object.assign(error, { noteSaved: true })));
   return { note: note ?? { deleted: true, destination_name: body.destination }, differs };
 }
 
@@ -64,7 +71,7 @@ export async function sendDraft(draft) {
   try {
     result = await postNote(key, body);
   } catch (error) {
-    if (isUnanswered(error)) {
+    if (!isRefusal(error)) {
       throw new Error(translate('compose.unconfirmed'));
     }
     draft.updateContent({ attempted });

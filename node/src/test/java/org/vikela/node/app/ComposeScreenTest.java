@@ -15,6 +15,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.Keys;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.node.program.ProgramDirectory;
@@ -84,6 +86,20 @@ class ComposeScreenTest {
     browser.waitForText("#conversation", "Saved", REFERRAL);
     assertThat(amina.getOutboxCount()).isEqualTo(1);
     assertThat(amina.client().getJson("/v1/drafts").required("keys")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"POST /v1/messages, 502", "GET /v1/messages/.+, 429"})
+  void discardWarnsAfterAnErrorThatMayFollowASavedNote(String call, int status) throws Exception {
+    browser.writeNote("clinic", REFERRAL);
+    proxy.replaceAnswers(call, status);
+    browser.clickElement("#send");
+    browser.waitForText("#compose-error", "may not be saved");
+
+    browser.clickElement("#discard");
+
+    browser.waitForText("dialog", "may have been sent already");
+    assertThat(amina.getOutboxCount()).isEqualTo(1);
   }
 
   @Test

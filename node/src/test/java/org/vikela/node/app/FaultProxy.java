@@ -27,6 +27,8 @@ final class FaultProxy implements BeforeEachCallback, AfterEachCallback {
   private volatile String nodeUrl;
   private volatile String heldPattern = "";
   private volatile String droppedPattern = "";
+  private volatile String failedPattern = "";
+  private volatile int failureStatus;
 
   @Override
   public void beforeEach(ExtensionContext context) throws IOException {
@@ -67,6 +69,12 @@ final class FaultProxy implements BeforeEachCallback, AfterEachCallback {
     droppedPattern = pattern;
   }
 
+  /** Answers each matching request with {@code status} after the node has answered it. */
+  void replaceAnswers(String pattern, int status) {
+    failureStatus = status;
+    failedPattern = pattern;
+  }
+
   private void forwardRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
       String call = exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
@@ -85,7 +93,10 @@ final class FaultProxy implements BeforeEachCallback, AfterEachCallback {
               nodeUrl + exchange.getRequestURI(),
               HttpRequest.BodyPublishers.ofByteArray(body),
               headers);
-      if (!call.matches(droppedPattern)) {
+      if (call.matches(failedPattern)) {
+        exchange.getResponseHeaders().set("Connection", "close");
+        exchange.sendResponseHeaders(failureStatus, -1);
+      } else if (!call.matches(droppedPattern)) {
         reply.response().headers().map().forEach(exchange.getResponseHeaders()::put);
         exchange.getResponseHeaders().remove("Transfer-Encoding");
         // A browser silently repeats a request whose reused connection closes.

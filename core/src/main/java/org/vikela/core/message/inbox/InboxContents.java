@@ -76,13 +76,12 @@ final class InboxContents {
     return Arrays.equals(receipt, LOST_CONTENT) ? null : receipt;
   }
 
-  /** Deletes the content of {@code note}. Its request digest stays, to mark a repeat. */
+  /**
+   * Deletes the content of {@code note}. Its request digest and retraction stay, for a repeat's
+   * mark.
+   */
   void eraseContent(InboxReplica note) {
-    byte[] key = note.encodeContentKey();
-    if (findRetractionId(note) != null) {
-      transaction.delete(MessageTables.RETRACTION, encodeSenderKey(note, note.messageId()));
-    }
-    keepOnlyReceipt(key);
+    keepOnlyReceipt(note.encodeContentKey());
   }
 
   void keepOnlyReceipt(byte[] key) {
@@ -102,6 +101,8 @@ final class InboxContents {
     if (request == null) {
       saveRequest(
           note, envelope, new RequestRow(note.messageId(), envelope.sentWallMillis(), List.of()));
+    } else if (isRetractedElsewhere(note, request.messageId(), rows)) {
+      replaceOriginal(request, note, envelope, index, rows);
     } else if (!note.isQuarantined() && request.repeatIndexes().isEmpty()) {
       InboxRow original = rows.findByIdentity(MessageTables.encodeKey(request.messageId()));
       if (original != null && original.entry().isQuarantinedByRestore()) {
@@ -114,32 +115,77 @@ final class InboxContents {
   }
 
   /**
-   * Makes the appended facility {@code note} the original of its request if it was sent before the
-   * present one. Members share deletions, so none may mark the first note as a repeat.
+   * Makes the facility note at {@code index} the original of its request if the present one was
+   * sent later, or to another destination. Members share deletions, so none may mark the only note
+   * that her colleagues have, or their first, as a repeat.
    */
-  void replaceLaterOriginal(InboxReplica note, long index, FacilityNotes facilityNotes) {
+  void chooseFacilityOriginal(long index, InboxRows rows) {
+    InboxReplica note = rows.requireRow(index).entry();
     NoteEnvelope envelope = note.isNote() ? findEnvelope(note.encodeContentKey()) : null;
     RequestRow request = envelope == null ? null : findRequest(note, envelope);
-    FacilityNotes.Note other = request == null ? null : facilityNotes.findNote(request.messageId());
-    StreamId stream = note.source().stream();
-    if (envelope == null
-        || request == null
-        || other == null
-        || other.header().stream().destination() != stream.destination()) {
+    if (envelope == null || request == null || request.messageId() == note.messageId()) {
       return;
     }
-    int comparison = SendOrder.of(stream, note.sequence()).compareTo(SendOrder.of(other.header()));
+    FacilityNotes.Note other = findFacilityNote(request.messageId(), rows);
+    StreamId stream = note.source().stream();
+    int comparison =
+        other == null || other.header().stream().destination() != stream.destination()
+            ? -1
+            : SendOrder.of(stream, note.sequence()).compareTo(SendOrder.of(other.header()));
     // A sender that was restored with its counter reuses sequences.
     if (comparison < 0
         || (comparison == 0 && request.isAfter(envelope.sentWallMillis(), note.messageId()))) {
-      List<Long> repeatIndexes = new ArrayList<>(request.repeatIndexes());
-      repeatIndexes.remove(Long.valueOf(index));
-      repeatIndexes.add(other.index());
-      saveRequest(
-          note,
-          envelope,
-          new RequestRow(note.messageId(), envelope.sentWallMillis(), repeatIndexes));
+      replaceOriginal(request, note, envelope, index, rows);
     }
+  }
+
+  /** The previous original of {@code request} stays unmarked. */
+  private void replaceOriginal(
+      RequestRow request, InboxReplica note, NoteEnvelope envelope, long index, InboxRows rows) {
+    List<Long> repeatIndexes = new ArrayList<>(request.repeatIndexes());
+    repeatIndexes.remove(Long.valueOf(index));
+    Long previousIndex = findIndex(request.messageId(), rows);
+    if (previousIndex != null) {
+      repeatIndexes.add(previousIndex);
+    }
+    saveRequest(
+        note, envelope, new RequestRow(note.messageId(), envelope.sentWallMillis(), repeatIndexes));
+  }
+
+  /** Scans the log if the note with {@code messageId} is personal and erased. */
+  private @Nullable Long findIndex(long messageId, InboxRows rows) {
+    FacilityNotes.Note facilityNote = findFacilityNote(messageId, rows);
+    if (facilityNote != null) {
+      return facilityNote.index();
+    }
+    InboxRow row = rows.findByIdentity(MessageTables.encodeKey(messageId));
+    for (long index = rows.getCount(); row == null && index > 0; index--) {
+      InboxRow candidate = rows.findRow(index);
+      if (candidate != null
+          && candidate.entry().isTombstone()
+          && candidate.entry().messageId() == messageId) {
+        row = candidate;
+      }
+    }
+    return row == null ? null : row.index();
+  }
+
+  /**
+   * Returns whether the sender of {@code note} has retracted the note with {@code otherId}, and
+   * that had another destination. Such a retraction does not cover {@code note}.
+   */
+  boolean isRetractedElsewhere(InboxReplica note, long otherId, InboxRows rows) {
+    if (transaction.get(MessageTables.RETRACTION, encodeSenderKey(note, otherId)) == null) {
+      return false;
+    }
+    FacilityNotes.Note other = findFacilityNote(otherId, rows);
+    return other == null
+        ? findFacilityNote(note.messageId(), rows) != null
+        : other.header().stream().destination() != note.source().stream().destination();
+  }
+
+  private FacilityNotes.@Nullable Note findFacilityNote(long messageId, InboxRows rows) {
+    return new FacilityNotes(transaction, rows).findNote(messageId);
   }
 
   /** Returns the row of the request that saved {@code note}, if it had an idempotency key. */

@@ -218,12 +218,28 @@ public final class InboxView {
         clocksAgree ? statedMillis : impliedMillis,
         statedMillis == NoteEnvelope.UNKNOWN_TIME ? null : statedMillis,
         delay.estimateMicros() > note.ttlSeconds() * Micros.SECOND,
-        request == null || original || isUnmarkedRepeat(request, note.messageId())
+        request == null
+                || original
+                || isUnmarkedRepeat(request, note.messageId())
+                || contents.isRetractedElsewhere(row.entry(), request.messageId(), rows)
             ? null
             : request.messageId(),
-        request != null && original ? request.repeatIndexes() : List.of(),
+        request != null && original ? listRepeatIndexes(row.entry(), request) : List.of(),
         contents.findRetractionId(row.entry()),
         retractsForeignNote(row, content) ? content.toReply() : content);
+  }
+
+  private List<Long> listRepeatIndexes(InboxReplica original, RequestRow request) {
+    List<Long> indexes = new ArrayList<>();
+    for (long index : request.repeatIndexes()) {
+      InboxRow row = rows.findRow(index);
+      if (row == null
+          || row.entry().note() == null
+          || !contents.isRetractedElsewhere(original, row.entry().messageId(), rows)) {
+        indexes.add(index);
+      }
+    }
+    return indexes;
   }
 
   /** A note that arrived unmarked stays so, since a person may have acted on it. */

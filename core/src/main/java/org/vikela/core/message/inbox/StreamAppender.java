@@ -160,11 +160,7 @@ final class StreamAppender {
   /** Records the facility note that is the last entry of the log. */
   private void recordFacilityNote(long messageId, NoteHeader header, byte[] receipt) {
     long index = log.getEntryCount();
-    if (!SendOrder.of(header).isAfter(facilityNotes.findLatest(header.stream()))) {
-      log.getContents()
-          .replaceLaterOriginal(
-              Objects.requireNonNull(log.exportEntry(index)), index, facilityNotes);
-    }
+    log.getContents().chooseFacilityOriginal(index, log.getRows());
     facilityNotes.addNote(messageId, header, receipt, index);
     facilityGaps.appendPassedGaps(header);
   }

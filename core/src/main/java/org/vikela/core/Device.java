@@ -14,6 +14,7 @@ import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.ProcessHistory;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.kernel.StaleStoreException;
 import org.vikela.core.kernel.Timers;
@@ -53,6 +54,7 @@ public final class Device {
   private final long firstIncarnation;
   private final FlashShortage flashShortage = new FlashShortage();
   private final CommitBackoff commitBackoff = new CommitBackoff();
+  private final ProcessHistory history = new ProcessHistory();
   private @Nullable Features features;
   private boolean essentialCommitPending;
 
@@ -263,7 +265,7 @@ public final class Device {
   }
 
   private Features loadFeatures(boolean evictsFiles) {
-    Kernel kernel = new Kernel(platform, settings, clock, firstIncarnation);
+    Kernel kernel = new Kernel(platform, settings, clock, firstIncarnation, history);
     kernel.submit(new RadioCommand.Reset());
     Features loaded = Features.load(kernel, identity, policies, commitBackoff);
     new DamageLog(kernel).recordLostRows();

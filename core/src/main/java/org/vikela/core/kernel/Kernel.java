@@ -38,6 +38,7 @@ public final class Kernel {
   private final Transaction transaction;
   private final SplittableRandom random;
   private final Epochs epochs;
+  private final ProcessHistory history;
   private final LastSavedNotes lastSavedNotes;
   private final List<Runnable> ageListeners = new ArrayList<>();
   private final List<Runnable> commitListeners = new ArrayList<>();
@@ -53,6 +54,12 @@ public final class Kernel {
   private boolean reloadRequested;
   private boolean flashRequested;
 
+  /** Creates the kernel of a device's first load. */
+  public Kernel(
+      Platform platform, DeviceSettings settings, DeviceClock clock, long firstIncarnation) {
+    this(platform, settings, clock, firstIncarnation, new ProcessHistory());
+  }
+
   /**
    * Compares the store with the commit counter, and takes a new incarnation if the store may be
    * old.
@@ -60,8 +67,13 @@ public final class Kernel {
    * @param firstIncarnation the incarnation of this handset if it has never fenced itself
    */
   public Kernel(
-      Platform platform, DeviceSettings settings, DeviceClock clock, long firstIncarnation) {
+      Platform platform,
+      DeviceSettings settings,
+      DeviceClock clock,
+      long firstIncarnation,
+      ProcessHistory history) {
     this.platform = platform;
+    this.history = history;
     this.settings = settings;
     this.clock = clock;
     committedAgeMicros = clock.getAgeMicros();
@@ -90,6 +102,7 @@ public final class Kernel {
             || fromReplacedHandset
             || transaction.getLostRows().hasUnknownRows();
     if (fencedAtBoot) {
+      history.clear();
       transaction.getLostRows().reportItem(DamagedItem.Kind.STORE, "", false);
     }
     commitNumber = Math.max(counter, header.commitNumber());
@@ -214,6 +227,10 @@ public final class Kernel {
   /** Returns the epoch of this load of the device's state. See {@link Epochs}. */
   public long getEpoch() {
     return epochs.getCurrent();
+  }
+
+  public ProcessHistory getHistory() {
+    return history;
   }
 
   public Epochs getEpochs() {
@@ -344,6 +361,7 @@ public final class Kernel {
     commitCount++;
     clock.getOutages().markSaved();
     committedEpoch = getEpoch();
+    history.addEpoch(committedEpoch);
     committedAgeMicros = clock.getAgeMicros();
     lastSavedNotes.stageRecord(commitNumber, batch.events());
     platform.counter().write(commitNumber);

@@ -154,14 +154,19 @@ public final class Copy implements RoutedNote {
         .add(clock.getAgeSince(stampMicros));
   }
 
-  /** Returns false if the copy was added since the last load, and its body has not been read. */
+  /**
+   * Returns false if the copy was added since the start or fence, and its body has not been read.
+   */
   public boolean mayHaveLeft() {
     return mayHaveLeft;
   }
 
-  /** Records that this body, or an earlier sealed form of its note, was read. */
-  public void markRead() {
+  void markRead() {
     mayHaveLeft = true;
+  }
+
+  void markUnread() {
+    mayHaveLeft = false;
   }
 
   /** Ages the copy by the outages that peers have proved. */

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.DeviceClock;
@@ -63,6 +64,11 @@ public final class CopyBuffer {
   private final PlaceholderStore placeholders;
   private final Deque<Copy> fencedCopies = new ArrayDeque<>();
   private final Timers.Timer rewriteTimer;
+  private final Set<Long> unreadIds;
+
+  /** The unread copies whose deletion a failed commit would undo. */
+  private final List<Long> deletedUnreadIds = new ArrayList<>();
+
   private int ownCount;
   private int placeholderCount;
   private int ownFragmentCount;
@@ -93,6 +99,10 @@ public final class CopyBuffer {
     stored.sort(SortedCopies::compareCopies);
     inheritance.restoreUrgency(stored);
     stored.forEach(this::index);
+    unreadIds = kernel.getHistory().getUnreadCopyIds();
+    unreadIds.removeIf(messageId -> copiesById.find(messageId) == null);
+    unreadIds.forEach(messageId -> Objects.requireNonNull(findCopy(messageId)).markUnread());
+    kernel.addCommitListener(this::forgetDeletedCopies);
     placeholders = new PlaceholderStore(transaction, sorted);
     rewriteTimer = kernel.getTimers().createTimer(this::rewriteFencedRows);
     Collections.reverse(stored);
@@ -218,8 +228,21 @@ public final class CopyBuffer {
   }
 
   public SealedNote readNote(Copy copy) {
-    copy.markRead();
+    markRead(copy);
     return decodeNote(copy);
+  }
+
+  /** Records that the body of {@code copy}, or an earlier sealed form of its note, was read. */
+  public void markRead(Copy copy) {
+    if (!copy.mayHaveLeft()) {
+      copy.markRead();
+      unreadIds.remove(copy.getMessageId());
+    }
+  }
+
+  private void forgetDeletedCopies() {
+    deletedUnreadIds.forEach(unreadIds::remove);
+    deletedUnreadIds.clear();
   }
 
   /** Unlike {@link #readNote}, this leaves {@link Copy#mayHaveLeft} unchanged. */
@@ -244,6 +267,9 @@ public final class CopyBuffer {
     }
     copy.applyProvenOutages(clock);
     index(copy);
+    if (isOwn(copy) && !copy.mayHaveLeft()) {
+      unreadIds.add(copy.getMessageId());
+    }
     placeholders.onCopyAddedOrDeleted(copy);
     transaction.put(MessageTables.SEALED_NOTE, encodeKey(copy), note.bytes());
     setTokenCount(copy, tokenCount, cause, peerIndex);
@@ -332,7 +358,7 @@ public final class CopyBuffer {
   /** Destroys one spare token of {@code ownCopy}, if it has any, for its copy in a note file. */
   public void spendExportToken(Copy ownCopy) {
     ownCopy.markExported();
-    ownCopy.markRead();
+    markRead(ownCopy);
     setTokenCount(
         ownCopy, Math.max(1, ownCopy.getTokenCount() - 1), Cause.DROPPED, CopyHeld.NO_PEER);
     if (!ownCopy.isFragment()) {
@@ -363,6 +389,9 @@ public final class CopyBuffer {
     sorted.remove(copy);
     placeholders.onCopyAddedOrDeleted(copy);
     copiesById.remove(copy.getMessageId());
+    if (isOwn(copy) && !copy.mayHaveLeft()) {
+      deletedUnreadIds.add(copy.getMessageId());
+    }
     updateTotals(copy, -1);
     copy.setTokenCount(0);
     byte[] key = encodeKey(copy);

@@ -53,15 +53,24 @@ public final class NoteCanceller {
 
   /**
    * Returns whether the note's first sealed form, and every fragment of it, was added since the
-   * last load and has not been read. An older note may have left on a branch that a restore has
-   * erased.
+   * start and has not been read. An older note may have left on a branch that a restore has erased.
    */
   public boolean hasNeverLeft(long messageId) {
     Copy copy = buffer.findCopy(messageId);
     return copy != null
         && buffer.isOwn(copy)
         && !copy.mayHaveLeft()
-        && !attachments.mayHaveLeft(copy);
+        && !attachments.mayHaveLeft(copy)
+        && canStateCancellation(copy);
+  }
+
+  /** Each failed commit starts an epoch, and a stream forgets its oldest ones. */
+  private boolean canStateCancellation(Copy copy) {
+    SentNote note = log.findByHash(copy.getHash());
+    return note != null
+        && (note.header().epoch() == kernel.getEpoch()
+            || OutboundStream.load(kernel.getTransaction(), copy.getDestination())
+                .containsEpochOf(note.header()));
   }
 
   /**
@@ -108,7 +117,7 @@ public final class NoteCanceller {
     int tokenCount = copy.getTokenCount();
     NoteHeader header =
         facilities.copyProofs(
-            buffer.readNote(copy).header(),
+            buffer.readHeader(copy),
             stream.addEarlierEpochs(
                 extendLifetime(note.header(), copy), note.getSavedMicros(), stampMicros -> 0));
     SealedNote placeholder =
@@ -167,7 +176,7 @@ public final class NoteCanceller {
         break;
       }
       facilities.restorePredecessor(
-          buffer.readNote(copy).header(),
+          buffer.readHeader(copy),
           stream.getNextSequence(note.header().stream().senderIncarnation()) - 1);
       pending.discardCopy(copy.getHash());
     }

@@ -184,15 +184,15 @@ final class NoteResealer {
       replaceCopy(note, sealed, previous.getTokenCount());
       // If the fence was a copy's, the original may show the previous form before its own fence.
       if (previous.mayHaveLeft()) {
-        Objects.requireNonNull(buffer.findCopy(sealed.getMessageId())).markRead();
+        buffer.markRead(Objects.requireNonNull(buffer.findCopy(sealed.getMessageId())));
       }
     }
     stream.save(transaction::put);
   }
 
   /**
-   * Returns, in send order, the notes of this epoch that never left this device or were saved after
-   * the reset. A note of an earlier epoch may have left on a branch that a restore has erased.
+   * Returns, in send order, the notes since the start that never left this device or were saved
+   * after the reset. An older note may have left on a branch that a restore has erased.
    */
   private Set<Long> listUnshownIds(Member destination) {
     Map<Long, Long> idsByIndex = new TreeMap<>();
@@ -200,7 +200,8 @@ final class NoteResealer {
       SentNote note = isForResetDestination(copy) ? log.findByHash(copy.getHash()) : null;
       if (note != null
           && isReaddressable(note)
-          && note.header().epoch() == kernel.getEpoch()
+          && (note.header().epoch() == kernel.getEpoch()
+              || kernel.getHistory().containsEpoch(note.header().epoch()))
           && (!copy.mayHaveLeft()
               || incarnations.wasFencedBefore(
                   destination.index(),

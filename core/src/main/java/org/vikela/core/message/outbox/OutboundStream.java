@@ -221,13 +221,24 @@ final class OutboundStream {
     }
   }
 
+  boolean containsEpochOf(NoteHeader header) {
+    return findSegmentIndex(header) >= 0;
+  }
+
   /**
-   * Returns whether the note with {@code header}, of this epoch, or a later one is not cancelled.
+   * Returns whether the note with {@code header}, or a later one of its stream, is not cancelled.
    */
   boolean hasUncancelledNoteFrom(NoteHeader header) {
-    return getLastNotes().source().equals(header.getSource())
-        && cancelled.skipCancelled(header.getSource(), header.sequence())
-            <= getLastNotes().lastSequence();
+    int index = findSegmentIndex(header);
+    return index >= 0
+        && segments.subList(index, segments.size()).stream()
+            .map(Segment::notes)
+            .filter(notes -> notes.source().stream().equals(header.stream()))
+            .anyMatch(
+                notes ->
+                    cancelled.skipCancelled(
+                            notes.source(), Math.max(header.sequence(), notes.firstSequence()))
+                        <= notes.lastSequence());
   }
 
   /** Removes the expiry of the cancelled note with {@code header} from the bounds. */

@@ -1,0 +1,32 @@
+package org.vikela.core.kernel;
+
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * What a device has done since its start or its latest fence. It is never stored, so a restore
+ * cannot falsify it, and it outlives the reload that follows a failed commit.
+ */
+public final class ProcessHistory {
+  private final Set<Long> epochs = new TreeSet<>();
+  private final Set<Long> unreadCopyIds = new TreeSet<>();
+
+  /** Returns whether a commit since the start or the latest fence had {@code epoch}. */
+  public boolean containsEpoch(long epoch) {
+    return epochs.contains(epoch);
+  }
+
+  /** Returns the mutable set of the ids of the own copies that were added and never read. */
+  public Set<Long> getUnreadCopyIds() {
+    return unreadCopyIds;
+  }
+
+  void addEpoch(long epoch) {
+    epochs.add(epoch);
+  }
+
+  void clear() {
+    epochs.clear();
+    unreadCopyIds.clear();
+  }
+}

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
@@ -43,23 +44,26 @@ public final class ReceivedAttachments {
   private final Membership membership;
   private final AttachmentStore store;
   private final BiPredicate<Integer, Long> isInInbox;
+  private final LongPredicate isDeletedOnlyLocally;
   private final ExpirySyncScheduler expirySyncs;
 
   /**
-   * {@code isInInbox} tests a sender's index and a message id. {@code syncRequester} gets the index
-   * of a facility whose members must sync.
+   * {@code isInInbox} tests a sender's index and a message id, and {@code isDeletedOnlyLocally} a
+   * message id. {@code syncRequester} gets the index of a facility whose members must sync.
    */
   public ReceivedAttachments(
       Kernel kernel,
       Membership membership,
       Attachments attachments,
       BiPredicate<Integer, Long> isInInbox,
+      LongPredicate isDeletedOnlyLocally,
       IntConsumer syncRequester) {
     this.kernel = kernel;
     transaction = kernel.getTransaction();
     clock = kernel.getClock();
     this.membership = membership;
     this.isInInbox = isInInbox;
+    this.isDeletedOnlyLocally = isDeletedOnlyLocally;
     store = attachments.getStore();
     expirySyncs = new ExpirySyncScheduler(kernel, membership, store, syncRequester);
   }
@@ -216,17 +220,24 @@ public final class ReceivedAttachments {
     return new AttachmentId(sender, reader.readLong(), reader.readByte());
   }
 
-  /** Returns whether the attachment with {@code id} is whole, or its note deleted. */
+  /** Returns whether the attachment with {@code id} is whole, or its note deleted for all. */
   public boolean isComplete(AttachmentId id) {
     AttachmentSet set = store.findSet(id.senderIndex(), id.messageId());
     Slot slot = set == null ? null : set.slots.get(id.position());
-    return slot == null ? set != null && set.erased && !set.sharedCopy : slot.isStored();
+    return slot == null
+        ? set != null && set.erased && !set.sharedCopy && !isDeletedOnlyLocally.test(id.messageId())
+        : slot.isStored();
   }
 
   /** Returns whether the attachment with {@code id} is whole, or was when its note was deleted. */
   public boolean wasWhole(AttachmentId id) {
     AttachmentSet set = store.findSet(id.senderIndex(), id.messageId());
     return set != null && set.wasWhole(id.position());
+  }
+
+  /** Returns whether this member counts as a holder of the whole attachment with {@code id}. */
+  public boolean isHolderOf(AttachmentId id) {
+    return wasWhole(id) && isComplete(id);
   }
 
   /** Records that another member has all of the attachment with {@code id}, to copy at any age. */

@@ -65,7 +65,8 @@ final class LocalDelivery {
     for (Copy copy : new ArrayList<>(undelivered)) {
       if (copy.getTokenCount() == 0
           || !intake.isForThisDevice(copy.getStream())
-          || relay.shared().entries().findDelivery(copy.getMessageId()) != null) {
+          || (relay.shared().entries().findDelivery(copy.getMessageId()) != null
+              && !relay.shared().entries().needsRepair(copy.getMessageId()))) {
         undelivered.remove(copy);
       } else if (deliveredBytes >= MAX_BYTES_PER_COMMIT) {
         timer.scheduleAfter(Micros.MILLISECOND);

@@ -65,6 +65,19 @@ public final class SharedEntries implements SharedItems {
     return note != null && summarizeItem(encodeKey(note.index())) != null;
   }
 
+  /**
+   * Returns whether the note with {@code messageId} is damaged, and another copy would repair it.
+   */
+  public boolean needsRepair(long messageId) {
+    FacilityNotes.Note note = notes.findNote(messageId);
+    return note != null && inbox.isContentLost(note.header());
+  }
+
+  /** Returns whether this member has deleted the note with {@code messageId} only for herself. */
+  public boolean isNoteDeletedOnlyLocally(long messageId) {
+    return isDeletedOnlyLocally(findNoteEntry(messageId));
+  }
+
   /** Also returns true for a tombstone, which has no age. */
   public boolean isPastHalfLifetime(long messageId) {
     InboxReplica entry = findNoteEntry(messageId);

@@ -91,7 +91,9 @@ public final class NoteIntake {
       return answerFragmentOffer(messageId, completions, secondReceiptConsumer);
     }
     relay.receipts().issueReceipt(delivery.header(), delivery.receipt());
-    if (delivery.replicated()) {
+    if (relay.shared().entries().needsRepair(messageId)) {
+      return createDirectReply(messageId, null);
+    } else if (delivery.replicated()) {
       secondReceiptConsumer.accept(
           relay.secondReceipts().issueReceipt(delivery.header(), delivery.receipt()));
     } else if (isSoleReceiptDue(delivery.header(), messageId)) {
@@ -373,6 +375,7 @@ public final class NoteIntake {
   /** A sole receipt also covers the attachments, whose own receipts may be from a lost disk. */
   private boolean isSoleReceiptDue(NoteHeader header, long messageId) {
     return needsSoleReceipt(header)
+        && relay.shared().entries().hasSharedNote(messageId)
         && !relay.attachments().lacksFragments(header.stream().sender(), messageId);
   }
 

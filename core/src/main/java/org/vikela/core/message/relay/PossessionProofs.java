@@ -238,7 +238,7 @@ public final class PossessionProofs implements Topic {
     }
     AttachmentId id =
         new AttachmentId(challenge.sender(), attachment.messageId(), attachment.position());
-    return fragments.wasWhole(id) && fragments.isComplete(id);
+    return fragments.isHolderOf(id);
   }
 
   private boolean joinsTwoMembers(PossessionChallenge challenge) {

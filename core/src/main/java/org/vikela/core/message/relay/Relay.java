@@ -60,9 +60,15 @@ public record Relay(
     SecondReceipts secondReceipts =
         new SecondReceipts(
             kernel, membership, incarnations, receipts, buffer, outbox.getFacilities(), changes);
+    SharedEntries entries = new SharedEntries(membership, inbox, secondReceipts::issueReceipt);
     ReceivedAttachments fragments =
         new ReceivedAttachments(
-            kernel, membership, attachments, inbox.getLog()::hasNote, changeLog::requestSync);
+            kernel,
+            membership,
+            attachments,
+            inbox.getLog()::hasNote,
+            entries::isNoteDeletedOnlyLocally,
+            changeLog::requestSync);
     InboxLog inboxLog = inbox.getLog();
     inboxLog.addAppendListener(
         note ->
@@ -79,7 +85,7 @@ public record Relay(
     FacilityItems shared =
         new FacilityItems(
             changeLog,
-            new SharedEntries(membership, inbox, secondReceipts::issueReceipt),
+            entries,
             new SharedReplies(
                 kernel, membership, inboxLog, outbox.getLog(), attachments, fragments, changeLog),
             sharedFragments);

@@ -46,7 +46,8 @@ final class SharedFragments implements SharedItems {
   /**
    * What a member states about one fragment.
    *
-   * @param complete whether it has the whole attachment, or had it when the note was deleted
+   * @param complete whether it has the whole attachment, or had it when the note was deleted for
+   *     all
    * @param recent whether the sender may still wait for a second receipt
    */
   private record Summary(boolean complete, boolean recent, byte[] fragmentKey, byte[] receipt) {
@@ -201,7 +202,7 @@ final class SharedFragments implements SharedItems {
   public byte[] summarizeItem(byte[] key) {
     byte[] fragmentKey = getFragmentKey(key);
     return new ByteWriter()
-        .writeBoolean(fragments.wasWhole(ReceivedAttachments.decodeKey(fragmentKey)))
+        .writeBoolean(fragments.isHolderOf(ReceivedAttachments.decodeKey(fragmentKey)))
         .writeBoolean(isRecent(fragmentKey))
         .writeRaw(key)
         .toByteArray();

@@ -13,4 +13,5 @@ later epoch has a successor. The epoch itself is not reused: peers may have seen
 **Cost.** About 64 bytes of heap for each unread own copy, and for each reload that commits. A note stops being
 cancellable once its stream has 256 later epochs.
 
-**Test.** `FailedCommitTest`.
+**Test.** `FailedCommitTest`. The burn checker matched a gap by the epoch in which its note was saved, which failed in
+seed 19. It now requires the epoch of the commit that sealed that form.

@@ -262,14 +262,14 @@ final class InboxChecker {
             .filter(
                 note ->
                     note.destination.equals(device)
-                        && note.sender.getIndex() == gap.sender().index()
-                        && note.epoch == gap.epoch())
+                        && note.sender.getIndex() == gap.sender().index())
             .filter(
                 note ->
                     note.forms.stream()
                         .anyMatch(
                             form ->
                                 form.destinationIncarnation() == gap.destinationIncarnation()
+                                    && form.epoch() == gap.epoch()
                                     && form.sequence() == gap.sequence()))
             .toList();
     world.assertTrue(missing.size() == 1, "a gap does not stand for one note", gap, missing);

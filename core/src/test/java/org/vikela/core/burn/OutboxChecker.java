@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.vikela.core.identity.Member;
+import org.vikela.core.kernel.CommitHeaders;
 import org.vikela.core.kernel.Fenced;
 import org.vikela.core.message.Messages;
 import org.vikela.core.message.api.NoteEvent;
@@ -51,6 +52,7 @@ final class OutboxChecker {
                 saved.messageId(),
                 saved.incarnation(),
                 saved.destinationIncarnation(),
+                note.epoch,
                 saved.sequence(),
                 world.disks.getHead(device)));
       } else if (event instanceof NoteEvent.NoteResealed resealed) {
@@ -61,6 +63,7 @@ final class OutboxChecker {
                 resealed.sealedId(),
                 forms.get(0).incarnation(),
                 resealed.destinationIncarnation(),
+                CommitHeaders.readEpoch(batch),
                 resealed.sequence(),
                 world.disks.getHead(device)));
         world.countEvent("note readdressed");

@@ -15,7 +15,12 @@ import org.vikela.core.testing.TestDevice;
 /** A note that an app tried to send, and what has been observed of it. */
 final class Submission {
   record SealedForm(
-      long sealedId, long incarnation, long destinationIncarnation, long sequence, Commit commit) {}
+      long sealedId,
+      long incarnation,
+      long destinationIncarnation,
+      long epoch,
+      long sequence,
+      Commit commit) {}
 
   final int serial;
   final TestDevice sender;

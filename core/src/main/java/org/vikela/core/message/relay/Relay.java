@@ -15,6 +15,7 @@ import org.vikela.core.message.cursor.CursorCache;
 import org.vikela.core.message.cursor.CursorPublisher;
 import org.vikela.core.message.facility.ChangeLog;
 import org.vikela.core.message.gossip.Topic;
+import org.vikela.core.message.inbox.AppendedNote;
 import org.vikela.core.message.inbox.Inbox;
 import org.vikela.core.message.inbox.InboxLog;
 import org.vikela.core.message.inbox.SharedEntries;
@@ -61,22 +62,16 @@ public record Relay(
         new SecondReceipts(
             kernel, membership, incarnations, receipts, buffer, outbox.getFacilities(), changes);
     SharedEntries entries = new SharedEntries(membership, inbox, secondReceipts::issueReceipt);
+    InboxLog inboxLog = inbox.getLog();
     ReceivedAttachments fragments =
         new ReceivedAttachments(
             kernel,
             membership,
             attachments,
-            inbox.getLog()::hasNote,
+            inboxLog::hasNote,
             entries::isNoteDeletedOnlyLocally,
             changeLog::requestSync);
-    InboxLog inboxLog = inbox.getLog();
-    inboxLog.addAppendListener(
-        note ->
-            fragments.linkNote(
-                note.stream(),
-                note.messageId(),
-                note.content().attachments(),
-                note.remainingMicros()));
+    inboxLog.addAppendListener(note -> linkAttachments(note, fragments));
     inboxLog.addDeletionListener(entry -> eraseNoteData(entry, selfIndex, outbox, attachments));
     CompletionReceipts completions =
         new CompletionReceipts(kernel, membership, receipts, outbox.getFacilities(), changes);
@@ -134,6 +129,11 @@ public record Relay(
       kernel.getTimers().createTimer(() -> applyLegacyFences(selfIndex)).scheduleAfter(0);
     }
     new Sweeper(kernel, this, cipher).start();
+  }
+
+  private static void linkAttachments(AppendedNote note, ReceivedAttachments fragments) {
+    fragments.linkNote(
+        note.stream(), note.messageId(), note.content().attachments(), note.remainingMicros());
   }
 
   private void requestAttachments() {

@@ -6,8 +6,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Replication;
+import org.vikela.core.message.buffer.Copy;
+import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestInbox;
 
 /** A sender and both members of a facility each have an uplink to a hub. */
 class FacilityUplinkTest extends FacilityFixture {
@@ -101,6 +104,26 @@ class FacilityUplinkTest extends FacilityFixture {
     runShift(dayNurse);
 
     assertThat(findReplication(worker, messageId)).isEqualTo(Replication.PENDING);
+  }
+
+  @Test
+  void localDeletionConfirmsNoNoteAndNoAttachment() {
+    connectToHub(worker);
+    long messageId =
+        TestAttachments.sendReferral(worker, CLINIC, TestAttachments.createPhoto("a.jpg", 40_000));
+    runShift(dayNurse);
+    addMember(newNurse);
+    removeMember(dayNurse, dayNurse);
+    new TestInbox(dayNurse).deleteEntry(1);
+    addMember(dayNurse);
+    removeMember(newNurse, worker, carrier, dayNurse, nightNurse);
+
+    connectToHub(dayNurse, nightNurse);
+    network.runFor(3 * Micros.HOUR);
+
+    assertThat(readEntries(nightNurse)).containsExactly("referral");
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.PENDING);
+    assertThat(CopyBuffer.readCopies(worker.getStore())).anyMatch(Copy::isFragment);
   }
 
   @Test

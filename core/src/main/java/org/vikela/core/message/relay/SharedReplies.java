@@ -77,7 +77,9 @@ public final class SharedReplies implements SharedItems {
   public void shareReply(OutboxEntry sent, NoteContent content) {
     long answeredId = Objects.requireNonNull(content.inReplyTo());
     ReplyCopy answered = rows.findReply(answeredId);
-    InboxEntry note = inbox.findEntryById(answered == null ? answeredId : answered.noteId());
+    InboxEntry note =
+        inbox.findEntryById(
+            answered == null || isReceivedFacilityNote(answered) ? answeredId : answered.noteId());
     if (note == null
         || !note.destination().isFacility()
         || note.destination().index() == sent.destination().index()
@@ -87,6 +89,15 @@ public final class SharedReplies implements SharedItems {
     ReplyCopy reply = ReplyCopy.signReply(membership, note, sent, content);
     saveReply(reply.withStoredMicros(clock.getAgeMicros()));
     shareFragments(reply, content);
+  }
+
+  /** Returns whether another member addressed {@code reply} to a second facility of this device. */
+  private boolean isReceivedFacilityNote(ReplyCopy reply) {
+    InboxEntry entry = inbox.findEntryById(reply.messageId());
+    return reply.sender() != membership.getSelf().index()
+        && (entry == null
+            ? inbox.isFacilityNoteErased(reply.messageId())
+            : entry.destination().isFacility());
   }
 
   /**
@@ -259,14 +270,19 @@ public final class SharedReplies implements SharedItems {
     }
   }
 
-  /** A member that deletes a reply to itself also drops the shared copy, which may arrive later. */
+  /**
+   * A member that deletes a reply from its inbox also drops the shared copy, which may arrive
+   * later. The sender of a reply to a second facility keeps it, for the members of the first.
+   */
   private void eraseLocalCopy(InboxEntry note) {
     long messageId = Objects.requireNonNull(note.messageId());
     ReplyCopy reply = rows.findReply(messageId);
+    int selfIndex = membership.getSelf().index();
+    boolean forFacility = note.destination().isFacility();
     boolean mayBeShared =
-        !membership.listFacilities(membership.getSelf().index()).isEmpty()
+        membership.listFacilities(selfIndex).size() > (forFacility ? 1 : 0)
             && (note.message() == null || note.message().content().inReplyTo() != null);
-    if (!note.destination().isFacility() && (reply != null || mayBeShared)) {
+    if (!(forFacility && note.sender().index() == selfIndex) && (reply != null || mayBeShared)) {
       rows.markDeletedFromInbox(messageId);
       if (reply != null) {
         rows.saveReply(reply.toSummary());

@@ -330,9 +330,11 @@ paths:
     delete:
       operationId: deleteInboxEntry
       summary: Erase a note and its attachments, on every member if it is a facility's. Its entry stays, as kind deleted.
+      description: Answers 409 with the code original_incomplete, entry_repaired or repair_pending if that would lose the only copy of an attachment, a repaired note, or a note that a forwarder lacks.
       parameters:
         - $ref: "#/components/parameters/Index"
         - $ref: "#/components/parameters/DeviceEpoch"
+        - {name: message_id, in: query, description: Answer 404 unless the entry has this message_id. Required for a damaged entry that was repaired under its index, schema: {type: string, pattern: "^[0-9a-fA-F]{16}$"}}
       responses:
         "204": {description: Erased}
         default: {$ref: "#/components/responses/Problem"}

@@ -135,6 +135,28 @@ class AssignmentTest {
   }
 
   @Test
+  void titleIsNotReceivedWithoutTheFilesThatItRequires() {
+    publishFile(otherPublisher, "video", 7, null, null);
+    TestFile media = publishFile(publisher, "media", 5, null, null);
+    TestFile form =
+        fixture.publishFile(
+            publisher,
+            fixture.createFile(100),
+            new PublishOptions(
+                "form", PublishOptions.NO_EXPIRY, 100, null, false, List.of("media")));
+    network.runSessions(publisher, otherPublisher);
+    requestFile(otherPublisher, form);
+    network.runSessions(publisher, otherPublisher);
+    callFiles(otherPublisher, files -> files.assignFile(form.id(), KISIAN));
+    assertThat(getState(otherPublisher, form).isWhole()).isTrue();
+    assertThat(getState(otherPublisher, media).isWhole()).isFalse();
+
+    assertThat(otherPublisher.read(services -> services.files().listAssignedItems()).stream())
+        .hasSize(2)
+        .noneMatch(item -> item.received());
+  }
+
+  @Test
   void concurrentAssignmentsAreMergedAndReviveNoWithdrawnTitle() {
     TestFile file = publishFile(publisher, "chart", 1, null, null);
     network.runSessions(publisher, otherPublisher);

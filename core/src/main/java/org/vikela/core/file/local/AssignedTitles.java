@@ -65,7 +65,8 @@ final class AssignedTitles {
                         title.getId(),
                         title.getMainListing().name(),
                         audiences.toAudience(villages),
-                        copies.isWhole(title),
+                        copies.isWhole(title)
+                            && catalog.listRequiredTitles(title).stream().allMatch(copies::isWhole),
                         false));
               }
             });

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * @param key the first 64 bits of {@code fileId}, or the alert's id; equal on all devices
  * @param fileId null for an alert
  * @param label the title's name or the alert's text
- * @param received whether this device has the whole version, or is an addressee of the alert
+ * @param received whether this device has the whole version and the files that it requires, or is
+ *     an addressee of the alert
  * @param opened whether the alert was opened on this device
  */
 public record AssignedItem(

@@ -51,6 +51,17 @@ public final class FormValidator {
     return FormNames.isFormName(name) ? FormNames.MAX_FORM_BYTES : 0;
   }
 
+  /** Returns whether an upload of {@code body} as {@code name} would be read as an XForm. */
+  public static boolean isForm(String name, InputStream body) throws IOException {
+    try {
+      return FormNames.isFormName(name)
+          && parseDefinition(name, Streams.readBytes(body, FormNames.MAX_FORM_BYTES + 1))
+              .isPresent();
+    } catch (HttpException e) {
+      return false;
+    }
+  }
+
   /** Validates {@code body} if it is an XForm or would replace one, and refuses it with 400. */
   public static Result validateUpload(
       DeviceAccess device, String name, @Nullable FileId replaces, InputStream body)

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,6 +27,7 @@ import org.vikela.node.client.DeviceClient;
 import org.vikela.runtime.driver.DaemonThreads;
 import org.vikela.runtime.http.Json;
 import org.vikela.runtime.http.Status;
+import org.vikela.runtime.odk.FormValidator;
 
 /**
  * Publishes the files of a directory that the catalog lacks. The catalog is the only record of
@@ -127,9 +130,9 @@ final class DirectoryPublisher {
       labels.put("course", source.course());
     }
     try {
-      // Only an upload extends a lifetime.
+      // Only an upload extends a lifetime or lists a content key.
       String outcome =
-          state.equals("saved") && !options.hasLifetime()
+          state.equals("saved") && !options.hasLifetime() && !lacksContentKey(source, sha256)
               ? updateLabels(entry, labels)
               : uploadSource(source, labels);
       return Json.createObject().put("outcome", outcome).put("sha256", sha256);
@@ -142,6 +145,18 @@ final class DirectoryPublisher {
               + (e.getStatus() == Status.INSUFFICIENT_STORAGE.getCode()
                   ? "; see 'vikela node --cache-bytes'"
                   : ""));
+    }
+  }
+
+  /** Returns whether {@code source} is a form that only release 0.3.0 has published. */
+  private boolean lacksContentKey(Source source, String sha256) throws IOException {
+    if (entriesByHash.getOrDefault(sha256, List.of()).stream()
+        .anyMatch(
+            entry -> entry.has("content_key") && Catalog.getNameKey(entry).equals(source.name()))) {
+      return false;
+    }
+    try (InputStream content = Files.newInputStream(source.path())) {
+      return FormValidator.isForm(source.name(), content);
     }
   }
 

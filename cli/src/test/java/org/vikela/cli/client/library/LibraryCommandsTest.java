@@ -23,12 +23,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.vikela.cli.VikelaCommand;
+import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.node.client.DeviceClient;
 import org.vikela.node.program.ProgramDirectory;
 import org.vikela.node.testing.TestFiles;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
+import org.vikela.runtime.driver.DeviceAccess;
 import org.vikela.runtime.http.Json;
 import org.vikela.runtime.lan.LanRadio;
 
@@ -413,6 +415,36 @@ class LibraryCommandsTest {
       assertThat(runCommand("clinic", "publish", directory, lifetime)).isZero();
       assertThat(output.toString()).contains("1 published");
     }
+  }
+
+  @Test
+  void directoryPublishListsTheContentKeyOfAFormOnce() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    String form =
+        """
+        <h:html xmlns="http://www.w3.org/2002/xforms" xmlns:h="http://www.w3.org/1999/xhtml">
+        <h:head><h:title>Referral</h:title><model><instance><data id="referral" version="1">
+        <dose/><meta><instanceID/></meta></data></instance></model></h:head>
+        <h:body><input ref="/data/dose"><label>Dose</label></input></h:body></h:html>""";
+    writeFile("referral.xml", form);
+    writeFile("doses.xml", "<doses/>");
+    clinic.publishFile("doses.xml", "<doses/>".getBytes(UTF_8));
+    byte[] content = form.getBytes(UTF_8);
+    // Release 0.3.0 listed no content key.
+    PublishOptions options =
+        new PublishOptions("referral.xml", PublishOptions.NO_EXPIRY, content.length, null);
+    DeviceAccess device = clinic.node().getEndpoint().device();
+    long uploadId = device.call(services -> services.files().beginPublish(options));
+    device.run(services -> services.files().appendPublish(uploadId, content));
+    String path =
+        "/v1/files/" + device.call(services -> services.files().finishPublish(uploadId)).id();
+
+    assertThat(runCommand("clinic", "publish", directory)).isZero();
+
+    assertThat(output.toString()).contains("1 published, 1 unchanged");
+    assertThat(clinic.callApi("GET", path).getField("content_key")).isNotEmpty();
+    assertThat(runCommand("clinic", "publish", directory)).isZero();
+    assertThat(output.toString()).contains("2 unchanged");
   }
 
   private void writeFile(String name, String text) throws IOException {

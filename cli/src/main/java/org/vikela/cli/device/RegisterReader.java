@@ -32,6 +32,8 @@ import org.vikela.scenario.io.CsvSchema;
  * Builds a {@link Register} from arguments and a spreadsheet, and reports all bad rows together.
  */
 final class RegisterReader {
+  private static final Pattern NUMBER = Pattern.compile("\\d+");
+
   static final String COLUMNS_HELP =
       "the columns device_id, name, village, facility and publisher (yes or no).";
 
@@ -130,13 +132,18 @@ final class RegisterReader {
   /** Throws an {@link IllegalArgumentException} with one line for each bad row, if there is any. */
   Register buildRegister() {
     if (mode == Mode.SYNC) {
+      List<String> newIds = deviceIds.stream().filter(id -> findPrevious(id).isEmpty()).toList();
+      Map<String, Pattern> patternsByNewNumber = new LinkedHashMap<>();
+      newIds.stream()
+          .filter(NUMBER.asMatchPredicate())
+          .forEach(id -> patternsByNewNumber.put(id, compileFormats(id)));
       Stream.concat(
               authority.listMembers().stream()
                   .filter(Member::isActiveDevice)
                   .map(member -> member.enrolment().deviceId()),
               invitedById.keySet().stream().filter(id -> authority.findMember(id) == null))
-          .filter(id -> id.matches("\\d+") && !deviceIds.contains(id))
-          .forEach(this::rejectReformattedId);
+          .filter(id -> !deviceIds.contains(id))
+          .forEach(id -> rejectReformattedId(id, newIds, patternsByNewNumber));
     }
     if (!errors.isEmpty()) {
       String heading =
@@ -148,23 +155,32 @@ final class RegisterReader {
   }
 
   /** A change of a cell's number format must not revoke its device and invite another. */
-  private void rejectReformattedId(String number) {
-    String digits = number.replaceFirst("^0+(?=.)", "");
-    Pattern formatted =
-        Pattern.compile(
-            "0*" + digits + "|(.*\\D)?0*" + String.join("\\D*", number.split("", number.length())));
-    deviceIds.stream()
-        .filter(id -> findPrevious(id).isEmpty() && formatted.matcher(id).matches())
+  private void rejectReformattedId(
+      String knownId, List<String> newIds, Map<String, Pattern> patternsByNewNumber) {
+    Stream.concat(
+            NUMBER.matcher(knownId).matches()
+                ? newIds.stream().filter(compileFormats(knownId).asMatchPredicate())
+                : Stream.empty(),
+            patternsByNewNumber.entrySet().stream()
+                .filter(entry -> entry.getValue().matcher(knownId).matches())
+                .map(Map.Entry::getKey))
         .findFirst()
         .ifPresent(
             id ->
                 errors.add(
-                    "device_id '%s' may be the device known as '%s'; write that id with no number format, or revoke or uninvite it first"
-                        .formatted(id, number)));
+                    "device_id '%s' may be the device known as '%s'; write that id as text, or revoke or uninvite it first"
+                        .formatted(id, knownId)));
+  }
+
+  /** Returns a pattern of the ids that a number format can make of {@code number}. */
+  private static Pattern compileFormats(String number) {
+    String digits = number.replaceFirst("^0+(?=.)", "");
+    String separated = String.join("\\D*", number.split("", number.length()));
+    return Pattern.compile("0*" + digits + "|(.*\\D)?0*" + separated + "\\D*");
   }
 
   private static String readSheet(Path workbook) {
-    Map<String, String> sheets = Workbooks.convertSheets(workbook);
+    Map<String, String> sheets = Workbooks.convertIdentifierSheets(workbook);
     sheets.values().removeIf(String::isBlank);
     for (Map.Entry<String, String> sheet : sheets.entrySet()) {
       if (sheets.size() == 1 || sheet.getKey().strip().equalsIgnoreCase("register")) {

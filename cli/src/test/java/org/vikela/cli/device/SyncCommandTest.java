@@ -361,6 +361,9 @@ class SyncCommandTest {
     "enroll, 7, CHW24-007",
     "invite, 7, 007",
     "enroll, 007, 7",
+    "enroll, CHW-7, 7",
+    "invite, 007K, 7",
+    "enroll, 7, 007K",
     "invite, 000, 0",
     "enroll, 0012, 012"
   })

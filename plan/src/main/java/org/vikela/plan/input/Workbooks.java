@@ -7,14 +7,12 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.zip.ZipFile;
 import org.dhatim.fastexcel.reader.Cell;
@@ -30,9 +28,6 @@ import org.vikela.scenario.ScenarioException;
 
 /** Converts the sheets of an XLSX file to CSV text, so that one parser reads both formats. */
 public final class Workbooks {
-  /** A digit placeholder or a literal of a number format. */
-  private static final Pattern FORMAT_TOKEN = Pattern.compile("[-0]|\"[^\"]*\"|\\\\.");
-
   /** The text of a formula with no stored result, which the parser rejects as a failed one. */
   private static final String UNCALCULATED_FORMULA = "#UNCALCULATED!";
 
@@ -40,6 +35,11 @@ public final class Workbooks {
 
   /** Returns the text of each sheet by name. Line n of a text is row n of its sheet. */
   public static Map<String, String> convertSheets(Path file) {
+    return convertSheets(file, NumberFormats::formatValue);
+  }
+
+  private static Map<String, String> convertSheets(
+      Path file, BiFunction<String, @Nullable String, String> numberFormatter) {
     Map<String, String> texts = new LinkedHashMap<>();
     try (ReadableWorkbook workbook =
         new ReadableWorkbook(file.toFile(), new ReadingOptions(hasStyles(file), false))) {
@@ -49,7 +49,8 @@ public final class Workbooks {
             convertRows(
                 sheet.read(),
                 MergedRanges.readRanges(file, sheet.getId()),
-                FormulaResults.readSheet(file, sheet.getId())));
+                FormulaResults.readSheet(file, sheet.getId()),
+                numberFormatter));
       }
     } catch (IOException | ExcelReaderException e) {
       throw new ScenarioException(
@@ -59,13 +60,21 @@ public final class Workbooks {
     return texts;
   }
 
+  /** As {@link #convertSheets(Path)}, for a workbook whose numbers are identifiers. */
+  public static Map<String, String> convertIdentifierSheets(Path file) {
+    return convertSheets(file, NumberFormats::formatIdentifier);
+  }
+
   private static String convertRows(
-      List<Row> rows, List<CellRangeAddress> mergedRanges, FormulaResults formulas)
+      List<Row> rows,
+      List<CellRangeAddress> mergedRanges,
+      FormulaResults formulas,
+      BiFunction<String, @Nullable String, String> numberFormatter)
       throws IOException {
     int columnCount =
         rows.stream()
                 .flatMap(Row::stream)
-                .filter(cell -> !formatCell(cell, formulas).isEmpty())
+                .filter(cell -> !formatCell(cell, formulas, numberFormatter).isEmpty())
                 .mapToInt(Cell::getColumnIndex)
                 .max()
                 .orElse(0)
@@ -74,7 +83,9 @@ public final class Workbooks {
     for (Row row : rows) {
       String[] cells = new String[columnCount];
       Arrays.setAll(
-          cells, column -> formatCell(row.getOptionalCell(column).orElse(null), formulas));
+          cells,
+          column ->
+              formatCell(row.getOptionalCell(column).orElse(null), formulas, numberFormatter));
       cellsByRow.put(row.getRowNum() - 1, cells);
     }
     mergedRanges.forEach(range -> fillRange(cellsByRow, range));
@@ -123,7 +134,10 @@ public final class Workbooks {
     }
   }
 
-  private static String formatCell(@Nullable Cell cell, FormulaResults formulas) {
+  private static String formatCell(
+      @Nullable Cell cell,
+      FormulaResults formulas,
+      BiFunction<String, @Nullable String, String> numberFormatter) {
     if (cell == null) {
       return "";
     }
@@ -134,31 +148,8 @@ public final class Workbooks {
       return UNCALCULATED_FORMULA;
     }
     return cell.getValue() instanceof BigDecimal number
-        ? formatNumber(number.stripTrailingZeros().toPlainString(), cell.getDataFormatString())
+        ? numberFormatter.apply(
+            number.stripTrailingZeros().toPlainString(), cell.getDataFormatString())
         : cell.getText().replaceAll("\\R", " ");
-  }
-
-  /** Applies a format that makes an identifier, such as {@code "CHW"000}, but none that rounds. */
-  private static String formatNumber(String digits, @Nullable String format) {
-    if (format == null
-        || !digits.matches("\\d+")
-        || !format.endsWith("0")
-        || !FORMAT_TOKEN.matcher(format).replaceAll("").isEmpty()) {
-      return digits;
-    }
-    List<String> tokens = FORMAT_TOKEN.matcher(format).results().map(MatchResult::group).toList();
-    int placeholderCount = Collections.frequency(tokens, "0");
-    String remaining = "0".repeat(Math.max(0, placeholderCount - digits.length())) + digits;
-    StringBuilder text = new StringBuilder();
-    for (String token : tokens) {
-      if (token.equals("0")) {
-        int length = remaining.length() - --placeholderCount;
-        text.append(remaining, 0, length);
-        remaining = remaining.substring(length);
-      } else {
-        text.append(token.replaceAll("^\\\\|\"", ""));
-      }
-    }
-    return text.toString();
   }
 }

@@ -94,10 +94,37 @@ class WorkbooksTest {
     "00\\-00, 107, 01-07",
     "0, 7.5, 7.5",
     "0&quot; km&quot;, 7, 7",
+    "&quot;$&quot;#, 7, 7",
     "0.00, 7, 7"
   })
   void identifierFormatIsApplied(String format, String value, String expected) throws IOException {
     assertThat(convertSheet(format, List.of(), value)).containsExactly(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "&quot;CHW-&quot;#, 7, CHW-7",
+    "&quot;CHW-&quot;General, 17, CHW-17",
+    "&quot;CHW&quot;#000, 7, CHW007",
+    "000&quot;K&quot;, 7, 007K",
+    "000_), 7, 007",
+    "000;@, 7, 007",
+    "[Red]##\\-00, 107, 1-07",
+    "General, 70, 70",
+    "@, 7, 7",
+    "0.00, 7, 7",
+    "yyyy\\-mm, 7, 7"
+  })
+  void identifierIsReadAsShown(String format, String value, String expected) throws IOException {
+    convertSheet(format, List.of(), value);
+
+    assertThat(
+            Workbooks.convertIdentifierSheets(directory.resolve("test.xlsx"))
+                .values()
+                .iterator()
+                .next()
+                .lines())
+        .containsExactly(expected);
   }
 
   /** Replaces the first sheet of the example workbook, whose numbers then have {@code format}. */

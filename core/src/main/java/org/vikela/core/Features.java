@@ -35,8 +35,6 @@ record Features(
   static Features load(
       Kernel kernel, Identity identity, PolicySet policies, CommitBackoff commitBackoff) {
     Membership membership = new Membership(identity, kernel);
-    kernel.recordRevocation(membership.getStoredRevocationVersion());
-    membership.setRevocationVersion(kernel.getRevocationVersion());
     if (kernel.isFencedAtBoot()) {
       membership.startRecovery();
     }

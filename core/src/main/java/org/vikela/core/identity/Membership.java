@@ -28,6 +28,7 @@ public final class Membership {
   private final RosterRecovery recovery;
   private final WithdrawalTimes withdrawalTimes;
   private final RosterBackup backup;
+  private final RevokedHandsets revokedHandsets;
   private final List<Consumer<Member>> listeners = new ArrayList<>();
   private final List<Consumer<Member>> revocationListeners = new ArrayList<>();
   private final List<Consumer<Member>> cutoffListeners = new ArrayList<>();
@@ -37,7 +38,6 @@ public final class Membership {
   private final FacilityKeyring keyring;
   private Member self;
   private GroupCipher groupCipher;
-  private int revocationVersion;
 
   public Membership(Identity identity, Kernel kernel) {
     Transaction transaction = kernel.getTransaction();
@@ -48,6 +48,7 @@ public final class Membership {
     roster = log.getRoster();
     backup = new RosterBackup(kernel, identity.keys(), log, withdrawalTimes);
     backup.reconcileEntries();
+    revokedHandsets = new RevokedHandsets(kernel, roster, log.getRevocationVersion());
     self = roster.findLatestEdit(self);
     keyring = new FacilityKeyring(roster, identity.keys(), self.index());
     recovery = new RosterRecovery(transaction);
@@ -322,13 +323,20 @@ public final class Membership {
     }
   }
 
-  /**
-   * Rejects {@code other} if one of its {@code entryCount} entries from {@code firstVersion}
-   * differs from this device's entry of that version, which {@link #importEntries} would keep.
-   */
+  /** Rejects {@code other} if one of {@code entryCount} entries differs from this device's. */
   public void requireSameEntries(RosterLog other, int firstVersion, int entryCount) {
-    requireSameProgram(other);
+    log.requireSameProgram(other);
     log.requireSameEntries(other, firstVersion, entryCount);
+  }
+
+  /** Imports {@code entry} and returns true if it is a revocation whose version has another. */
+  public boolean importForkedRevocation(RosterEntry entry, ClockStamp uploadStamp) {
+    boolean forked = entry.getMember().isDeviceRevocation() && log.hasOtherEntry(entry);
+    if (forked && log.isNewForkedRevocation(entry)) {
+      withdrawalTimes.recordImport(entry, uploadStamp);
+      saveForkedRevocation(entry);
+    }
+    return forked;
   }
 
   /**
@@ -341,7 +349,7 @@ public final class Membership {
 
   /** Imports a roster from a machine whose clocks read {@code uploadStamp}. */
   public boolean importEntries(RosterLog newer, int maxEntryCount, ClockStamp uploadStamp) {
-    requireSameProgram(newer);
+    log.requireSameProgram(newer);
     int lastVersion = Math.min(newer.getVersion(), getVersion() + maxEntryCount);
     for (int version = getVersion() + 1; version <= lastVersion; version++) {
       if (!log.hasEntry(version)) {
@@ -387,7 +395,9 @@ public final class Membership {
    * {@link #startRecovery} until a roster is imported, or received from another device than that.
    */
   public boolean isStandingKnown(int memberIndex) {
-    return !isProvedOutdated() && recovery.isStandingKnown(memberIndex);
+    return !isProvedOutdated()
+        && recovery.isStandingKnown(memberIndex)
+        && !revokedHandsets.isRevocationForgotten(memberIndex);
   }
 
   /** Returns whether a recovering peer may rely on this device's roster. */
@@ -402,24 +412,12 @@ public final class Membership {
     }
   }
 
-  /** Returns the version of the latest revocation that a wipe would erase, or 0. */
-  public int getStoredRevocationVersion() {
-    return log.getRevocationVersion();
-  }
-
-  /** Ends no recovery below {@code version}, at which this handset once knew a revocation. */
-  public void setRevocationVersion(int version) {
-    revocationVersion = version;
+  public RevokedHandsets getRevokedHandsets() {
+    return revokedHandsets;
   }
 
   private boolean isProvedOutdated() {
-    return isRecovering() && getVersion() < revocationVersion;
-  }
-
-  private void requireSameProgram(RosterLog other) {
-    if (!Arrays.equals(other.getProgramKeys().signingKey(), log.getProgramKeys().signingKey())) {
-      throw new RequestRejectedException(Reason.INVALID, "the roster belongs to another programme");
-    }
+    return isRecovering() && revokedHandsets.isRevocationMissingSinceLoad();
   }
 
   private boolean hasCutoff(Member entry) {
@@ -454,6 +452,7 @@ public final class Membership {
     Member handset =
         entry.revoked() ? findHandset(entry.index(), entry.getFirstIncarnation()) : null;
     if (handset != null && handset.revoked()) {
+      revokedHandsets.addHandset(handset);
       revocationListeners.forEach(listener -> listener.accept(handset));
     }
   }

@@ -1,5 +1,6 @@
 package org.vikela.core.identity;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -184,6 +185,18 @@ public final class StoredRosterLog implements RosterLog {
             .filter(stored -> stored > version);
   }
 
+  /** Returns whether the log has a different entry at the version of {@code entry}. */
+  boolean hasOtherEntry(RosterEntry entry) {
+    int entryVersion = entry.getMember().version();
+    return hasEntry(entryVersion) && !getEntry(entryVersion).isSameChange(entry);
+  }
+
+  void requireSameProgram(RosterLog other) {
+    if (!Arrays.equals(other.getProgramKeys().signingKey(), getProgramKeys().signingKey())) {
+      throw new RequestRejectedException(Reason.INVALID, "the roster belongs to another programme");
+    }
+  }
+
   void requireSameEntries(RosterLog other, int firstVersion, int entryCount) {
     int lastVersion = Math.min(other.getVersion(), firstVersion + entryCount - 1);
     for (int entryVersion = firstVersion; entryVersion <= lastVersion; entryVersion++) {
@@ -193,7 +206,7 @@ public final class StoredRosterLog implements RosterLog {
             Reason.CONFLICT,
             String.format(
                 Locale.ROOT,
-                "the rosters have forked, so nothing was imported: version %d is a change to '%s' in this roster, and another change, to '%s', on the device. "
+                "the rosters have forked: version %d is a change to '%s' in this roster, and another change, to '%s', on the device. "
                     + "Restore the roster.bin from which the device got its changes, and repeat yours there. "
                     + "If it is lost, restore an earlier one, and push its programme directory to get the device's changes; see 'Managing a programme' in docs/deployment.md",
                 entryVersion,

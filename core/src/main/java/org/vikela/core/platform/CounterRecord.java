@@ -19,7 +19,9 @@ public enum CounterRecord {
   /** The salt of the app's PIN, and its count of wrong guesses; at most 32 bytes. */
   PIN_FAILURES(4),
   /** The ids of the notes that the latest commit saved; at most 64 bytes. */
-  LAST_SAVED_NOTES(11);
+  LAST_SAVED_NOTES(11),
+  /** The latest revoked handsets; at most 40 bytes. */
+  REVOKED_HANDSETS(13);
 
   private final int tag;
 

@@ -95,7 +95,31 @@ class RosterPushTest {
   }
 
   @Test
-  void olderRosterIsAcceptedAndForkedOneIsRefusedWhole() throws IOException {
+  void revocationOfARefusedForkAppliesAndCanBeRepeated() throws IOException {
+    TestNode clinic = program.startNode("clinic");
+    Path rosterFile = ProgramDirectory.getRosterFile(program.getDirectory());
+    byte[] backup = Files.readAllBytes(rosterFile);
+    program.changeRoster(
+        authority -> authority.editMember(new Enrolment("amina", "Amina", "Kisian", false)),
+        clinic);
+    byte[] followed = Files.readAllBytes(rosterFile);
+    program.rollBackRoster(backup);
+    program.changeRoster(authority -> authority.revoke("juma"));
+
+    assertThatThrownBy(() -> program.changeRoster(authority -> authority.revoke("amina"), clinic))
+        .hasMessageContaining("but the revocation of juma, because");
+
+    assertThat(clinic.client().getJson("/v1/roster").path("devices"))
+        .filteredOn(entry -> entry.path("revoked").asBoolean())
+        .map(entry -> entry.path("device_id").asText())
+        .containsExactly("juma");
+    program.rollBackRoster(followed);
+    program.changeRoster(authority -> authority.revoke("juma"), clinic);
+    assertThat(clinic.client().getJson("/v1/roster").path("version").asInt()).isEqualTo(5);
+  }
+
+  @Test
+  void olderRosterIsAcceptedAndForkedOneIsRefused() throws IOException {
     TestNode clinic = program.startNode("clinic");
     Path rosterFile = ProgramDirectory.getRosterFile(program.getDirectory());
     byte[] backup = Files.readAllBytes(rosterFile);

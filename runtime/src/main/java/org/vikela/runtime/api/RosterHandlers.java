@@ -11,8 +11,10 @@ import java.util.Optional;
 import org.vikela.core.identity.ClockStamp;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Roster;
+import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.identity.RosterFile;
 import org.vikela.core.identity.RosterLog;
+import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.platform.Reading;
 import org.vikela.core.wire.MalformedDataException;
 import org.vikela.runtime.api.common.RosterJson;
@@ -59,13 +61,18 @@ final class RosterHandlers {
     ClockStamp uploadStamp = parseStamp(request.parseQuery());
     RosterLog roster = readRoster(request);
     DeviceAccess device = request.getDevice();
-    for (int version = 1; version <= roster.getVersion(); version += PAGE_ENTRY_COUNT) {
-      int firstVersion = version;
-      device.query(
-          services -> {
-            services.membership().requireSameEntries(roster, firstVersion, PAGE_ENTRY_COUNT);
-            return true;
-          });
+    try {
+      requireSameEntries(device, roster);
+    } catch (RequestRejectedException e) {
+      if (e.getReason() != RequestRejectedException.Reason.CONFLICT) {
+        throw e;
+      }
+      List<String> revokedIds = importForkedRevocations(device, roster, uploadStamp);
+      String outcome =
+          revokedIds.isEmpty()
+              ? "nothing was imported"
+              : "nothing was imported but the revocation of " + String.join(", ", revokedIds);
+      throw new RequestRejectedException(e.getReason(), outcome + ", because " + e.getMessage());
     }
     boolean complete = false;
     while (!complete) {
@@ -76,6 +83,35 @@ final class RosterHandlers {
     }
     int version = device.query(services -> services.membership().getVersion());
     return Response.fromJson(Status.OK, Json.createObject().put("version", version));
+  }
+
+  private static void requireSameEntries(DeviceAccess device, RosterLog roster) {
+    for (int version = 1; version <= roster.getVersion(); version += PAGE_ENTRY_COUNT) {
+      int firstVersion = version;
+      device.query(
+          services -> {
+            services.membership().requireSameEntries(roster, firstVersion, PAGE_ENTRY_COUNT);
+            return true;
+          });
+    }
+  }
+
+  /**
+   * Returns the revoked device ids. A revocation whose version the device lacks is skipped, since
+   * peers would store it as an entry of the device's branch.
+   */
+  private static List<String> importForkedRevocations(
+      DeviceAccess device, RosterLog fork, ClockStamp uploadStamp) {
+    List<String> deviceIds = new ArrayList<>();
+    for (int version = 1; version <= fork.getVersion(); version++) {
+      RosterEntry entry = fork.getEntry(version);
+      if (entry.getMember().revoked()
+          && device.call(
+              services -> services.membership().importForkedRevocation(entry, uploadStamp))) {
+        deviceIds.add(entry.getMember().enrolment().deviceId());
+      }
+    }
+    return deviceIds;
   }
 
   private static List<byte[]> readEntries(RosterLog log, long afterVersion) {

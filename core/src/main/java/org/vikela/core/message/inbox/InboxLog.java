@@ -292,9 +292,12 @@ public final class InboxLog {
 
   private boolean mayBeRevoked(StreamId stream) {
     SenderStatus status = view.getSenderStatus(stream);
-    boolean revocationForgotten = membership.getVersion() < kernel.getRevocationVersion();
     return status == SenderStatus.REVOKED
-        || (status == SenderStatus.UNVERIFIED && revocationForgotten);
+        || membership
+            .getRevokedHandsets()
+            .containsHandset(stream.sender(), stream.senderIncarnation())
+        || (status == SenderStatus.UNVERIFIED
+            && membership.getRevokedHandsets().isRevocationMissing());
   }
 
   /**

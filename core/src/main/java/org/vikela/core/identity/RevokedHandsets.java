@@ -1,0 +1,148 @@
+package org.vikela.core.identity;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.platform.CounterRecord;
+import org.vikela.core.wire.ByteReader;
+import org.vikela.core.wire.ByteWriter;
+
+/**
+ * Identifies the latest revoked handsets in the commit counter. A version does not identify a
+ * revocation, because a restored programme signs other entries under the versions that it lost.
+ */
+public final class RevokedHandsets {
+  private static final int MAX_RECORD_BYTES = 40;
+  private static final int FINGERPRINT_BYTES = 2;
+
+  /** {@code fingerprint} distinguishes the handsets that two branches enrol at one index. */
+  private record Handset(int index, int generation, long fingerprint) {}
+
+  private final Kernel kernel;
+  private final Roster roster;
+  private final int versionAtLoad;
+  private final List<Handset> handsets = new ArrayList<>();
+
+  /** The highest version of a revocation that {@link #handsets} omits, or 0. */
+  private int omittedVersion;
+
+  /** {@code storedVersion} is that of the store's latest revocation, which the counter may lack. */
+  RevokedHandsets(Kernel kernel, Roster roster, int storedVersion) {
+    this.kernel = kernel;
+    this.roster = roster;
+    ByteReader record = new ByteReader(kernel.readCounterRecord(CounterRecord.REVOKED_HANDSETS));
+    omittedVersion =
+        record.hasRemaining() ? (int) record.readVarint() : kernel.getRevocationVersion();
+    while (record.hasRemaining()) {
+      handsets.add(
+          new Handset(
+              (int) record.readVarint(),
+              (int) record.readVarint(),
+              record.readFixed(FINGERPRINT_BYTES)));
+    }
+    if (storedVersion > kernel.getRevocationVersion()) {
+      omittedVersion = Math.max(omittedVersion, storedVersion);
+      if (!handsets.isEmpty()) {
+        saveRecord();
+      }
+      kernel.recordRevocation(storedVersion);
+    }
+    versionAtLoad = kernel.getRevocationVersion();
+  }
+
+  /** Durably adds {@code member}, and evicts the oldest revocations that the roster has. */
+  void addHandset(Member member) {
+    Handset added = identifyHandset(member);
+    if (handsets.contains(added)) {
+      return;
+    }
+    handsets.add(added);
+    while (encodeRecord().length > MAX_RECORD_BYTES) {
+      Handset evicted =
+          Collections.min(handsets, Comparator.comparingInt(this::getWithdrawalVersion));
+      int version = getWithdrawalVersion(evicted);
+      omittedVersion =
+          Math.max(
+              omittedVersion,
+              version == Integer.MAX_VALUE ? kernel.getRevocationVersion() : version);
+      handsets.remove(evicted);
+    }
+    saveRecord();
+  }
+
+  /** Returns whether the counter lists the handset that had {@code incarnation} as revoked. */
+  public boolean containsHandset(int index, long incarnation) {
+    if (handsets.stream().noneMatch(listed -> listed.index() == index)) {
+      return false;
+    }
+    Member handset = roster.findHandset(index, Member.getGenerationOf(incarnation), entry -> true);
+    return handset != null && handsets.contains(identifyHandset(handset));
+  }
+
+  /** Returns whether only the counter has a revocation of the latest handset at {@code index}. */
+  boolean isRevocationForgotten(int index) {
+    Member latest = roster.findMember(index);
+    return latest != null
+        && !latest.revoked()
+        && containsHandset(index, latest.getFirstIncarnation());
+  }
+
+  /** As {@link #isRevocationMissing()}, up to the version that the counter had at this load. */
+  boolean isRevocationMissingSinceLoad() {
+    return isRevocationMissing(versionAtLoad);
+  }
+
+  /** Returns whether the roster may lack a revocation that this device has ever learned. */
+  public boolean isRevocationMissing() {
+    return isRevocationMissing(kernel.getRevocationVersion());
+  }
+
+  private boolean isRevocationMissing(int latestVersion) {
+    int version = roster.getVersion();
+    return version < latestVersion
+        && (version < omittedVersion
+            || handsets.stream().anyMatch(handset -> getWithdrawalVersion(handset) > version));
+  }
+
+  /**
+   * Returns 0 if another handset has the index and generation of {@code handset}, and {@link
+   * Integer#MAX_VALUE} if the roster has no withdrawal of it.
+   */
+  private int getWithdrawalVersion(Handset handset) {
+    Member entry = findEntry(handset);
+    if (entry != null && !identifyHandset(entry).equals(handset)) {
+      return 0;
+    }
+    RosterEntry withdrawal = roster.findFirstWithdrawal(handset.index(), handset.generation());
+    return withdrawal == null ? Integer.MAX_VALUE : withdrawal.getMember().version();
+  }
+
+  private @Nullable Member findEntry(Handset handset) {
+    return roster.findHandset(handset.index(), handset.generation(), entry -> true);
+  }
+
+  private Handset identifyHandset(Member member) {
+    ByteReader key = new ByteReader(roster.getLog().getKeys(member.version()).signingKey());
+    return new Handset(member.index(), member.generation(), key.readFixed(FINGERPRINT_BYTES));
+  }
+
+  private void saveRecord() {
+    byte[] record = encodeRecord();
+    if (!Arrays.equals(record, kernel.readCounterRecord(CounterRecord.REVOKED_HANDSETS))) {
+      kernel.writeCounterRecord(CounterRecord.REVOKED_HANDSETS, record);
+    }
+  }
+
+  private byte[] encodeRecord() {
+    ByteWriter record = new ByteWriter().writeVarint(omittedVersion);
+    for (Handset handset : handsets) {
+      record.writeVarint(handset.index()).writeVarint(handset.generation());
+      record.writeFixed(handset.fingerprint(), FINGERPRINT_BYTES);
+    }
+    return record.toByteArray();
+  }
+}

@@ -1,0 +1,141 @@
+package org.vikela.core.identity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.vikela.core.Services;
+import org.vikela.core.kernel.DeviceSettings;
+import org.vikela.core.message.api.InboxEntry;
+import org.vikela.core.platform.CounterRecord;
+import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.testing.ExpectedToFail;
+import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestAuthority;
+import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestInbox;
+import org.vikela.core.testing.TestNetwork;
+
+/** A programme and its node lose a revocation together, and the roster continues without it. */
+class LostRevocationTest {
+  private final TestNetwork network = new TestNetwork(15);
+  private final TestAuthority original = new TestAuthority(network);
+  private final TestAuthority restored = new TestAuthority(network);
+  private final TestDevice clinic = network.getDevice(0);
+  private final TestDevice stolen = network.getDevice(1);
+  private final TestDevice worker = network.getDevice(2);
+
+  @Test
+  void repeatedRevocationAtALowerVersionEndsTheRecovery() {
+    renameWorker(original);
+    original.revokeDevice(stolen, clinic);
+    wipeClinic();
+
+    restored.revokeDevice(stolen, clinic);
+
+    assertThat(clinic.read(Services::membership).isRecovering()).isFalse();
+    assertThat(deliverNote(worker)).isEqualTo(InboxEntry.Kind.MESSAGE);
+  }
+
+  @Test
+  void unrelatedChangeLeavesOnlyTheRevokedHandsetInQuarantine() {
+    original.revokeDevice(stolen, clinic);
+    wipeClinic();
+
+    renameWorker(restored);
+    restored.pushRoster(clinic);
+    clinic.boot();
+
+    assertThat(deliverNote(stolen)).isEqualTo(InboxEntry.Kind.QUARANTINED);
+    assertThat(deliverNote(worker)).isEqualTo(InboxEntry.Kind.MESSAGE);
+  }
+
+  @Test
+  void laterRevocationsDoNotEvictTheForgottenOne() {
+    original.revokeDevice(stolen, clinic);
+    wipeClinic();
+
+    revokeOtherDevices(restored);
+
+    assertThat(deliverNote(stolen)).isEqualTo(InboxEntry.Kind.QUARANTINED);
+    assertThat(CounterRecord.REVOKED_HANDSETS.readFrom(clinic.getCounter()))
+        .hasSizeLessThanOrEqualTo(40);
+  }
+
+  @Test
+  void evictedRevocationIsRequiredByItsVersion() {
+    original.revokeDevice(stolen, clinic);
+    revokeOtherDevices(original);
+    wipeClinic();
+
+    restored.pushRoster(clinic);
+
+    assertThat(deliverNote(stolen)).isEqualTo(InboxEntry.Kind.QUARANTINED);
+  }
+
+  @Test
+  void revocationInACounterOfAnEarlierReleaseIsRequiredByItsVersion() {
+    renameWorker(original);
+    original.revokeDevice(stolen, clinic);
+    CounterRecord.REVOKED_HANDSETS.writeTo(clinic.getCounter(), new byte[0]);
+    wipeClinic();
+
+    restored.revokeDevice(network.getDevice(3), clinic);
+
+    assertThat(deliverNote(stolen)).isEqualTo(InboxEntry.Kind.QUARANTINED);
+  }
+
+  @Test
+  void anotherHandsetAtTheRevokedIndexIsNotQuarantined() {
+    Enrolment enrolment = TestNetwork.createEnrolment(15);
+    original.getAuthority().enroll(enrolment, new PrivateKeys(new byte[32]).getPublicKeys());
+    original.getAuthority().revoke(enrolment.deviceId());
+    original.pushRoster(clinic);
+    wipeClinic();
+
+    TestDevice newcomer = restored.enrollDevice(DeviceSettings.DEFAULT);
+    newcomer.boot();
+    restored.pushRoster(clinic);
+
+    assertThat(deliverNote(newcomer)).isEqualTo(InboxEntry.Kind.MESSAGE);
+  }
+
+  @Test
+  @ExpectedToFail(message = "the note of the unidentified handset")
+  void unrelatedChangeLeavesAnUnidentifiedHandsetInQuarantine() {
+    original.revokeDevice(stolen, clinic);
+    CounterRecord.REVOKED_HANDSETS.writeTo(clinic.getCounter(), new byte[0]);
+    wipeClinic();
+
+    renameWorker(restored);
+    restored.pushRoster(clinic);
+
+    assertThat(deliverNote(stolen))
+        .as("the note of the unidentified handset")
+        .isEqualTo(InboxEntry.Kind.QUARANTINED);
+  }
+
+  private void renameWorker(TestAuthority authority) {
+    authority
+        .getAuthority()
+        .editMember(new Enrolment(worker.getDeviceId(), "Renamed", "village-0", true));
+  }
+
+  private void revokeOtherDevices(TestAuthority authority) {
+    for (int index = 3; index < 15; index++) {
+      authority.revokeDevice(network.getDevice(index), clinic);
+    }
+  }
+
+  private void wipeClinic() {
+    clinic.getCounter().getRosterRecords().clear();
+    clinic.restoreDisk(new MemoryStore());
+    clinic.boot();
+  }
+
+  private InboxEntry.Kind deliverNote(TestDevice sender) {
+    int entryCount = new TestInbox(clinic).listKinds().size();
+    TestApp.sendNote(sender, clinic, "referral");
+    network.runSessions(sender, clinic);
+    return new TestInbox(clinic).listKinds().get(entryCount);
+  }
+}

@@ -6,6 +6,7 @@
 other device has them, and one may be a revocation.
 
 **Fix.** A `push` of the restored programme [gets the node's later entries](restore-on-another-machine-reuses-index.md),
-and the error says so.
+and the error says so. A tester found that a later check refused that `push`, because the node was restored. The check
+now exempts a node that is ahead of a roster which the copy continues.
 
-**Test.** `RosterCopyTest.pushAfterARefusedForkTakesTheDevicesBranch`.
+**Test.** `RosterCopyTest.pushAfterARefusedForkTakesTheDevicesBranch` and `restoredDeviceResolvesAForkThatItRefused`.

@@ -4,9 +4,10 @@
 
 **Cause.** `push` ignored a `RosterCopy` that continued the roster.
 
-**Fix.** It fails if the device lacks the copy's entries afterwards. A recovering device gets no such roster at all.
+**Fix.** It fails if the device lacks the copy's entries afterwards. A recovering device gets such a roster only if it is ahead of it.
+A tester found that the first fix skipped read-only directories, which are now compared too.
 The path of a programme's `roster.bin` counts as its directory.
 
 **Cost.** Pushing a backup can now fail.
 
-**Test.** `RosterCopyTest.pushOfARosterThatLacksASignedRevocationFails`.
+**Test.** `RosterCopyTest.pushOfARosterThatLacksASignedRevocationFails` and `pushOfAReadOnlyBackupThatLacksARevocationFails`.

@@ -7,7 +7,7 @@
 
 **Fix.** `roster.stamp` has the inode number, change time and size of the last saved `roster.bin`, which no restore keeps.
 With neither a copy nor a matching stamp, changes are refused until a `push`. That takes the device's later entries from
-`GET /v1/roster/entries`, verifies them, and advances the group key once for each withdrawal among them. A device that is
+`GET /v1/roster/entries`, verifies them, and [advances the group key](pushed-backup-stops-key-rotation.md). A device that is
 itself recovering from a restore confirms nothing. A backup whose later entries the copy has is not rewritten.
 
 **Still open.** If the device lacks a lost change too, neither has a trace of it, so they are indistinguishable from a plain
@@ -16,4 +16,5 @@ Devices still mishandle the fork that follows. Random indexes would avoid the re
 
 **Cost.** A move to another laptop needs one `push`, or one file copied. One more small write for each change.
 
-**Test.** `RosterCopyTest.programRestoredOnAnotherMachineReusesNoIndex`. `pushToAnOutdatedDeviceReusesNoIndex` is expected to fail.
+**Test.** `RosterCopyTest.programRestoredOnAnotherMachineReusesNoIndex`. `pushToAnOutdatedDeviceReusesNoIndex` and
+`undetectedRestoreRevertsNoRevocation` are expected to fail.

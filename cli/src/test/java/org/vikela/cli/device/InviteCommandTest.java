@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -115,8 +116,46 @@ class InviteCommandTest {
     Files.write(file, backup);
 
     assertThat(readInvitations())
+        .filteredOn(
+            invitation ->
+                revokes || invitation.getState(null, Instant.now()) != Invitation.State.EXPIRED)
         .map(invitation -> invitation.enrolment().deviceId())
         .containsExactly("grace", "joy");
+  }
+
+  @Test
+  void renewalAfterARestoreKeepsTheDetailsOfAReplacedCode() throws IOException {
+    Path file = directory.resolve("invitations.json");
+    byte[] backup = Files.readAllBytes(file);
+    String replacedSymbols = readInvitations().get(1).symbols();
+    assertThat(runProgram("invite", "joy", "--name", "Joy Otieno")).isZero();
+    syncFacility("lab");
+    Invitation expected = readInvitations().get(1);
+    Files.write(file, backup);
+
+    assertThat(runProgram("uninvite", "grace")).isZero();
+    assertThat(readInvitations().get(0).getState(null, Instant.now()))
+        .isEqualTo(Invitation.State.EXPIRED);
+    assertThat(runProgram("invite", "joy", "--days", "30")).isZero();
+
+    Invitation renewed = readInvitations().get(0);
+    assertThat(renewed.symbols()).isNotEqualTo(replacedSymbols);
+    assertThat(renewed.enrolment()).isEqualTo(expected.enrolment());
+    assertThat(renewed.facilities()).isNotEmpty().isEqualTo(expected.facilities());
+  }
+
+  @Test
+  void correctionThatThisMachineDidNotRecordStays() throws IOException {
+    syncFacility("");
+    syncFacility("lab");
+    Path file =
+        Path.of(new RosterCopy(directory).getFile().toString().replaceFirst("bin$", "corrected"));
+    byte[] corrections = Files.readAllBytes(file);
+    syncFacility("");
+
+    Files.write(file, corrections);
+
+    assertThat(readInvitations().get(1).facilities()).isEmpty();
   }
 
   @Test
@@ -261,6 +300,11 @@ class InviteCommandTest {
     assertThat(listFacilityVillages()).containsExactly("Luanda", "Luanda", "Luanda");
     assertThat(runProgram("invite", "grace", "mary")).isZero();
     assertThat(listFacilityVillages()).containsExactly("Luanda", "Luanda", "Luanda");
+  }
+
+  private void syncFacility(String facilityId) throws IOException {
+    String register = "device_id,facility\njoy," + facilityId + "\n";
+    assertThat(runProgram("sync", "--apply", "--csv", writeRegister(register))).isZero();
   }
 
   private void inviteExpiredWorker(String village) throws IOException {

@@ -29,6 +29,7 @@ public final class ProgramAuthority {
   private long bootId = Reading.UNKNOWN_BOOT_ID;
   private LongSupplier monotonicClock = () -> 0;
   private int lastWithdrawalVersion;
+  private int withdrawalCount;
 
   /** Starts an empty roster. */
   public ProgramAuthority(PrivateKeys programKeys) {
@@ -227,18 +228,13 @@ public final class ProgramAuthority {
    */
   public byte[] encodeRoster() {
     if (isGroupKeyOutdated()) {
-      advanceGroupKey(1);
+      advanceGroupKey();
     }
     return RosterFile.encode(entries, groupKey, programKeys);
   }
 
-  /**
-   * Appends {@code signedEntries}, which a restored roster has lost. The group key advances by one
-   * generation for each withdrawal that it does not exclude, so it is at least as new as a lost
-   * key.
-   */
+  /** Appends {@code signedEntries}, which a restored roster has lost. */
   public void appendSignedEntries(List<RosterEntry> signedEntries) {
-    int withdrawalCount = isGroupKeyOutdated() ? 1 : 0;
     for (RosterEntry entry : signedEntries) {
       int version = entries.size() + 1;
       if (entry.getMember().version() != version
@@ -252,11 +248,7 @@ public final class ProgramAuthority {
                 + " is from another branch of the roster, so none of its entries was added");
       }
       appendEntry(entry);
-      if (lastWithdrawalVersion == version) {
-        withdrawalCount++;
-      }
     }
-    advanceGroupKey(withdrawalCount);
   }
 
   /** Returns whether {@code member} has the index of its id, or the next index for a new id. */
@@ -270,9 +262,14 @@ public final class ProgramAuthority {
     return lastWithdrawalVersion > (groupKey == null ? 0 : groupKey.getRosterVersion());
   }
 
-  private void advanceGroupKey(int generationCount) {
+  /**
+   * The generation is the number of withdrawals. It thus exceeds that of every key that another
+   * copy of the programme has signed for fewer of them.
+   */
+  private void advanceGroupKey() {
     int generation = groupKey == null ? 0 : groupKey.getGeneration();
-    int nextGeneration = Math.min(generation + generationCount, GroupKey.MAX_GENERATION);
+    int nextGeneration =
+        Math.min(Math.max(generation + 1, withdrawalCount), GroupKey.MAX_GENERATION);
     if (nextGeneration > generation) {
       groupKey = GroupKey.sign(nextGeneration, lastWithdrawalVersion, programKeys);
     }
@@ -399,6 +396,7 @@ public final class ProgramAuthority {
         new Village(member.villageIndex(), enrolment.village()));
     if (previous != null && member.withdrawsHandset(previous)) {
       lastWithdrawalVersion = member.version();
+      withdrawalCount++;
     }
   }
 

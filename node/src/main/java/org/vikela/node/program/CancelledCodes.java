@@ -7,9 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,15 +25,14 @@ import org.vikela.runtime.store.DurableFiles;
 record CancelledCodes(Path programDirectory) {
   private static final Logger LOG = LoggerFactory.getLogger(CancelledCodes.class);
 
-  List<Invitation> omitCancelled(List<Invitation> invitations) {
+  /** Returns a predicate that accepts the cancelled and replaced invitations. */
+  Predicate<Invitation> readFilter() {
     try {
       Set<String> digests = readDigests();
-      return invitations.stream()
-          .filter(invitation -> !digests.contains(computeDigest(invitation)))
-          .toList();
+      return invitation -> digests.contains(computeDigest(invitation));
     } catch (IOException e) {
       logFailure("read", e);
-      return invitations;
+      return invitation -> false;
     }
   }
 

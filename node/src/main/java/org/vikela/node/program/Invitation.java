@@ -19,6 +19,8 @@ import org.vikela.runtime.enrol.EnrolmentCode;
  * @param predecessorRevoked whether the handset to replace was revoked before the invitation
  * @param facilities the facilities to join, each of which is created if it does not exist
  * @param used whether it has enrolled a device, which a restored roster may lack
+ * @param revision increases with each saved change, see {@link InvitationCorrections}; 0 if
+ *     unchanged
  */
 public record Invitation(
     String symbols,
@@ -27,7 +29,8 @@ public record Invitation(
     boolean predecessorRevoked,
     List<Enrolment> facilities,
     long expiryEpochSeconds,
-    boolean used) {
+    boolean used,
+    long revision) {
   /** Whether an invitation can enrol a new key, and if not, why. */
   public enum State {
     OPEN,
@@ -59,7 +62,8 @@ public record Invitation(
         predecessorRevoked,
         facilities,
         expiryEpochSeconds,
-        used);
+        used,
+        revision);
   }
 
   Invitation withDetails(Enrolment newEnrolment, List<Enrolment> newFacilities) {
@@ -70,7 +74,20 @@ public record Invitation(
         predecessorRevoked,
         newFacilities,
         expiryEpochSeconds,
-        used);
+        used,
+        revision);
+  }
+
+  Invitation withRevision(long newRevision) {
+    return new Invitation(
+        symbols,
+        enrolment,
+        generation,
+        predecessorRevoked,
+        facilities,
+        expiryEpochSeconds,
+        used,
+        newRevision);
   }
 
   Invitation retainFacilities(Predicate<String> facilityIdFilter) {
@@ -84,12 +101,19 @@ public record Invitation(
   /** Returns this invitation as if it preceded its id's revocation, which then ends it. */
   Invitation markRevoked() {
     return new Invitation(
-        symbols, enrolment, generation, false, facilities, expiryEpochSeconds, used);
+        symbols, enrolment, generation, false, facilities, expiryEpochSeconds, used, revision);
   }
 
   Invitation markUsed() {
     return new Invitation(
-        symbols, enrolment, generation, predecessorRevoked, facilities, expiryEpochSeconds, true);
+        symbols,
+        enrolment,
+        generation,
+        predecessorRevoked,
+        facilities,
+        expiryEpochSeconds,
+        true,
+        revision);
   }
 
   void signEntries(ProgramAuthority authority, PublicKeys keys) {

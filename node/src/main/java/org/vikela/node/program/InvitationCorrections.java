@@ -4,11 +4,13 @@ import com.fasterxml.jackson.core.type.TypeReference;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.vikela.core.identity.Enrolment;
@@ -17,51 +19,100 @@ import org.vikela.runtime.http.Json;
 import org.vikela.runtime.store.DurableFiles;
 
 /**
- * The successive details of each code that this user has corrected, beside the {@link RosterCopy},
- * so that a restore of {@code programDirectory} reverts none. A file that cannot be read or written
- * fails no operation.
+ * The latest details of each invitation that this user has corrected, beside the {@link
+ * RosterCopy}, so that a restore of {@code programDirectory} reverts none. A file that cannot be
+ * read or written fails no operation.
  */
 record InvitationCorrections(Path programDirectory) {
   private static final Logger LOG = LoggerFactory.getLogger(InvitationCorrections.class);
 
-  /** The part of an {@link Invitation} that can change while its code stays. */
-  record Details(Enrolment enrolment, List<Enrolment> facilities, long expiryEpochSeconds) {
-    static Details of(Invitation invitation) {
-      return new Details(
-          invitation.enrolment(), invitation.facilities(), invitation.expiryEpochSeconds());
+  /**
+   * The details of {@link Invitation#revision}.
+   *
+   * @param digests the invitation's codes, of which all but the last were replaced
+   */
+  record Correction(
+      List<String> digests,
+      long revision,
+      Enrolment enrolment,
+      List<Enrolment> facilities,
+      long expiryEpochSeconds) {}
+
+  /**
+   * Gives each changed invitation of {@code edited} a higher revision than it has in {@code
+   * previous}. It is at least the Unix time in milliseconds, so that it also exceeds the revisions
+   * that a restore has lost.
+   */
+  static List<Invitation> assignRevisions(
+      List<Invitation> previous, List<Invitation> edited, Clock clock) {
+    Map<String, Invitation> previousById = indexById(previous);
+    List<Invitation> revised = new ArrayList<>();
+    for (Invitation invitation : edited) {
+      Invitation former = previousById.getOrDefault(invitation.enrolment().deviceId(), invitation);
+      revised.add(
+          invitation.withRevision(former.revision()).equals(former)
+              ? former
+              : invitation.withRevision(Math.max(former.revision() + 1, clock.millis())));
     }
+    return revised;
   }
 
-  /** Details that a code's history lacks were saved by another user or machine, and so stay. */
-  List<Invitation> applyCorrections(List<Invitation> invitations) {
-    Map<String, List<Details>> histories = readHistories();
-    return histories.isEmpty()
-        ? invitations
-        : invitations.stream().map(invitation -> correctInvitation(invitation, histories)).toList();
+  /**
+   * Applies the corrections of later revisions, and omits the invitations that {@code isCancelled}
+   * accepts. One whose code was replaced is expired instead, so that a renewal keeps its details.
+   */
+  List<Invitation> applyCorrections(List<Invitation> stored, Predicate<Invitation> isCancelled) {
+    Map<String, Correction> corrections = readCorrections();
+    List<Invitation> corrected = new ArrayList<>();
+    for (Invitation invitation : stored) {
+      Correction correction = corrections.get(invitation.enrolment().deviceId());
+      int codeIndex =
+          correction == null
+              ? -1
+              : correction.digests().indexOf(CancelledCodes.computeDigest(invitation));
+      boolean replaced =
+          correction != null && codeIndex >= 0 && codeIndex < correction.digests().size() - 1;
+      if (replaced || !isCancelled.test(invitation)) {
+        corrected.add(
+            correction == null || codeIndex < 0
+                ? invitation
+                : correctInvitation(invitation, correction, replaced));
+      }
+    }
+    return corrected;
   }
 
-  void recordCorrections(Collection<Invitation> previous, Collection<Invitation> saved) {
-    Map<String, Details> previousBySymbols = new HashMap<>();
-    previous.forEach(
-        invitation -> previousBySymbols.put(invitation.symbols(), Details.of(invitation)));
-    Map<String, List<Details>> histories = readHistories();
-    boolean changed = false;
-    for (Invitation invitation : saved) {
-      Details latest = Details.of(invitation);
-      Details former = previousBySymbols.getOrDefault(invitation.symbols(), latest);
-      if (!former.equals(latest)) {
-        List<Details> history =
-            histories.computeIfAbsent(
-                CancelledCodes.computeDigest(invitation), digest -> new ArrayList<>());
-        history.removeAll(List.of(former, latest));
-        history.addAll(List.of(former, latest));
-        changed = true;
+  void recordCorrections(List<Invitation> previous, List<Invitation> saved) {
+    Map<String, Invitation> savedById = indexById(saved);
+    Map<String, Correction> stored = readCorrections();
+    Map<String, Correction> corrections = new HashMap<>(stored);
+    for (Invitation former : previous) {
+      String deviceId = former.enrolment().deviceId();
+      Invitation latest = savedById.get(deviceId);
+      if (latest == null
+          || latest.generation() != former.generation()
+          || latest.predecessorRevoked() != former.predecessorRevoked()) {
+        corrections.remove(deviceId);
+      } else if (latest.revision() > former.revision()) {
+        Correction earlier = stored.get(deviceId);
+        corrections.put(
+            deviceId,
+            new Correction(
+                Stream.concat(
+                        earlier == null ? Stream.empty() : earlier.digests().stream(),
+                        Stream.of(former, latest).map(CancelledCodes::computeDigest))
+                    .distinct()
+                    .toList(),
+                latest.revision(),
+                latest.enrolment(),
+                latest.facilities(),
+                latest.expiryEpochSeconds()));
       }
     }
     try {
-      if (changed) {
+      if (!corrections.equals(stored)) {
         DurableFiles.createDirectories(DurableFiles.getParent(getFile()));
-        DurableFiles.writeAtomically(getFile(), Json.MAPPER.writeValueAsBytes(histories));
+        DurableFiles.writeAtomically(getFile(), Json.MAPPER.writeValueAsBytes(corrections));
       }
     } catch (IOException e) {
       logFailure("write", e);
@@ -69,33 +120,38 @@ record InvitationCorrections(Path programDirectory) {
   }
 
   private static Invitation correctInvitation(
-      Invitation invitation, Map<String, List<Details>> histories) {
-    List<Details> history =
-        histories.getOrDefault(CancelledCodes.computeDigest(invitation), List.of());
-    if (!history.contains(Details.of(invitation))) {
-      return invitation;
-    }
-    Details latest = history.get(history.size() - 1);
+      Invitation invitation, Correction correction, boolean replaced) {
+    boolean outdated = invitation.revision() < correction.revision();
+    long expiryEpochSeconds =
+        outdated ? correction.expiryEpochSeconds() : invitation.expiryEpochSeconds();
     return new Invitation(
         invitation.symbols(),
-        latest.enrolment(),
+        outdated ? correction.enrolment() : invitation.enrolment(),
         invitation.generation(),
         invitation.predecessorRevoked(),
-        latest.facilities(),
-        latest.expiryEpochSeconds(),
-        invitation.used());
+        outdated ? correction.facilities() : invitation.facilities(),
+        replaced ? 0 : expiryEpochSeconds,
+        invitation.used(),
+        Math.max(invitation.revision(), correction.revision()));
   }
 
-  private Map<String, List<Details>> readHistories() {
+  private static Map<String, Invitation> indexById(List<Invitation> invitations) {
+    Map<String, Invitation> invitationsById = new HashMap<>();
+    invitations.forEach(
+        invitation -> invitationsById.put(invitation.enrolment().deviceId(), invitation));
+    return invitationsById;
+  }
+
+  private Map<String, Correction> readCorrections() {
     try {
       if (ProgramDirectory.hasProgramKey(programDirectory) && Files.exists(getFile())) {
         return Json.MAPPER.readValue(
-            Files.readAllBytes(getFile()), new TypeReference<Map<String, List<Details>>>() {});
+            Files.readAllBytes(getFile()), new TypeReference<Map<String, Correction>>() {});
       }
     } catch (IOException e) {
       logFailure("read", e);
     }
-    return new HashMap<>();
+    return Map.of();
   }
 
   private Path getFile() throws IOException {

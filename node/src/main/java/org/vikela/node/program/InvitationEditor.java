@@ -110,7 +110,11 @@ final class InvitationEditor {
   }
 
   void saveInvitations() throws IOException {
-    List<Invitation> saved = facilityVillages.updateVillages(invitationsById.values());
+    List<Invitation> saved =
+        InvitationCorrections.assignRevisions(
+            storedInvitations,
+            facilityVillages.updateVillages(invitationsById.values()),
+            invitations.clock());
     DurableFiles.writeAtomically(invitations.getFile(), Json.MAPPER.writeValueAsBytes(saved));
     // Second, so that a command that fails changes no code.
     new CancelledCodes(invitations.directory()).recordRemovals(storedInvitations, saved);

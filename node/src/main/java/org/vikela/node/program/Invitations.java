@@ -26,7 +26,7 @@ public record Invitations(Path directory, Clock clock) {
       List<Invitation> stored =
           List.of(Json.MAPPER.readValue(Files.readAllBytes(getFile()), Invitation[].class));
       return new InvitationCorrections(directory)
-          .applyCorrections(new CancelledCodes(directory).omitCancelled(stored));
+          .applyCorrections(stored, new CancelledCodes(directory).readFilter());
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException(
           getFile() + " is damaged; delete it, and invite the remaining devices again", e);
@@ -68,7 +68,8 @@ public record Invitations(Path directory, Clock clock) {
                 predecessor != null && predecessor.revoked(),
                 facilities.getOrDefault(deviceId, List.of()),
                 expiryEpochSeconds,
-                false));
+                false,
+                0));
       }
       issued.forEach(editor::putInvitation);
       editor.validateInvitations(authority);

@@ -43,6 +43,7 @@ public final class ProgramDirectory implements Closeable {
   private ProgramDirectory(Path directory, boolean requiresLatestRoster) throws IOException {
     this.directory = directory;
     staging = new HandsetStaging(directory);
+    new RosterStamp(directory).markUnopenedDirectory();
     lock = DirectoryLock.acquireWhenFree(directory);
     try {
       staging.resolveDirectories();

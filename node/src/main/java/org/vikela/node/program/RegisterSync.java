@@ -267,7 +267,8 @@ public final class RegisterSync {
             revoked != null,
             facilities,
             expiryEpochSeconds,
-            false);
+            false,
+            0);
     putInvitation(invitation);
     newInvitations.add(invitation);
     changes.add(new Change(Action.INVITE, row.deviceId(), describeDevice(row, facilities)));

@@ -103,6 +103,12 @@ public record RosterCopy(Path programDirectory) {
     return log.getVersion() < copy.getVersion() ? State.BEHIND : State.LATEST;
   }
 
+  /** Returns the copy's roster version, or 0 if there is no copy. */
+  int getVersion() {
+    RosterLog copy = readCopy();
+    return copy == null ? 0 : copy.getVersion();
+  }
+
   /** Returns whether the copy has every entry of {@code log}. */
   boolean hasEntries(RosterLog log) {
     RosterLog copy = readCopy();

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.vikela.core.identity.Member;
 import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.identity.RosterLog;
@@ -21,19 +22,29 @@ import org.vikela.runtime.store.DurableFiles;
  */
 public record RosterExchange(
     Path programDirectory, DeviceClient client, Consumer<String> eventLog) {
-  /** Returns the device's response to the upload. A read-only programme is only uploaded. */
+  /** Returns the device's response to the upload. A read-only programme gets no entries. */
   public JsonNode exchangeEntries() throws IOException {
     Path rosterFile = ProgramDirectory.getRosterFile(programDirectory);
     if (!ProgramDirectory.hasProgramKey(programDirectory)
-        || !Files.isReadable(programDirectory.resolve(ProgramDirectory.KEY_FILE))
-        || !Files.isWritable(programDirectory)) {
+        || !Files.isReadable(programDirectory.resolve(ProgramDirectory.KEY_FILE))) {
       return RosterPusher.uploadRoster(client, rosterFile, eventLog);
     }
     FileVersion uploadedVersion = FileVersion.readVersion(rosterFile);
     RosterLog log = DataDirectory.readRoster(rosterFile).getLog();
-    requireCurrentDevice(log);
+    RosterCopy copy = new RosterCopy(programDirectory);
+    RosterCopy.State state = copy.getState(log);
+    boolean writable = Files.isWritable(programDirectory);
+    if (state != RosterCopy.State.LATEST && (writable || state != RosterCopy.State.UNCONFIRMED)) {
+      requireSuitableDevice(log, state);
+    }
     JsonNode result = RosterPusher.uploadRoster(client, rosterFile, eventLog);
     int deviceVersion = result.path("version").asInt();
+    if (!writable) {
+      if (state == RosterCopy.State.BEHIND && deviceVersion < copy.getVersion()) {
+        throw createOutdatedError();
+      }
+      return result;
+    }
     List<RosterEntry> entries;
     try {
       entries = deviceVersion > log.getVersion() ? downloadEntries(log.getVersion()) : List.of();
@@ -57,16 +68,45 @@ public record RosterExchange(
     return extended ? RosterPusher.uploadRoster(client, rosterFile, eventLog) : result;
   }
 
-  /** A device that was restored with the programme lacks the same entries, so it confirms none. */
-  private void requireCurrentDevice(RosterLog log) throws IOException {
-    RosterCopy copy = new RosterCopy(programDirectory);
-    RosterCopy.State state = copy.getState(log);
-    if (state != RosterCopy.State.LATEST
-        && !client.getJson("/v1/status").path("roster_current").asBoolean(true)) {
-      throw new IllegalArgumentException(
-          "this device was restored, so it is up to date only after it has met two others; nothing was pushed. "
-              + copy.createRefusal(state).getMessage());
+  /**
+   * A device that was restored with the programme may lack the same entries, so it confirms none.
+   * If it is ahead of a roster that the copy continues, that upload does not end its recovery.
+   */
+  private void requireSuitableDevice(RosterLog log, RosterCopy.State state) throws IOException {
+    JsonNode status = client.getJson("/v1/status");
+    String reason;
+    if (!status.path("roster_current").asBoolean(true)
+        && (state != RosterCopy.State.BEHIND
+            || status.path("roster_version").asInt() <= log.getVersion())) {
+      reason = "this device was restored, so it is up to date only after it has met two others";
+    } else if (state == RosterCopy.State.FORKED && !canDetectFork()) {
+      reason = "this device runs a release that detects no fork, so upgrade it first";
+    } else {
+      return;
     }
+    throw new IllegalArgumentException(
+        reason
+            + "; nothing was pushed. "
+            + new RosterCopy(programDirectory).createRefusal(state).getMessage());
+  }
+
+  /** A release without this route accepts an upload without comparing its entries. */
+  private boolean canDetectFork() throws IOException {
+    try {
+      downloadEntries(Member.MAX_VERSION);
+      return true;
+    } catch (ApiException e) {
+      if (e.getStatus() != 404) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private IllegalArgumentException createOutdatedError() throws IOException {
+    return new IllegalArgumentException(
+        "the device's roster is still outdated: "
+            + new RosterCopy(programDirectory).createRefusal(RosterCopy.State.BEHIND).getMessage());
   }
 
   private List<RosterEntry> downloadEntries(int afterVersion) throws IOException {
@@ -100,8 +140,7 @@ public record RosterExchange(
     RosterLog log = copy.decodeLog(roster);
     RosterCopy.State state = copy.getState(log);
     if (state == RosterCopy.State.BEHIND) {
-      throw new IllegalArgumentException(
-          "the device's roster is still outdated: " + copy.createRefusal(state).getMessage());
+      throw createOutdatedError();
     } else if (!entries.isEmpty() && copy.hasEntries(log)) {
       // The copy has these entries, so programDirectory may be a backup, which must not change.
       return false;

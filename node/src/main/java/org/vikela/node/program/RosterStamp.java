@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.vikela.runtime.store.DirectoryLock;
 import org.vikela.runtime.store.DurableFiles;
 
 /**
@@ -19,13 +21,10 @@ import org.vikela.runtime.store.DurableFiles;
 record RosterStamp(Path programDirectory) {
   private static final Logger LOG = LoggerFactory.getLogger(RosterStamp.class);
 
-  /**
-   * Returns whether the roster file may be from a backup. Without a stamp, a {@code devices}
-   * directory distinguishes an earlier release's programme from a backup of only key and roster.
-   */
+  /** Returns whether the roster file may be from a backup. */
   boolean isRosterRestored() {
     if (!Files.exists(getFile())) {
-      return !Files.isDirectory(ProgramDirectory.getDevicesDirectory(programDirectory));
+      return !wasDirectoryOpened();
     }
     try {
       byte[] stamp = computeStamp();
@@ -35,15 +34,30 @@ record RosterStamp(Path programDirectory) {
     }
   }
 
+  /** Preserves the result of {@link #isRosterRestored} before the lock file is first created. */
+  void markUnopenedDirectory() throws IOException {
+    if (!wasDirectoryOpened()) {
+      Files.write(getFile(), new byte[0], StandardOpenOption.CREATE);
+    }
+  }
+
   void saveStamp() {
     try {
       byte[] stamp = computeStamp();
       if (!isSaved(stamp)) {
         DurableFiles.writeAtomically(getFile(), stamp);
+        // It is no secret, and the directory's owner must read one that root has saved.
+        getFile().toFile().setReadable(true, false);
       }
     } catch (IOException e) {
       LOG.warn("Cannot write {}: {}", getFile(), e.toString());
     }
+  }
+
+  /** Distinguishes an earlier release's programme from a backup of only key and roster. */
+  private boolean wasDirectoryOpened() {
+    return Files.exists(programDirectory.resolve(DirectoryLock.LOCK_FILE))
+        || Files.isDirectory(ProgramDirectory.getDevicesDirectory(programDirectory));
   }
 
   private boolean isSaved(byte[] stamp) throws IOException {

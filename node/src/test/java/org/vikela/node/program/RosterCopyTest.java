@@ -1,17 +1,23 @@
 package org.vikela.node.program;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.PrivateKeys;
@@ -20,9 +26,11 @@ import org.vikela.core.identity.ProgramSettings;
 import org.vikela.core.identity.Roster;
 import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.testing.ExpectedToFail;
+import org.vikela.node.client.DeviceClient;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 import org.vikela.runtime.store.DataDirectory;
+import org.vikela.runtime.store.DurableFiles;
 
 class RosterCopyTest {
   @RegisterExtension final TestProgram program = new TestProgram();
@@ -77,6 +85,128 @@ class RosterCopyTest {
     assertThat(enrollDevice("zawadi").index())
         .as("index of the second device")
         .isNotEqualTo(mercy.index());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"outdated copy", "no rosters directory", "directory of 0.4.0"})
+  @ExpectedToFail(message = "revocation after an undetected restore")
+  void undetectedRestoreRevertsNoRevocation(String machine) throws IOException {
+    TestNode clinic = program.startNode("clinic");
+    program.changeRoster(authority -> authority.revoke("juma"));
+    restoreOnAnotherMachine();
+    switch (machine) {
+      case "outdated copy" -> Files.write(copyFile, backup);
+      case "no rosters directory" -> pushRoster(clinic);
+      default -> Files.delete(program.getDirectory().resolve("roster.stamp"));
+    }
+
+    assertThat(readRoster().findMember("juma").revoked())
+        .as("revocation after an undetected restore")
+        .isTrue();
+  }
+
+  @Test
+  void revocationAfterAPushOfABackupRotatesTheGroupKey() throws IOException {
+    TestNode clinic = program.startNode("clinic");
+    enrollDevice("mercy");
+    program.changeRoster(authority -> List.of("juma", "amina").forEach(authority::revoke), clinic);
+    byte[] original = Files.readAllBytes(rosterFile);
+    restoreOnAnotherMachine();
+    pushRoster(clinic);
+    int pushedGeneration = readRoster().getLog().findGroupKey().getGeneration();
+    program.rollBackRoster(original);
+
+    program.changeRoster(authority -> authority.revoke("mercy"));
+
+    assertThat(readRoster().getLog().findGroupKey().getGeneration())
+        .isGreaterThan(pushedGeneration);
+  }
+
+  @Test
+  void restoredDeviceResolvesAForkThatItRefused() throws IOException {
+    TestNode clinic = program.startNode("clinic");
+    Member mercy = enrollDevice("mercy");
+    pushRoster(clinic);
+    clinic.stopNode();
+    TestNode restored = program.startWipedNode("clinic");
+    program.rollBackRoster(backup);
+    enrollDevice("zawadi");
+    assertThatThrownBy(() -> pushRoster(restored)).hasMessageContaining("forked");
+    Files.write(rosterFile, backup);
+
+    pushRoster(restored);
+
+    assertThat(readRoster().findMember(mercy.index())).isEqualTo(mercy);
+  }
+
+  @Test
+  void deviceThatDetectsNoForkSelectsNoBranch() throws IOException {
+    enrollDevice("mercy");
+    byte[] duplicate = Files.readAllBytes(rosterFile);
+    program.rollBackRoster(backup);
+    enrollDevice("zawadi");
+    byte[] expectedCopy = Files.readAllBytes(copyFile);
+    Files.write(rosterFile, duplicate);
+    // Release 0.4.0 accepts any upload, and has no route for entries.
+    HttpServer server = HttpServer.create(TestProgram.FREE_PORT, 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          byte[] body = "{\"version\":4}".getBytes(UTF_8);
+          boolean unknown = exchange.getRequestURI().getPath().endsWith("/entries");
+          exchange.sendResponseHeaders(unknown ? 404 : 200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    server.start();
+    try {
+      URI url = URI.create("http://localhost:" + server.getAddress().getPort());
+      RosterExchange exchange =
+          new RosterExchange(program.getDirectory(), new DeviceClient(url, "token"), events::add);
+
+      assertThatThrownBy(exchange::exchangeEntries).hasMessageContaining("detects no fork");
+    } finally {
+      server.stop(0);
+    }
+
+    assertThat(copyFile).hasBinaryContent(expectedCopy);
+  }
+
+  @Test
+  void pushOfAReadOnlyBackupThatLacksARevocationFails() throws IOException {
+    TestNode clinic = program.startNode("clinic");
+    program.changeRoster(authority -> authority.revoke("juma"));
+    Files.write(rosterFile, backup);
+
+    // Root can still write, and must get the same error.
+    program.getDirectory().toFile().setWritable(false);
+    try {
+      assertThatThrownBy(() -> pushRoster(clinic)).hasMessageContaining("lacks changes");
+    } finally {
+      program.getDirectory().toFile().setWritable(true);
+    }
+  }
+
+  @Test
+  void programOfAnEarlierReleaseNeedsNoDevicesDirectory() throws IOException {
+    program.deleteRosterCopy();
+    Path stampFile = program.getDirectory().resolve("roster.stamp");
+    Files.delete(stampFile);
+    DurableFiles.deleteRecursively(program.getDirectory().resolve("devices"));
+
+    assertThat(enrollDevice("mercy").index()).isEqualTo(3);
+
+    assertThat(Files.getPosixFilePermissions(stampFile)).contains(PosixFilePermission.OTHERS_READ);
+  }
+
+  @Test
+  void damagedCopyLeavesAnUnrestoredProgramUsable() throws IOException {
+    Files.write(copyFile, new byte[100]);
+
+    assertThat(enrollDevice("mercy").index()).isEqualTo(3);
+
+    assertThat(copyFile).hasSameBinaryContentAs(rosterFile);
   }
 
   @Test
@@ -199,7 +329,9 @@ class RosterCopyTest {
     }
     program.deleteRosterCopy();
 
-    assertThatThrownBy(() -> ProgramDirectory.open(target)).hasMessageContaining("or restored");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> ProgramDirectory.open(target)).hasMessageContaining("or restored");
+    }
     Files.copy(rosterFile, copyFile);
 
     ProgramDirectory.open(target).close();

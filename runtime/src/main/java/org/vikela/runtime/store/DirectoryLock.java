@@ -10,11 +10,12 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Excludes other processes from a directory. The operating system releases it at exit. */
 public final class DirectoryLock implements Closeable {
+  public static final String LOCK_FILE = "lock";
+
   /** Closing any descriptor of a file drops this process's POSIX lock, so none is opened twice. */
   private static final Set<Path> LOCKED_FILES = ConcurrentHashMap.newKeySet();
 
   private static final Object RELEASE_MONITOR = new Object();
-  private static final String LOCK_FILE = "lock";
 
   private final Path file;
   private final FileChannel channel;

@@ -147,6 +147,27 @@ class FacilityUplinkTest extends FacilityFixture {
   }
 
   @Test
+  void absentThirdMemberStillGetsANoteThatAColleagueDeleted() {
+    long messageId = deleteNoteBeforeSecondMemberConnects();
+    network.runFor(Micros.DAY);
+
+    runShift(newNurse);
+
+    assertThat(readEntries(newNurse)).containsExactly("referral");
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
+  }
+
+  @Test
+  void twoOfThreeMembersConfirmADeletedNoteAfterHalfItsLifetime() {
+    long messageId = deleteNoteBeforeSecondMemberConnects();
+    new TestInbox(nightNurse).deleteEntry(1);
+
+    network.runFor(88 * Micros.HOUR);
+
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
+  }
+
+  @Test
   void membersBehindARelayOnTheRadioConfirmANote() {
     List.of(worker, dayNurse, nightNurse)
         .forEach(device -> network.getRadio().startContact(device, carrier));
@@ -162,6 +183,18 @@ class FacilityUplinkTest extends FacilityFixture {
     authority.pushRoster(worker, carrier, dayNurse, nightNurse);
     connectToHub(worker, dayNurse, nightNurse);
     return sendNote("referral");
+  }
+
+  private long deleteNoteBeforeSecondMemberConnects() {
+    addMember(newNurse);
+    authority.pushRoster(worker, carrier, dayNurse, nightNurse);
+    connectToHub(worker, dayNurse);
+    long messageId = sendNote("referral");
+    network.runFor(Micros.HOUR);
+    new TestInbox(dayNurse).deleteEntry(1);
+    connectToHub(nightNurse);
+    network.runFor(Micros.HOUR);
+    return messageId;
   }
 
   /** Leaves the night nurse's response to the day nurse's challenge on the hub. */

@@ -201,6 +201,18 @@ public final class InboxLog {
         entry.erased() ? Age.ZERO : kernel.getClock().getAgeSince(row.origin().ageMicros()));
   }
 
+  /** A tombstone has no age, so its result is the date's advance since its arrival. */
+  long estimateAgeMicros(long index) {
+    InboxRow row = rows.findRow(index);
+    if (row != null && row.entry().isTombstone()) {
+      long elapsedMillis = kernel.getClock().getReading().wallMillis() - row.origin().wallMillis();
+      return elapsedMillis * Micros.MILLISECOND;
+    }
+    InboxReplica entry = exportEntry(index);
+    InboxReplica.Note note = entry == null ? null : entry.note();
+    return note == null ? 0 : note.delay().estimateMicros();
+  }
+
   /** Returns false if the handset is not revoked, or its revocation has no date. */
   private boolean hasArrivedBeforeRevocation(InboxRow row) {
     StreamId stream = row.source().stream();

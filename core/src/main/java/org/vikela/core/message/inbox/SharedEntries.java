@@ -78,14 +78,11 @@ public final class SharedEntries implements SharedItems {
     return isDeletedOnlyLocally(findNoteEntry(messageId));
   }
 
-  /** Also returns true for a tombstone, which has no age. */
+  /** Returns whether the note with {@code messageId} is past half of its lifetime. */
   public boolean isPastHalfLifetime(long messageId) {
-    InboxReplica entry = findNoteEntry(messageId);
-    InboxReplica.Note note = entry == null ? null : entry.note();
-    return entry != null
-        && (entry.isTombstone()
-            || (note != null
-                && 2 * note.delay().estimateMicros() >= note.ttlSeconds() * Micros.SECOND));
+    FacilityNotes.Note note = notes.findNote(messageId);
+    return note != null
+        && 2 * log.estimateAgeMicros(note.index()) >= note.header().ttlSeconds() * Micros.SECOND;
   }
 
   /** Records a proof that a colleague had the note with {@code messageId} while this member did. */

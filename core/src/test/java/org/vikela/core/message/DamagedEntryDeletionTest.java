@@ -109,6 +109,27 @@ class DamagedEntryDeletionTest extends FacilityFixture {
   }
 
   @Test
+  void deletionByTheOldIndexAfterARepairAndAnAcceptanceIsRejected() {
+    authority.revokeDevice(worker);
+    sendNote("second referral");
+    network.runSessions(worker, dayNurse, nightNurse);
+    authority.pushRoster(dayNurse, nightNurse);
+    loseInboxContent(dayNurse);
+    network.runSessions(dayNurse, nightNurse);
+    inbox.runAction(notes -> notes.acceptEntry(2));
+
+    assertThatThrownBy(() -> inbox.deleteEntry(2))
+        .isInstanceOfSatisfying(
+            RequestRejectedException.class,
+            rejection -> assertThat(rejection.getCode()).isEqualTo("entry_repaired"));
+
+    network.runSessions(dayNurse, nightNurse);
+    assertThat(readEntries(nightNurse)).contains("second referral");
+    inbox.deleteEntry(3);
+    assertThat(readEntries(dayNurse)).doesNotContain("second referral");
+  }
+
+  @Test
   void forwarderGetsTheNoteThatAColleagueKeepsAfterADeletion() {
     inbox.runAction(notes -> notes.registerForwarder("records", 0));
     assertDeletionAwaitsRepair(1);

@@ -58,7 +58,7 @@ public final class DeletionGuard {
               + " deleted once its note has expired or been confirmed, and this device has"
               + " synchronized with every member");
     } else if (entry.isNote() && !contents.isLost(entry)) {
-      if (row.repairedInPlace() && expectedMessageId == null) {
+      if (expectedMessageId == null && isRepairedInPlace(row, index)) {
         throw createConflict(
             "entry_repaired",
             "damaged inbox entry "
@@ -89,6 +89,18 @@ public final class DeletionGuard {
       windowMicros = Math.min(windowMicros, ageMicros - offerMicros);
     }
     return attachments.lacksSyncWithin(entry.source().stream().destination(), windowMicros);
+  }
+
+  /** Checks the rows from {@code latest} back to {@code firstIndex}, which all show one note. */
+  private boolean isRepairedInPlace(InboxRow latest, long firstIndex) {
+    for (InboxRow row = latest;
+        row != null && row.index() >= firstIndex;
+        row = rows.findRow(row.origin().acceptedFromIndex())) {
+      if (row.repairedInPlace()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A repeat, marked or not, is redundant only if its original has all its attachments. */

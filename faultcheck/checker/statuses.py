@@ -38,15 +38,39 @@ def follows_disk_loss(record, call):
     return bool(record.list_losses(call["node"], sends[-1]["end"] if sends else 0, call["end"]))
 
 
+def list_items_during(entry, call):
+    """Returns the values that `entry` may have had during `call`."""
+    later = [
+        v.item for v in entry.versions if v.earliest < call["end"] and call["start"] < v.latest
+    ]
+    return [item for item in [entry.get_item(call["start"]), *later] if item]
+
+
+def is_repeat_of(repeat, original):
+    return repeat.first.get("repeat_of") == original.first["message_id"] or any(
+        repeat.first["index"] in version.item.get("repeated_as", [])
+        for version in original.list_versions()
+    )
+
+
 def has_incomplete_original(record, call):
-    """Returns whether the node may have had another note of the request without its attachment."""
-    digests = {entry.first.get("digest") for entry in record.showings[call["id"]]}
+    """Returns whether the note is a repeat that has or awaits an attachment its original lacks."""
+    repeats = [
+        entry
+        for entry in record.showings[call["id"]]
+        if entry.node == call["node"]
+        for item in list_items_during(entry, call)
+        if any(a["state"] in ("complete", "pending") for a in item.get("attachments", []))
+    ]
     return any(
-        attachment["state"] != "complete" or entry.latest > call["start"]
-        for entry in record.entries
-        if entry.node == call["node"] and entry.earliest < call["end"]
-        if entry.first.get("digest") in digests and entry.first["message_id"] != call["id"]
-        for attachment in (entry.get_item(call["start"]) or entry.first).get("attachments", [])
+        attachment["state"] != "complete" or original.latest > call["start"]
+        for repeat in repeats
+        for original in record.entries
+        if original.node == call["node"] and original.first["message_id"] not in (None, call["id"])
+        if original.first.get("digest") == repeat.first.get("digest")
+        if is_repeat_of(repeat, original)
+        for item in list_items_during(original, call)
+        for attachment in item.get("attachments", [])
     )
 
 

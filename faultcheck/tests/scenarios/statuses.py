@@ -19,15 +19,45 @@ def refuse_revoked_sender(sample, revoked_node):
     sample.add_call("retract", "a", 403, answer={"code": "sender_revoked"})
 
 
-@check_rule(statuses.find_unexplained_failures, ("1", "pending"), ("1", "complete"))
-@check_rule(statuses.find_unexplained_failures, ("1", "expired"), ("2", "expired"))
-def reject_deletion_of_repeat(sample, values):
-    digest, state = values
+@check_rule(statuses.find_unexplained_failures, {}, {"original_state": "complete"}, {"digest": "2"})
+@check_rule(
+    statuses.find_unexplained_failures, {"repeat_states": ["pending"]}, {"repeat_states": []}
+)
+@check_rule(
+    statuses.find_unexplained_failures,
+    {"original_state": "expired"},
+    {"original_state": "expired", "repeat_states": ["expired"]},
+)
+@check_rule(
+    statuses.find_unexplained_failures,
+    {"repeat_states": ["pending"]},
+    {"repeat_states": ["pending"], "deleted_id": "1"},
+)
+def reject_deletion_of_repeat(sample, overrides):
+    values = {
+        "digest": "1",
+        "original_state": "pending",
+        "repeat_states": ["complete"],
+        "deleted_id": "2",
+    }
+    values |= overrides
     sample.send_note("1")
-    sample.send_note("2", digest=digest)
-    sample.show_note("b", "1", attachments=[PHOTO | {"state": state}])
-    sample.show_note("b", "2", attachments=[PHOTO | {"state": "complete"}])
-    sample.add_call("delete_entry", "b", 409, id="2", answer={"code": "original_incomplete"})
+    sample.send_note("2", digest=values["digest"])
+    sample.show_note("b", "1", attachments=[PHOTO | {"state": values["original_state"]}])
+    attachments = [PHOTO | {"state": state} for state in values["repeat_states"]]
+    sample.show_note("b", "2", repeat_of="1", attachments=attachments)
+    answer = {"code": "original_incomplete"}
+    sample.add_call("delete_entry", "b", 409, id=values["deleted_id"], answer=answer)
+
+
+@check_rule(statuses.find_unexplained_failures, [1], [])
+def reject_deletion_of_unmarked_repeat(sample, repeat_indexes):
+    sample.send_note("1")
+    sample.send_note("2", digest="1")
+    sample.show_note("m1", "2", attachments=[PHOTO | {"state": "complete"}])
+    attachments = [PHOTO | {"state": "pending"}]
+    sample.show_note("m1", "1", repeated_as=repeat_indexes, attachments=attachments)
+    sample.add_call("delete_entry", "m1", 409, id="2", answer={"code": "original_incomplete"})
 
 
 @check_rule(statuses.find_unexplained_failures, 2, 1)

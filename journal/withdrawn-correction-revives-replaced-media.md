@@ -6,9 +6,10 @@ replaced file, with no mark. Withdrawing the corrected name of the form did the 
 **Cause.** `FormListings` saw replacements only under names that could still be assembled.
 
 **Fix.** It reads every listing of the form. If a required file's correction is withdrawn under a live name, the form leaves
-the list, as with one name. If the correction is under an incomplete name, the remaining name keeps its own
-media, and is marked "(conflicting versions)". A withdrawn name's correction [stays in force](withdrawn-name-revives-replaced-media.md).
+the list, as with one name. If the correction is under a withdrawn or incomplete name, the remaining name keeps its own
+media, which are still published, and is marked "(conflicting versions)".
 
-**Cost.** The form is unlisted until the file is published again.
+**Cost.** The form is unlisted until the file is published again, or the name with the withdrawn correction is withdrawn too.
 
-**Test.** `FormVersionsTest.withdrawnCorrectionUnlistsAFormWithTwoNamesUntilTheNextOne`
+**Test.** `FormVersionsTest.withdrawnCorrectionUnlistsAFormWithTwoNamesUntilTheNextOne` and
+`formIsFlaggedIfOnlyItsWithdrawnNameHasTheCorrectedMedia`

@@ -1,18 +1,25 @@
-# Withdrawing one name of a form brought its replaced media back
+# Withdrawing one name of a form brings its replaced media back (open)
 
 **Found by** a tester. A directory and its parent were published, a media file was corrected under one, and that name of
 the form was withdrawn. Collect got the replaced file, marked "(conflicting versions)". Once the correction was withdrawn
 too, the mark went.
 
-**Cause.** A form got media only from [its live names](withdrawn-correction-revives-replaced-media.md).
+**Cause.** A form gets media only from [its live names](withdrawn-correction-revives-replaced-media.md).
 
-**Fix.** A correction under a withdrawn or expired name takes the place of the file that it replaced, unless the remaining
-name has rolled it back. If it is withdrawn, the form leaves the list, as with one name.
+**Fix.** The mark now stays after the correction's withdrawal. An attempt to serve the withdrawn name's correction was
+undone, since a tester found three worse results:
 
-**Cost.** Withdrawing both the name and its correction unlists the form until the file is published again. If other content
-was withdrawn or is live under the ended name, that name's media may belong to it. The form then keeps its own, and is marked.
+- A form that was published again in another directory got the withdrawn directory's media, unmarked.
+- Withdrawing a duplicate and its edited media unlisted the remaining form.
+- Of two withdrawn names with different corrections, the first won, unmarked.
 
-**Test.** `FormVersionsTest.formKeepsTheMediaThatWereCorrectedUnderItsWithdrawnName`,
-`withdrawnCorrectionOfAWithdrawnNameUnlistsTheFormUntilTheNextOne`,
-`rollbackUnderTheRemainingNameOverridesTheCorrectionOfAWithdrawnName` and
-`formTakesNoMediaFromAnotherFormThatReusesItsWithdrawnName`
+The form list knows no order between the listings of two names, so it cannot tell a forgotten copy of the old media from one
+that was published again on purpose.
+
+**Cost.** The remaining name serves its own media, marked. Publishing them again does not clear the mark. Other content
+under the remaining name does, and so do the old media under the withdrawn name.
+
+**Test.** `FormVersionsTest.formIsFlaggedIfOnlyItsWithdrawnNameHasTheCorrectedMedia` and
+`formKeepsItsOwnMediaAndIsFlaggedIfItsWithdrawnNamesHaveDifferentCorrections`.
+`formKeepsTheMediaThatWereCorrectedUnderItsWithdrawnName` and `republicationUnderTheRemainingNameClearsTheFlag` are expected
+to fail.

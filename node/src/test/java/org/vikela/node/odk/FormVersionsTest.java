@@ -15,6 +15,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.testing.Reply;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
@@ -89,6 +90,7 @@ class FormVersionsTest {
   }
 
   @Test
+  @ExpectedToFail(message = "manifest after the withdrawal")
   void formKeepsTheMediaThatWereCorrectedUnderItsWithdrawnName() throws Exception {
     TestNode clinic = program.startNode("clinic");
     String formPath = publishFormWithTwoNames(clinic);
@@ -96,43 +98,60 @@ class FormVersionsTest {
 
     clinic.client().deleteResource(formPath + "?name=a.xml");
 
-    assertListedWithMedia(clinic, formPath, correctionPath);
-    TestNode amina = program.startNode("amina", clinic);
-    await().until(() -> listForms(amina).contains("Referral"));
-    assertListedWithMedia(amina, formPath, correctionPath);
-    assertListedWithMedia(
-        clinic, formPath, clinic.publishFile("b-media/itemsets.csv", new byte[30]));
+    assertThat(getManifest(clinic, formPath))
+        .as("manifest after the withdrawal")
+        .contains(clinic.callApi("GET", correctionPath).getField("sha256"));
   }
 
   @ParameterizedTest
-  @CsvSource({"a, 10", "b, 30"})
-  void withdrawnCorrectionOfAWithdrawnNameUnlistsTheFormUntilTheNextOne(String stem, int sizeBytes)
-      throws Exception {
+  @CsvSource({"false, b, 20", "true, b, 30", "true, a, 10"})
+  void formIsFlaggedIfOnlyItsWithdrawnNameHasTheCorrectedMedia(
+      boolean correctionWithdrawn, String stem, int sizeBytes) throws Exception {
     TestNode clinic = program.startNode("clinic");
     String formPath = publishFormWithTwoNames(clinic);
     String correctionPath = clinic.publishFile("a-media/itemsets.csv", new byte[20]);
 
     clinic.client().deleteResource(formPath + "?name=a.xml");
-    clinic.client().deleteResource(correctionPath);
+    if (correctionWithdrawn) {
+      clinic.client().deleteResource(correctionPath);
+    }
 
-    assertThat(listForms(clinic)).doesNotContain("Referral");
+    assertThat(listForms(clinic)).contains("Referral (conflicting versions)");
     assertListedWithMedia(
         clinic, formPath, clinic.publishFile(stem + "-media/itemsets.csv", new byte[sizeBytes]));
   }
 
   @Test
-  void rollbackUnderTheRemainingNameOverridesTheCorrectionOfAWithdrawnName() throws Exception {
+  @ExpectedToFail(message = "list after the republication")
+  void republicationUnderTheRemainingNameClearsTheFlag() throws Exception {
     TestNode clinic = program.startNode("clinic");
     String formPath = publishFormWithTwoNames(clinic);
-    String correctionPath = clinic.publishFile("a-media/itemsets.csv", new byte[20]);
-    clinic.publishFile("b-media/itemsets.csv", new byte[20]);
+    clinic.client().deleteResource(clinic.publishFile("a-media/itemsets.csv", new byte[20]));
     clinic.client().deleteResource(formPath + "?name=a.xml");
 
-    String originalPath = clinic.publishFile("b-media/itemsets.csv", new byte[10]);
+    clinic.publishFile("b-media/itemsets.csv", new byte[10]);
 
-    assertListedWithMedia(clinic, formPath, originalPath);
-    clinic.client().deleteResource(correctionPath + "?name=a-media/itemsets.csv");
-    assertListedWithMedia(clinic, formPath, originalPath);
+    assertThat(listForms(clinic))
+        .as("list after the republication")
+        .contains("<name>Referral</name>");
+  }
+
+  @Test
+  void formKeepsItsOwnMediaAndIsFlaggedIfItsWithdrawnNamesHaveDifferentCorrections()
+      throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    String formPath = publishFormWithTwoNames(clinic);
+    String ownMediaPath = clinic.publishFile("c-media/itemsets.csv", new byte[10]);
+    clinic.publishFile("c.xml", createForm("Referral", 1, EXTERNAL_SELECT));
+
+    for (String stem : List.of("a", "b")) {
+      clinic.publishFile(stem + "-media/itemsets.csv", stem.getBytes(UTF_8));
+      clinic.client().deleteResource(formPath + "?name=" + stem + ".xml");
+    }
+
+    assertThat(listForms(clinic)).contains("Referral (conflicting versions)");
+    assertThat(getManifest(clinic, formPath))
+        .contains(clinic.callApi("GET", ownMediaPath).getField("sha256"));
   }
 
   @Test

@@ -156,7 +156,7 @@ final class FormCatalog {
     for (NamedFile file : files) {
       Optional<FormDefinition> definition = findDefinition(file);
       if (definition.isPresent() || (file.mayBeForm() && file.isMissing())) {
-        Map<String, List<NamedFile>> media = FormListings.findMedia(file, files);
+        Map<String, List<NamedFile>> media = file.findMedia(files);
         usedIds.add(file.info().id());
         media
             .values()

@@ -241,7 +241,9 @@ public final class Roster {
     Member end = null;
     int version = findValue(roster -> roster.latestVersions, index);
     while (version != LongIntMap.ABSENT) {
-      Member entry = applyRevocation(log.getMember(version));
+      Member stored = log.getMember(version);
+      // A replacement has its own cutoff, even if the handset that it enrolled is revoked.
+      Member entry = stored.generation() > generation ? stored : applyRevocation(stored);
       if (entry.generation() > generation
           || (entry.generation() == generation && entry.revoked())) {
         end = entry;

@@ -78,6 +78,7 @@ public final class PublisherLogs {
     this.discardListener = discardListener;
     releaseTimes = new ReleaseTimes(kernel);
     membership.addCutoffListener(this::onMemberChanged);
+    membership.addRevocationListener(this::onMemberChanged);
   }
 
   /** Returns a value that is equal on two devices if they have the same entries. */
@@ -182,12 +183,9 @@ public final class PublisherLogs {
                 ? new ReleaseTime(sentWallMillis, 0, true)
                 : ReleaseTime.read(new FieldReader(encoded)))
             .addAge(transitAge);
-    WithdrawalTimes.Cutoff cutoff = findCutoff(log);
-    if (cutoff != null && releaseTime.mayBeAfter(cutoff)) {
-      long generation = Member.getGenerationOf(log.incarnation());
-      refusalListener.accept(
-          Objects.requireNonNull(
-              membership.getRoster().findFirstWithdrawal(log.publisherIndex(), generation)));
+    RosterEntry withdrawal = PublisherCutoffs.findPrecedingWithdrawal(membership, log, releaseTime);
+    if (withdrawal != null) {
+      refusalListener.accept(withdrawal);
     } else if (membership.findWithdrawal(sender) == null && isSigned(page, head)) {
       byte[] key = createKey(log, knownCount);
       if (knownCount % LogPage.MAX_ENTRIES == 0) {
@@ -284,7 +282,7 @@ public final class PublisherLogs {
   }
 
   private WithdrawalTimes.@Nullable Cutoff findCutoff(LogId log) {
-    return membership.findCutoff(log.publisherIndex(), log.incarnation());
+    return PublisherCutoffs.findEarliestCutoff(membership, log.publisherIndex(), log.incarnation());
   }
 
   private long getWallMillis() {

@@ -191,8 +191,10 @@ final class WithdrawnTitles {
   /** Peers discard a retraction that left its signer after that was revoked or replaced. */
   private boolean isInForce(Entry entry) {
     WithdrawalTimes.Cutoff cutoff =
-        membership.findCutoff(
-            entry.signerIndex(), Member.getFirstIncarnationOf((int) entry.signerGeneration()));
+        PublisherCutoffs.findEarliestCutoff(
+            membership,
+            entry.signerIndex(),
+            Member.getFirstIncarnationOf((int) entry.signerGeneration()));
     return cutoff == null
         || (entry.releaseMillis() != NO_DATE && entry.releaseMillis() <= cutoff.wallMillis());
   }

@@ -22,6 +22,7 @@ import org.vikela.core.platform.MemoryCounter;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.platform.Platform;
 import org.vikela.core.platform.Reading;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestProgram;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -31,13 +32,15 @@ import org.vikela.core.wire.MalformedDataException;
 class PublisherLogsTest {
   private static final int PUBLISHER = 0;
   private static final int WORKER = 1;
+  private static final int OTHER_PUBLISHER = 2;
 
   private final TestProgram program =
       new TestProgram(
           1,
           List.of(
               new Enrolment("clinic", "Clinic", "village", true),
-              new Enrolment("worker", "Worker", "village", false)));
+              new Enrolment("worker", "Worker", "village", false),
+              new Enrolment("office", "Office", "village", true)));
 
   private static Kernel createKernel() {
     Platform platform =
@@ -204,6 +207,48 @@ class PublisherLogsTest {
     origin.publishTitle(descriptor, labels, PublishOptions.NO_EXPIRY, List.of());
     importPage(relay, exportPage(origin, rollback.log()));
     assertThat(relay.getTitle(0).isLive()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(message = "latest titles of the name")
+  void titleWithoutANameRevisionIsTheLatestAfterAnotherPublishersWithdrawal() {
+    Catalog origin = createCatalog(PUBLISHER);
+    Labels labels = new Labels("chart", "", "", "");
+    for (int version = 1; version <= 2; version++) {
+      // As in release 0.4.0, neither listing states a name revision.
+      origin
+          .getLogs()
+          .appendStatement(
+              new TitleStatement(
+                  new FileDescriptor(new FileId(version, 0, 0, 0), 100, new byte[ChunkHash.BYTES]),
+                  labels,
+                  1,
+                  version == 1 ? 0 : PublishOptions.NO_EXPIRY,
+                  null,
+                  List.of(),
+                  "",
+                  null,
+                  0,
+                  0,
+                  "",
+                  List.of(),
+                  List.of(),
+                  0));
+    }
+    Catalog office = createCatalog(OTHER_PUBLISHER);
+    importPage(office, exportPage(origin, 0));
+
+    office.withdrawListing(office.getTitle(1).getMainListing(), "");
+    office
+        .getLogs()
+        .getHeads()
+        .keySet()
+        .forEach(log -> importPage(origin, exportPage(office, log)));
+
+    assertThat(origin.getTitle(1).isLive()).isFalse();
+    assertThat(origin.listLatestTitles("chart"))
+        .as("latest titles of the name")
+        .containsExactly(origin.getTitle(1));
   }
 
   @Test

@@ -84,9 +84,15 @@ async function createReplacementNotice(input, entry, status) {
 const listLiveNames = async (entry) =>
   (entry.sha256 ? Array.from(new Set((await listLiveEntries({ sha256: entry.sha256 })).map(({ name }) => name))) : []);
 
-/** Resolves with the other names that get the new version of `entry`. The media of each form change on their own. */
-const listAliases = async (entry) => (await listLiveNames(entry))
-  .filter((name) => name !== entry.name && ![name, entry.name].some((path) => path.includes(MEDIA_DIRECTORY_SUFFIX)));
+/**
+ * Resolves with the other names that get the new version of `entry`. The media of each form change on their own. Only a
+ * form has a content key.
+ */
+async function listAliases(entry) {
+  const isForm = entry.sha256 && (await listLiveEntries({ sha256: entry.sha256 })).some((file) => file.content_key);
+  return (await listLiveNames(entry)).filter((name) => name !== entry.name
+    && (isForm || ![name, entry.name].some((path) => path.includes(MEDIA_DIRECTORY_SUFFIX))));
+}
 
 /**
  * Uploads `file` with the query `parameters`, in place of `entry` and its `aliases`. A new version under one name of a

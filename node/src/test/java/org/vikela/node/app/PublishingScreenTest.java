@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -140,6 +141,28 @@ class PublishingScreenTest {
 
     assertThat(listCurrentValues("size_bytes")).containsExactly("2", "2");
     assertThat(listCurrentValues("course")).containsExactly("Malaria", "Newborn");
+  }
+
+  @Test
+  void replaceGivesAFormUnderAMediaDirectoryTheNewVersion() throws Exception {
+    String form =
+        """
+        <h:html xmlns="http://www.w3.org/2002/xforms" xmlns:h="http://www.w3.org/1999/xhtml">
+          <h:head><h:title>Referral</h:title><model>
+            <instance><data id="referral" version="%d"><meta><instanceID/></meta></data></instance>
+          </model></h:head><h:body/>
+        </h:html>""";
+    clinic.publishFile("referral.xml", form.formatted(9).getBytes(UTF_8));
+    clinic.publishFile("social-media/referral.xml", form.formatted(9).getBytes(UTF_8));
+    Path successor =
+        Files.writeString(program.getDirectory().resolve("referral.xml"), form.formatted(10));
+    openManageDialog();
+
+    browser.typeText("#title-replace", successor.toString());
+    submitDialog("#title-publish");
+
+    String expectedSize = Long.toString(Files.size(successor));
+    assertThat(listCurrentValues("size_bytes")).containsExactly(expectedSize, expectedSize);
   }
 
   @Test

@@ -102,8 +102,8 @@ public final class DemandTable {
     for (int slot = 0; slot < openDemands.length; slot++) {
       OpenDemand open = findOpenDemand(slot);
       if (open != null
-          && ((open.local() && !excludedSlots.get(slot))
-              || (withVisitors && visitorSlots.get(slot)))) {
+          && !excludedSlots.get(slot)
+          && (open.local() || (withVisitors && visitorSlots.get(slot)))) {
         int ageHours = clock.toAgeHours(open.minute());
         demands.add(new Demand(slot, open.requesterTag(), open.deadlineDays(), ageHours));
         penalties[slot] =

@@ -77,6 +77,7 @@ public final class TitleImporter {
       return ImportState.NO_SPACE;
     }
     files.openRequest(id, FileLibrary.DEFAULT_REQUEST_TTL_MICROS);
+    files.getRequests().setImporting(id, true);
     files.getWriter().storeManifest(title, new Manifest(manifest));
     return files.getCopies().isWhole(title) ? ImportState.PRESENT : ImportState.INCOMPLETE;
   }
@@ -108,8 +109,12 @@ public final class TitleImporter {
         piece,
         byteCount -> files.getSpace().allocateBytes(createDownload(title), byteCount, false));
     writer.commitProgress();
+    boolean lastChunk = chunkIndex == layout.getChunkCount() - 1;
+    files.getRequests().setImporting(id, !lastChunk);
     if (copy.isWhole()) {
       files.getCustody().reviewCopy(copy);
+    }
+    if (copy.isWhole() || lastChunk) {
       changeAnnouncer.run();
     }
     return copy.isWhole();

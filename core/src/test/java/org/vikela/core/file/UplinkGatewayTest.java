@@ -80,12 +80,75 @@ class UplinkGatewayTest {
   }
 
   @Test
+  void hubFetchesNoTitleForAVisitorIfTheGatewayHasIt() {
+    TestDevice visitor = network.getDevice(9);
+    FileId id = publishFile(1_000);
+    network.runFor(10 * Micros.MINUTE);
+    FileFixture.copyCatalog(publisher, visitor);
+    requestFile(visitor, id);
+    // The visitor leaves with her request open, and the gateway keeps the demand.
+    network.getRadio().endContact(gateway, hub);
+    network.runSessions(gateway, visitor);
+    beginImport(id);
+    importChunk(id, new byte[1_000]);
+
+    network.getRadio().startUplink(gateway, hub);
+    network.runFor(3 * Micros.HOUR);
+
+    assertThat(getState(gateway, id)).isEqualTo(FileState.COMPLETE);
+    assertThat(getState(hub, id)).isEqualTo(FileState.AVAILABLE);
+  }
+
+  @Test
+  void hubFetchesNoTitleThatTheGatewayIsImporting() {
+    network.getRadio().startContact(gateway, resident);
+    FileId id = publishFile(1_000);
+    network.runFor(10 * Micros.MINUTE);
+
+    beginImport(id);
+    FileFixture.copyCatalog(publisher, gateway);
+    network.runFor(50 * Micros.SECOND);
+    importChunk(id, new byte[1_000]);
+    network.runFor(3 * Micros.HOUR);
+
+    assertThat(getState(gateway, id)).isEqualTo(FileState.COMPLETE);
+    assertThat(getState(hub, id)).isEqualTo(FileState.AVAILABLE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 10", "false, 180"})
+  void damagedOrInterruptedImportCompletesOverTheUplink(boolean damaged, int timeoutMinutes) {
+    FileId id = publishFile(1_000);
+    network.runFor(10 * Micros.MINUTE);
+
+    beginImport(id);
+    if (damaged) {
+      byte[] chunk = new byte[1_000];
+      chunk[0] = 1;
+      importChunk(id, chunk);
+    }
+    network.runFor(timeoutMinutes * Micros.MINUTE);
+
+    assertThat(getState(gateway, id)).isEqualTo(FileState.COMPLETE);
+  }
+
+  @Test
+  void moreRequestsThanASummaryRelaysCompleteBeforeAnIdleSession() {
+    List<FileId> ids = IntStream.range(1_000, 1_030).mapToObj(this::publishFile).toList();
+    network.runFor(10 * Micros.MINUTE);
+    FileFixture.copyCatalog(publisher, resident);
+    ids.forEach(id -> requestFile(resident, id));
+
+    network.runSessions(gateway, resident);
+    network.runFor(10 * Micros.MINUTE);
+
+    assertThat(ids).map(id -> getState(gateway, id)).containsOnly(FileState.COMPLETE);
+  }
+
+  @Test
   void requestsCompleteThroughTwoSmallCaches() {
-    DeviceSettings defaults = DeviceSettings.DEFAULT;
     for (TestDevice device : List.of(hub, gateway)) {
-      device.setSettings(
-          new DeviceSettings(
-              defaults.radio(), 32, 16, 3_500, defaults.fileScale(), defaults.policies()));
+      device.setSettings(createSettings(3_500));
       device.boot();
     }
     network.getRadio().startContact(gateway, resident);
@@ -109,6 +172,21 @@ class UplinkGatewayTest {
 
     assertThat(getState(visitor, id)).as("the visitor's title").isEqualTo(FileState.COMPLETE);
     return id;
+  }
+
+  private static DeviceSettings createSettings(long cacheBytes) {
+    DeviceSettings defaults = DeviceSettings.DEFAULT;
+    return new DeviceSettings(
+        defaults.radio(), 32, 16, cacheBytes, defaults.fileScale(), defaults.policies());
+  }
+
+  private void beginImport(FileId id) {
+    byte[] manifest = publisher.call(services -> services.files().getExporter().readManifest(id));
+    gateway.call(services -> services.files().getImporter().beginTitle(id, manifest));
+  }
+
+  private void importChunk(FileId id, byte[] chunk) {
+    gateway.call(services -> services.files().getImporter().importChunk(id, 0, chunk));
   }
 
   private FileId publishFile(int sizeBytes) {

@@ -3,6 +3,7 @@ package org.vikela.core.file.local;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,9 @@ public final class Requests {
   /** A delivered file is not evicted for this long, so that the app can read it. */
   private static final long DELIVERY_HOLD_MICROS = Micros.DAY;
 
+  /** An import that stores no chunk for this long was interrupted. */
+  private static final long IMPORT_TIMEOUT_MICROS = Micros.MINUTE;
+
   /**
    * Times are values of the age clock. The expiry of an ended request is when it ended.
    *
@@ -58,6 +62,10 @@ public final class Requests {
   private final Timers.Timer expiryTimer;
   private final Map<FileId, Request> openRequests = new LinkedHashMap<>();
   private final Map<FileId, Request> endedRequests = new LinkedHashMap<>();
+
+  /** By open request that a title file serves: the age clock at which the import times out. */
+  private final Map<FileId, Long> importDeadlines = new HashMap<>();
+
   private final Runnable byteAuditor = this::auditReceivedBytes;
   private long unauditedBytes;
 
@@ -84,13 +92,27 @@ public final class Requests {
     return Collections.unmodifiableSet(openRequests.keySet());
   }
 
-  /** Returns the open requests for titles in the catalog, the oldest first. */
+  /** Records whether a title file will supply more of the open request for {@code id}. */
+  public void setImporting(FileId id, boolean importing) {
+    if (importing && isOpen(id)) {
+      importDeadlines.put(id, clock.getAgeMicros() + IMPORT_TIMEOUT_MICROS);
+    } else {
+      importDeadlines.remove(id);
+    }
+  }
+
+  public boolean isImporting(FileId id) {
+    return !importDeadlines.isEmpty()
+        && clock.getAgeMicros() < importDeadlines.getOrDefault(id, Long.MIN_VALUE);
+  }
+
+  /** Returns the open requests for titles in the catalog, the oldest first, except imports. */
   List<Demand> listDemands() {
     List<Demand> demands = new ArrayList<>();
     openRequests.forEach(
         (id, request) -> {
           Title title = catalog.findTitle(id);
-          if (title != null) {
+          if (title != null && !isImporting(id)) {
             demands.add(
                 Demand.createOwn(
                     title.getSlot(),
@@ -105,6 +127,7 @@ public final class Requests {
 
   /** Ends the open request for {@code id}, and returns whether there was one. */
   public boolean endRequest(FileId id, RequestState state) {
+    importDeadlines.remove(id);
     Request request = openRequests.remove(id);
     if (request == null) {
       return false;
@@ -155,6 +178,7 @@ public final class Requests {
                 Math.max(getDueMicros(previous), nowMicros + ttlMicros),
                 nowMicros);
     endedRequests.remove(id);
+    importDeadlines.remove(id);
     saveRequest(id, request);
     auditOpening(id, request);
     kernel.requestAnchors();

@@ -15,6 +15,7 @@ import org.vikela.core.file.local.Custody;
 import org.vikela.core.file.local.Download;
 import org.vikela.core.file.local.DownloadPlanner;
 import org.vikela.core.file.local.LocalFiles;
+import org.vikela.core.file.local.Requests;
 import org.vikela.core.file.storage.ContentWriter;
 import org.vikela.core.file.storage.Copies;
 import org.vikela.core.file.storage.Copy;
@@ -35,6 +36,7 @@ final class ChunkReceiver {
   private final DownloadPlanner planner;
   private final CacheSpace space;
   private final Custody custody;
+  private final Requests requests;
   private final DemandTable demand;
   private final BitSet claimedSlots;
   private final Deque<Download> planned = new ArrayDeque<>();
@@ -66,6 +68,7 @@ final class ChunkReceiver {
     planner = files.getPlanner();
     space = files.getSpace();
     custody = files.getCustody();
+    requests = files.getRequests();
     demand = files.getKnowledge().getDemand();
   }
 
@@ -103,6 +106,7 @@ final class ChunkReceiver {
               download.title().isLive()
                   && !planner.isNeeded(download.title())
                   && !awaitedSlots.get(download.title().getSlot()));
+      planned.removeIf(download -> requests.isImporting(download.title().getId()));
     }
     if (isWaiting()
         && downloads.stream()

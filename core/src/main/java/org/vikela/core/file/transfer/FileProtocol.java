@@ -6,6 +6,7 @@ import java.util.function.ToDoubleFunction;
 import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.discovery.Neighbor;
 import org.vikela.core.file.local.LocalFiles;
+import org.vikela.core.file.storage.Copy;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.platform.FileScale;
@@ -62,6 +63,15 @@ public final class FileProtocol implements Protocol {
     }
   }
 
+  /**
+   * Returns whether this device, or a peer other than {@code peerIndex}, awaits a missing title.
+   */
+  private boolean hasUnmetDemands(int peerIndex) {
+    BitSet awaitedSlots = files.getKnowledge().getDemand().listAwaitedByOthers(peerIndex);
+    awaitedSlots.andNot(files.getCopies().listSlots(Copy::isWhole));
+    return !awaitedSlots.isEmpty() || !files.listDemands(true).isEmpty();
+  }
+
   private int countAttendees() {
     int count = 1;
     for (Neighbor neighbor : sessions.getNeighborhood().getNeighbors()) {
@@ -88,8 +98,7 @@ public final class FileProtocol implements Protocol {
           files.onSessionClosed();
           announceDemandToUplinks(peer.index());
           // A summary has room for only some demands, and an uplink carries no title without one.
-          boolean demandsRemain =
-              gainedNews && session.isUplink() && !files.listDemands(true).isEmpty();
+          boolean demandsRemain = gainedNews && session.isUplink() && hasUnmetDemands(peer.index());
           if (peerMissedChange || gainedNews) {
             sessions.reopen(
                 index -> index == peer.index() ? peerMissedChange || demandsRemain : gainedNews,

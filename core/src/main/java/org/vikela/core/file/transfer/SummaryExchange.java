@@ -146,9 +146,12 @@ final class SummaryExchange {
     BitSet inVillage = sameVillage ? villageCopies.listFresh() : villageCopies.listKnown();
     List<Demand> demands = ownDemands.get();
     // Another village can help only with the titles that this one lacks.
-    BitSet excludedSlots = sameVillage ? new BitSet() : inVillage;
-    demands.addAll(
-        knowledge.getDemand().listRelayed(excludedSlots, channel.getSession().isUplink()));
+    BitSet excludedSlots = sameVillage ? new BitSet() : (BitSet) inVillage.clone();
+    boolean uplink = channel.getSession().isUplink();
+    if (uplink) {
+      excludedSlots.or(copies.listSlots(Copy::isWhole));
+    }
+    demands.addAll(knowledge.getDemand().listRelayed(excludedSlots, uplink));
     return new FileSummary(
         // Two damaged copies can repair each other.
         copies.listSlots(copy -> copy.isWhole() || (copy.isPinned() && copy.hasManifest())),

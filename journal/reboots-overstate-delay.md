@@ -5,8 +5,8 @@ Each note's sender had rebooted three to five times. [Earlier saves](write-waits
 
 **Cause.** Each outage was rounded up to whole seconds, and the errors added up.
 
-**Fix.** It is rounded down. After an outage, the destination already raises a low estimate to the difference of the wall clocks.
+**Fix.** Their sum is rounded down. After an outage, the destination already raises a low estimate to the difference of the wall clocks.
 
-**Cost.** Without that correction, an estimate is up to a second low for each reboot. `min_delay_s` and expiry do not change.
+**Cost.** Without that correction, an estimate is up to a second low; see [reboots-understate-age](reboots-understate-age.md). `min_delay_s` and expiry do not change.
 
 **Test.** `OutageEstimateTest`.

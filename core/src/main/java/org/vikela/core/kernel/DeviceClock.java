@@ -88,6 +88,12 @@ public final class DeviceClock {
         .add(outages.getMissedTime(stampMicros));
   }
 
+  /** Returns the estimate of {@link #getAgeSince} plus the most that its rounding can omit. */
+  public long getUpperEstimateMicros(long stampMicros) {
+    return getAgeSince(stampMicros).estimateMicros()
+        + (hasOutageSince(stampMicros) ? Micros.SECOND : 0);
+  }
+
   /** Returns how much time the age clock has provably missed since it read {@code stampMicros}. */
   public long getProvenOutageSeconds(long stampMicros) {
     return outages.getProvenSeconds(stampMicros);
@@ -180,8 +186,7 @@ public final class DeviceClock {
   }
 
   private void recordOutage(long startMicros, long durationMillis, boolean unmeasured) {
-    // Rounded down: Age.raiseEstimate corrects a low estimate, and nothing corrects a high one.
-    outages.addOutage(startMicros, durationMillis * Micros.MILLISECOND / Micros.SECOND, unmeasured);
+    outages.addOutage(startMicros, durationMillis, unmeasured);
     // Stamps from before and after the outage must differ.
     startAgeMicros++;
   }

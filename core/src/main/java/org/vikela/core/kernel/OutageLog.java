@@ -29,8 +29,13 @@ final class OutageLog {
   private static final int SECONDS_TAG = 3;
   private static final int UNMEASURED_TAG = 4;
 
-  /** The age clock stood still after {@code startMicros}, for about {@code seconds}. */
-  private record Outage(long startMicros, long seconds, boolean unmeasured) {}
+  /** The part of an outage beyond its whole seconds. */
+  private static final int MILLIS_TAG = 5;
+
+  private static final long MILLIS_PER_SECOND = Micros.SECOND / Micros.MILLISECOND;
+
+  /** The age clock stood still after {@code startMicros}, for about {@code millis}. */
+  private record Outage(long startMicros, long millis, boolean unmeasured) {}
 
   /** Between the two positions, the age clock missed at least {@code seconds}. */
   private record Proof(long startMicros, long endMicros, long seconds) {}
@@ -52,7 +57,7 @@ final class OutageLog {
       outages.add(
           new Outage(
               outage.getVarint(START_TAG),
-              outage.getVarint(SECONDS_TAG),
+              outage.getVarint(SECONDS_TAG) * MILLIS_PER_SECOND + outage.getVarint(MILLIS_TAG, 0),
               outage.getBoolean(UNMEASURED_TAG)));
     }
     for (FieldReader proof : fields.listFields(PROOF_TAG)) {
@@ -63,17 +68,15 @@ final class OutageLog {
     indexProofs();
   }
 
-  void addOutage(long startMicros, long seconds, boolean unmeasured) {
-    outages.add(new Outage(startMicros, seconds, unmeasured));
+  void addOutage(long startMicros, long millis, boolean unmeasured) {
+    outages.add(new Outage(startMicros, millis, unmeasured));
     if (outages.size() > MAX_ENTRIES) {
       Outage oldest = outages.remove(0);
       Outage next = outages.get(0);
       outages.set(
           0,
           new Outage(
-              next.startMicros,
-              oldest.seconds + next.seconds,
-              oldest.unmeasured || next.unmeasured));
+              next.startMicros, oldest.millis + next.millis, oldest.unmeasured || next.unmeasured));
     }
     unsaved = true;
   }
@@ -82,7 +85,7 @@ final class OutageLog {
   void markLastUnmeasured() {
     if (!outages.isEmpty()) {
       Outage last = outages.remove(outages.size() - 1);
-      addOutage(last.startMicros, last.seconds, true);
+      addOutage(last.startMicros, last.millis, true);
     }
   }
 
@@ -123,23 +126,26 @@ final class OutageLog {
     return entry == null ? 0 : entry.getValue();
   }
 
-  /** Returns the time that the age clock has missed since {@code startMicros}. */
+  /**
+   * Returns the time that the age clock has missed since {@code startMicros}. The estimate rounds
+   * the sum of the outages down to whole seconds.
+   */
   Age getMissedTime(long startMicros) {
     if (!hasOutageSince(startMicros)) {
       return Age.ZERO;
     }
-    long seconds = 0;
+    long millis = 0;
     boolean unmeasured = false;
     for (Outage outage : outages) {
       if (outage.startMicros >= startMicros) {
-        seconds += outage.seconds;
+        millis += outage.millis;
         unmeasured |= outage.unmeasured;
       }
     }
     long provenSeconds = getProvenSeconds(startMicros);
     return new Age(
         provenSeconds * Micros.SECOND,
-        Math.max(seconds, provenSeconds + 1) * Micros.SECOND,
+        Math.max(millis / MILLIS_PER_SECOND, provenSeconds + 1) * Micros.SECOND,
         unmeasured);
   }
 
@@ -154,8 +160,9 @@ final class OutageLog {
           OUTAGE_TAG,
           new FieldWriter()
               .writeVarint(START_TAG, outage.startMicros)
-              .writeVarint(SECONDS_TAG, outage.seconds)
-              .writeBoolean(UNMEASURED_TAG, outage.unmeasured));
+              .writeVarint(SECONDS_TAG, outage.millis / MILLIS_PER_SECOND)
+              .writeBoolean(UNMEASURED_TAG, outage.unmeasured)
+              .writeNonZero(MILLIS_TAG, outage.millis % MILLIS_PER_SECOND));
     }
     for (Proof proof : proofs) {
       row.writeFields(

@@ -24,6 +24,26 @@ class OutageEstimateTest {
         .isBetween(elapsedMicros - Micros.SECOND, elapsedMicros);
   }
 
+  @Test
+  void fractionsOfStoredOutagesAddUp() {
+    MemoryStore store = new MemoryStore();
+    OutageLog outages = new OutageLog(store);
+    DeviceClock clock = new DeviceClock(createReading(0), null, outages);
+    for (int index = 1; index <= OUTAGE_COUNT; index++) {
+      clock = new DeviceClock(createReading(index * 10_900L), clock.createCheckpoint(), outages);
+      Transaction transaction = new Transaction(store);
+      outages.save(transaction);
+      store.commit(transaction.drainBatch());
+      outages = new OutageLog(store);
+    }
+
+    long elapsedMicros = OUTAGE_COUNT * 10_900L * Micros.MILLISECOND;
+    assertThat(clock.getAgeSince(0).estimateMicros())
+        .isBetween(elapsedMicros - Micros.SECOND, elapsedMicros);
+    assertThat(clock.getUpperEstimateMicros(0))
+        .isBetween(elapsedMicros, elapsedMicros + Micros.SECOND);
+  }
+
   private static Reading createReading(long wallMillis) {
     return new Reading(0, wallMillis, 6_000, Micros.DAY);
   }

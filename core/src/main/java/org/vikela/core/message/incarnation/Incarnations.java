@@ -245,7 +245,7 @@ public final class Incarnations {
     while (lowMicros < highMicros) {
       long middleMicros = highMicros - (highMicros - lowMicros) / 2;
       Age age = kernel.getClock().getAgeSince(middleMicros);
-      if (age.unmeasured() || age.estimateMicros() >= ageMicros) {
+      if (age.unmeasured() || kernel.getClock().getUpperEstimateMicros(middleMicros) >= ageMicros) {
         lowMicros = middleMicros;
       } else {
         highMicros = middleMicros - 1;

@@ -15,5 +15,6 @@ before its first step.
 
 **Test.** `ReplayerPowerLossTest`. Its earlier full-disk case refused every sync and expected a durable step, which nothing
 can meet. Now one case refuses growth and checks each of 700 steps, and another refuses every sync and checks that the step waits.
+A third tears a rotation, because a tester found that a mutant which overwrote the current file passed.
 On a tmpfs that was full for 25 s before a replayer's kill, a device's discovery energy was 414 J before the fix and 809 J with it,
 against 823 J with free space.

@@ -1,6 +1,7 @@
 package org.vikela.replay.cluster.replayer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.SyncFailedException;
@@ -16,6 +17,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.platform.Reading;
 import org.vikela.history.HistoryRecord;
 import org.vikela.replay.energy.ChargePeriod;
@@ -37,6 +40,9 @@ class ReplayerPowerLossTest {
 
   /** No file can be overwritten either, as on a full file system that copies on write. */
   private volatile boolean overwriteRefused;
+
+  /** The next sync of a rotation is torn by a power loss. */
+  private boolean tearsRotation;
 
   private final Semaphore refusals = new Semaphore(0);
 
@@ -118,6 +124,24 @@ class ReplayerPowerLossTest {
     assertStepWaitsForSpace(IntStream.range(0, 700).mapToObj(this::addRecord).toList());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100, 200})
+  void tornRotationKeepsThePreviousStep(int firstTornStep) throws IOException {
+    for (int step = 1; step <= firstTornStep; step++) {
+      startStep(step, step);
+    }
+    HistoryRecord record = addRecord(firstTornStep);
+    int lastStep = firstTornStep + 1;
+    startStep(lastStep, lastStep);
+    // These records exceed the file, so the next entry requires a rotation.
+    IntStream.range(1_000, 1_700).forEach(this::addRecord);
+    tearsRotation = true;
+
+    assertThatThrownBy(() -> startStep(lastStep + 1, lastStep + 1)).hasMessage("power loss");
+
+    assertDurableProgress(lastStep, List.of(record));
+  }
+
   private void assertStepWaitsForSpace(List<HistoryRecord> expectedRecords) throws Exception {
     CompletableFuture<Void> dispatch = CompletableFuture.runAsync(() -> startStep(2, 700));
     assertThat(refusals.tryAcquire(3, 1, TimeUnit.MINUTES)).as("three refused syncs").isTrue();
@@ -170,6 +194,13 @@ class ReplayerPowerLossTest {
     if (overwriteRefused || (diskFull && Files.size(file) > Files.size(durableFile))) {
       refusals.release();
       throw new SyncFailedException("no space left on device");
+    }
+    if (tearsRotation) {
+      // Only the first frame's header reaches the disk, which invalidates the whole file.
+      byte[] content = Files.readAllBytes(durableFile);
+      System.arraycopy(Files.readAllBytes(file), 0, content, 0, 2 * Integer.BYTES);
+      Files.write(durableFile, content);
+      throw new IllegalStateException("power loss");
     }
     Files.copy(file, durableFile, StandardCopyOption.REPLACE_EXISTING);
   }

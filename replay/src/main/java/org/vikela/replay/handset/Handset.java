@@ -1,6 +1,7 @@
 package org.vikela.replay.handset;
 
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.Device;
@@ -87,6 +88,11 @@ public final class Handset {
   /** Returns the record that ends this device's history, if no further request runs. */
   public HistoryRecord createCommitsEnded() {
     return new HistoryRecord.CommitsEnded(deviceIndex, store.getCommitOrdinal());
+  }
+
+  /** Returns the full-disk fault that the next commit would record, if there is one. */
+  public Optional<HistoryRecord> findRefusalInterval() {
+    return store.findRefusalInterval();
   }
 
   private boolean hasPendingReplacement(HandsetRequest request) {

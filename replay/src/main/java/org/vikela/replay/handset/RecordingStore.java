@@ -2,6 +2,7 @@ package org.vikela.replay.handset;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.platform.Store;
@@ -10,6 +11,7 @@ import org.vikela.core.platform.Table;
 import org.vikela.core.platform.WriteBatch;
 import org.vikela.history.CommitEvent;
 import org.vikela.history.HistoryRecord;
+import org.vikela.scenario.FaultKind;
 
 /** The store that a device sees. It adds the history to each commit, and injects a full disk. */
 final class RecordingStore implements Store {
@@ -21,6 +23,9 @@ final class RecordingStore implements Store {
   private boolean diskFull;
   private @Nullable HistoryRecord stagedRecord;
   private int stagedNextSequence;
+
+  /** From the first to the last commit that the real disk has refused since it accepted one. */
+  private HistoryRecord.@Nullable FaultInjected refusalInterval;
 
   RecordingStore(int device, HandsetStorage storage) {
     this.device = device;
@@ -42,6 +47,11 @@ final class RecordingStore implements Store {
 
   long getCommitOrdinal() {
     return cursor.commitOrdinal();
+  }
+
+  /** Returns the refusals by the real disk that no commit has recorded yet. */
+  Optional<HistoryRecord> findRefusalInterval() {
+    return Optional.ofNullable(refusalInterval);
   }
 
   boolean isCompleted(int sequence) {
@@ -108,10 +118,18 @@ final class RecordingStore implements Store {
     if (stagedRecord != null) {
       records.add(stagedRecord);
     }
+    findRefusalInterval().ifPresent(records::add);
     HandsetStorage.Cursor next = new HandsetStorage.Cursor(ordinal, stagedNextSequence);
     try {
       storage.commit(writes, records, next);
       cursor = next;
+      refusalInterval = null;
+    } catch (StoreFullException e) {
+      long startMicros = refusalInterval == null ? timeMicros : refusalInterval.timeMicros();
+      refusalInterval =
+          new HistoryRecord.FaultInjected(
+              device, startMicros, FaultKind.DISK_FULL.toString(), timeMicros - startMicros, 0);
+      throw e;
     } finally {
       stagedRecord = null;
       stagedNextSequence = cursor.nextSequence();

@@ -69,6 +69,18 @@ final class DeviceSchedule {
     return condition;
   }
 
+  long findLastDiskOperationMicros(long timeMicros) {
+    long lastMicros = 0;
+    for (WorkloadItem item : workload) {
+      if (item instanceof WorkloadItem.SubmitOperation submit
+          && submit.timeMicros() <= timeMicros
+          && submit.operation().operation().isDiskOperation()) {
+        lastMicros = submit.timeMicros();
+      }
+    }
+    return lastMicros;
+  }
+
   /** Returns whether a disk operation may have to run before {@code state} resumes. */
   boolean hasDueDiskOperation(DeviceState state) {
     for (WorkloadItem item : workload) {

@@ -152,6 +152,11 @@ public final class Scheduler {
     return getSchedule(device).findCondition(timeMicros).isRunning();
   }
 
+  /** Returns the time of a local device's last disk operation up to {@code timeMicros}, or 0. */
+  public long findLastDiskOperationMicros(int device, long timeMicros) {
+    return getSchedule(device).findLastDiskOperationMicros(timeMicros);
+  }
+
   /**
    * Returns a request with which a local device can boot at the resume time of {@code recovered},
    * ahead of its step. Returns nothing if it has never run, is stopped then, or must first run a

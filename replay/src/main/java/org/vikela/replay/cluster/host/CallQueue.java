@@ -34,6 +34,7 @@ final class CallQueue {
   private final int attemptCount;
   private long lastTicket;
   private long lagMicros;
+  private long earliestExpeditedMicros;
   private boolean bootRequired = true;
 
   CallQueue(int device, Consumer<Message> replayer, int failureTimeoutMillis) {
@@ -71,7 +72,8 @@ final class CallQueue {
     return lagMicros;
   }
 
-  synchronized void scheduleCalls(long lastScheduledTicket, long dueMicros) {
+  synchronized void scheduleCalls(long lastScheduledTicket, long dueMicros, long earliestMicros) {
+    earliestExpeditedMicros = Math.max(earliestExpeditedMicros, earliestMicros);
     callsByTicket
         .headMap(lastScheduledTicket, true)
         .replaceAll(
@@ -85,7 +87,11 @@ final class CallQueue {
     List<Runnable> tasks = new ArrayList<>();
     for (Iterator<Call> calls = callsByTicket.values().iterator(); calls.hasNext(); ) {
       Call call = calls.next();
-      if (call.dueMicros() <= timeMicros || (call.expedited() && call.dueMicros() != UNSCHEDULED)) {
+      boolean mayRunEarly =
+          call.expedited()
+              && call.dueMicros() != UNSCHEDULED
+              && timeMicros >= earliestExpeditedMicros;
+      if (call.dueMicros() <= timeMicros || mayRunEarly) {
         lagMicros = Math.max(tasks.isEmpty() ? 0 : lagMicros, call.dueMicros() - timeMicros);
         tasks.add(call.task());
         calls.remove();

@@ -32,6 +32,9 @@ final class HostedDevice implements DeviceAccess {
   /** Whether a step has run in this process, so that the device has the links of the next one. */
   private boolean hasStepped;
 
+  /** Whether a full disk failed the latest request, which has a disk operation. */
+  private boolean diskOperationPending;
+
   HostedDevice(Handset handset, DiskStorage storage, CallQueue calls, SyncPolicy syncPolicy) {
     this.handset = handset;
     this.storage = storage;
@@ -63,9 +66,13 @@ final class HostedDevice implements DeviceAccess {
     if (request.reboot()) {
       raiseCounter(counterFloor);
     }
+    diskOperationPending = false;
     try {
       return runStep(request);
     } catch (StoreFullException e) {
+      diskOperationPending =
+          request.operations().stream()
+              .anyMatch(numbered -> numbered.operation().isDiskOperation());
       // The device survives a full disk, but the record of a scenario operation cannot be omitted.
       return new HandsetReply.Unavailable(request.timeMicros() + FULL_DISK_RETRY_MICROS);
     }
@@ -76,7 +83,7 @@ final class HostedDevice implements DeviceAccess {
    * supplies the step that must follow a call.
    */
   synchronized void runOverdueCalls(Message.CallsAllowed permission, long counterFloor) {
-    if (closed) {
+    if (closed || diskOperationPending) {
       return;
     }
     for (HandsetRequest request : permission.bootRequests()) {
@@ -121,6 +128,7 @@ final class HostedDevice implements DeviceAccess {
     closed = true;
     try {
       storage.close();
+      handset.findRefusalInterval().ifPresent(storage::appendRecord);
       storage.appendRecord(handset.createCommitsEnded());
     } catch (IOException e) {
       throw new UncheckedIOException(e);

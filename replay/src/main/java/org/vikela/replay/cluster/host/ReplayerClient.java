@@ -56,7 +56,7 @@ final class ReplayerClient implements Connection.Listener<Message> {
     } else if (message instanceof Message.CallsScheduled scheduled) {
       getDevice(scheduled.device())
           .getCalls()
-          .scheduleCalls(scheduled.ticket(), scheduled.timeMicros());
+          .scheduleCalls(scheduled.ticket(), scheduled.timeMicros(), scheduled.earliestMicros());
     } else if (message instanceof Message.CallsAllowed permission) {
       Entry entry = getEntry(permission.device());
       workers.execute(

@@ -50,8 +50,14 @@ public sealed interface Message {
    */
   record CallsQueued(int device, long ticket, boolean expedited) implements Message {}
 
-  /** The calls up to {@code ticket} run in the first step at or after {@code timeMicros}. */
-  record CallsScheduled(int device, long ticket, long timeMicros) implements Message {}
+  /**
+   * The calls up to {@code ticket} run in the first step at or after {@code timeMicros}.
+   *
+   * @param earliestMicros the time of the scenario's latest disk operation, which no expedited call
+   *     may precede
+   */
+  record CallsScheduled(int device, long ticket, long timeMicros, long earliestMicros)
+      implements Message {}
 
   /**
    * No step has come for expedited calls, as when the device's encounter waits for a lagging one.

@@ -71,7 +71,11 @@ final class Dispatcher implements Connection.Listener<Message> {
     } else if (message instanceof Message.CallsQueued queued) {
       components.clock().getJumps().startRecording();
       long presentMicros = components.clock().getPresentMicros();
-      connection.send(new Message.CallsScheduled(queued.device(), queued.ticket(), presentMicros));
+      long earliestMicros =
+          components.scheduler().findLastDiskOperationMicros(queued.device(), presentMicros);
+      connection.send(
+          new Message.CallsScheduled(
+              queued.device(), queued.ticket(), presentMicros, earliestMicros));
       components.scheduler().wakeDevice(queued.device(), queued.expedited() ? 0 : presentMicros);
     } else if (message instanceof Message.CallsOverdue overdue) {
       components.allowCalls(overdue).ifPresent(connection::send);

@@ -44,7 +44,7 @@ class CallQueueTest {
   private void runStep(Message message) {
     Message.CallsQueued queued = (Message.CallsQueued) message;
     expeditedFlags.add(queued.expedited());
-    queue.scheduleCalls(queued.ticket(), PRESENT_MICROS);
+    queue.scheduleCalls(queued.ticket(), PRESENT_MICROS, 0);
     stepMicros.ifPresent(timeMicros -> queue.takeDueCalls(timeMicros).forEach(Runnable::run));
   }
 }

@@ -11,6 +11,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.platform.Reading;
 import org.vikela.history.HistoryWriter;
 import org.vikela.replay.cluster.config.RunLayout;
@@ -34,6 +36,8 @@ class OverdueCallTest {
   @TempDir Path directory;
   private HostedDevice device;
   private boolean callsAllowed = true;
+  private long diskOperationMicros;
+  private boolean stepsBeforeDiskOperation;
 
   @BeforeEach
   void startHost() throws IOException {
@@ -83,6 +87,19 @@ class OverdueCallTest {
     assertThatThrownBy(this::readLagMicros).isInstanceOf(DeviceUnavailableException.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void callIsRefusedUntilTheDeviceReachesAPastDiskOperation(boolean deviceSteps) {
+    runStep(LATEST_REQUEST_MICROS, true);
+    diskOperationMicros = 2 * Micros.PER_HOUR;
+    stepsBeforeDiskOperation = deviceSteps;
+    assertThatThrownBy(this::readLagMicros).isInstanceOf(DeviceUnavailableException.class);
+
+    stepsBeforeDiskOperation = false;
+    runStep(diskOperationMicros, false);
+    assertThat(readLagMicros()).isEqualTo(PRESENT_MICROS - diskOperationMicros);
+  }
+
   private long readLagMicros() {
     return device.call(services -> device.getLagMicros());
   }
@@ -93,7 +110,10 @@ class OverdueCallTest {
 
   private void answerMessage(Message message) {
     if (message instanceof Message.CallsQueued queued) {
-      device.getCalls().scheduleCalls(queued.ticket(), PRESENT_MICROS);
+      device.getCalls().scheduleCalls(queued.ticket(), PRESENT_MICROS, diskOperationMicros);
+      if (stepsBeforeDiskOperation) {
+        runStep(diskOperationMicros - 1, false);
+      }
     } else if (message instanceof Message.CallsOverdue overdue && callsAllowed) {
       List<HandsetRequest> bootRequests =
           overdue.bootRequired() ? List.of(createRequest(LATEST_REQUEST_MICROS, false)) : List.of();

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.vikela.core.platform.Reading;
 import org.vikela.replay.cluster.protocol.Message;
 import org.vikela.replay.handset.HandsetRequest;
+import org.vikela.replay.scheduler.Scheduler;
 import org.vikela.scenario.Micros;
 
 /**
@@ -77,6 +78,16 @@ class CallPermissionTest {
     assertThat(components.allowCalls(OVERDUE_AFTER_RESTART)).isPresent();
     startStep(components, 4 * Micros.PER_HOUR);
     assertThat(components.allowCalls(OVERDUE_AFTER_RESTART)).isEmpty();
+  }
+
+  @Test
+  void diskOperationLimitsExpeditedCallsFromItsTimeOn() throws IOException {
+    Scheduler scheduler = createReplayer(1).scheduler();
+    long wipeMicros = 3 * Micros.PER_HOUR;
+
+    assertThat(scheduler.findLastDiskOperationMicros(0, wipeMicros - 1)).isZero();
+    assertThat(scheduler.findLastDiskOperationMicros(0, wipeMicros)).isEqualTo(wipeMicros);
+    assertThat(scheduler.findLastDiskOperationMicros(0, 2 * wipeMicros)).isEqualTo(wipeMicros);
   }
 
   private static HandsetRequest readBootRequest(Components components) {

@@ -10,4 +10,4 @@ A tester filled the output directory's tmpfs for 20 s while notes expired. `chec
 **Cost.** These faults count in the run's metrics. A host that is killed while the disk is still full loses the interval, which it had no space to store,
 so `check` can still fail such a run.
 
-**Test.** `RecordingStoreTest`. The tester's replay now passes.
+**Test.** `RecordingStoreTest`, whose kill case is expected to fail. The tester's replay now passes.

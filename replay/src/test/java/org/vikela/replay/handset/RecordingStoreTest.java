@@ -9,12 +9,13 @@ import org.junit.jupiter.api.Test;
 import org.vikela.core.platform.Reading;
 import org.vikela.core.platform.StoreFullException;
 import org.vikela.core.platform.WriteBatch;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.history.HistoryRecord;
 
 class RecordingStoreTest {
   private final List<HistoryRecord> history = new ArrayList<>();
-  private final RecordingStore store =
-      new RecordingStore(0, new MemoryStorage(this::appendRecord, new ValueInterner()));
+  private final MemoryStorage storage = new MemoryStorage(this::appendRecord, new ValueInterner());
+  private RecordingStore store = new RecordingStore(0, storage);
   private boolean realDiskFull;
 
   @Test
@@ -42,6 +43,21 @@ class RecordingStoreTest {
     commitAt(30, false);
 
     assertThat(history).isNotEmpty().noneMatch(HistoryRecord.FaultInjected.class::isInstance);
+  }
+
+  @Test
+  @ExpectedToFail(message = "history after a kill")
+  void refusalsBeforeAKillAreRecorded() {
+    realDiskFull = true;
+    assertRefusedAt(20, false);
+
+    realDiskFull = false;
+    store = new RecordingStore(0, storage);
+    commitAt(30, false);
+
+    assertThat(history)
+        .as("history after a kill")
+        .anyMatch(HistoryRecord.FaultInjected.class::isInstance);
   }
 
   private void assertRefusedAt(long timeMicros, boolean scenarioDiskFull) {

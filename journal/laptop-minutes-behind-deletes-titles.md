@@ -7,8 +7,8 @@ showed the opposite: a thief's retraction or title stayed valid if it came befor
 the device's, and never otherwise. That compares two machines' clocks.
 
 **Fix.** The entry has its signer's boot id and uptime. Its age is measured against a later reading of the same boot: that
-of a node on the laptop, the one that `push` sends, or the one in a replacement handset's own entry. The smaller of the
-uptime's and the date's advance counts, so a corrected date adds nothing, and no limit is needed. A push with no such reading gives a
+of a node on the laptop, the one that `push` sends, or the one in a replacement handset's own entry. The
+[uptime's advance](laptop-clock-step-skips-quarantine.md) counts, so a corrected date adds nothing, and no limit is needed. A push with no such reading gives a
 [provisional cutoff](new-device-accepts-revoked-publisher.md). The first attempt failed for a replacement handset: peers
 ignored the age that it stated, as they took it for the revoked one.
 

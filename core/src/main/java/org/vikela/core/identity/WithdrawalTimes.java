@@ -116,23 +116,28 @@ public final class WithdrawalTimes {
   }
 
   /** Writes the fields that the receiver passes to {@link #recordArrival}. */
-  static void writeFields(Cutoff cutoff, ByteWriter message) {
-    // After an outage of this device, the minimum omits part of the time since the signing.
+  void writeFields(Cutoff cutoff, ByteWriter message) {
+    // After an outage or a pause of this device, the minimum omits part of the time since the
+    // signing.
+    boolean complete =
+        cutoff.age().getExcessCode() == 0
+            && coversInterval(cutoff.age().minimumMicros(), cutoff.wallMillis(), getClockStamp());
     new FieldWriter(message)
         .writeVarint(AGE_TAG, cutoff.age().minimumMicros())
-        .writeBoolean(MEASURED_TAG, cutoff.measured() && cutoff.age().getExcessCode() == 0);
+        .writeBoolean(MEASURED_TAG, cutoff.measured() && complete);
   }
 
   /** Times a {@code withdrawal} of a roster whose uploader's clocks read {@code uploadStamp}. */
   void recordImport(RosterEntry withdrawal, ClockStamp uploadStamp) {
     OptionalLong age = measureAge(withdrawal, uploadStamp);
+    boolean measured = isMeasured(withdrawal, uploadStamp);
     if (hasRow(withdrawal)) {
-      recordAge(withdrawal, age.orElse(0), age.isPresent());
+      recordAge(withdrawal, age.orElse(0), measured);
     } else {
       saveRow(
           withdrawal,
           limitAge(age.orElse(0)),
-          age.isPresent(),
+          measured,
           withdrawal.getMember().revoked() && !age.isPresent());
     }
   }
@@ -144,7 +149,8 @@ public final class WithdrawalTimes {
     return recordAge(
         withdrawal,
         Math.max(age.orElse(0), senderFields.getVarint(AGE_TAG, 0)),
-        age.isPresent() || senderFields.getBoolean(MEASURED_TAG));
+        (age.isPresent() && isMeasured(withdrawal, ClockStamp.UNKNOWN))
+            || senderFields.getBoolean(MEASURED_TAG));
   }
 
   /** Encodes the stored cutoff for {@link #restoreCutoff}. */
@@ -233,7 +239,7 @@ public final class WithdrawalTimes {
     saveRow(
         withdrawal,
         Math.max(minimumMicros, age.orElse(0)),
-        age.isPresent(),
+        isMeasured(withdrawal, ClockStamp.UNKNOWN),
         !ownEnrolment && !age.isPresent());
     commitPending = true;
   }
@@ -246,9 +252,30 @@ public final class WithdrawalTimes {
     if (!withdrawal.getMember().revoked()) {
       return OptionalLong.empty();
     }
-    ClockStamp signed = withdrawal.getSigningStamp();
-    OptionalLong ownAge = getClockStamp().findMicrosSince(signed);
-    return ownAge.isPresent() ? ownAge : otherStamp.findMicrosSince(signed);
+    return selectStamp(withdrawal, otherStamp).findMicrosSince(withdrawal.getSigningStamp());
+  }
+
+  /** Returns whether the result of {@link #measureAge} is also an upper bound. */
+  private boolean isMeasured(RosterEntry withdrawal, ClockStamp otherStamp) {
+    OptionalLong age = measureAge(withdrawal, otherStamp);
+    return age.isPresent()
+        && coversInterval(
+            age.getAsLong(),
+            withdrawal.getSigningStamp().wallMillis(),
+            selectStamp(withdrawal, otherStamp));
+  }
+
+  /** Returns false if the date has advanced by more than {@code ageMicros}, as in a pause. */
+  private static boolean coversInterval(long ageMicros, long startWallMillis, ClockStamp end) {
+    return !exceedsAge((end.wallMillis() - startWallMillis) * Micros.MILLISECOND, ageMicros);
+  }
+
+  /** Prefers this device's clocks if it has the boot id of the signer of {@code withdrawal}. */
+  private ClockStamp selectStamp(RosterEntry withdrawal, ClockStamp otherStamp) {
+    ClockStamp ownStamp = getClockStamp();
+    return ownStamp.findMicrosSince(withdrawal.getSigningStamp()).isPresent()
+        ? ownStamp
+        : otherStamp;
   }
 
   private ClockStamp getClockStamp() {

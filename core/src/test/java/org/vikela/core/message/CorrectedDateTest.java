@@ -7,13 +7,14 @@ import static org.vikela.core.message.api.InboxEntry.Kind.QUARANTINED;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestInbox;
 
-/** A member's date is corrected between a retraction's arrival and that of a revocation. */
+/** A clock is corrected or paused between a retraction's arrival and that of a revocation. */
 class CorrectedDateTest extends FacilityFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -23,19 +24,62 @@ class CorrectedDateTest extends FacilityFixture {
     }
     long messageId = deliverReferralWithDateOffset(-2);
     authority.revokeDevice(worker);
-    network.runFor(20 * Micros.SECOND);
-    sendNote("forged");
-    TestApp.retractNote(worker, messageId, "");
-    network.runSessions(worker, dayNurse);
+    deliverForgedEntries(messageId);
     shiftDate(2);
 
     spreadRevocation();
 
-    for (TestDevice member : List.of(dayNurse, nightNurse)) {
-      assertThat(new TestInbox(member).listKinds())
-          .containsExactly(MESSAGE, QUARANTINED, QUARANTINED);
-      assertThat(TestApp.getMessage(member, messageId).retractionId()).isNull();
-    }
+    assertForgedEntriesAreQuarantined(messageId);
+  }
+
+  /** An offset of the monotonic clock that ends before the push is a pause of the laptop. */
+  @ParameterizedTest
+  @CsvSource({"0, 20", "60, 0", "10, 0"})
+  void pausedOrCorrectedAuthorityExemptsNoLaterEntry(int wallMinutes, int monotonicMinutes) {
+    long messageId = deliverReferralWithDateOffset(0);
+    authority.setClockOffsets(wallMinutes * Micros.MINUTE, monotonicMinutes * Micros.MINUTE);
+    authority.revokeDevice(worker);
+    deliverForgedEntries(messageId);
+    network.runFor(20 * Micros.MINUTE);
+    authority.setClockOffsets(0, 0);
+
+    spreadRevocation();
+
+    assertForgedEntriesAreQuarantined(messageId);
+  }
+
+  /** The laptop's readings equal those of a pause. */
+  @Test
+  void retractionBeforeAForwardCorrectionOfTheAuthorityNeedsAcceptance() {
+    long messageId = deliverReferralWithDateOffset(0);
+    long retractionId = TestApp.retractNote(worker, messageId, "");
+    network.runSessions(worker, dayNurse);
+    new TestInbox(dayNurse).markEntries(TestInbox.READ, 1);
+    network.runFor(Micros.MINUTE);
+    authority.setClockOffsets(-Micros.HOUR, 0);
+    authority.revokeDevice(worker);
+    authority.setClockOffsets(0, 0);
+
+    authority.pushRoster(dayNurse);
+
+    assertThat(new TestInbox(dayNurse).listKinds()).containsExactly(MESSAGE, QUARANTINED);
+    new TestInbox(dayNurse).runAction(inbox -> inbox.acceptEntry(2));
+    assertThat(TestApp.getMessage(dayNurse, messageId).retractionId()).isEqualTo(retractionId);
+  }
+
+  @Test
+  void pausedCarrierOfTheRevocationExemptsNoLaterEntry() {
+    carrier.markClockContinuous();
+    long messageId = deliverReferralWithDateOffset(0);
+    authority.revokeDevice(worker, carrier);
+    carrier.setPaused(true);
+    deliverForgedEntries(messageId);
+    network.runFor(20 * Micros.MINUTE);
+    carrier.resumeWithStoppedClock();
+
+    network.runSessions(carrier, dayNurse, nightNurse);
+
+    assertForgedEntriesAreQuarantined(messageId);
   }
 
   @Test
@@ -49,6 +93,10 @@ class CorrectedDateTest extends FacilityFixture {
 
     spreadRevocation();
 
+    assertRetractionApplies(messageId, retractionId);
+  }
+
+  private void assertRetractionApplies(long messageId, long retractionId) {
     for (TestDevice member : List.of(dayNurse, nightNurse)) {
       assertThat(new TestInbox(member).listKinds()).containsExactly(MESSAGE, MESSAGE);
       assertThat(TestApp.getMessage(member, messageId).retractionId()).isEqualTo(retractionId);
@@ -61,6 +109,21 @@ class CorrectedDateTest extends FacilityFixture {
     network.runSessions(worker, dayNurse);
     network.runFor(Micros.MINUTE);
     return messageId;
+  }
+
+  private void deliverForgedEntries(long referralId) {
+    network.runFor(20 * Micros.SECOND);
+    sendNote("forged");
+    TestApp.retractNote(worker, referralId, "");
+    network.runSessions(worker, dayNurse);
+  }
+
+  private void assertForgedEntriesAreQuarantined(long referralId) {
+    for (TestDevice member : List.of(dayNurse, nightNurse)) {
+      assertThat(new TestInbox(member).listKinds())
+          .containsExactly(MESSAGE, QUARANTINED, QUARANTINED);
+      assertThat(TestApp.getMessage(member, referralId).retractionId()).isNull();
+    }
   }
 
   private void shiftDate(int hours) {

@@ -185,12 +185,11 @@ class RevocationTest extends NoteFixture {
   void earlyDateOfTheAuthorityUndoesNoRetraction() {
     long messageId = TestApp.sendNote(sender, destination, "referral");
     network.runSessions(sender, destination);
-    long laptopMillis = destination.getWallMillis();
     network.runFor(Micros.DAY);
     long retractionId = TestApp.retractNote(sender, messageId, "");
     network.runSessions(sender, destination);
     network.runFor(Micros.MINUTE);
-    authority.getAuthority().setWallClock(() -> laptopMillis);
+    authority.setClockOffsets(-Micros.DAY - Micros.MINUTE, 0);
 
     authority.revokeDevice(sender, destination);
 
@@ -232,13 +231,12 @@ class RevocationTest extends NoteFixture {
   void restoreUndoesNoRetractionFromBeforeTheCutoff() {
     long messageId = TestApp.sendNote(sender, destination, "referral");
     network.runSessions(sender, destination);
-    long laptopMillis = destination.getWallMillis();
     network.runFor(Micros.DAY);
     long retractionId = TestApp.retractNote(sender, messageId, "");
     network.runSessions(sender, destination);
     MemoryStore snapshot = destination.getStore().takeSnapshot();
     network.runFor(Micros.MINUTE);
-    authority.getAuthority().setWallClock(() -> laptopMillis);
+    authority.setClockOffsets(-Micros.DAY - Micros.MINUTE, 0);
     authority.revokeDevice(sender, destination);
 
     restoreAndBoot(destination, snapshot);
@@ -349,12 +347,11 @@ class RevocationTest extends NoteFixture {
   void earlyDateUndoesNoRetractionIfACarrierBringsAMeasuredCutoff() {
     long messageId = TestApp.sendNote(sender, destination, "referral");
     network.runSessions(sender, destination);
-    long laptopMillis = destination.getWallMillis();
     network.runFor(Micros.DAY);
     long retractionId = TestApp.retractNote(sender, messageId, "");
     network.runSessions(sender, destination);
     network.runFor(Micros.MINUTE);
-    authority.getAuthority().setWallClock(() -> laptopMillis);
+    authority.setClockOffsets(-Micros.DAY - Micros.MINUTE, 0);
     authority.revokeDevice(sender, carrier);
 
     network.runSessions(carrier, secondCarrier, destination);

@@ -20,6 +20,8 @@ public final class TestAuthority {
 
   private final TestNetwork network;
   private final ProgramAuthority authority;
+  private long wallOffsetMicros;
+  private long monotonicOffsetMicros;
 
   public TestAuthority(TestNetwork network) {
     this.network = network;
@@ -28,7 +30,7 @@ public final class TestAuthority {
             .getProgram()
             .createAuthority()
             .setWallClock(this::getWallMillis)
-            .setBootClock(BOOT_ID, network::getNowMicros);
+            .setBootClock(BOOT_ID, this::getMonotonicMicros);
   }
 
   public void revokeDevice(TestDevice device, TestDevice informed) {
@@ -81,7 +83,7 @@ public final class TestAuthority {
 
   public void pushRoster(TestDevice... informed) {
     Roster roster = authority.getRoster();
-    ClockStamp stamp = new ClockStamp(getWallMillis(), BOOT_ID, network.getNowMicros());
+    ClockStamp stamp = new ClockStamp(getWallMillis(), BOOT_ID, getMonotonicMicros());
     for (TestDevice device : informed) {
       device.call(
           services ->
@@ -94,8 +96,19 @@ public final class TestAuthority {
     informed.call(services -> importRoster(services, authority.getRoster()));
   }
 
+  /** Sets by how much the laptop's date and monotonic clock are ahead of the network's time. */
+  public void setClockOffsets(long wallOffsetMicros, long monotonicOffsetMicros) {
+    this.wallOffsetMicros = wallOffsetMicros;
+    this.monotonicOffsetMicros = monotonicOffsetMicros;
+  }
+
+  private long getMonotonicMicros() {
+    return network.getNowMicros() + monotonicOffsetMicros;
+  }
+
   private long getWallMillis() {
-    return TestDevice.WALL_EPOCH_MILLIS + network.getNowMicros() / Micros.MILLISECOND;
+    return TestDevice.WALL_EPOCH_MILLIS
+        + (network.getNowMicros() + wallOffsetMicros) / Micros.MILLISECOND;
   }
 
   private PrivateKeys createKeys() {

@@ -10,8 +10,8 @@ cutoff. And a stored arrival date outweighed an age that proved the entry earlie
 of a [measured cutoff](reboot-keeps-stolen-retraction.md), by ten seconds plus drift, is not quarantined whatever the dates, and colleagues
 copy it as valid.
 
-**Cost.** A paused virtual machine, or a date that is lost in a reboot and then corrected, has the readings of a forward step. The
-revoked handset's unread notes from before it can then need acceptance. On a laptop without a boot id, or across a reboot, a forward
-step still counts as downtime.
+**Cost.** A paused virtual machine, or a date that stood still in a reboot and is then corrected, has the readings of a forward step. The
+revoked handset's unread notes and retractions from before it can then need acceptance. On a laptop without a boot id, or after a reboot that
+[lost the date](lost-date-undoes-retraction.md), a forward step still counts as downtime.
 
 **Test.** `CorrectedDateTest`.

@@ -104,6 +104,11 @@ public final class DeviceClock {
     return outages.hasOutageSince(stampMicros);
   }
 
+  /** Returns whether a reboot has lost the date since the age clock read {@code stampMicros}. */
+  public boolean hasDateLossSince(long stampMicros) {
+    return outages.hasDateLossSince(stampMicros);
+  }
+
   /**
    * Accounts for a stored value of the age clock. The clock is behind it only if its checkpoint was
    * lost, and then moves up to it.
@@ -181,6 +186,9 @@ public final class DeviceClock {
               && gainedMillis <= Age.MAX_OUTAGE_MILLIS;
       long outageMillis = measured ? Math.max(0, gainedMillis) : 0;
       recordOutage(committed.ageMicros(), outageMillis, !measured);
+      if (!sameBoot && !measured) {
+        outages.recordDateLoss(committed.ageMicros());
+      }
       startHabitMicros += outageMillis * Micros.MILLISECOND;
     }
   }

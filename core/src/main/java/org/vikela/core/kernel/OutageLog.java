@@ -24,6 +24,7 @@ final class OutageLog {
 
   private static final int OUTAGE_TAG = 1;
   private static final int PROOF_TAG = 2;
+  private static final int DATE_LOSS_TAG = 3;
   private static final int START_TAG = 1;
   private static final int END_TAG = 2;
   private static final int SECONDS_TAG = 3;
@@ -48,11 +49,15 @@ final class OutageLog {
   /** For each start of a proof, the greatest sum of disjoint proofs from there on. */
   private final TreeMap<Long, Long> provenSecondsByStart = new TreeMap<>();
 
+  /** The start of the latest reboot that lost the date, or 0. */
+  private long dateLossMicros;
+
   private boolean unsaved;
 
   OutageLog(StoreReader store) {
     byte[] row = store.get(TABLE, KEY);
     FieldReader fields = new FieldReader(row == null ? new byte[0] : row);
+    dateLossMicros = fields.getVarint(DATE_LOSS_TAG, 0);
     for (FieldReader outage : fields.listFields(OUTAGE_TAG)) {
       outages.add(
           new Outage(
@@ -87,6 +92,15 @@ final class OutageLog {
       Outage last = outages.remove(outages.size() - 1);
       addOutage(last.startMicros, last.millis, true);
     }
+  }
+
+  void recordDateLoss(long startMicros) {
+    dateLossMicros = startMicros;
+    unsaved = true;
+  }
+
+  boolean hasDateLossSince(long startMicros) {
+    return dateLossMicros != 0 && dateLossMicros >= startMicros;
   }
 
   /** Returns whether the proof raises any lower bound. */
@@ -172,7 +186,7 @@ final class OutageLog {
               .writeVarint(END_TAG, proof.endMicros)
               .writeVarint(SECONDS_TAG, proof.seconds));
     }
-    transaction.put(TABLE, KEY, row.toByteArray());
+    transaction.put(TABLE, KEY, row.writeNonZero(DATE_LOSS_TAG, dateLossMicros).toByteArray());
   }
 
   void markSaved() {

@@ -96,6 +96,25 @@ class CorrectedDateTest extends FacilityFixture {
     assertRetractionApplies(messageId, retractionId);
   }
 
+  @Test
+  void dateThatIsLostInARebootAndCorrectedUndoesNoEarlierRetraction() {
+    long messageId = deliverReferralWithDateOffset(0);
+    long retractionId = TestApp.retractNote(worker, messageId, "");
+    network.runSessions(worker, dayNurse);
+    dayNurse.crash();
+    network.runFor(10 * Micros.MINUTE);
+    authority.revokeDevice(worker);
+    network.runFor(Micros.HOUR);
+    shiftDate(-50_000);
+    dayNurse.boot();
+    shiftDate(50_000);
+    network.runFor(Micros.MINUTE);
+
+    spreadRevocation();
+
+    assertRetractionApplies(messageId, retractionId);
+  }
+
   private void assertRetractionApplies(long messageId, long retractionId) {
     for (TestDevice member : List.of(dayNurse, nightNurse)) {
       assertThat(new TestInbox(member).listKinds()).containsExactly(MESSAGE, MESSAGE);

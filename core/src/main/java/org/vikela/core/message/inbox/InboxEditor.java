@@ -213,7 +213,10 @@ public final class InboxEditor {
     long elapsedMillis = clock.getReading().wallMillis() - row.origin().wallMillis();
     long ageMicros = clock.getAgeSince(row.origin().ageMicros()).estimateMicros();
     long excessMicros = Math.max(0, elapsedMillis * Micros.MILLISECOND - ageMicros);
-    boolean dateJumped = excessMicros > Micros.MINUTE + ageMicros / DRIFT_DIVISOR;
+    // After a reboot that lost the date, the excess is that reboot's uncounted downtime.
+    boolean dateJumped =
+        excessMicros > Micros.MINUTE + ageMicros / DRIFT_DIVISOR
+            && !clock.hasDateLossSince(row.origin().ageMicros());
     return cutoff != null
         && ageMicros + (dateJumped ? 0 : excessMicros) < cutoff.age().minimumMicros();
   }

@@ -9,7 +9,6 @@ form was valid, but neither posted nor set aside.
 pending. A review sends it, with its files, once it has no retraction and its sender's handset is withdrawn.
 
 **Cost.** One optional field in the cursor file, and one read of the device in each review for each such entry, until it
-is deleted. A form whose retraction a restore has erased is sent if its handset is withdrawn, too. Forms that an earlier
-release skipped are not tracked.
+is deleted. Forms that an earlier release skipped are not tracked.
 
 **Test.** `UndoneRetractionTest`

@@ -2,12 +2,14 @@ package org.vikela.core.message;
 
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.InboxMarks;
+import org.vikela.core.message.api.MemberReply;
 import org.vikela.core.message.api.NoteRef;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
@@ -50,12 +52,35 @@ record AnsweredMarks(
     }
   }
 
+  /** {@code reply} is a colleague's reply or retraction, or null if that is deleted. */
+  void onReplyImported(long answeredId, @Nullable MemberReply reply) {
+    correctMark(
+        answeredId,
+        answered -> reply == null || isAnswer(answered, reply.sender(), reply.destination()));
+  }
+
+  /**
+   * Returns whether {@code destination} is the other party of the received or sent note with {@code
+   * noteId}.
+   */
+  boolean isCorrespondent(long noteId, Member destination) {
+    OutboxEntry sent = outbox.findEntry(noteId);
+    if (sent != null) {
+      return sent.destination().index() == destination.index();
+    }
+    InboxEntry received = inbox.findEntryById(noteId);
+    return received != null && isAnswer(received, membership.getSelf(), destination);
+  }
+
   /**
    * Corrects the mark that an own recall left without knowing a colleague's reply or retraction.
+   *
+   * @param isAffected tests whether the colleague's note is an answer to an entry, or retracts one.
+   *     A retraction has the sender and destination of its note.
    */
-  void onReplyImported(long answeredId) {
+  private void correctMark(long answeredId, Predicate<InboxEntry> isAffected) {
     InboxEntry answered = inbox.findEntryById(answeredId);
-    if (answered != null && hasOwnReply(answered, true)) {
+    if (answered != null && isAffected.test(answered) && hasOwnReply(answered, true)) {
       setAnswered(answered, hasValidReply(answered));
     }
   }
@@ -74,8 +99,10 @@ record AnsweredMarks(
       answeredId =
           reply == null || reply.message() == null ? null : reply.message().content().inReplyTo();
     }
-    if (answeredId != null) {
-      onReplyImported(answeredId);
+    InboxEntry appended = inbox.findEntryById(note.messageId());
+    if (answeredId != null && appended != null) {
+      correctMark(
+          answeredId, answered -> isAnswer(answered, appended.sender(), appended.destination()));
     }
   }
 

@@ -148,7 +148,10 @@ public final class Messages {
    */
   public OutboxEntry send(NoteRequest request, long extensionMicros) {
     long previousEntryCount = outboxLog.getEntryCount();
-    OutboxEntry entry = relay.outbox().send(request, extensionMicros, this::requireRootId);
+    OutboxEntry entry =
+        relay
+            .outbox()
+            .send(request, extensionMicros, this::requireRootId, answeredMarks::isCorrespondent);
     NoteContent content = outboxLog.findContent(entry.messageId());
     if (content != null && content.inReplyTo() != null) {
       if (!content.retraction() && entry.index() > previousEntryCount) {

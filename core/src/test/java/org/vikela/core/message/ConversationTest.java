@@ -75,6 +75,41 @@ class ConversationTest extends NoteFixture {
     assertThat(isAnswered()).isEqualTo(sameDestination);
   }
 
+  @Test
+  void misaddressedReplyAnswersTheReferralOnceItIsResentToItsSender() {
+    long referralId = sendNote("referral");
+    network.runSessions(sender, destination);
+
+    long resendId = redirectReply(destination, sender, referralId);
+
+    assertThat(TestApp.getMessage(sender, resendId).content().inReplyTo()).isEqualTo(referralId);
+    assertThat(isAnswered()).isTrue();
+    TestApp.retractNote(destination, resendId, "");
+    assertThat(isAnswered()).as("answered after the retraction").isFalse();
+  }
+
+  @Test
+  void misaddressedFollowUpKeepsItsReferenceForTheDestinationOfTheFirstNote() {
+    long referralId = sendNote("referral");
+
+    long resendId = redirectReply(sender, destination, referralId);
+
+    assertThat(TestApp.getMessage(destination, resendId).content().inReplyTo())
+        .isEqualTo(referralId);
+  }
+
+  /** Sends a reply to the carrier, retracts it, and returns the id of its resend to {@code to}. */
+  private long redirectReply(TestDevice from, TestDevice to, long answeredId) {
+    long replyId = deliverReply(from, carrier, answeredId);
+    TestApp.retractNote(from, replyId, "");
+    NoteRequest request =
+        NoteRequest.of(to.getDeviceId(), new byte[1], Priority.ROUTINE)
+            .withReferences(null, replyId);
+    long resendId = from.call(services -> services.messages().send(request)).messageId();
+    network.runSessions(from, to);
+    return resendId;
+  }
+
   private boolean isAnswered() {
     return TestApp.readInbox(destination).get(0).marks().answered();
   }

@@ -84,6 +84,27 @@ class FacilityAnsweredMarkTest extends FacilityFixture {
     assertAnswered(false);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void colleaguesCommentAndItsRetractionKeepAManualMark(boolean toFacility) {
+    long noteId = sendNote("referral");
+    network.runSessions(worker, dayNurse, nightNurse);
+    TestApp.retractNote(dayNurse, sendReply(dayNurse, worker.getDeviceId(), noteId), "");
+    assertAnswered(false);
+    dayNurse.call(
+        services ->
+            services
+                .messages()
+                .getInbox()
+                .markEntry(1, new InboxMarks.Update(null, true, null, null)));
+
+    long commentId = sendReply(nightNurse, toFacility ? CLINIC : carrier.getDeviceId(), noteId);
+    assertAnswered(true);
+
+    TestApp.retractNote(nightNurse, commentId, "");
+    assertAnswered(true);
+  }
+
   @Test
   void replyToTheFacilityAnswersTheNoteOfAFormerMember() {
     long noteId = sendNote("referral");

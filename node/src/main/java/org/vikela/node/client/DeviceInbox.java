@@ -52,6 +52,13 @@ final class DeviceInbox {
         .map(cursor::addDeviceFields);
   }
 
+  /**
+   * Returns whether the device has the note with {@code messageId}, even quarantined or deleted.
+   */
+  boolean hasNote(String messageId) throws IOException, InterruptedException {
+    return callDevice(() -> device.getJson("/v1/conversations/" + messageId), GONE).isPresent();
+  }
+
   List<JsonNode> listEntries(long afterIndex, int limit) throws IOException, InterruptedException {
     return readArray("/v1/inbox?after=" + afterIndex + "&limit=" + limit, "entries").stream()
         .map(cursor::addDeviceFields)

@@ -260,10 +260,19 @@ public final class Forwarder implements InboxReader.Handler {
    * Tracks an entry that only its retraction keeps from the system, as a quarantine undoes that.
    */
   private void recordRetraction(JsonNode entry) {
-    cursor.setRetracted(
-        Position.of(entry),
+    boolean onlyRetracted =
         !sender.isForwardable(entry)
-            && sender.isForwardable(((ObjectNode) entry.deepCopy()).without("retracted_by")));
+            && sender.isForwardable(((ObjectNode) entry.deepCopy()).without("retracted_by"));
+    cursor.setRetractionId(
+        Position.of(entry), onlyRetracted ? entry.path("retracted_by").asText() : null);
+  }
+
+  /** Returns whether a restore, and no quarantine, has removed the retraction of {@code entry}. */
+  private boolean isRetractionErased(JsonNode entry) throws IOException, InterruptedException {
+    String retractionId = cursor.findRetractionId(Position.of(entry));
+    return retractionId != null
+        && !(Set.of("revoked", "replaced").contains(entry.path("sender_status").asText())
+            && inbox.hasNote(retractionId));
   }
 
   static boolean isDeleted(JsonNode entry) {
@@ -311,9 +320,7 @@ public final class Forwarder implements InboxReader.Handler {
         history.setAttempted(position, false);
       }
       return;
-    } else if (cursor.wasRetracted(position)
-        && !Set.of("revoked", "replaced").contains(entry.path("sender_status").asText())) {
-      // No quarantine has undone the retraction, so a restore has erased it.
+    } else if (isRetractionErased(entry)) {
       return;
     } else if (wasSkipped(position)
         || (outcome != null && outcome.marked() && !entry.has("set_aside"))) {
@@ -329,7 +336,7 @@ public final class Forwarder implements InboxReader.Handler {
   }
 
   private boolean wasSkipped(Position position) {
-    return cursor.wasDeleted(position) || cursor.wasRetracted(position);
+    return cursor.wasDeleted(position) || cursor.findRetractionId(position) != null;
   }
 
   private void sendLateFiles(JsonNode entry, RequestRunner runner)

@@ -14,9 +14,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -57,6 +57,9 @@ public final class InboxCursor {
     }
   }
 
+  /** {@code messageId} is that of the note that retracted {@code entry}. */
+  record Retraction(Position entry, String messageId) {}
+
   /**
    * A forwarded entry that lacks attachments, or has gained some. {@code sentNames} are those sent.
    *
@@ -92,7 +95,7 @@ public final class InboxCursor {
       ReviewWindow window,
       Set<String> withdrawnForms,
       byte[] deletedIndexes,
-      List<Position> retracted,
+      List<Retraction> retracted,
       long reviewedIncarnation,
       Map<String, ObjectNode> postedFields,
       MissingBodies missingBodies,
@@ -107,7 +110,7 @@ public final class InboxCursor {
   private MissingBodies missingBodies;
   private Set<String> withdrawnForms = Set.of();
   private final BitSet deletedIndexes = new BitSet();
-  private final Set<Position> retracted = new LinkedHashSet<>();
+  private final Map<Position, Retraction> retracted = new LinkedHashMap<>();
   private long reviewedIncarnation;
   private String id = UUID.randomUUID().toString();
   private String programId = "";
@@ -134,7 +137,7 @@ public final class InboxCursor {
       window = stored.window;
       missingBodies = stored.missingBodies;
       deletedIndexes.or(BitSet.valueOf(stored.deletedIndexes));
-      retracted.addAll(stored.retracted);
+      stored.retracted.forEach(retraction -> retracted.put(retraction.entry, retraction));
       reviewedIncarnation = stored.reviewedIncarnation;
       withdrawnForms = stored.withdrawnForms;
       programId = stored.programId;
@@ -207,7 +210,7 @@ public final class InboxCursor {
   List<Position> listTrackedPositions() {
     return Stream.of(
             incomplete.keySet().stream(), outcomes.keySet().stream(),
-            history.listAttempted().stream().filter(this::isHandled), retracted.stream())
+            history.listAttempted().stream().filter(this::isHandled), retracted.keySet().stream())
         .flatMap(positions -> positions)
         .distinct()
         .toList();
@@ -233,13 +236,21 @@ public final class InboxCursor {
     deletedIndexes.set(Math.toIntExact(entry.index), deleted);
   }
 
-  /** Returns whether {@code entry}, or a file of it, is unsent only because of a retraction. */
-  boolean wasRetracted(Position entry) {
-    return retracted.contains(entry);
+  /**
+   * Returns the id of the retraction that alone has kept {@code entry}, or a file of it, unsent.
+   */
+  @Nullable String findRetractionId(Position entry) {
+    Retraction retraction = retracted.get(entry);
+    return retraction == null ? null : retraction.messageId;
   }
 
-  void setRetracted(Position entry, boolean isRetracted) {
-    unsaved |= isRetracted ? retracted.add(entry) : retracted.remove(entry);
+  void setRetractionId(Position entry, @Nullable String messageId) {
+    unsaved |= !Objects.equals(findRetractionId(entry), messageId);
+    if (messageId == null) {
+      retracted.remove(entry);
+    } else {
+      retracted.put(entry, new Retraction(entry, messageId));
+    }
   }
 
   long getReviewedIncarnation() {
@@ -371,7 +382,7 @@ public final class InboxCursor {
                   window,
                   withdrawnForms,
                   deletedIndexes.toByteArray(),
-                  List.copyOf(retracted),
+                  List.copyOf(retracted.values()),
                   reviewedIncarnation,
                   postedFields,
                   missingBodies,

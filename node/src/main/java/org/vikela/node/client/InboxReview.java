@@ -108,7 +108,7 @@ final class InboxReview {
       } else {
         cursor.removeIncomplete(position);
         cursor.removeOutcome(position);
-        cursor.setRetracted(position, false);
+        cursor.setRetractionId(position, null);
         cursor.getHistory().setAttempted(position, false);
       }
     } else if (!page.isEmpty()) {

@@ -11,6 +11,8 @@ import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
@@ -42,20 +44,20 @@ class UndoneRetractionTest {
     amina.waitForState("/v1/messages/" + messageId, "delivered");
   }
 
-  @Test
-  void formIsPostedOnceAfterItsRetractionIsQuarantined() throws Exception {
-    try (ProgramDirectory directory = ProgramDirectory.open(program.getDirectory())) {
-      directory.revokeDevices(List.of("amina"));
-    }
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formIsPostedOnceAfterItsRetractionIsQuarantined(boolean retractionDeleted) throws Exception {
+    revokeSender();
     // The retraction must arrive clearly after the revocation's date.
     Thread.sleep(Duration.ofSeconds(8).toMillis());
     retractForm();
     assertThat(forwardInbox()).isZero();
 
-    clinic
-        .client()
-        .uploadFile("PUT", "/v1/roster", ProgramDirectory.getRosterFile(program.getDirectory()));
+    pushRoster();
     clinic.waitForValue("/v1/inbox/2", "/kind", "quarantined");
+    if (retractionDeleted) {
+      clinic.client().deleteResource("/v1/inbox/2");
+    }
 
     assertThat(forwardInbox()).isOne();
     assertThat(forwardInbox()).isZero();
@@ -78,6 +80,23 @@ class UndoneRetractionTest {
     clinic = program.startNode("clinic");
 
     assertThat(forwardInbox()).isZero();
+
+    revokeSender();
+    pushRoster();
+    clinic.waitForValue("/v1/inbox/1", "/sender_status", "revoked");
+    assertThat(forwardInbox()).as("posts after the revocation").isZero();
+  }
+
+  private void revokeSender() throws IOException {
+    try (ProgramDirectory directory = ProgramDirectory.open(program.getDirectory())) {
+      directory.revokeDevices(List.of("amina"));
+    }
+  }
+
+  private void pushRoster() throws IOException {
+    clinic
+        .client()
+        .uploadFile("PUT", "/v1/roster", ProgramDirectory.getRosterFile(program.getDirectory()));
   }
 
   private void retractForm() throws IOException {

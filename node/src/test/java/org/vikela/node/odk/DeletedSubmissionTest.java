@@ -71,8 +71,8 @@ class DeletedSubmissionTest {
     assertThat(amina.getOutboxCount()).isZero();
   }
 
-  @Test
-  void formThatWasLostWithAFacilitysOnlyMemberIsSentAgainOnce() throws Exception {
+  /** Delivers {@code body} to a facility's only member, and returns that member after a wipe. */
+  private TestNode loseForm(String body) throws Exception {
     amina.stopNode();
     program.setOdkDestination("ward");
     startNode();
@@ -83,19 +83,38 @@ class DeletedSubmissionTest {
                 new Enrolment("ward", "Ward", "Maseno", false), List.of("clinic")),
         amina,
         clinic);
-    submitBody(FORM_PART + END);
+    submitBody(body);
     String path = "/v1/messages/" + getFirstMessageId();
     amina.waitForValue(path, "/replication", "single_member");
     clinic.stopNode();
     program.getDataDirectory("clinic").deleteStore();
     clinic = program.startNode("clinic", amina);
     amina.waitForValue(path, "/loss_suspected", "true");
+    return clinic;
+  }
+
+  @Test
+  void changedFormIsRefusedWhileItsLossIsSuspected() throws Exception {
+    loseForm(FORM_PART + END);
+    String messageId = getFirstMessageId();
+    String changedBody = FORM_PART.replace("Zoë", "Anna") + END;
+
+    assertRefused(changedBody, 409, messageId);
+    amina.client().deleteResource("/v1/messages/" + messageId);
+    assertRefused(changedBody, 409, messageId);
+
+    assertStatus(submitBody(FORM_PART + END), 201);
+    assertThat(amina.getOutboxCount()).isOne();
+  }
+
+  @Test
+  void formThatWasLostWithAFacilitysOnlyMemberIsSentAgainOnce() throws Exception {
+    TestNode wipedClinic = loseForm(FORM_PART + END);
 
     assertStatus(submitBody(FORM_PART + END), 201);
     assertStatus(submitBody(FORM_PART + END), 201);
 
     assertThat(amina.getOutboxCount()).isEqualTo(2);
-    TestNode wipedClinic = clinic;
     await()
         .until(
             () ->
@@ -104,6 +123,31 @@ class DeletedSubmissionTest {
                     .getJson("/v1/inbox")
                     .findValuesAsText("kind")
                     .contains("message"));
+  }
+
+  @Test
+  void resendOfADeletedFormIsARepeatOnlyIfItIsUnchanged() throws Exception {
+    TestNode clinic = program.startNode("clinic", amina);
+    submitBody(FORM_PART + END);
+    String firstId = getFirstMessageId();
+
+    String secondId = deleteAndResend(firstId, INSTANCE);
+    String thirdId = deleteAndResend(secondId, INSTANCE);
+    String changedId = deleteAndResend(thirdId, INSTANCE.replace("Zoë", "Anna"));
+
+    clinic.waitForValue("/v1/inbox/4", "/message_id", changedId);
+    assertThat(clinic.client().getJson("/v1/inbox").path("entries"))
+        .map(entry -> entry.path("repeat_of").asText())
+        .containsExactly("", firstId, firstId, "");
+  }
+
+  private String deleteAndResend(String messageId, String document) throws Exception {
+    amina.waitForState("/v1/messages/" + messageId, "delivered");
+    amina.client().deleteResource("/v1/messages/" + messageId);
+    return amina.sendNote(
+        new NoteRequest(
+                "clinic", document.getBytes(UTF_8), Priority.URGENT, Micros.DAY, "text/xml", null)
+            .withReferences(null, MessageIds.parse(messageId)));
   }
 
   @Test

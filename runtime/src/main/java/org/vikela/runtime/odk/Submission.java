@@ -90,12 +90,17 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
       requireSameDocument(messages, answer, latest, request);
       return latest;
     } else if (!latest.isRecalled() && !hasFailed(messages, latest)) {
-      if (!isAddressedTo(services, answer, destination)
+      boolean lossSuspected = messages.isLossSuspected(latest);
+      if (!lossSuspected
+          && !isAddressedTo(services, answer, destination)
           && !isAddressedTo(services, latest, destination)) {
         throw createConflict(latest);
       }
       requireSameDocument(messages, answer, latest, request);
-      if (completeNote(messages, latest, request)) {
+      if (lossSuspected) {
+        // Fails if a file differs from the saved one with its name.
+        selectNewFiles(latest, listAttachments(messages, latest));
+      } else if (completeNote(messages, latest, request)) {
         return latest;
       }
       requireComparable(messages, latest, request);
@@ -171,7 +176,6 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
             .anyMatch(saved -> saved.isOmitted() && parts.hasContent(saved.name()));
     return tooLateToAdd
         || suppliesOmittedFile
-        || messages.isLossSuspected(note)
         || messages.wasDeletedIncomplete(note.messageId())
         || (note.state() != OutboxState.SAVED && note.state() != OutboxState.DELIVERED)
         || attachments.stream()

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Facility;
@@ -111,8 +112,13 @@ public final class Outbox {
    * Saves a note with its attachments, unless {@code request} is a repeat.
    *
    * @param rootFinder maps the id of an answered note to that of its conversation's first note
+   * @param isCorrespondent tests whether a destination is the other party of the note with an id
    */
-  public OutboxEntry send(NoteRequest request, long extensionMicros, LongUnaryOperator rootFinder) {
+  public OutboxEntry send(
+      NoteRequest request,
+      long extensionMicros,
+      LongUnaryOperator rootFinder,
+      BiPredicate<Long, Member> isCorrespondent) {
     RequestValidator.requireWithinLimits(request);
     String key = request.idempotencyKey();
     SentNote earlier = key == null ? null : log.findByIdempotencyKey(key);
@@ -124,7 +130,7 @@ public final class Outbox {
     Long resendOf = request.resendOf();
     return resendOf == null
         ? saveNote(request, request, rootId, extensionMicros)
-        : resendNote(resendOf, request, rootId, extensionMicros);
+        : resendNote(resendOf, request, rootId, extensionMicros, isCorrespondent);
   }
 
   /**
@@ -163,7 +169,11 @@ public final class Outbox {
   }
 
   private OutboxEntry resendNote(
-      long originalId, NoteRequest request, @Nullable Long rootId, long extensionMicros) {
+      long originalId,
+      NoteRequest request,
+      @Nullable Long rootId,
+      long extensionMicros,
+      BiPredicate<Long, Member> isCorrespondent) {
     SentNote original = requireNote("resend_of", originalId);
     Long resentAs = original.marks().resentAs();
     if (resentAs != null) {
@@ -199,7 +209,9 @@ public final class Outbox {
       completed = completed.toRetraction(Objects.requireNonNull(content.inReplyTo()));
     }
     OutboxEntry entry =
-        content == null || request.inReplyTo() != null || wasMisaddressed(original, completed)
+        content == null
+                || request.inReplyTo() != null
+                || wasMisaddressed(original, completed, isCorrespondent)
             ? saveNote(request, completed, rootId, extensionMicros)
             : saveNote(
                 request,
@@ -215,13 +227,17 @@ public final class Outbox {
 
   /**
    * Returns whether {@code resend} takes the recalled {@code original} to other recipients. The
-   * original's {@code in_reply_to} then names a note of the wrong correspondent.
+   * original's {@code in_reply_to} then names a note of the wrong correspondent, unless the new
+   * destination is that note's other party.
    */
-  private boolean wasMisaddressed(SentNote original, NoteRequest resend) {
+  private boolean wasMisaddressed(
+      SentNote original, NoteRequest resend, BiPredicate<Long, Member> isCorrespondent) {
     OutboxEntry entry = log.toEntry(original);
     Member present = membership.findDestination(entry.destination().enrolment().deviceId());
     Member destination = resolveDestination(resend);
+    Long answeredId = log.findInReplyTo(original.getMessageId());
     return entry.isRecalled()
+        && (answeredId == null || !isCorrespondent.test(answeredId, destination))
         && !destination.equals(present)
         && Collections.disjoint(
             listKnownRecipients(entry.destination()), listKnownRecipients(destination));
@@ -367,19 +383,13 @@ public final class Outbox {
     Long resendOf = request.resendOf();
     SentNote note = resendOf == null ? null : requireNote("resend_of", resendOf);
     SentNote source = note == null ? null : findDigestSource(note, destination);
-    NoteEnvelope original = note == null ? null : log.readEnvelope(note);
-    if (source != null
-        && original != null
-        && original.requestDigest() != null
-        && original.content() != null
-        && request
-            .withReferences(inReplyTo, resendOf)
-            .getContent()
-            .isRepeatOf(original.content())) {
-      NoteEnvelope envelope = log.readEnvelope(source);
-      return envelope == null || envelope.requestDigest() == null
-          ? original.requestDigest()
-          : envelope.requestDigest();
+    Long originalDigest = note == null ? null : log.readRequestDigest(note);
+    if (note != null
+        && source != null
+        && originalDigest != null
+        && note.isRepeatedBy(
+            request.withReferences(inReplyTo, resendOf).getContent(), log.readContent(note))) {
+      return Objects.requireNonNullElse(log.readRequestDigest(source), originalDigest);
     }
     String key = request.idempotencyKey();
     return key == null

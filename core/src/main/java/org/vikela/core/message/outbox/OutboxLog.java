@@ -167,7 +167,9 @@ public final class OutboxLog {
     PartDigests digests = content == null ? PartDigests.NONE : PartDigests.compute(content, files);
     notes.putPacked(
         note.encodeKey(),
-        note.toTombstone(false, readFieldMask(note), digests, readSummary(note)).encode());
+        note.toTombstone(
+                false, readFieldMask(note), digests, readSummary(note), readRequestDigest(note))
+            .encode());
     transaction.delete(MessageTables.OUTBOX_CONTENT, note.encodeKey());
     indexesByKey.packRow(note.submission().idempotencyKey().getBytes(StandardCharsets.UTF_8));
     // Every receipt in the network is looked up, so that reads only live rows.
@@ -183,7 +185,11 @@ public final class OutboxLog {
     notes.putPacked(
         note.encodeKey(),
         note.toTombstone(
-                true, readFieldMask(note), note.submission().partDigests(), readSummary(note))
+                true,
+                readFieldMask(note),
+                note.submission().partDigests(),
+                readSummary(note),
+                readRequestDigest(note))
             .encode());
   }
 
@@ -310,6 +316,14 @@ public final class OutboxLog {
     return row == null ? null : NoteEnvelope.decode(new ByteReader(row));
   }
 
+  /**
+   * Returns the digest by which an inbox links the repeats of {@code note}, which may be erased.
+   */
+  @Nullable Long readRequestDigest(SentNote note) {
+    NoteEnvelope envelope = readEnvelope(note);
+    return envelope == null ? note.submission().erasedRequestDigest() : envelope.requestDigest();
+  }
+
   /** Returns the time to live that the first request with this idempotency key stated. */
   long readRequestedTtlSeconds(NoteRequest repeated) {
     byte[] row = findIdempotencyRow(Objects.requireNonNull(repeated.idempotencyKey()));
@@ -345,6 +359,7 @@ public final class OutboxLog {
             header.priority().getCopyLimit(kernel.getSettings()),
             Correspondents.describeMember(membership, header.stream().destination()).version(),
             PartDigests.NONE,
+            null,
             null);
     SentNote note =
         new SentNote(

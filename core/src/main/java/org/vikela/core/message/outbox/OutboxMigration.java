@@ -66,6 +66,7 @@ public final class OutboxMigration implements TableMigration {
             0,
             0,
             PartDigests.NONE,
+            null,
             null);
     return new SentNote(index, submission, hash, header, state, reason);
   }

@@ -69,6 +69,7 @@ record SentNote(
   private static final int DESTINATION_VERSION_TAG = 25;
   private static final int PART_DIGESTS_TAG = 26;
   private static final int ERASED_SUMMARY_TAG = 27;
+  private static final int ERASED_REQUEST_DIGEST_TAG = 28;
 
   private static final long TOMBSTONE_DIGEST_MASK = 0xffff_ffffL;
 
@@ -93,7 +94,8 @@ record SentNote(
       int copyLimit,
       int destinationVersion,
       PartDigests partDigests,
-      @Nullable ContentSummary erasedSummary) {}
+      @Nullable ContentSummary erasedSummary,
+      @Nullable Long erasedRequestDigest) {}
 
   /**
    * What the app has recorded about a note. See {@link org.vikela.core.message.api.OutboxEntry}.
@@ -131,7 +133,8 @@ record SentNote(
             PartDigests.readField(fields, PART_DIGESTS_TAG),
             fields.hasField(ERASED_SUMMARY_TAG)
                 ? ContentSummary.decode(fields.getSection(ERASED_SUMMARY_TAG))
-                : null),
+                : null,
+            fields.findLong(ERASED_REQUEST_DIGEST_TAG)),
         ReceiptHash.read(fields.getSection(HASH_TAG)),
         NoteHeader.read(fields.getSection(HEADER_TAG)),
         STATES.get(fields.getBounded(STATE_TAG, STATES.size() - 1)),
@@ -165,6 +168,7 @@ record SentNote(
             .writeBoolean(DISMISSED_TAG, marks.dismissed);
     fields.writeOptionalLong(RESENT_AS_TAG, marks.resentAs);
     fields.writeOptionalLong(RETRACTION_ID_TAG, marks.retractionId);
+    fields.writeOptionalLong(ERASED_REQUEST_DIGEST_TAG, submission.erasedRequestDigest);
     submission.partDigests.writeField(fields, PART_DIGESTS_TAG);
     if (submission.erasedSummary != null) {
       fields.writeBytes(ERASED_SUMMARY_TAG, submission.erasedSummary.encode());
@@ -217,12 +221,22 @@ record SentNote(
             == 0;
   }
 
+  /** Returns whether {@code later} is known to repeat this note. {@code content} may be erased. */
+  boolean isRepeatedBy(NoteContent later, @Nullable NoteContent content) {
+    if (content != null) {
+      return later.isRepeatOf(content);
+    }
+    ContentSummary summary = submission.erasedSummary;
+    return summary != null && ContentSummary.summarizeContent(later).isRepeatOf(summary);
+  }
+
   /** Keeps 32 bits of the content's digest, which tell a retry from a reuse of the note's key. */
   SentNote toTombstone(
       boolean incomplete,
       int erasedFieldMask,
       PartDigests partDigests,
-      @Nullable ContentSummary summary) {
+      @Nullable ContentSummary summary,
+      @Nullable Long requestDigest) {
     Submission erased =
         new Submission(
             submission.messageId,
@@ -238,7 +252,8 @@ record SentNote(
             submission.copyLimit,
             submission.destinationVersion,
             partDigests,
-            summary);
+            summary,
+            requestDigest);
     return new SentNote(index, erased, hash, header, state, reason, marks);
   }
 

@@ -2,7 +2,7 @@ package org.vikela.core.message.relay;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongConsumer;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,7 @@ public final class SharedReplies implements SharedItems {
   private final ReceivedAttachments fragments;
   private final ChangeLog changeLog;
   private final ReplyRows rows;
-  private LongConsumer importListener = noteId -> {};
+  private BiConsumer<Long, @Nullable MemberReply> importListener = (noteId, reply) -> {};
 
   SharedReplies(
       Kernel kernel,
@@ -68,8 +68,11 @@ public final class SharedReplies implements SharedItems {
     outbox.addStateListener(this::mergeState);
   }
 
-  /** Passes to {@code listener} the id of the note that each imported reply belongs to. */
-  public void setImportListener(LongConsumer listener) {
+  /**
+   * Passes to {@code listener} each imported reply, or null for a deleted one, after the id of its
+   * note.
+   */
+  public void setImportListener(BiConsumer<Long, @Nullable MemberReply> listener) {
     importListener = listener;
   }
 
@@ -200,7 +203,8 @@ public final class SharedReplies implements SharedItems {
     }
     Member signer = reply.findSigner(membership);
     if (signer != null && reply.isSignedBy(membership.getKeys(signer))) {
-      NoteContent content = reply.decodeBody(membership, inbox.getView(), null).content();
+      MemberReply decoded = reply.decodeBody(membership, inbox.getView(), null);
+      NoteContent content = decoded.content();
       fragments.linkSharedCopy(
           new StreamId(reply.sender(), 0, facility, 0),
           reply.messageId(),
@@ -208,7 +212,7 @@ public final class SharedReplies implements SharedItems {
           Priority.ROUTINE.getDefaultTtlMicros());
       saveReply(reply.withStoredMicros(clock.getAgeMicros()));
       shareFragments(reply, content);
-      importListener.accept(reply.noteId());
+      importListener.accept(reply.noteId(), decoded);
     }
     return signer != null;
   }
@@ -228,7 +232,7 @@ public final class SharedReplies implements SharedItems {
       eraseAttachments(received);
       if (!noteErased) {
         saveReply(received.toTombstone());
-        importListener.accept(received.noteId());
+        importListener.accept(received.noteId(), null);
       }
     } else if (stored.facility() == facility && !stored.deleted()) {
       mergeState(received.messageId(), received.state());

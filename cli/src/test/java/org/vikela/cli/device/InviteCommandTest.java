@@ -146,16 +146,47 @@ class InviteCommandTest {
 
   @Test
   void correctionThatThisMachineDidNotRecordStays() throws IOException {
-    syncFacility("");
-    syncFacility("lab");
-    Path file =
-        Path.of(new RosterCopy(directory).getFile().toString().replaceFirst("bin$", "corrected"));
-    byte[] corrections = Files.readAllBytes(file);
-    syncFacility("");
-
-    Files.write(file, corrections);
+    supersedeCorrectionOnAnotherMachine();
 
     assertThat(readInvitations().get(1).facilities()).isEmpty();
+  }
+
+  @Test
+  void restoreAppliesNoCorrectionThatThisMachineHasSeenSuperseded() throws IOException {
+    byte[] backup = supersedeCorrectionOnAnotherMachine();
+    syncFacility("");
+
+    Files.write(directory.resolve("invitations.json"), backup);
+
+    assertThat(readInvitations().get(1).facilities()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(message = "facilities after an unread correction")
+  void restoreAppliesNoCorrectionThatWasSupersededUnread() throws IOException {
+    byte[] backup = supersedeCorrectionOnAnotherMachine();
+
+    Files.write(directory.resolve("invitations.json"), backup);
+
+    assertThat(readInvitations().get(1).facilities())
+        .as("facilities after an unread correction")
+        .isEmpty();
+  }
+
+  @Test
+  void secondRestoreReopensNoCodeOfAnUninvitedWorker() throws IOException {
+    Path file = directory.resolve("invitations.json");
+    byte[] olderBackup = Files.readAllBytes(file);
+    assertThat(runProgram("invite", "joy", "--name", "Joy Otieno")).isZero();
+    byte[] newerBackup = Files.readAllBytes(file);
+    Files.write(file, olderBackup);
+    assertThat(runProgram("uninvite", "joy")).isZero();
+
+    Files.write(file, newerBackup);
+
+    assertThat(readInvitations())
+        .map(invitation -> invitation.enrolment().deviceId())
+        .containsExactly("grace");
   }
 
   @Test
@@ -300,6 +331,19 @@ class InviteCommandTest {
     assertThat(listFacilityVillages()).containsExactly("Luanda", "Luanda", "Luanda");
     assertThat(runProgram("invite", "grace", "mary")).isZero();
     assertThat(listFacilityVillages()).containsExactly("Luanda", "Luanda", "Luanda");
+  }
+
+  /** Adds joy to a facility and removes her. Returns the invitations file from before both. */
+  private byte[] supersedeCorrectionOnAnotherMachine() throws IOException {
+    syncFacility("");
+    byte[] backup = Files.readAllBytes(directory.resolve("invitations.json"));
+    syncFacility("lab");
+    Path file =
+        Path.of(new RosterCopy(directory).getFile().toString().replaceFirst("bin$", "corrected"));
+    byte[] corrections = Files.readAllBytes(file);
+    syncFacility("");
+    Files.write(file, corrections);
+    return backup;
   }
 
   private void syncFacility(String facilityId) throws IOException {

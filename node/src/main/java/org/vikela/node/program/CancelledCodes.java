@@ -38,7 +38,12 @@ record CancelledCodes(Path programDirectory) {
 
   /** Records the invitations of {@code previous} that {@code saved} lacks. */
   void recordRemovals(Collection<Invitation> previous, Collection<Invitation> saved) {
-    Set<String> digests = computeDigests(previous);
+    recordDigests(computeDigests(previous), saved);
+  }
+
+  /** Records {@code removedDigests}, except those of {@code saved}. */
+  void recordDigests(Collection<String> removedDigests, Collection<Invitation> saved) {
+    Set<String> digests = new TreeSet<>(removedDigests);
     digests.removeAll(computeDigests(saved));
     if (digests.isEmpty()) {
       return;

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.vikela.core.identity.Enrolment;
@@ -92,23 +93,48 @@ record InvitationCorrections(Path programDirectory) {
       if (latest == null
           || latest.generation() != former.generation()
           || latest.predecessorRevoked() != former.predecessorRevoked()) {
-        corrections.remove(deviceId);
+        Correction removed = corrections.remove(deviceId);
+        if (removed != null) {
+          // After a restore, removed.digests() can include a later code than that of former.
+          new CancelledCodes(programDirectory).recordDigests(removed.digests(), saved);
+        }
       } else if (latest.revision() > former.revision()) {
-        Correction earlier = stored.get(deviceId);
-        corrections.put(
-            deviceId,
-            new Correction(
-                Stream.concat(
-                        earlier == null ? Stream.empty() : earlier.digests().stream(),
-                        Stream.of(former, latest).map(CancelledCodes::computeDigest))
-                    .distinct()
-                    .toList(),
-                latest.revision(),
-                latest.enrolment(),
-                latest.facilities(),
-                latest.expiryEpochSeconds()));
+        corrections.put(deviceId, createCorrection(stored.get(deviceId), former, latest));
       }
     }
+    saveCorrections(stored, corrections);
+  }
+
+  /** Updates the corrections that another user or machine has superseded in {@code invitations}. */
+  void recordLaterRevisions(List<Invitation> invitations) {
+    Map<String, Correction> stored = readCorrections();
+    Map<String, Correction> corrections = new HashMap<>(stored);
+    for (Invitation invitation : invitations) {
+      String deviceId = invitation.enrolment().deviceId();
+      Correction earlier = stored.get(deviceId);
+      if (earlier != null && invitation.revision() > earlier.revision()) {
+        corrections.put(deviceId, createCorrection(earlier, invitation, invitation));
+      }
+    }
+    saveCorrections(stored, corrections);
+  }
+
+  private static Correction createCorrection(
+      @Nullable Correction earlier, Invitation former, Invitation latest) {
+    return new Correction(
+        Stream.concat(
+                earlier == null ? Stream.empty() : earlier.digests().stream(),
+                Stream.of(former, latest).map(CancelledCodes::computeDigest))
+            .distinct()
+            .toList(),
+        latest.revision(),
+        latest.enrolment(),
+        latest.facilities(),
+        latest.expiryEpochSeconds());
+  }
+
+  private void saveCorrections(
+      Map<String, Correction> stored, Map<String, Correction> corrections) {
     try {
       if (!corrections.equals(stored)) {
         DurableFiles.createDirectories(DurableFiles.getParent(getFile()));

@@ -25,8 +25,9 @@ public record Invitations(Path directory, Clock clock) {
     try {
       List<Invitation> stored =
           List.of(Json.MAPPER.readValue(Files.readAllBytes(getFile()), Invitation[].class));
-      return new InvitationCorrections(directory)
-          .applyCorrections(stored, new CancelledCodes(directory).readFilter());
+      InvitationCorrections corrections = new InvitationCorrections(directory);
+      corrections.recordLaterRevisions(stored);
+      return corrections.applyCorrections(stored, new CancelledCodes(directory).readFilter());
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException(
           getFile() + " is damaged; delete it, and invite the remaining devices again", e);

@@ -6,10 +6,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.identity.RosterFile;
 import org.vikela.core.identity.RosterLog;
 import org.vikela.core.wire.MalformedDataException;
@@ -113,6 +115,19 @@ public record RosterCopy(Path programDirectory) {
   boolean hasEntries(RosterLog log) {
     RosterLog copy = readCopy();
     return copy != null && copy.getVersion() >= log.getVersion() && hasSameEntries(log, copy);
+  }
+
+  /** Returns whether {@code entries}, which follow {@code afterVersion}, include the copy's. */
+  boolean isContainedIn(List<RosterEntry> entries, int afterVersion) {
+    RosterLog copy = readCopy();
+    return copy == null
+        || (copy.getVersion() <= afterVersion + entries.size()
+            && IntStream.range(afterVersion, copy.getVersion())
+                .allMatch(
+                    version ->
+                        Arrays.equals(
+                            copy.getEntry(version + 1).getEncoded(),
+                            entries.get(version - afterVersion).getEncoded())));
   }
 
   /** Returns the error for a {@code state} other than {@link State#LATEST}. */

@@ -42,8 +42,9 @@ public record RosterExchange(
     if (!writable) {
       if (state == RosterCopy.State.BEHIND && deviceVersion < copy.getVersion()) {
         throw createOutdatedError();
+      } else if (state != RosterCopy.State.BEHIND && state != RosterCopy.State.FORKED) {
+        return result;
       }
-      return result;
     }
     List<RosterEntry> entries;
     try {
@@ -55,6 +56,12 @@ public record RosterExchange(
       eventLog.accept(
           "Warning: %s has version %d, and the device has %d. Upgrade the device and push again before any change"
               .formatted(rosterFile, log.getVersion(), deviceVersion));
+      return result;
+    }
+    if (!writable) {
+      if (state == RosterCopy.State.FORKED || !copy.isContainedIn(entries, log.getVersion())) {
+        logConflict(copy.getFile());
+      }
       return result;
     }
     boolean extended;
@@ -103,6 +110,12 @@ public record RosterExchange(
     }
   }
 
+  private void logConflict(Path branchFile) {
+    eventLog.accept(
+        "Warning: this machine has signed changes that conflict with the device's. Their roster is now %s. Check 'vikela program list', and repeat those that are missing"
+            .formatted(branchFile));
+  }
+
   private IllegalArgumentException createOutdatedError() throws IOException {
     return new IllegalArgumentException(
         "the device's roster is still outdated: "
@@ -147,9 +160,7 @@ public record RosterExchange(
     } else if (state == RosterCopy.State.FORKED) {
       Path forkFile = RosterCopy.getStateFile(programDirectory, ".forked.bin");
       DurableFiles.writeAtomically(forkFile, Files.readAllBytes(copy.getFile()));
-      eventLog.accept(
-          "Warning: this machine has signed changes that conflict with the device's. Their roster is now %s. Check 'vikela program list', and repeat those that are missing"
-              .formatted(forkFile));
+      logConflict(forkFile);
     }
     if (entries.isEmpty()) {
       copy.saveRoster(roster);

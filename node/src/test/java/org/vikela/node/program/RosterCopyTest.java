@@ -88,7 +88,8 @@ class RosterCopyTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"outdated copy", "no rosters directory", "directory of 0.4.0"})
+  @ValueSource(
+      strings = {"outdated copy", "no rosters directory", "directory of 0.4.0", "files of 0.4.0"})
   @ExpectedToFail(message = "revocation after an undetected restore")
   void undetectedRestoreRevertsNoRevocation(String machine) throws IOException {
     TestNode clinic = program.startNode("clinic");
@@ -98,6 +99,10 @@ class RosterCopyTest {
       case "outdated copy" -> Files.write(copyFile, backup);
       case "no rosters directory" -> pushRoster(clinic);
       default -> Files.delete(program.getDirectory().resolve("roster.stamp"));
+    }
+    if (machine.equals("files of 0.4.0")) {
+      clinic.stopNode();
+      DurableFiles.deleteRecursively(program.getDirectory().resolve("devices"));
     }
 
     assertThat(readRoster().findMember("juma").revoked())
@@ -186,6 +191,27 @@ class RosterCopyTest {
     } finally {
       program.getDirectory().toFile().setWritable(true);
     }
+  }
+
+  @Test
+  void pushOfAReadOnlyBackupToADeviceOnAnotherBranchWarns() throws IOException {
+    TestNode clinic = program.startNode("clinic");
+    enrollDevice("mercy");
+    enrollDevice("zawadi");
+    pushRoster(clinic);
+    program.rollBackRoster(backup);
+    program.changeRoster(authority -> authority.revoke("juma"));
+    Files.write(rosterFile, backup);
+
+    // Root can still write, and must get the same warning.
+    program.getDirectory().toFile().setWritable(false);
+    try {
+      pushRoster(clinic);
+    } finally {
+      program.getDirectory().toFile().setWritable(true);
+    }
+
+    assertThat(events).anyMatch(event -> event.contains("conflict with the device's"));
   }
 
   @Test

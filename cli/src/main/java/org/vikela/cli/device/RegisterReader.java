@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +33,6 @@ import org.vikela.scenario.io.CsvSchema;
  * Builds a {@link Register} from arguments and a spreadsheet, and reports all bad rows together.
  */
 final class RegisterReader {
-  private static final Pattern NUMBER = Pattern.compile("\\d+");
-
   static final String COLUMNS_HELP =
       "the columns device_id, name, village, facility and publisher (yes or no).";
 
@@ -70,6 +69,11 @@ final class RegisterReader {
   /** The first spelling of each facility that the roster lacks. */
   private final Map<String, String> newFacilityIds = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
+  /** The rows of a workbook without their number formats, by row index. */
+  private final Map<Integer, CsvRow> rawRowsByIndex = new HashMap<>();
+
+  private final Map<String, String> rawValuesById = new HashMap<>();
+  private final Set<String> invitedFacilityIds = new TreeSet<>();
   private final List<String> errors = new ArrayList<>();
   private @Nullable List<String> villages;
   private boolean listsAllMemberships;
@@ -97,6 +101,9 @@ final class RegisterReader {
     invitations.stream()
         .filter(invitation -> !invitation.used() && !invitation.facilities().isEmpty())
         .forEach(invitation -> facilityMemberIds.add(invitation.enrolment().deviceId()));
+    invitations.stream()
+        .flatMap(invitation -> invitation.facilities().stream())
+        .forEach(facility -> invitedFacilityIds.add(facility.deviceId()));
     invitations.forEach(
         invitation -> invitedById.put(invitation.enrolment().deviceId(), invitation.enrolment()));
   }
@@ -114,9 +121,19 @@ final class RegisterReader {
 
   /** Reads a CSV file, or a workbook's only sheet or the one named {@code register}. */
   void addFile(Path file, Defaults defaults) {
+    String text = null;
+    if (file.toString().matches("(?i).*\\.xlsx")) {
+      text = selectSheet(file, Workbooks.convertIdentifierSheets(file));
+      // The second pass reports the errors.
+      SCHEMA.forEachRow(
+          file,
+          selectSheet(file, Workbooks.convertRawSheets(file)),
+          row -> rawRowsByIndex.put(row.getRowIndex(), row),
+          error -> {});
+    }
     SCHEMA.forEachRow(
         file,
-        file.toString().matches("(?i).*\\.xlsx") ? readSheet(file) : null,
+        text,
         row -> {
           try {
             addRow(row, defaults);
@@ -131,20 +148,6 @@ final class RegisterReader {
 
   /** Throws an {@link IllegalArgumentException} with one line for each bad row, if there is any. */
   Register buildRegister() {
-    if (mode == Mode.SYNC) {
-      List<String> newIds = deviceIds.stream().filter(id -> findPrevious(id).isEmpty()).toList();
-      Map<String, Pattern> patternsByNewNumber = new LinkedHashMap<>();
-      newIds.stream()
-          .filter(NUMBER.asMatchPredicate())
-          .forEach(id -> patternsByNewNumber.put(id, compileFormats(id)));
-      Stream.concat(
-              authority.listMembers().stream()
-                  .filter(Member::isActiveDevice)
-                  .map(member -> member.enrolment().deviceId()),
-              invitedById.keySet().stream().filter(id -> authority.findMember(id) == null))
-          .filter(id -> !deviceIds.contains(id))
-          .forEach(id -> rejectReformattedId(id, newIds, patternsByNewNumber));
-    }
     if (!errors.isEmpty()) {
       String heading =
           errors.size() == 1 ? "" : errors.size() + " rows are invalid, so nothing was changed:\n";
@@ -154,33 +157,57 @@ final class RegisterReader {
     return new Register(enrolments, memberIdsByFacility, listsAllMemberships, statedColumnsById);
   }
 
-  /** A change of a cell's number format must not revoke its device and invite another. */
-  private void rejectReformattedId(
-      String knownId, List<String> newIds, Map<String, Pattern> patternsByNewNumber) {
+  /** Adds an error for each missing device that a new row may name with another number format. */
+  void rejectReformattedIds(boolean revokeMissing) {
+    List<FormattedId> newIds =
+        deviceIds.stream()
+            .filter(id -> findPrevious(id).isEmpty())
+            .map(id -> new FormattedId(id, rawValuesById.getOrDefault(id, id)))
+            .toList();
     Stream.concat(
-            NUMBER.matcher(knownId).matches()
-                ? newIds.stream().filter(compileFormats(knownId).asMatchPredicate())
-                : Stream.empty(),
-            patternsByNewNumber.entrySet().stream()
-                .filter(entry -> entry.getValue().matcher(knownId).matches())
-                .map(Map.Entry::getKey))
-        .findFirst()
-        .ifPresent(
-            id ->
-                errors.add(
-                    "device_id '%s' may be the device known as '%s'; write that id as text, or revoke or uninvite it first"
-                        .formatted(id, knownId)));
+            authority.listMembers().stream()
+                .filter(Member::isActiveDevice)
+                .map(member -> member.enrolment().deviceId()),
+            invitedById.keySet().stream().filter(id -> authority.findMember(id) == null))
+        .filter(id -> !deviceIds.contains(id))
+        .forEach(
+            knownId ->
+                newIds.stream()
+                    .filter(FormattedId.createMatcher(knownId, revokeMissing))
+                    .findFirst()
+                    .ifPresent(
+                        id ->
+                            errors.add(
+                                "device_id '%s' may be the device known as '%s'; write that id as text, or revoke or uninvite it first"
+                                    .formatted(id.getText(), knownId))));
   }
 
-  /** Returns a pattern of the ids that a number format can make of {@code number}. */
-  private static Pattern compileFormats(String number) {
-    String digits = number.replaceFirst("^0+(?=.)", "");
-    String separated = String.join("\\D*", number.split("", number.length()));
-    return Pattern.compile("0*" + digits + "|(.*\\D)?0*" + separated + "\\D*");
+  /** Release 0.4.0 ignored number formats, so the programme may have a cell's raw value. */
+  private void rejectReformattedName(CsvRow row, String column, Predicate<String> isKnown) {
+    String rawValue = getRawValue(row, column);
+    if (!rawValue.equals(row.getOptionalText(column)) && isKnown.test(rawValue)) {
+      throw row.createFieldError(
+          column,
+          "may be the %s known as '%s'; write the intended name as text"
+              .formatted(column, rawValue));
+    }
   }
 
-  private static String readSheet(Path workbook) {
-    Map<String, String> sheets = Workbooks.convertIdentifierSheets(workbook);
+  private String getRawValue(CsvRow row, String column) {
+    return rawRowsByIndex.getOrDefault(row.getRowIndex(), row).getOptionalText(column);
+  }
+
+  private boolean isKnownVillage(String name) {
+    return authority.hasVillage(name)
+        || invitedById.values().stream().anyMatch(invited -> invited.village().equals(name));
+  }
+
+  private boolean isKnownFacility(String id) {
+    Member member = authority.findMember(id);
+    return member == null ? invitedFacilityIds.contains(id) : member.isFacility();
+  }
+
+  private static String selectSheet(Path workbook, Map<String, String> sheets) {
     sheets.values().removeIf(String::isBlank);
     for (Map.Entry<String, String> sheet : sheets.entrySet()) {
       if (sheets.size() == 1 || sheet.getKey().strip().equalsIgnoreCase("register")) {
@@ -193,6 +220,9 @@ final class RegisterReader {
 
   private void addRow(CsvRow row, Defaults defaults) {
     String deviceId = normalizeText(row.getText("device_id"));
+    rawValuesById.put(deviceId, getRawValue(row, "device_id"));
+    rejectReformattedName(row, "village", this::isKnownVillage);
+    rejectReformattedName(row, "facility", this::isKnownFacility);
     String cellVillage = normalizeText(row.getOptionalText("village"));
     String village = cellVillage.isEmpty() ? defaults.village() : cellVillage;
     if (village == null && row.hasColumn("village") && findPrevious(deviceId).isEmpty()) {

@@ -95,6 +95,7 @@ final class SyncCommand implements Callable<Integer> {
         new RegisterReader(
             program.loadAuthority(), invitations.readInvitations(), RegisterReader.Mode.SYNC);
     reader.addFile(registerFile, RegisterReader.Defaults.NONE);
+    reader.rejectReformattedIds(revokesMissing);
     Register register = reader.buildRegister();
     if (register.enrolments().isEmpty()) {
       throw new IllegalArgumentException(registerFile + " lists no device");

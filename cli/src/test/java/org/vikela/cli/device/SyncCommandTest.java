@@ -364,6 +364,8 @@ class SyncCommandTest {
     "enroll, CHW-7, 7",
     "invite, 007K, 7",
     "enroll, 7, 007K",
+    "enroll, CHW-007, CHW-7",
+    "enroll, 007-2024, 7",
     "invite, 000, 0",
     "enroll, 0012, 012"
   })
@@ -387,6 +389,45 @@ class SyncCommandTest {
     assertThat(runWithRegister("sync", register, "--apply")).isEqualTo(2);
 
     assertThat(output).contains("the row ends before");
+  }
+
+  @Test
+  void unlistedRelayDoesNotBlockANumericId() throws IOException {
+    assertThat(runProgram("enroll", "relay-2", "--village", "Kisian")).isZero();
+
+    assertThat(runWithRegister("sync", REGISTER + "2,,Kisian,,\n", "--apply")).as(output).isZero();
+
+    assertThat(readInvitations()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "7, 000\"-2024\", '7,Kisian,ward', device_id '007-2024'",
+    "K7, \"CHW-\"#, '7,Kisian,ward', device_id 'CHW-7'",
+    "juma, \"HC-\"#, 'juma,Kisian,12', facility 'HC-12'",
+    "juma, \"V-\"#, 'juma,3,ward', village 'V-3'"
+  })
+  void formattedCellDoesNotReplaceItsRawValue(
+      String knownId, String format, String row, String expectedCell) throws IOException {
+    String register = "device_id,village,facility\n";
+    assertThat(runWithRegister("enroll", register + knownId + ",3,12\n")).as(output).isZero();
+    String file = TestWorkbooks.writeWorkbook(directory, register + row, format).toString();
+
+    assertThat(runProgram("sync", "--csv", file, "--apply", "--revoke-missing")).isEqualTo(2);
+
+    assertThat(output).contains(expectedCell + " may be the ");
+  }
+
+  @Test
+  void workbookWithFormatsIsUnchangedAfterItsEnrolment() throws IOException {
+    String file =
+        TestWorkbooks.writeWorkbook(directory, "device_id,village,facility\n7,3,12", "\"K-\"000")
+            .toString();
+    assertThat(runProgram("enroll", "--csv", file)).as(output).isZero();
+
+    assertThat(runProgram("sync", "--csv", file)).as(output).isZero();
+
+    assertThat(output).doesNotContain("K-007");
   }
 
   private byte[] readSigningKey(String deviceId) throws IOException {

@@ -29,7 +29,7 @@ public final class CsvRow {
   }
 
   /** Returns the number of non-blank data rows before this one. */
-  int getRowIndex() {
+  public int getRowIndex() {
     return rowIndex;
   }
 

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.identity.Enrolment;
+import org.vikela.core.identity.PrivateKeys;
 import org.vikela.core.platform.Reading;
 import org.vikela.node.BootClock;
 import org.vikela.node.testing.TestNode;
@@ -116,6 +117,23 @@ class RosterPushTest {
     program.rollBackRoster(followed);
     program.changeRoster(authority -> authority.revoke("juma"), clinic);
     assertThat(clinic.client().getJson("/v1/roster").path("version").asInt()).isEqualTo(5);
+  }
+
+  @Test
+  void forkedRevocationOfAReplacedHandsetIsNotReportedAsApplied() throws IOException {
+    TestNode clinic = program.startNode("clinic");
+    byte[] backup = Files.readAllBytes(ProgramDirectory.getRosterFile(program.getDirectory()));
+    program.changeRoster(
+        authority ->
+            authority.replace(
+                authority.getDevice("juma").enrolment(),
+                new PrivateKeys(new byte[32]).getPublicKeys()),
+        clinic);
+    program.rollBackRoster(backup);
+
+    assertThatThrownBy(() -> program.changeRoster(authority -> authority.revoke("juma"), clinic))
+        .hasMessageContaining("the current handset of juma is still enrolled")
+        .hasMessageNotContaining("the revocation of juma");
   }
 
   @Test

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import org.vikela.core.identity.ClockStamp;
@@ -67,11 +68,8 @@ final class RosterHandlers {
       if (e.getReason() != RequestRejectedException.Reason.CONFLICT) {
         throw e;
       }
-      List<String> revokedIds = importForkedRevocations(device, roster, uploadStamp);
       String outcome =
-          revokedIds.isEmpty()
-              ? "nothing was imported"
-              : "nothing was imported but the revocation of " + String.join(", ", revokedIds);
+          describeRevocations(device, importForkedRevocations(device, roster, uploadStamp));
       throw new RequestRejectedException(e.getReason(), outcome + ", because " + e.getMessage());
     }
     boolean complete = false;
@@ -83,6 +81,31 @@ final class RosterHandlers {
     }
     int version = device.query(services -> services.membership().getVersion());
     return Response.fromJson(Status.OK, Json.createObject().put("version", version));
+  }
+
+  /** A fork's revocation does not cover a replacement handset that only the device knows. */
+  private static String describeRevocations(DeviceAccess device, List<String> deviceIds) {
+    List<String> revokedIds = new ArrayList<>();
+    List<String> enrolledIds = new ArrayList<>();
+    for (String id : new LinkedHashSet<>(deviceIds)) {
+      boolean enrolled =
+          device.query(
+              services -> {
+                Member member = services.membership().findMember(id);
+                return member != null && !member.revoked();
+              });
+      (enrolled ? enrolledIds : revokedIds).add(id);
+    }
+    String outcome =
+        revokedIds.isEmpty()
+            ? "nothing was imported"
+            : "nothing was imported but the revocation of " + String.join(", ", revokedIds);
+    return enrolledIds.isEmpty()
+        ? outcome
+        : outcome
+            + ", and the current handset of "
+            + String.join(", ", enrolledIds)
+            + " is still enrolled";
   }
 
   private static void requireSameEntries(DeviceAccess device, RosterLog roster) {

@@ -5,7 +5,7 @@ and after a withdrawal the form's submission was not marked.
 
 **Cause.** `DirectoryPublisher` skipped every saved file, and only an upload lists a form's content key.
 
-**Fix.** It uploads a saved XForm if no entry of that name and content has a key. Other XML files are still skipped.
+**Fix.** It [sets a label of](directory-publish-removes-form-expiry.md) a saved XForm if no entry of that name and content has a key. Other XML files are still skipped.
 
 **Cost.** Each run parses the directory's XML files that have no key.
 

@@ -9,7 +9,7 @@ import org.vikela.core.identity.Hashes;
 import org.vikela.core.wire.ByteWriter;
 
 /** A form is a file {@code NAME.xml}, and its media are files {@code NAME-media/FILE}. */
-final class FormNames {
+public final class FormNames {
   static final int MAX_FORM_BYTES = FormArchive.MAX_FORM_BYTES;
 
   private static final String FORM_SUFFIX = FormArchive.FORM_SUFFIX;
@@ -19,7 +19,7 @@ final class FormNames {
 
   private FormNames() {}
 
-  static boolean isFormName(String name) {
+  public static boolean isFormName(String name) {
     return name.toLowerCase(Locale.ROOT).endsWith(FORM_SUFFIX);
   }
 

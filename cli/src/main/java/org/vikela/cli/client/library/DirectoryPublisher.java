@@ -130,10 +130,10 @@ final class DirectoryPublisher {
       labels.put("course", source.course());
     }
     try {
-      // Only an upload extends a lifetime or lists a content key.
+      // Only an upload extends a lifetime.
       String outcome =
-          state.equals("saved") && !options.hasLifetime() && !lacksContentKey(source, sha256)
-              ? updateLabels(entry, labels)
+          state.equals("saved") && !options.hasLifetime()
+              ? updateLabels(entry, labels, lacksContentKey(source, sha256))
               : uploadSource(source, labels);
       return Json.createObject().put("outcome", outcome).put("sha256", sha256);
     } catch (ApiException e) {
@@ -178,8 +178,13 @@ final class DirectoryPublisher {
     return "published";
   }
 
-  private String updateLabels(JsonNode entry, ObjectNode labels) throws IOException {
+  private String updateLabels(JsonNode entry, ObjectNode labels, boolean lacksContentKey)
+      throws IOException {
     labels.properties().removeIf(label -> label.getValue().equals(entry.get(label.getKey())));
+    if (lacksContentKey) {
+      // Setting a label lists the content key and, unlike an upload, keeps the expiry.
+      labels.putIfAbsent("course", entry.get("course"));
+    }
     if (labels.isEmpty()) {
       return "unchanged";
     }

@@ -432,7 +432,7 @@ class LibraryCommandsTest {
     byte[] content = form.getBytes(UTF_8);
     // Release 0.3.0 listed no content key.
     PublishOptions options =
-        new PublishOptions("referral.xml", PublishOptions.NO_EXPIRY, content.length, null);
+        new PublishOptions("referral.xml", 3_600_000_000L, content.length, null);
     DeviceAccess device = clinic.node().getEndpoint().device();
     long uploadId = device.call(services -> services.files().beginPublish(options));
     device.run(services -> services.files().appendPublish(uploadId, content));
@@ -441,7 +441,9 @@ class LibraryCommandsTest {
 
     assertThat(runCommand("clinic", "publish", directory)).isZero();
 
-    assertThat(output.toString()).contains("1 published, 1 unchanged");
+    assertThat(output.toString())
+        .contains("1 updated", "1 unchanged")
+        .doesNotContain("1 published");
     assertThat(clinic.callApi("GET", path).getField("content_key")).isNotEmpty();
     assertThat(runCommand("clinic", "publish", directory)).isZero();
     assertThat(output.toString()).contains("2 unchanged");

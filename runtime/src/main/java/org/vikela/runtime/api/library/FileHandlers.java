@@ -22,6 +22,7 @@ import org.vikela.runtime.http.Request;
 import org.vikela.runtime.http.Response;
 import org.vikela.runtime.http.Status;
 import org.vikela.runtime.http.Streams;
+import org.vikela.runtime.odk.FormNames;
 import org.vikela.runtime.odk.FormValidator;
 
 /** Publishing, the catalog and requests. */
@@ -92,6 +93,9 @@ final class FileHandlers {
           audience.orElseThrow(
               () -> HttpException.createBadRequest("course, language or assigned_to is required"));
       return changeFile(request, files -> files.assignFile(id, required));
+    }
+    if (name.filter(FormNames::isFormName).isPresent()) {
+      FormValidator.publishContentKey(request.getDevice(), id);
     }
     return changeFile(
         request,

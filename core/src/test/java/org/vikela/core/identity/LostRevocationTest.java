@@ -10,6 +10,7 @@ import org.vikela.core.platform.CounterRecord;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestInbox;
@@ -47,6 +48,26 @@ class LostRevocationTest {
 
     assertThat(deliverNote(stolen)).isEqualTo(InboxEntry.Kind.QUARANTINED);
     assertThat(deliverNote(worker)).isEqualTo(InboxEntry.Kind.MESSAGE);
+  }
+
+  @Test
+  void noteThatAnUninformedColleagueSharesIsQuarantined() {
+    TestDevice colleague = network.getDevice(3);
+    original.createFacility("ward", clinic, colleague);
+    TestAuthority backup = new TestAuthority(network);
+    backup.getAuthority().appendSignedEntries(original.getAuthority().getRoster().listEntries(15));
+    original.revokeDevice(stolen, clinic);
+    wipeClinic();
+    renameWorker(backup);
+    backup.pushRoster(clinic);
+    TestAttachments.sendReferral(stolen, "ward");
+    network.runSessions(stolen, colleague);
+
+    network.runSessions(colleague, clinic);
+
+    assertThat(new TestInbox(clinic).listKinds())
+        .contains(InboxEntry.Kind.QUARANTINED)
+        .doesNotContain(InboxEntry.Kind.MESSAGE);
   }
 
   @Test

@@ -303,13 +303,17 @@ public final class InboxLog {
   }
 
   private boolean mayBeRevoked(StreamId stream) {
-    SenderStatus status = view.getSenderStatus(stream);
-    return status == SenderStatus.REVOKED
+    return isRevoked(stream)
+        || (view.getSenderStatus(stream) == SenderStatus.UNVERIFIED
+            && membership.getRevokedHandsets().isRevocationMissing());
+  }
+
+  /** Returns whether the roster or the commit counter lists the sending handset as revoked. */
+  private boolean isRevoked(StreamId stream) {
+    return view.getSenderStatus(stream) == SenderStatus.REVOKED
         || membership
             .getRevokedHandsets()
-            .containsHandset(stream.sender(), stream.senderIncarnation())
-        || (status == SenderStatus.UNVERIFIED
-            && membership.getRevokedHandsets().isRevocationMissing());
+            .containsHandset(stream.sender(), stream.senderIncarnation());
   }
 
   /**
@@ -332,8 +336,7 @@ public final class InboxLog {
     boolean quarantined =
         replica.marks().countQuarantineAcceptances() == 0
             && (replica.isQuarantined()
-                || (view.getSenderStatus(replica.source().stream()) == SenderStatus.REVOKED
-                    && !replica.isBeforeRevocation()));
+                || (isRevoked(replica.source().stream()) && !replica.isBeforeRevocation()));
     appendNote(replica.isNote() ? replica.withQuarantine(quarantined) : replica, recovered, true);
   }
 

@@ -24,6 +24,7 @@ import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.file.model.RequestState;
 import org.vikela.core.kernel.RequestRejectedException.Reason;
 import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
 
@@ -153,6 +154,25 @@ class AssignmentTest {
 
     assertThat(otherPublisher.read(services -> services.files().listAssignedItems()).stream())
         .hasSize(2)
+        .noneMatch(item -> item.received());
+  }
+
+  @Test
+  @ExpectedToFail(message = "the form whose media file was withdrawn")
+  void titleIsNotReceivedAfterTheWithdrawalOfAFileThatItRequires() {
+    TestFile media = publishFile(publisher, "media", 1, null, null);
+    TestFile form =
+        fixture.publishFile(
+            publisher,
+            fixture.createFile(100),
+            new PublishOptions(
+                "form", PublishOptions.NO_EXPIRY, 100, null, false, List.of("media")));
+    callFiles(publisher, files -> files.assignFile(form.id(), KISIAN));
+
+    callFiles(publisher, files -> files.withdrawFile(media.id()));
+
+    assertThat(publisher.read(services -> services.files().listAssignedItems()).stream())
+        .as("the form whose media file was withdrawn")
         .noneMatch(item -> item.received());
   }
 

@@ -1273,7 +1273,7 @@ components:
         accepted_from: {type: integer, description: "The quarantined, set-aside or damaged entry that this one repeats"}
         reply_to: {type: string, description: "The facility that the answered note was sent to. Send an answer there, not to the sender."}
         reply_to_name: {type: string}
-        repeated_as: {type: array, items: {type: integer}, description: "The indexes of this facility note's repeats that arrived before it, or while a restore had it quarantined, and so have no repeat_of. An earlier note to a member or another facility counts as a repeat, unless it is retracted"}
+        repeated_as: {type: array, items: {type: integer}, description: "The indexes of this facility note's repeats that arrived before it, or while a restore had it quarantined, and so have no repeat_of. An earlier note to a member counts as a repeat, unless one of the two is retracted"}
         repeat_of: {type: string, description: "The message_id of an earlier note that its sender has sent again, with resend_of or after a restore. Only notes with an Idempotency-Key are recognized"}
         quarantined_body_base64: {type: string, description: "The body of a quarantined note, whose body_base64 is null"}
         in_reply_to: {type: string, description: The message_id of the note that this one answers}

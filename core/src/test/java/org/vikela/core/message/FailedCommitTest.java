@@ -5,16 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.vikela.core.testing.TestApp.cancelNote;
 import static org.vikela.core.testing.TestApp.readTexts;
 
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.message.api.OutboxState;
+import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.platform.StoreFullException;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
+import org.vikela.core.testing.TestHandovers;
 
 /** The reload after a failed commit keeps the knowledge of which notes never left. */
 class FailedCommitTest extends NoteFixture {
@@ -83,6 +86,44 @@ class FailedCommitTest extends NoteFixture {
     network.runSessions(sender, destination);
 
     assertThat(readTexts(destination)).containsExactly("first", "second");
+  }
+
+  @Test
+  void shownNoteIsNotReaddressedAfterItsResealing() {
+    long messageId = sendNote("shown");
+    TestHandovers.importFile(
+        destination, sender.call(services -> TestHandovers.exportNote(services, messageId)));
+    assertThat(readTexts(destination)).containsExactly("shown");
+    sender.getStore().loseRow(MessageTables.SEALED_NOTE, MessageTables.encodeKey(messageId));
+    commitDeferredWrites();
+    network.runFor(Micros.HOUR);
+    restoreAndBoot(destination, new MemoryStore());
+
+    network.runSessions(sender, destination);
+
+    assertThat(readTexts(destination)).isEmpty();
+    assertThat(TestApp.getState(sender, messageId)).isEqualTo(OutboxState.UNDELIVERABLE);
+  }
+
+  @Test
+  void noteWithAResealedFragmentIsUncancellable() {
+    long messageId =
+        TestAttachments.sendReferral(
+            sender, destination.getDeviceId(), TestAttachments.createPhoto("a.jpg", 30_000));
+    sender
+        .getStore()
+        .takeSnapshot()
+        .scan(
+            MessageTables.SEALED_NOTE,
+            (key, row) -> {
+              if (!Arrays.equals(key, MessageTables.encodeKey(messageId))) {
+                sender.getStore().loseRow(MessageTables.SEALED_NOTE, key);
+              }
+            });
+    commitDeferredWrites();
+
+    assertThatThrownBy(() -> cancelNote(sender, messageId))
+        .isInstanceOf(RequestRejectedException.class);
   }
 
   private void failCommit(Runnable request) {

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.vikela.core.testing.TestApp.getMessage;
 import static org.vikela.core.testing.TestApp.retractNote;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestInbox;
 
 /** The repeat marks of a member whose inbox has one request under several destinations. */
@@ -58,7 +60,39 @@ class RedirectedResendTest extends FacilityFixture {
 
     assertThat(getMessage(dayNurse, firstId).repeatedMessageId()).isNull();
     assertThat(getMessage(dayNurse, resendId).repeatedMessageId()).isNull();
-    assertThat(getMessage(dayNurse, resendId).repeatIndexes()).containsExactly(1L);
+    assertThat(getMessage(dayNurse, firstId).repeatIndexes()).isEmpty();
+    assertThat(getMessage(dayNurse, resendId).repeatIndexes()).isEmpty();
+  }
+
+  @Test
+  void eachFacilityKeepsItsFirstNoteAsTheOriginal() {
+    authority.createFacility(HOSPITAL, dayNurse, newNurse);
+    long clinicId = deliverReferral(CLINIC, null);
+    long hospitalId = deliverReferral(HOSPITAL, clinicId);
+    long clinicResendId = deliverReferral(CLINIC, hospitalId);
+    dayNurse.boot();
+    long hospitalResendId = deliverReferral(HOSPITAL, clinicResendId);
+    network.runSessions(nightNurse, dayNurse, newNurse);
+
+    for (TestDevice member : List.of(dayNurse, nightNurse)) {
+      assertThat(getMessage(member, clinicId).repeatedMessageId()).isNull();
+      assertThat(getMessage(member, clinicResendId).repeatedMessageId()).isEqualTo(clinicId);
+    }
+    for (TestDevice member : List.of(dayNurse, newNurse)) {
+      assertThat(getMessage(member, hospitalId).repeatedMessageId()).isNull();
+      assertThat(getMessage(member, hospitalResendId).repeatedMessageId()).isEqualTo(hospitalId);
+    }
+  }
+
+  @Test
+  void retractedFacilityResendIsNoOriginalOfAPersonalNote() {
+    long firstId = deliverReferral(dayNurse.getDeviceId(), null);
+    long resendId = deliverReferral(CLINIC, firstId);
+
+    deliverRetraction(resendId);
+
+    assertThat(getMessage(dayNurse, firstId).repeatedMessageId()).isNull();
+    assertThat(getMessage(dayNurse, resendId).repeatIndexes()).isEmpty();
   }
 
   @Test

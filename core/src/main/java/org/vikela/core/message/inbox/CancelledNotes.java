@@ -76,7 +76,7 @@ final class CancelledNotes {
     }
   }
 
-  private CancelledRanges readRow(StreamId stream) {
+  CancelledRanges readRow(StreamId stream) {
     byte[] row = transaction.get(MessageTables.CANCELLED_RANGES, encodeKey(stream));
     return row == null ? CancelledRanges.NONE : CancelledRanges.readFields(row, stream);
   }

@@ -116,8 +116,8 @@ final class InboxContents {
 
   /**
    * Makes the facility note at {@code index} the original of its request if the present one was
-   * sent later, or to another destination. Members share deletions, so none may mark the only note
-   * that her colleagues have, or their first, as a repeat.
+   * sent later, or is personal. Members share deletions, so none may mark the only note that her
+   * colleagues have, or their first, as a repeat. A second facility gets a row of its own.
    */
   void chooseFacilityOriginal(long index, InboxRows rows) {
     InboxReplica note = rows.requireRow(index).entry();
@@ -128,8 +128,15 @@ final class InboxContents {
     }
     FacilityNotes.Note other = findFacilityNote(request.messageId(), rows);
     StreamId stream = note.source().stream();
+    if (other != null && other.header().stream().destination() != stream.destination()) {
+      transaction.put(
+          MessageTables.SHOWN_REQUEST,
+          appendDestination(Objects.requireNonNull(findRequestKey(note, envelope)), note),
+          new RequestRow(note.messageId(), envelope.sentWallMillis(), List.of()).encode());
+      return;
+    }
     int comparison =
-        other == null || other.header().stream().destination() != stream.destination()
+        other == null
             ? -1
             : SendOrder.of(stream, note.sequence()).compareTo(SendOrder.of(other.header()));
     // A sender that was restored with its counter reuses sequences.
@@ -190,7 +197,7 @@ final class InboxContents {
 
   /** Returns the row of the request that saved {@code note}, if it had an idempotency key. */
   @Nullable RequestRow findRequest(InboxReplica note, NoteEnvelope envelope) {
-    byte[] key = encodeRequestKey(note, envelope);
+    byte[] key = findRequestKey(note, envelope);
     byte[] row = key == null ? null : transaction.get(MessageTables.SHOWN_REQUEST, key);
     return row == null ? null : RequestRow.decode(row);
   }
@@ -246,16 +253,28 @@ final class InboxContents {
   }
 
   private void saveRequest(InboxReplica note, NoteEnvelope envelope, RequestRow request) {
-    byte[] key = encodeRequestKey(note, envelope);
+    byte[] key = findRequestKey(note, envelope);
     if (key != null) {
       transaction.put(MessageTables.SHOWN_REQUEST, key, request.encode());
     }
   }
 
-  private static byte @Nullable [] encodeRequestKey(
-      InboxReplica note, @Nullable NoteEnvelope envelope) {
-    Long digest = envelope == null ? null : envelope.requestDigest();
-    return digest == null ? null : encodeSenderKey(note, digest);
+  /** Prefers the key of a row that only the facility of {@code note} uses. */
+  private byte @Nullable [] findRequestKey(InboxReplica note, NoteEnvelope envelope) {
+    Long digest = envelope.requestDigest();
+    if (digest == null) {
+      return null;
+    }
+    byte[] key = encodeSenderKey(note, digest);
+    byte[] facilityKey = appendDestination(key, note);
+    return transaction.get(MessageTables.SHOWN_REQUEST, facilityKey) == null ? key : facilityKey;
+  }
+
+  private static byte[] appendDestination(byte[] key, InboxReplica note) {
+    return new ByteWriter()
+        .writeRaw(key)
+        .writeVarint(note.source().stream().destination())
+        .toByteArray();
   }
 
   private static byte[] encodeSenderKey(InboxReplica note, long value) {

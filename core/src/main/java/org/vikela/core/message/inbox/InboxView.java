@@ -235,7 +235,8 @@ public final class InboxView {
       InboxRow row = rows.findRow(index);
       if (row == null
           || row.entry().note() == null
-          || !contents.isRetractedElsewhere(original, row.entry().messageId(), rows)) {
+          || !(contents.isRetractedElsewhere(original, row.entry().messageId(), rows)
+              || contents.isRetractedElsewhere(row.entry(), original.messageId(), rows))) {
         indexes.add(index);
       }
     }

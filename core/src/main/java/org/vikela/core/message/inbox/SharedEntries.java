@@ -119,10 +119,10 @@ public final class SharedEntries implements SharedItems {
         : findPrecedingCancellations(entry).appendFields(entry.encode());
   }
 
-  /** A note that was sealed before a cancellation does not state it. */
+  /** A note that was sealed before a cancellation, in any epoch, does not state it. */
   private CancelledRanges findPrecedingCancellations(InboxReplica entry) {
     return log.getCancelledNotes()
-        .findRanges(entry.source())
+        .readRow(entry.source().stream())
         .filterRanges(range -> range.lastSequence() < entry.sequence());
   }
 

@@ -28,7 +28,10 @@ public final class MessageTables {
   public static final Table ANNOUNCEMENT = new Table(22, "announcement");
   public static final Table RESET_NOTICE = new Table(23, "reset_notice");
 
-  /** Sender and request digest: the id of the first note in the inbox that had them. */
+  /**
+   * Sender and request digest: the id of the first note in the inbox that had them. The key ends
+   * with the destination for each facility after the first that has such a note.
+   */
   public static final Table SHOWN_REQUEST = new Table(24, "shown_request");
 
   /**

@@ -104,6 +104,11 @@ final class AttachmentSender {
           Copy copy = buffer.findCopy(hash.messageId());
           sealer.sealFragments(List.of(fragment), lost -> copy == null ? 1 : copy.getTokenCount());
           pending.discardCopy(hash);
+          // The lost form may have left, so its note must not be cancelled.
+          Copy noteCopy = buffer.findCopy(fragment.messageId());
+          if (noteCopy != null) {
+            buffer.markRead(noteCopy);
+          }
         });
   }
 }

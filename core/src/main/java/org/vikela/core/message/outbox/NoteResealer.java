@@ -246,6 +246,8 @@ final class NoteResealer {
       note.withSealedForm(sealed).saveWithIndex(transaction::put);
     }
     replaceCopy(note, sealed, tokenCount);
+    // The lost form may have left, so the note must be neither readdressed nor cancelled.
+    buffer.markRead(Objects.requireNonNull(buffer.findCopy(sealed.getMessageId())));
     return true;
   }
 

@@ -120,12 +120,7 @@ class AssignmentTest {
     network.runSessions(publisher, otherPublisher);
     callFiles(otherPublisher, files -> files.assignFile(first.id(), KISIAN));
     TestFile media = publishFile(publisher, "media", 1, null, null);
-    TestFile second =
-        fixture.publishFile(
-            publisher,
-            fixture.createFile(100),
-            new PublishOptions(
-                "form", PublishOptions.NO_EXPIRY, 100, null, false, List.of("media")));
+    TestFile second = publishForm();
 
     network.runSessions(otherPublisher, publisher, worker);
 
@@ -139,12 +134,7 @@ class AssignmentTest {
   void titleIsNotReceivedWithoutTheFilesThatItRequires() {
     publishFile(otherPublisher, "video", 7, null, null);
     TestFile media = publishFile(publisher, "media", 5, null, null);
-    TestFile form =
-        fixture.publishFile(
-            publisher,
-            fixture.createFile(100),
-            new PublishOptions(
-                "form", PublishOptions.NO_EXPIRY, 100, null, false, List.of("media")));
+    TestFile form = publishForm();
     network.runSessions(publisher, otherPublisher);
     requestFile(otherPublisher, form);
     network.runSessions(publisher, otherPublisher);
@@ -161,12 +151,7 @@ class AssignmentTest {
   @ExpectedToFail(message = "the form whose media file was withdrawn")
   void titleIsNotReceivedAfterTheWithdrawalOfAFileThatItRequires() {
     TestFile media = publishFile(publisher, "media", 1, null, null);
-    TestFile form =
-        fixture.publishFile(
-            publisher,
-            fixture.createFile(100),
-            new PublishOptions(
-                "form", PublishOptions.NO_EXPIRY, 100, null, false, List.of("media")));
+    TestFile form = publishForm();
     callFiles(publisher, files -> files.assignFile(form.id(), KISIAN));
 
     callFiles(publisher, files -> files.withdrawFile(media.id()));
@@ -222,12 +207,7 @@ class AssignmentTest {
   void unassigningTheLatestVersionUnassignsItsPredecessorAndRequiredFiles() {
     TestFile first = publishFile(publisher, "form", 1, null, KISIAN);
     TestFile media = publishFile(publisher, "media", 1, null, null);
-    TestFile second =
-        fixture.publishFile(
-            publisher,
-            fixture.createFile(100),
-            new PublishOptions(
-                "form", PublishOptions.NO_EXPIRY, 100, null, false, List.of("media")));
+    TestFile second = publishForm();
     callFiles(publisher, files -> files.assignFile(second.id(), Audience.NOBODY));
     network.runSessions(publisher, worker);
 
@@ -329,5 +309,12 @@ class AssignmentTest {
 
   private static FileInfo.Listing getListing(TestDevice device, TestFile file) {
     return Objects.requireNonNull(getInfo(device, file).listing());
+  }
+
+  private TestFile publishForm() {
+    return fixture.publishFile(
+        publisher,
+        fixture.createFile(100),
+        new PublishOptions("form", PublishOptions.NO_EXPIRY, 100, null, false, List.of("media")));
   }
 }

@@ -7,6 +7,7 @@ reply and set the mark by hand. A colleague's note to the hospital, with `in_rep
 
 **Fix.** Only a note that is addressed as an answer does that. A retraction has the sender and destination of its note.
 
-**Cost.** A colleague's note that is deleted before it is copied has no known destination, and still counts.
+**Cost.** From reading, a colleague's note that is deleted before it is copied has no known destination, and may still
+count. `commentThatIsDeletedBeforeItIsCopiedKeepsAManualMark` does not reproduce that.
 
 **Test.** `FacilityAnsweredMarkTest.colleaguesCommentAndItsRetractionKeepAManualMark`

@@ -11,3 +11,4 @@ clinic booted with a lost date, which was corrected before the push. An earlier 
 its readings equal those of a genuine entry.
 
 **Test.** `CorrectedDateTest.dateThatIsLostInARebootAndCorrectedUndoesNoEarlierRetraction`.
+`earlyDateThatIsLostInARebootExemptsNoLaterEntry` is expected to fail.

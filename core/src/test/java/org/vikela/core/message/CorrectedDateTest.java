@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestInbox;
@@ -113,6 +114,26 @@ class CorrectedDateTest extends FacilityFixture {
     spreadRevocation();
 
     assertRetractionApplies(messageId, retractionId);
+  }
+
+  @Test
+  @ExpectedToFail(message = "the thief's retraction")
+  void earlyDateThatIsLostInARebootExemptsNoLaterEntry() {
+    long messageId = deliverReferralWithDateOffset(-2);
+    authority.revokeDevice(worker);
+    deliverForgedEntries(messageId);
+    dayNurse.crash();
+    network.runFor(Micros.HOUR);
+    shiftDate(-50_000);
+    dayNurse.boot();
+    shiftDate(50_002);
+    network.runFor(Micros.MINUTE);
+
+    spreadRevocation();
+
+    assertThat(TestApp.getMessage(dayNurse, messageId).retractionId())
+        .as("the thief's retraction")
+        .isNull();
   }
 
   private void assertRetractionApplies(long messageId, long retractionId) {

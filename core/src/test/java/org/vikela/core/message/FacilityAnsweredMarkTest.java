@@ -87,22 +87,29 @@ class FacilityAnsweredMarkTest extends FacilityFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void colleaguesCommentAndItsRetractionKeepAManualMark(boolean toFacility) {
-    long noteId = sendNote("referral");
-    network.runSessions(worker, dayNurse, nightNurse);
-    TestApp.retractNote(dayNurse, sendReply(dayNurse, worker.getDeviceId(), noteId), "");
-    assertAnswered(false);
-    dayNurse.call(
-        services ->
-            services
-                .messages()
-                .getInbox()
-                .markEntry(1, new InboxMarks.Update(null, true, null, null)));
+    long noteId = markNoteAfterARetractedReply();
 
     long commentId = sendReply(nightNurse, toFacility ? CLINIC : carrier.getDeviceId(), noteId);
     assertAnswered(true);
 
     TestApp.retractNote(nightNurse, commentId, "");
     assertAnswered(true);
+  }
+
+  @Test
+  void commentThatIsDeletedBeforeItIsCopiedKeepsAManualMark() {
+    long noteId = markNoteAfterARetractedReply();
+    long commentId = sendUncopiedReply(nightNurse, carrier.getDeviceId(), noteId);
+    network.runSessions(nightNurse, carrier);
+    nightNurse.call(
+        services -> {
+          services.messages().deleteSentNote(commentId);
+          return commentId;
+        });
+
+    copyItems();
+
+    assertThat(getMarks(dayNurse).answered()).as("the manual mark").isTrue();
   }
 
   @Test
@@ -134,6 +141,20 @@ class FacilityAnsweredMarkTest extends FacilityFixture {
     NoteRequest request =
         NoteRequest.of(destination, new byte[1], Priority.URGENT).withReferences(answeredId, null);
     return sender.call(services -> services.messages().send(request)).messageId();
+  }
+
+  private long markNoteAfterARetractedReply() {
+    long noteId = sendNote("referral");
+    network.runSessions(worker, dayNurse, nightNurse);
+    TestApp.retractNote(dayNurse, sendReply(dayNurse, worker.getDeviceId(), noteId), "");
+    assertAnswered(false);
+    dayNurse.call(
+        services ->
+            services
+                .messages()
+                .getInbox()
+                .markEntry(1, new InboxMarks.Update(null, true, null, null)));
+    return noteId;
   }
 
   private void copyItems() {

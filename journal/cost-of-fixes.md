@@ -14,6 +14,8 @@ faults; [the wipes](facility-wipes.md) measure those.
 | A device's state in MB, p50 | 2.30 to 2.31 | 2.32 | 2.31 |
 | Unmet requests, of 4,179 | 528 to 543 | 605 | 569 |
 
+At `228348f4` and `de32b48a`, every figure is as at `2bb24c43`.
+
 The rise in unmet requests is outside that range. One run of each commit points to two library fixes: 528 are unmet
 before `bb60b441`, which keeps last copies, 556 with it, and 605 six commits later at `cd5f6233`, which unblocks downloads
 and fetches substitutes. Which of their rules costs this was not traced. It is not the one that lets a download take another's space:

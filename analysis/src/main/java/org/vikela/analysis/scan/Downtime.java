@@ -48,7 +48,7 @@ public final class Downtime {
                 fault.timeMicros(),
                 fault.timeMicros() - MAX_UNSAVED_NOTE_MICROS,
                 fault.timeMicros(),
-                endMicros));
+                findEndBeforeCrash(fault)));
       } else if (!hasKind(fault, FaultKind.RADIO_OFF) && !hasKind(fault, FaultKind.CLOCK_STEP)) {
         long snapshotMicros = fault.timeMicros() - Math.max(0, fault.valueMicros());
         long lastCommitMicros = findLastBefore(commitMicros, snapshotMicros);
@@ -61,6 +61,16 @@ public final class Downtime {
       }
     }
     outages.sort(Comparator.comparingLong(Outage::noteStartMicros));
+  }
+
+  /** Returns the end of {@code fault}, or the start of a crash that covers the rest of it. */
+  private long findEndBeforeCrash(FaultInjected fault) {
+    long endMicros = fault.timeMicros() + fault.durationMicros();
+    return faults.stream()
+        .filter(crash -> hasKind(crash, FaultKind.CRASH))
+        .filter(crash -> crash.timeMicros() + crash.durationMicros() >= endMicros)
+        .mapToLong(crash -> Math.max(crash.timeMicros(), fault.timeMicros()))
+        .reduce(endMicros, Math::min);
   }
 
   /** Returns the outages that a note can suffer on its way through the devices of {@code parts}. */

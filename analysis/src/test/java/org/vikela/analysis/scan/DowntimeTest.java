@@ -1,0 +1,27 @@
+package org.vikela.analysis.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.vikela.history.HistoryRecord.Commit;
+import org.vikela.history.HistoryRecord.FaultInjected;
+import org.vikela.scenario.FaultKind;
+
+class DowntimeTest {
+  /** The disk is full from 100 to 200, and the device commits just before its crash. */
+  @ParameterizedTest
+  @CsvSource({"110, 100, 111", "90, 120, 121", "300, 50, 151"})
+  void crashThatCoversAFullDiskCountsOnce(
+      long crashMicros, long durationMicros, long expectedMicros) {
+    Downtime downtime =
+        new Downtime(
+            List.of(
+                new FaultInjected(0, 100, FaultKind.DISK_FULL.toString(), 100, 0),
+                new FaultInjected(0, crashMicros, FaultKind.CRASH.toString(), durationMicros, 0)),
+            List.of(Commit.of(0, crashMicros - 1, 1, List.of())));
+
+    assertThat(downtime.computeLostMicros(0)).isEqualTo(expectedMicros);
+  }
+}

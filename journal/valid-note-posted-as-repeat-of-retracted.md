@@ -9,5 +9,7 @@ the valid note as its `repeat`.
 
 **Cost.** A `repeat` that was posted before the retraction is not withdrawn. Either note can be retracted later, so no direction
 of the link avoids that, and without a link one inbox would have an unmarked duplicate.
+The receiver can still tell which note is valid: it gets both notes with their destinations, and a retraction that names only one.
+[The manual](../docs/records-systems.md#webhooks) states that rule for a `repeat`.
 
 **Test.** `RedirectedResendTest.retractedFacilityResendIsNoOriginalOfAPersonalNote`.

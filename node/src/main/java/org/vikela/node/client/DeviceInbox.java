@@ -59,6 +59,18 @@ final class DeviceInbox {
     return callDevice(() -> device.getJson("/v1/conversations/" + messageId), GONE).isPresent();
   }
 
+  /** Returns whether the device stored the mark. The retraction may have been a thief's. */
+  boolean setAsideForErasedRetraction(JsonNode entry) throws IOException, InterruptedException {
+    ObjectNode marks = Json.createObject();
+    marks
+        .putObject("set_aside")
+        .put(
+            "reason",
+            "A restore erased this form's retraction, and the sender's handset is withdrawn."
+                + " Retry only if the worker confirms that she did not retract it.");
+    return markEntry(entry, marks).isPresent();
+  }
+
   List<JsonNode> listEntries(long afterIndex, int limit) throws IOException, InterruptedException {
     return readArray("/v1/inbox?after=" + afterIndex + "&limit=" + limit, "entries").stream()
         .map(cursor::addDeviceFields)

@@ -270,9 +270,11 @@ public final class Forwarder implements InboxReader.Handler {
   /** Returns whether a restore, and no quarantine, has removed the retraction of {@code entry}. */
   private boolean isRetractionErased(JsonNode entry) throws IOException, InterruptedException {
     String retractionId = cursor.findRetractionId(Position.of(entry));
-    return retractionId != null
-        && !(Set.of("revoked", "replaced").contains(entry.path("sender_status").asText())
-            && inbox.hasNote(retractionId));
+    return retractionId != null && !(isSenderWithdrawn(entry) && inbox.hasNote(retractionId));
+  }
+
+  private static boolean isSenderWithdrawn(JsonNode entry) {
+    return Set.of("revoked", "replaced").contains(entry.path("sender_status").asText());
   }
 
   static boolean isDeleted(JsonNode entry) {
@@ -321,6 +323,10 @@ public final class Forwarder implements InboxReader.Handler {
       }
       return;
     } else if (isRetractionErased(entry)) {
+      // A refusal in the cursor would post the entry after a deletion and another restore.
+      if (isSenderWithdrawn(entry) && !entry.has("set_aside") && !markFailed) {
+        markFailed = !inbox.setAsideForErasedRetraction(entry);
+      }
       return;
     } else if (wasSkipped(position)
         || (outcome != null && outcome.marked() && !entry.has("set_aside"))) {

@@ -66,6 +66,36 @@ class UndoneRetractionTest {
 
   @Test
   void formIsNotPostedAfterARestoreErasesItsRetraction() throws Exception {
+    eraseRetraction();
+
+    assertThat(forwardInbox()).isZero();
+    assertThat(clinic.client().getJson("/v1/inbox/1").has("set_aside")).isFalse();
+
+    revokeSender();
+    pushRoster();
+    clinic.waitForValue("/v1/inbox/1", "/sender_status", "revoked");
+    assertThat(forwardInbox()).as("posts after the revocation").isZero();
+  }
+
+  @Test
+  void formOfARevokedSenderIsSetAsideAfterARestoreErasesItsRetraction() throws Exception {
+    eraseRetraction();
+    revokeSender();
+    pushRoster();
+    clinic.waitForValue("/v1/inbox/1", "/sender_status", "revoked");
+
+    assertThat(forwardInbox()).isZero();
+    assertThat(forwardInbox()).isZero();
+    assertThat(clinic.client().getJson("/v1/inbox/1").at("/set_aside/reason").asText())
+        .contains("retraction");
+
+    clinic.client().postAction("/v1/inbox/1/accept");
+    assertThat(forwardInbox()).as("posts after the retry").isOne();
+    assertThat(forwardInbox()).isZero();
+  }
+
+  /** Lets the forwarder skip the retracted form, then restores a backup without the retraction. */
+  private void eraseRetraction() throws Exception {
     File store = program.getDataDirectory("clinic").getStoreDirectory().toFile();
     File backup = program.getDirectory().resolve("backup").toFile();
     clinic.stopNode();
@@ -78,13 +108,6 @@ class UndoneRetractionTest {
     FileUtils.deleteDirectory(store);
     FileUtils.moveDirectory(backup, store);
     clinic = program.startNode("clinic");
-
-    assertThat(forwardInbox()).isZero();
-
-    revokeSender();
-    pushRoster();
-    clinic.waitForValue("/v1/inbox/1", "/sender_status", "revoked");
-    assertThat(forwardInbox()).as("posts after the revocation").isZero();
   }
 
   private void revokeSender() throws IOException {

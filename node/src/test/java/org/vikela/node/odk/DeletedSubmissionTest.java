@@ -108,6 +108,27 @@ class DeletedSubmissionTest {
   }
 
   @Test
+  void lostFormIsSentAgainWithANewFileAfterItsDeletion() throws Exception {
+    TestNode wipedClinic =
+        loseForm(FORM_PART + createPart("*isIncomplete*", "text/plain", "yes") + END);
+    amina.client().deleteResource("/v1/messages/" + getFirstMessageId());
+    String completeBody = FORM_PART + createPhotos(0, 1, 1) + END;
+
+    assertStatus(submitBody(completeBody), 201);
+    assertStatus(submitBody(completeBody), 201);
+
+    assertThat(amina.getOutboxCount()).isOne();
+    await()
+        .until(
+            () ->
+                wipedClinic
+                    .client()
+                    .getJson("/v1/inbox")
+                    .findValuesAsText("name")
+                    .contains("0.jpg"));
+  }
+
+  @Test
   void formThatWasLostWithAFacilitysOnlyMemberIsSentAgainOnce() throws Exception {
     TestNode wipedClinic = loseForm(FORM_PART + END);
 

@@ -96,7 +96,9 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
           && !isAddressedTo(services, latest, destination)) {
         throw createConflict(latest);
       }
-      requireSameDocument(messages, answer, latest, request);
+      if (!lossSuspected || !hasErasedDocument(messages, latest, request)) {
+        requireSameDocument(messages, answer, latest, request);
+      }
       if (lossSuspected) {
         // Fails if a file differs from the saved one with its name.
         selectNewFiles(latest, listAttachments(messages, latest));
@@ -183,6 +185,17 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
             .anyMatch(
                 Set.of(AttachmentState.EXPIRED_UNCONFIRMED, AttachmentState.UNDELIVERABLE)
                     ::contains);
+  }
+
+  /**
+   * Returns whether {@code note} is deleted and had the body of {@code request}, with any files.
+   */
+  private static boolean hasErasedDocument(
+      Messages messages, OutboxEntry note, NoteRequest request) {
+    return note.deleted()
+        && messages.compareContent(
+                note.messageId(), new NoteContent(request.contentType(), request.body()))
+            == ContentMatch.EQUAL;
   }
 
   /** {@code latest} is the note of {@code answer}, or its latest resend. */

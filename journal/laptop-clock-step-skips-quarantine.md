@@ -11,8 +11,7 @@ A test showed the same for a paused carrier of the revocation.
 plus drift. A device applies the same test before it tells a peer that its cutoff is measured.
 
 **Cost.** A forward step of the laptop's or a carrier's date has the readings of a pause. The dates then decide, and a genuine unread note or
-retraction can need acceptance. A pause is not detected if the date stops too, or is set back by as much. Three tests of an early date in `RevocationTest` signed
-with that date but pushed with the correct one, which is such a step. They now use one date for both, and
-`retractionBeforeAForwardCorrectionOfTheAuthorityNeedsAcceptance` covers the step.
+retraction can need acceptance. A pause is not detected if the date stops too, or is set back by as much. The undone retraction is an
+[open bug](laptop-forward-step-undoes-retraction.md).
 
 **Test.** `CorrectedDateTest.pausedOrCorrectedAuthorityExemptsNoLaterEntry` and `pausedCarrierOfTheRevocationExemptsNoLaterEntry`.

@@ -99,7 +99,7 @@ public final class Membership {
   /** Writes the fields that follow {@code entry} in a {@code message} to a peer. */
   public void writeSenderFields(RosterEntry entry, ByteWriter message) {
     if (hasCutoff(entry.getMember())) {
-      withdrawalTimes.writeFields(withdrawalTimes.getCutoff(entry), message);
+      withdrawalTimes.writeFields(entry, message);
       withdrawalTimes.commitNewRows();
     }
   }

@@ -45,6 +45,9 @@ public final class WithdrawalTimes {
   /** In a row, a backup and a message: monotonic clocks have counted the time since the signing. */
   private static final int MEASURED_TAG = 9;
 
+  /** In a row and a backup: by how many milliseconds the date was raised to the entry's. */
+  private static final int DATE_ADJUSTMENT_TAG = 10;
+
   /** Ends a provisional cutoff, since this device may have been the first to have the entry. */
   private static final long PROVISIONAL_TIMEOUT_MICROS = 7 * Micros.DAY;
 
@@ -116,12 +119,14 @@ public final class WithdrawalTimes {
   }
 
   /** Writes the fields that the receiver passes to {@link #recordArrival}. */
-  void writeFields(Cutoff cutoff, ByteWriter message) {
+  void writeFields(RosterEntry withdrawal, ByteWriter message) {
+    Cutoff cutoff = getCutoff(withdrawal);
+    long ownWallMillis = cutoff.wallMillis() - readDateAdjustment(withdrawal);
     // After an outage or a pause of this device, the minimum omits part of the time since the
     // signing.
     boolean complete =
         cutoff.age().getExcessCode() == 0
-            && coversInterval(cutoff.age().minimumMicros(), cutoff.wallMillis(), getClockStamp());
+            && coversInterval(cutoff.age().minimumMicros(), ownWallMillis, getClockStamp());
     new FieldWriter(message)
         .writeVarint(AGE_TAG, cutoff.age().minimumMicros())
         .writeBoolean(MEASURED_TAG, cutoff.measured() && complete);
@@ -159,6 +164,7 @@ public final class WithdrawalTimes {
     Reading now = clock.getReading();
     return encodeCutoff(
             cutoff.age(), cutoff.wallMillis(), cutoff.measured(), cutoff.provisional() != null)
+        .writeNonZero(DATE_ADJUSTMENT_TAG, readDateAdjustment(withdrawal))
         .writeLong(BACKUP_DATE_TAG, now.wallMillis())
         .writeLong(BACKUP_BOOT_ID_TAG, now.bootId())
         .writeLong(BACKUP_UPTIME_TAG, now.monotonicMicros());
@@ -190,10 +196,11 @@ public final class WithdrawalTimes {
     writeRow(
         withdrawal,
         encodeCutoff(
-            age,
-            backup.getLong(DATE_TAG),
-            backup.getBoolean(MEASURED_TAG),
-            backup.getBoolean(PROVISIONAL_TAG)));
+                age,
+                backup.getLong(DATE_TAG),
+                backup.getBoolean(MEASURED_TAG),
+                backup.getBoolean(PROVISIONAL_TAG))
+            .writeNonZero(DATE_ADJUSTMENT_TAG, backup.getVarint(DATE_ADJUSTMENT_TAG, 0)));
   }
 
   private static long limitAge(long ageMicros) {
@@ -292,6 +299,10 @@ public final class WithdrawalTimes {
     return new FieldReader(row == null ? new byte[0] : row);
   }
 
+  private long readDateAdjustment(RosterEntry withdrawal) {
+    return readRow(withdrawal).getVarint(DATE_ADJUSTMENT_TAG, 0);
+  }
+
   private void saveRow(
       RosterEntry withdrawal, long ageMicros, boolean measured, boolean provisional) {
     long wallMillis = clock.getReading().wallMillis() - ageMicros / Micros.MILLISECOND;
@@ -303,13 +314,12 @@ public final class WithdrawalTimes {
       estimateMicros = Math.max(ageMicros, restored.age().estimateMicros());
     }
     long signedMillis = withdrawal.getSigningWallMillis();
+    long cutoffMillis =
+        signedMillis == Long.MAX_VALUE ? wallMillis : Math.max(wallMillis, signedMillis);
     writeRow(
         withdrawal,
-        encodeCutoff(
-            new Age(ageMicros, estimateMicros, false),
-            signedMillis == Long.MAX_VALUE ? wallMillis : Math.max(wallMillis, signedMillis),
-            measured,
-            provisional));
+        encodeCutoff(new Age(ageMicros, estimateMicros, false), cutoffMillis, measured, provisional)
+            .writeNonZero(DATE_ADJUSTMENT_TAG, cutoffMillis - wallMillis));
   }
 
   private void writeRow(RosterEntry withdrawal, FieldWriter cutoff) {

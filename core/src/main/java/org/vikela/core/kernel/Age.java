@@ -15,7 +15,7 @@ public record Age(long minimumMicros, long estimateMicros, boolean unmeasured) {
   public static final Age ZERO = ofExact(0);
 
   /** A wall clock that shows a longer outage has more probably been reset. */
-  static final long MAX_OUTAGE_MILLIS = 365 * Micros.DAY / Micros.MILLISECOND;
+  public static final long MAX_OUTAGE_MILLIS = 365 * Micros.DAY / Micros.MILLISECOND;
 
   /** The limit on each encoded part, a little over a year. */
   private static final int MAX_ENCODED_SECONDS = 1 << 25;

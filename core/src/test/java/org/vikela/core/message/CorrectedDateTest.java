@@ -68,8 +68,10 @@ class CorrectedDateTest extends FacilityFixture {
     assertThat(TestApp.getMessage(dayNurse, messageId).retractionId()).isEqualTo(retractionId);
   }
 
-  @Test
-  void pausedCarrierOfTheRevocationExemptsNoLaterEntry() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, -Micros.HOUR})
+  void pausedCarrierOfTheRevocationExemptsNoLaterEntry(long dateOffsetMicros) {
+    carrier.setWallMillis(carrier.getWallMillis() + dateOffsetMicros / Micros.MILLISECOND);
     carrier.markClockContinuous();
     long messageId = deliverReferralWithDateOffset(0);
     authority.revokeDevice(worker, carrier);
@@ -114,6 +116,20 @@ class CorrectedDateTest extends FacilityFixture {
     spreadRevocation();
 
     assertRetractionApplies(messageId, retractionId);
+  }
+
+  @Test
+  void rebootThatCorrectsADateByYearsExemptsNoLaterEntry() {
+    long messageId = deliverReferralWithDateOffset(-20_000);
+    authority.revokeDevice(worker);
+    deliverForgedEntries(messageId);
+    dayNurse.crash();
+    shiftDate(20_000);
+    dayNurse.boot();
+
+    spreadRevocation();
+
+    assertForgedEntriesAreQuarantined(messageId);
   }
 
   @Test

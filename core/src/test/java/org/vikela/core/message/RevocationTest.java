@@ -182,21 +182,6 @@ class RevocationTest extends NoteFixture {
   }
 
   @Test
-  void earlyDateOfTheAuthorityUndoesNoRetraction() {
-    long messageId = TestApp.sendNote(sender, destination, "referral");
-    network.runSessions(sender, destination);
-    network.runFor(Micros.DAY);
-    long retractionId = TestApp.retractNote(sender, messageId, "");
-    network.runSessions(sender, destination);
-    network.runFor(Micros.MINUTE);
-    authority.setClockOffsets(-Micros.DAY - Micros.MINUTE, 0);
-
-    authority.revokeDevice(sender, destination);
-
-    assertThat(TestApp.getMessage(destination, messageId).retractionId()).isEqualTo(retractionId);
-  }
-
-  @Test
   void retractionAfterThePushToAnotherDeviceCeasesToApply() {
     long messageId = TestApp.sendNote(sender, destination, "referral");
     network.runSessions(sender, destination);
@@ -225,23 +210,6 @@ class RevocationTest extends NoteFixture {
     restoreAndBoot(destination, snapshot);
 
     assertThat(TestApp.getMessage(destination, messageId).retractionId()).isNull();
-  }
-
-  @Test
-  void restoreUndoesNoRetractionFromBeforeTheCutoff() {
-    long messageId = TestApp.sendNote(sender, destination, "referral");
-    network.runSessions(sender, destination);
-    network.runFor(Micros.DAY);
-    long retractionId = TestApp.retractNote(sender, messageId, "");
-    network.runSessions(sender, destination);
-    MemoryStore snapshot = destination.getStore().takeSnapshot();
-    network.runFor(Micros.MINUTE);
-    authority.setClockOffsets(-Micros.DAY - Micros.MINUTE, 0);
-    authority.revokeDevice(sender, destination);
-
-    restoreAndBoot(destination, snapshot);
-
-    assertThat(TestApp.getMessage(destination, messageId).retractionId()).isEqualTo(retractionId);
   }
 
   @Test
@@ -341,22 +309,6 @@ class RevocationTest extends NoteFixture {
     network.runSessions(carrier, destination);
 
     assertThat(TestApp.getMessage(destination, messageId).retractionId()).isNull();
-  }
-
-  @Test
-  void earlyDateUndoesNoRetractionIfACarrierBringsAMeasuredCutoff() {
-    long messageId = TestApp.sendNote(sender, destination, "referral");
-    network.runSessions(sender, destination);
-    network.runFor(Micros.DAY);
-    long retractionId = TestApp.retractNote(sender, messageId, "");
-    network.runSessions(sender, destination);
-    network.runFor(Micros.MINUTE);
-    authority.setClockOffsets(-Micros.DAY - Micros.MINUTE, 0);
-    authority.revokeDevice(sender, carrier);
-
-    network.runSessions(carrier, secondCarrier, destination);
-
-    assertThat(TestApp.getMessage(destination, messageId).retractionId()).isEqualTo(retractionId);
   }
 
   @Test

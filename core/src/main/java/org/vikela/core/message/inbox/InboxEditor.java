@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.WithdrawalTimes;
+import org.vikela.core.kernel.Age;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
@@ -213,10 +214,12 @@ public final class InboxEditor {
     long elapsedMillis = clock.getReading().wallMillis() - row.origin().wallMillis();
     long ageMicros = clock.getAgeSince(row.origin().ageMicros()).estimateMicros();
     long excessMicros = Math.max(0, elapsedMillis * Micros.MILLISECOND - ageMicros);
-    // After a reboot that lost the date, the excess is that reboot's uncounted downtime.
+    // After a reboot that lost the date, the excess is that reboot's uncounted downtime, unless it
+    // exceeds the longest plausible outage.
     boolean dateJumped =
         excessMicros > Micros.MINUTE + ageMicros / DRIFT_DIVISOR
-            && !clock.hasDateLossSince(row.origin().ageMicros());
+            && (!clock.hasDateLossSince(row.origin().ageMicros())
+                || excessMicros > Age.MAX_OUTAGE_MILLIS * Micros.MILLISECOND);
     return cutoff != null
         && ageMicros + (dateJumped ? 0 : excessMicros) < cutoff.age().minimumMicros();
   }

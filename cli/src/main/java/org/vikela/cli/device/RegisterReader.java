@@ -157,29 +157,43 @@ final class RegisterReader {
     return new Register(enrolments, memberIdsByFacility, listsAllMemberships, statedColumnsById);
   }
 
-  /** Adds an error for each missing device that a new row may name with another number format. */
+  /**
+   * Adds an error for each missing device that a new row may name with another number format. With
+   * {@code revokeMissing}, an invited row also counts as new for the enrolled devices.
+   */
   void rejectReformattedIds(boolean revokeMissing) {
-    List<FormattedId> newIds =
-        deviceIds.stream()
-            .filter(id -> findPrevious(id).isEmpty())
-            .map(id -> new FormattedId(id, rawValuesById.getOrDefault(id, id)))
-            .toList();
-    Stream.concat(
-            authority.listMembers().stream()
-                .filter(Member::isActiveDevice)
-                .map(member -> member.enrolment().deviceId()),
-            invitedById.keySet().stream().filter(id -> authority.findMember(id) == null))
-        .filter(id -> !deviceIds.contains(id))
-        .forEach(
-            knownId ->
-                newIds.stream()
-                    .filter(FormattedId.createMatcher(knownId, revokeMissing))
-                    .findFirst()
-                    .ifPresent(
-                        id ->
-                            errors.add(
-                                "device_id '%s' may be the device known as '%s'; write that id as text, or revoke or uninvite it first"
-                                    .formatted(id.getText(), knownId))));
+    List<FormattedId> newIds = listFormattedIds(id -> findPrevious(id).isEmpty());
+    List<FormattedId> candidateIds =
+        revokeMissing ? listFormattedIds(id -> authority.findMember(id) == null) : newIds;
+    authority.listMembers().stream()
+        .filter(Member::isActiveDevice)
+        .map(member -> member.enrolment().deviceId())
+        .forEach(id -> rejectReformattedId(id, candidateIds, revokeMissing));
+    invitedById.keySet().stream()
+        .filter(id -> authority.findMember(id) == null)
+        .forEach(id -> rejectReformattedId(id, newIds, revokeMissing));
+  }
+
+  private List<FormattedId> listFormattedIds(Predicate<String> filter) {
+    return deviceIds.stream()
+        .filter(filter)
+        .map(id -> new FormattedId(id, rawValuesById.getOrDefault(id, id)))
+        .toList();
+  }
+
+  private void rejectReformattedId(
+      String knownId, List<FormattedId> candidateIds, boolean revokeMissing) {
+    if (deviceIds.contains(knownId)) {
+      return;
+    }
+    candidateIds.stream()
+        .filter(FormattedId.createMatcher(knownId, revokeMissing))
+        .findFirst()
+        .ifPresent(
+            id ->
+                errors.add(
+                    "device_id '%1$s' may be the device known as '%2$s'; if so, write '%2$s' as text in that cell; if not, give '%2$s' its own row, or revoke or uninvite it first"
+                        .formatted(id.getText(), knownId)));
   }
 
   /** Release 0.4.0 ignored number formats, so the programme may have a cell's raw value. */
@@ -195,6 +209,12 @@ final class RegisterReader {
 
   private String getRawValue(CsvRow row, String column) {
     return rawRowsByIndex.getOrDefault(row.getRowIndex(), row).getOptionalText(column);
+  }
+
+  /** Includes revoked devices. */
+  private boolean isKnownDevice(String id) {
+    Member member = authority.findMember(id);
+    return member == null ? invitedById.containsKey(id) : !member.isFacility();
   }
 
   private boolean isKnownVillage(String name) {
@@ -221,6 +241,9 @@ final class RegisterReader {
   private void addRow(CsvRow row, Defaults defaults) {
     String deviceId = normalizeText(row.getText("device_id"));
     rawValuesById.put(deviceId, getRawValue(row, "device_id"));
+    if (findPrevious(deviceId).isEmpty()) {
+      rejectReformattedName(row, "device_id", this::isKnownDevice);
+    }
     rejectReformattedName(row, "village", this::isKnownVillage);
     rejectReformattedName(row, "facility", this::isKnownFacility);
     String cellVillage = normalizeText(row.getOptionalText("village"));

@@ -25,6 +25,7 @@ import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Facility;
 import org.vikela.core.identity.Roster;
 import org.vikela.core.identity.RosterFile;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.program.Invitation;
 import org.vikela.node.program.Invitations;
 
@@ -428,6 +429,72 @@ class SyncCommandTest {
     assertThat(runProgram("sync", "--csv", file)).as(output).isZero();
 
     assertThat(output).doesNotContain("K-007");
+  }
+
+  @Test
+  void invitedIdDoesNotReplaceItsFormattedId() throws IOException {
+    assertThat(syncClearedFormatTwice("--apply")).as(output).isEqualTo(2);
+
+    assertThat(output).contains("'7' may be the device known as 'CHW-007'");
+    assertThat(runWithRegister("sync", REGISTER + "CHW-007,,,,\n", "--apply", "--revoke-missing"))
+        .as(output)
+        .isZero();
+    assertThat(readRoster().findMember("CHW-007").revoked()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(message = "CHW-007 is revoked")
+  void enrolledIdDoesNotReplaceItsFormattedId() throws IOException {
+    syncClearedFormatTwice("--apply", "--directories");
+
+    assertThat(readRoster().findMember("CHW-007").revoked()).as("CHW-007 is revoked").isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(message = "the revoked worker is invited")
+  void clearedFormatDoesNotInviteARevokedDevice() throws IOException {
+    assertThat(runProgram("enroll", "007", "--village", "Kisian")).isZero();
+    assertThat(runProgram("revoke", "007")).isZero();
+
+    runWithRegister("sync", REGISTER + "7,,Kisian,,\n", "--apply");
+
+    assertThat(readInvitations()).as("the revoked worker is invited").isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sync, true", "invite, true", "invite, false", "enroll, false"})
+  void formattedIdDoesNotDuplicateItsRawValue(String command, boolean revoked) throws IOException {
+    assertThat(runProgram("enroll", "7", "--village", "Kisian")).isZero();
+    if (revoked) {
+      assertThat(runProgram("revoke", "7")).isZero();
+    }
+    String file =
+        TestWorkbooks.writeWorkbook(directory, "device_id,village\n7,Kisian", "00").toString();
+
+    assertThat(runProgram(command, "--csv", file)).as(output).isEqualTo(2);
+
+    assertThat(output).contains("device_id '07' may be the ", "known as '7'");
+    assertThat(runWithRegister(command, "device_id,village\n07,Kisian\n")).as(output).isZero();
+  }
+
+  @Test
+  void refusalOfAnUnrelatedIdNamesAWorkingRemedy() throws IOException {
+    assertThat(runProgram("enroll", "KE-2-015", "--village", "Kisian")).isZero();
+    String register = REGISTER + "2,,Kisian,,\n";
+
+    assertThat(runWithRegister("sync", register, "--apply", "--revoke-missing")).isEqualTo(2);
+
+    assertThat(output).contains("if not, give 'KE-2-015' its own row, or revoke or uninvite it");
+    assertThat(runProgram("revoke", "KE-2-015")).isZero();
+    assertThat(runWithRegister("sync", register, "--apply", "--revoke-missing")).isZero();
+  }
+
+  /** Returns the exit status of the second sync, which has {@code --revoke-missing}. */
+  private int syncClearedFormatTwice(String... firstOptions) throws IOException {
+    assertThat(runProgram("enroll", "CHW-007", "--village", "Kisian")).isZero();
+    String register = REGISTER + "7,,Kisian,,\n";
+    runWithRegister("sync", register, firstOptions);
+    return runWithRegister("sync", register, "--apply", "--revoke-missing");
   }
 
   private byte[] readSigningKey(String deviceId) throws IOException {

@@ -3,8 +3,6 @@ package org.vikela.cli.device;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -13,39 +11,17 @@ import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.vikela.cli.VikelaCommand;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Facility;
 import org.vikela.core.identity.Roster;
-import org.vikela.core.identity.RosterFile;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.program.Invitation;
 import org.vikela.node.program.Invitations;
 
-class SyncCommandTest {
-  private static final String REGISTER =
-      """
-      device_id,name,village,facility,publisher
-      grace,Grace,Maseno,ward,yes
-      joy,Joy,Maseno,ward,
-      amina,Aïssata Koné,Kisian,,no
-      """;
-
-  @TempDir Path directory;
-  private String output = "";
-
-  @BeforeEach
-  void createProgram() throws IOException {
-    assertThat(runWithRegister("init", REGISTER)).isZero();
-  }
-
+class SyncCommandTest extends RegisterFixture {
   @Test
   void textFormulaWithNoValueIsAnError() throws IOException {
     assertThat(syncWorkbook("<c r='B2' t='str'><f>C2</f></c>", "")).as(output).isEqualTo(2);
@@ -392,126 +368,9 @@ class SyncCommandTest {
     assertThat(output).contains("the row ends before");
   }
 
-  @Test
-  void unlistedRelayDoesNotBlockANumericId() throws IOException {
-    assertThat(runProgram("enroll", "relay-2", "--village", "Kisian")).isZero();
-
-    assertThat(runWithRegister("sync", REGISTER + "2,,Kisian,,\n", "--apply")).as(output).isZero();
-
-    assertThat(readInvitations()).hasSize(1);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "7, 000\"-2024\", '7,Kisian,ward', device_id '007-2024'",
-    "K7, \"CHW-\"#, '7,Kisian,ward', device_id 'CHW-7'",
-    "juma, \"HC-\"#, 'juma,Kisian,12', facility 'HC-12'",
-    "juma, \"V-\"#, 'juma,3,ward', village 'V-3'"
-  })
-  void formattedCellDoesNotReplaceItsRawValue(
-      String knownId, String format, String row, String expectedCell) throws IOException {
-    String register = "device_id,village,facility\n";
-    assertThat(runWithRegister("enroll", register + knownId + ",3,12\n")).as(output).isZero();
-    String file = TestWorkbooks.writeWorkbook(directory, register + row, format).toString();
-
-    assertThat(runProgram("sync", "--csv", file, "--apply", "--revoke-missing")).isEqualTo(2);
-
-    assertThat(output).contains(expectedCell + " may be the ");
-  }
-
-  @Test
-  void workbookWithFormatsIsUnchangedAfterItsEnrolment() throws IOException {
-    String file =
-        TestWorkbooks.writeWorkbook(directory, "device_id,village,facility\n7,3,12", "\"K-\"000")
-            .toString();
-    assertThat(runProgram("enroll", "--csv", file)).as(output).isZero();
-
-    assertThat(runProgram("sync", "--csv", file)).as(output).isZero();
-
-    assertThat(output).doesNotContain("K-007");
-  }
-
-  @Test
-  void invitedIdDoesNotReplaceItsFormattedId() throws IOException {
-    assertThat(syncClearedFormatTwice("--apply")).as(output).isEqualTo(2);
-
-    assertThat(output).contains("'7' may be the device known as 'CHW-007'");
-    assertThat(runWithRegister("sync", REGISTER + "CHW-007,,,,\n", "--apply", "--revoke-missing"))
-        .as(output)
-        .isZero();
-    assertThat(readRoster().findMember("CHW-007").revoked()).isFalse();
-  }
-
-  @Test
-  @ExpectedToFail(message = "CHW-007 is revoked")
-  void enrolledIdDoesNotReplaceItsFormattedId() throws IOException {
-    syncClearedFormatTwice("--apply", "--directories");
-
-    assertThat(readRoster().findMember("CHW-007").revoked()).as("CHW-007 is revoked").isFalse();
-  }
-
-  @Test
-  @ExpectedToFail(message = "the revoked worker is invited")
-  void clearedFormatDoesNotInviteARevokedDevice() throws IOException {
-    assertThat(runProgram("enroll", "007", "--village", "Kisian")).isZero();
-    assertThat(runProgram("revoke", "007")).isZero();
-
-    runWithRegister("sync", REGISTER + "7,,Kisian,,\n", "--apply");
-
-    assertThat(readInvitations()).as("the revoked worker is invited").isEmpty();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"sync, true", "invite, true", "invite, false", "enroll, false"})
-  void formattedIdDoesNotDuplicateItsRawValue(String command, boolean revoked) throws IOException {
-    assertThat(runProgram("enroll", "7", "--village", "Kisian")).isZero();
-    if (revoked) {
-      assertThat(runProgram("revoke", "7")).isZero();
-    }
-    String file =
-        TestWorkbooks.writeWorkbook(directory, "device_id,village\n7,Kisian", "00").toString();
-
-    assertThat(runProgram(command, "--csv", file)).as(output).isEqualTo(2);
-
-    assertThat(output).contains("device_id '07' may be the ", "known as '7'");
-    assertThat(runWithRegister(command, "device_id,village\n07,Kisian\n")).as(output).isZero();
-  }
-
-  @Test
-  void refusalOfAnUnrelatedIdNamesAWorkingRemedy() throws IOException {
-    assertThat(runProgram("enroll", "KE-2-015", "--village", "Kisian")).isZero();
-    String register = REGISTER + "2,,Kisian,,\n";
-
-    assertThat(runWithRegister("sync", register, "--apply", "--revoke-missing")).isEqualTo(2);
-
-    assertThat(output).contains("if not, give 'KE-2-015' its own row, or revoke or uninvite it");
-    assertThat(runProgram("revoke", "KE-2-015")).isZero();
-    assertThat(runWithRegister("sync", register, "--apply", "--revoke-missing")).isZero();
-  }
-
-  /** Returns the exit status of the second sync, which has {@code --revoke-missing}. */
-  private int syncClearedFormatTwice(String... firstOptions) throws IOException {
-    assertThat(runProgram("enroll", "CHW-007", "--village", "Kisian")).isZero();
-    String register = REGISTER + "7,,Kisian,,\n";
-    runWithRegister("sync", register, firstOptions);
-    return runWithRegister("sync", register, "--apply", "--revoke-missing");
-  }
-
   private byte[] readSigningKey(String deviceId) throws IOException {
     Roster roster = readRoster();
     return roster.getLog().getKeys(roster.findMember(deviceId).version()).signingKey();
-  }
-
-  private Roster readRoster() throws IOException {
-    return RosterFile.decode(readRosterBytes());
-  }
-
-  private byte[] readRosterBytes() throws IOException {
-    return Files.readAllBytes(directory.resolve("roster.bin"));
-  }
-
-  private List<Invitation> readInvitations() throws IOException {
-    return new Invitations(directory, Clock.systemUTC()).readInvitations();
   }
 
   private int syncWorkbook(String facilityCell, String totalCell) throws IOException {
@@ -532,30 +391,5 @@ class SyncCommandTest {
       Files.writeString(archive.getPath("xl/worksheets/sheet2.xml"), sheet);
     }
     return runProgram("sync", "--csv", file.toString());
-  }
-
-  private int runWithRegister(String command, String register, String... options)
-      throws IOException {
-    Path file = Files.writeString(directory.resolve("workers.csv"), register);
-    return runProgram(
-        command,
-        Stream.concat(Stream.of("--csv", file.toString()), Stream.of(options))
-            .toArray(String[]::new));
-  }
-
-  private int runProgram(String command, String... arguments) {
-    StringWriter text = new StringWriter();
-    PrintWriter writer = new PrintWriter(text, true);
-    int status =
-        VikelaCommand.createCommandLine()
-            .setOut(writer)
-            .setErr(writer)
-            .execute(
-                Stream.concat(
-                        Stream.of(("program " + command).split(" ")),
-                        Stream.concat(Stream.of(directory.toString()), Stream.of(arguments)))
-                    .toArray(String[]::new));
-    output = text.toString();
-    return status;
   }
 }

@@ -174,6 +174,39 @@ class InviteCommandTest {
   }
 
   @Test
+  void unlockedReadWritesNoCorrection() throws IOException {
+    supersedeCorrectionOnAnotherMachine();
+    byte[] expected = Files.readAllBytes(getCorrectionsFile());
+
+    assertThat(runProgram("invitations")).isZero();
+
+    assertThat(getCorrectionsFile()).hasBinaryContent(expected);
+  }
+
+  @Test
+  void listingAnotherCopyChangesNoInvitation() throws IOException {
+    assertThat(runProgram("invite", "joy", "--name", "Joy Otieno")).isZero();
+    List<Invitation> expected = readInvitations();
+
+    runOnAnotherCopy("invitations");
+
+    assertThat(readInvitations()).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail(message = "invitations after a preview in another copy")
+  void previewInAnotherCopyChangesNoInvitation() throws IOException {
+    assertThat(runProgram("invite", "joy", "--name", "Joy Otieno")).isZero();
+    List<Invitation> expected = readInvitations();
+
+    runOnAnotherCopy("sync", "--csv", writeRegister(REGISTER));
+
+    assertThat(readInvitations())
+        .as("invitations after a preview in another copy")
+        .isEqualTo(expected);
+  }
+
+  @Test
   void secondRestoreReopensNoCodeOfAnUninvitedWorker() throws IOException {
     Path file = directory.resolve("invitations.json");
     byte[] olderBackup = Files.readAllBytes(file);
@@ -338,12 +371,32 @@ class InviteCommandTest {
     syncFacility("");
     byte[] backup = Files.readAllBytes(directory.resolve("invitations.json"));
     syncFacility("lab");
-    Path file =
-        Path.of(new RosterCopy(directory).getFile().toString().replaceFirst("bin$", "corrected"));
-    byte[] corrections = Files.readAllBytes(file);
+    byte[] corrections = Files.readAllBytes(getCorrectionsFile());
     syncFacility("");
-    Files.write(file, corrections);
+    Files.write(getCorrectionsFile(), corrections);
     return backup;
+  }
+
+  /** Runs {@code command} on an invitations file in which another machine replaced joy's code. */
+  private void runOnAnotherCopy(String command, String... arguments) throws IOException {
+    Path file = directory.resolve("invitations.json");
+    Path cancelledFile = getStateFile("cancelled");
+    byte[] original = Files.readAllBytes(file);
+    byte[] corrections = Files.readAllBytes(getCorrectionsFile());
+    byte[] cancelledCodes = Files.readAllBytes(cancelledFile);
+    assertThat(runProgram("invite", "joy", "--name", "Test")).isZero();
+    Files.write(getCorrectionsFile(), corrections);
+    Files.write(cancelledFile, cancelledCodes);
+    assertThat(runProgram(command, arguments)).isZero();
+    Files.write(file, original);
+  }
+
+  private Path getCorrectionsFile() throws IOException {
+    return getStateFile("corrected");
+  }
+
+  private Path getStateFile(String extension) throws IOException {
+    return Path.of(new RosterCopy(directory).getFile().toString().replaceFirst("bin$", extension));
   }
 
   private void syncFacility(String facilityId) throws IOException {

@@ -31,7 +31,7 @@ final class InvitationEditor {
 
   InvitationEditor(Invitations invitations) throws IOException {
     this.invitations = invitations;
-    storedInvitations = invitations.readInvitations();
+    storedInvitations = invitations.readInvitationsForUpdate();
     storedInvitations.forEach(this::putInvitation);
     facilityVillages = new FacilityVillages(invitationsById.values());
   }

@@ -19,15 +19,29 @@ import org.vikela.runtime.http.Json;
 public record Invitations(Path directory, Clock clock) {
   /** Applies {@link CancelledCodes} and {@link InvitationCorrections} to a restored file. */
   public List<Invitation> readInvitations() throws IOException {
+    return applyCorrections(readStoredInvitations());
+  }
+
+  /** Also updates the superseded corrections, so the caller must hold the programme's lock. */
+  List<Invitation> readInvitationsForUpdate() throws IOException {
+    List<Invitation> stored = readStoredInvitations();
+    new InvitationCorrections(directory).recordLaterRevisions(stored);
+    return applyCorrections(stored);
+  }
+
+  private List<Invitation> applyCorrections(List<Invitation> stored) {
+    return stored.isEmpty()
+        ? stored
+        : new InvitationCorrections(directory)
+            .applyCorrections(stored, new CancelledCodes(directory).readFilter());
+  }
+
+  private List<Invitation> readStoredInvitations() throws IOException {
     if (!Files.exists(getFile())) {
       return List.of();
     }
     try {
-      List<Invitation> stored =
-          List.of(Json.MAPPER.readValue(Files.readAllBytes(getFile()), Invitation[].class));
-      InvitationCorrections corrections = new InvitationCorrections(directory);
-      corrections.recordLaterRevisions(stored);
-      return corrections.applyCorrections(stored, new CancelledCodes(directory).readFilter());
+      return List.of(Json.MAPPER.readValue(Files.readAllBytes(getFile()), Invitation[].class));
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException(
           getFile() + " is damaged; delete it, and invite the remaining devices again", e);

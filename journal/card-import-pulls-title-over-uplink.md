@@ -7,7 +7,7 @@
 **Fix.** While the file supplies a title, its request is stated to no peer, and no uplink fetches it. That ends with the
 title's last chunk, or a minute after the latest one.
 
-**Cost.** After an interrupted import, a hub hears of the request in the next session after that minute.
+**Cost.** After an interrupted import, a hub hears of the request [after that minute](truncated-card-stalls-request.md).
 
 **Test.** `UplinkGatewayTest.hubFetchesNoTitleThatTheGatewayIsImporting` and
 `damagedOrInterruptedImportCompletesOverTheUplink`.

@@ -4,8 +4,8 @@
 
 **Cause.** [Visitors' demands](visitor-request-stops-at-hub.md) were relayed even for a title that the site had.
 
-**Fix.** They are filtered like the residents'. A summary for an uplink also relays no demand for a title that is whole here.
+**Fix.** A summary for an uplink relays no demand for a title that is whole here.
 
-**Cost.** If only another member of the village has the title, the visitor waits until that member meets the gateway.
+**Cost.** If only another member of the village has the title, it [crosses the uplink](visitor-waits-for-absent-resident.md) for a visitor.
 
 **Test.** `UplinkGatewayTest.hubFetchesNoTitleForAVisitorIfTheGatewayHasIt`.

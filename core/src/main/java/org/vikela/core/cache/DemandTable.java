@@ -94,16 +94,17 @@ public final class DemandTable {
    * freshest, most urgent and rarest.
    *
    * @param withVisitors whether the requests of {@link #recordVisitor visitors} compete too
+   * @param wholeSlots this device's whole titles, which replace {@code excludedSlots} for visitors
    */
-  public List<Demand> listRelayed(BitSet excludedSlots, boolean withVisitors) {
+  public List<Demand> listRelayed(BitSet excludedSlots, boolean withVisitors, BitSet wholeSlots) {
     int nowMinute = clock.getMinute();
     List<Demand> demands = new ArrayList<>();
     double[] penalties = new double[openDemands.length];
     for (int slot = 0; slot < openDemands.length; slot++) {
       OpenDemand open = findOpenDemand(slot);
       if (open != null
-          && !excludedSlots.get(slot)
-          && (open.local() || (withVisitors && visitorSlots.get(slot)))) {
+          && ((open.local() && !excludedSlots.get(slot))
+              || (withVisitors && visitorSlots.get(slot) && !wholeSlots.get(slot)))) {
         int ageHours = clock.toAgeHours(open.minute());
         demands.add(new Demand(slot, open.requesterTag(), open.deadlineDays(), ageHours));
         penalties[slot] =

@@ -18,6 +18,7 @@ import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.RequestRejectedException;
+import org.vikela.core.kernel.Timers;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.MalformedDataException;
@@ -32,12 +33,15 @@ public final class TitleImporter {
   private final Membership membership;
   private final LocalFiles files;
   private final Runnable changeAnnouncer;
+  private final Timers.Timer timeoutTimer;
 
   TitleImporter(Kernel kernel, Membership membership, LocalFiles files, Runnable changeAnnouncer) {
     this.kernel = kernel;
     this.membership = membership;
     this.files = files;
     this.changeAnnouncer = changeAnnouncer;
+    timeoutTimer = kernel.getTimers().createTimer(this::expireImports);
+    kernel.addAgeListener(this::scheduleTimeout);
   }
 
   /** Stores a record of {@link TitleExporter#exportCatalog}, or throws if it does not verify. */
@@ -78,6 +82,7 @@ public final class TitleImporter {
     }
     files.openRequest(id, FileLibrary.DEFAULT_REQUEST_TTL_MICROS);
     files.getRequests().setImporting(id, true);
+    scheduleTimeout();
     files.getWriter().storeManifest(title, new Manifest(manifest));
     return files.getCopies().isWhole(title) ? ImportState.PRESENT : ImportState.INCOMPLETE;
   }
@@ -111,6 +116,7 @@ public final class TitleImporter {
     writer.commitProgress();
     boolean lastChunk = chunkIndex == layout.getChunkCount() - 1;
     files.getRequests().setImporting(id, !lastChunk);
+    scheduleTimeout();
     if (copy.isWhole()) {
       files.getCustody().reviewCopy(copy);
     }
@@ -118,6 +124,18 @@ public final class TitleImporter {
       changeAnnouncer.run();
     }
     return copy.isWhole();
+  }
+
+  /** Announces the requests that an interrupted import has left open. */
+  private void expireImports() {
+    if (files.getRequests().expireImports()) {
+      changeAnnouncer.run();
+    }
+    scheduleTimeout();
+  }
+
+  private void scheduleTimeout() {
+    timeoutTimer.scheduleAtAge(files.getRequests().getNextImportDeadline());
   }
 
   private Title getTitle(FileId id) {

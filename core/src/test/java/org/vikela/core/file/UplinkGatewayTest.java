@@ -116,7 +116,7 @@ class UplinkGatewayTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 10", "false, 180"})
+  @CsvSource({"true, 10", "false, 10"})
   void damagedOrInterruptedImportCompletesOverTheUplink(boolean damaged, int timeoutMinutes) {
     FileId id = publishFile(1_000);
     network.runFor(10 * Micros.MINUTE);
@@ -130,6 +130,44 @@ class UplinkGatewayTest {
     network.runFor(timeoutMinutes * Micros.MINUTE);
 
     assertThat(getState(gateway, id)).isEqualTo(FileState.COMPLETE);
+  }
+
+  @Test
+  void importWithADamagedManifestCompletesOverTheUplink() {
+    FileId id = publishFile(1_000);
+    network.runFor(10 * Micros.MINUTE);
+    byte[] manifest = publisher.call(services -> services.files().getExporter().readManifest(id));
+    manifest[0] ^= 1;
+
+    gateway.call(services -> services.files().getImporter().beginTitle(id, manifest));
+    importChunk(id, new byte[1_000]);
+    network.runFor(10 * Micros.MINUTE);
+
+    assertThat(getState(gateway, id)).isEqualTo(FileState.COMPLETE);
+  }
+
+  @Test
+  void visitorsRequestCrossesAHubIfOnlyAnAbsentResidentHasTheTitle() {
+    TestDevice visitor = network.getDevice(9);
+    FileId id = publishFile(2_000_000);
+    network.runFor(10 * Micros.MINUTE);
+    FileFixture.copyCatalog(publisher, resident);
+    requestFile(resident, id);
+    network.runSessions(publisher, resident);
+    // The contact ends before the gateway has cached the title.
+    network.getRadio().startContact(gateway, resident);
+    network.runUntil(() -> getState(gateway, id) == FileState.PARTIAL, Micros.HOUR);
+    network.getRadio().endContact(gateway, resident);
+    assertThat(getState(resident, id)).isEqualTo(FileState.COMPLETE);
+    assertThat(getState(gateway, id)).isNotEqualTo(FileState.COMPLETE);
+
+    FileFixture.copyCatalog(publisher, visitor);
+    network.getRadio().startContact(gateway, visitor);
+    network.runFor(10 * Micros.MINUTE);
+    requestFile(visitor, id);
+    network.runFor(3 * Micros.HOUR);
+
+    assertThat(getState(visitor, id)).isEqualTo(FileState.COMPLETE);
   }
 
   @Test

@@ -101,6 +101,16 @@ public final class Requests {
     }
   }
 
+  /** Returns the age clock at which the next import times out, or {@code Long.MAX_VALUE}. */
+  public long getNextImportDeadline() {
+    return importDeadlines.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
+  }
+
+  /** Ends the imports that have timed out, and returns whether there were any. */
+  public boolean expireImports() {
+    return importDeadlines.values().removeIf(deadline -> deadline <= clock.getAgeMicros());
+  }
+
   public boolean isImporting(FileId id) {
     return !importDeadlines.isEmpty()
         && clock.getAgeMicros() < importDeadlines.getOrDefault(id, Long.MIN_VALUE);

@@ -148,10 +148,9 @@ final class SummaryExchange {
     // Another village can help only with the titles that this one lacks.
     BitSet excludedSlots = sameVillage ? new BitSet() : (BitSet) inVillage.clone();
     boolean uplink = channel.getSession().isUplink();
-    if (uplink) {
-      excludedSlots.or(copies.listSlots(Copy::isWhole));
-    }
-    demands.addAll(knowledge.getDemand().listRelayed(excludedSlots, uplink));
+    BitSet wholeSlots = uplink ? copies.listSlots(Copy::isWhole) : new BitSet();
+    excludedSlots.or(wholeSlots);
+    demands.addAll(knowledge.getDemand().listRelayed(excludedSlots, uplink, wholeSlots));
     return new FileSummary(
         // Two damaged copies can repair each other.
         copies.listSlots(copy -> copy.isWhole() || (copy.isPinned() && copy.hasManifest())),

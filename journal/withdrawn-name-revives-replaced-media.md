@@ -17,9 +17,10 @@ The form list knows no order between the listings of two names, so it cannot tel
 that was published again on purpose.
 
 **Cost.** The remaining name serves its own media, marked. Publishing them again does not clear the mark. Other content
-under the remaining name does, and so do the old media under the withdrawn name.
+under the remaining name does, and so do the old media under the withdrawn name. If both names had the correction, a
+rollback under the remaining name serves the right media, but adds the mark.
 
 **Test.** `FormVersionsTest.formIsFlaggedIfOnlyItsWithdrawnNameHasTheCorrectedMedia` and
 `formKeepsItsOwnMediaAndIsFlaggedIfItsWithdrawnNamesHaveDifferentCorrections`.
-`formKeepsTheMediaThatWereCorrectedUnderItsWithdrawnName` and `republicationUnderTheRemainingNameClearsTheFlag` are expected
-to fail.
+`formKeepsTheMediaThatWereCorrectedUnderItsWithdrawnName`, `republicationUnderTheRemainingNameClearsTheFlag` and
+`rollbackUnderTheRemainingNameOverridesTheCorrectionOfAWithdrawnName` are expected to fail.

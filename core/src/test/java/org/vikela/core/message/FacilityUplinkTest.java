@@ -8,6 +8,7 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestInbox;
@@ -165,6 +166,27 @@ class FacilityUplinkTest extends FacilityFixture {
     network.runFor(88 * Micros.HOUR);
 
     assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
+  }
+
+  @Test
+  @ExpectedToFail(message = "replication before the expiry")
+  void twoOfThreeMembersConfirmALateNoteThatBothDeleted() {
+    addMember(newNurse);
+    authority.pushRoster(worker, carrier, dayNurse, nightNurse);
+    connectToHub(worker);
+    long messageId = sendNote("referral");
+    network.runFor(100 * Micros.HOUR);
+    for (TestDevice member : List.of(dayNurse, nightNurse)) {
+      runShift(member);
+      new TestInbox(member).deleteEntry(1);
+    }
+
+    connectToHub(dayNurse, nightNurse);
+    network.runFor(Micros.DAY);
+
+    assertThat(findReplication(worker, messageId))
+        .as("replication before the expiry")
+        .isEqualTo(Replication.CONFIRMED);
   }
 
   @Test

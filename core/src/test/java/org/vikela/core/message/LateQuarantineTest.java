@@ -48,6 +48,23 @@ class LateQuarantineTest {
   }
 
   @Test
+  @ExpectedToFail(message = "kinds after the push")
+  void laterNoteOfAReplacedHandsetIsQuarantinedIfItsDeviceIsRevoked() {
+    authority.enrollReplacement(sender);
+    authority.revokeDevice(sender);
+    network.runFor(Micros.MINUTE);
+    TestApp.sendNote(sender, clinic, "forged");
+    network.runSessions(sender, clinic);
+    assertThat(new TestInbox(clinic).listKinds()).containsExactly(MESSAGE, MESSAGE);
+
+    authority.pushRoster(clinic);
+
+    assertThat(new TestInbox(clinic).listKinds())
+        .as("kinds after the push")
+        .containsExactly(MESSAGE, QUARANTINED);
+  }
+
+  @Test
   void laterNoteIsNotExemptOnAColleague() {
     authority.createFacility("ward", clinic, office);
     authority.revokeDevice(sender, office);

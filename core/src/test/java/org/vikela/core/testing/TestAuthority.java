@@ -50,10 +50,18 @@ public final class TestAuthority {
     return services.membership().getVersion();
   }
 
-  /** Gives {@code device}'s address to a new handset, and boots it. */
-  public void replaceHandset(TestDevice device) {
+  /**
+   * Enrols a new handset for {@code device}'s address and returns its keys. The old one runs on.
+   */
+  public PrivateKeys enrollReplacement(TestDevice device) {
     PrivateKeys keys = createKeys();
     authority.replace(device.getIdentity().getMember().enrolment(), keys.getPublicKeys());
+    return keys;
+  }
+
+  /** Gives {@code device}'s address to a new handset, and boots it. */
+  public void replaceHandset(TestDevice device) {
+    PrivateKeys keys = enrollReplacement(device);
     device.replaceHandset(new Identity(authority.getRoster(), device.getIndex(), keys));
     device.boot();
   }

@@ -101,6 +101,29 @@ class FormVersionsTest {
     assertThat(getManifest(clinic, formPath))
         .as("manifest after the withdrawal")
         .contains(clinic.callApi("GET", correctionPath).getField("sha256"));
+    assertListedWithMedia(clinic, formPath, correctionPath);
+    TestNode amina = program.startNode("amina", clinic);
+    await().until(() -> listForms(amina).contains("Referral"));
+    assertListedWithMedia(amina, formPath, correctionPath);
+    assertListedWithMedia(
+        clinic, formPath, clinic.publishFile("b-media/itemsets.csv", new byte[30]));
+  }
+
+  @Test
+  @ExpectedToFail(message = "list after the rollback")
+  void rollbackUnderTheRemainingNameOverridesTheCorrectionOfAWithdrawnName() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    String formPath = publishFormWithTwoNames(clinic);
+    String correctionPath = clinic.publishFile("a-media/itemsets.csv", new byte[20]);
+    clinic.publishFile("b-media/itemsets.csv", new byte[20]);
+    clinic.client().deleteResource(formPath + "?name=a.xml");
+
+    String originalPath = clinic.publishFile("b-media/itemsets.csv", new byte[10]);
+
+    assertThat(listForms(clinic)).as("list after the rollback").contains("<name>Referral</name>");
+    assertListedWithMedia(clinic, formPath, originalPath);
+    clinic.client().deleteResource(correctionPath + "?name=a-media/itemsets.csv");
+    assertListedWithMedia(clinic, formPath, originalPath);
   }
 
   @ParameterizedTest

@@ -5,8 +5,10 @@ message when an uninformed member shared it.
 
 **Cause.** `InboxLog.appendReplica` consulted only the roster.
 
-**Fix.** Direct and shared notes use one test, which includes the counter's handsets.
+**Fix.** Direct and shared notes use one test, `mayBeRevoked`, which includes the counter's handsets and a
+revocation that it holds only by version. The first fix omitted the latter, which a tester found.
 
 **Cost.** Such a note is also quarantined if it reached the uninformed member before the revocation.
+While a revocation is missing, the shared notes of every unverified sender are quarantined, as direct ones are.
 
 **Test.** `LostRevocationTest.noteThatAnUninformedColleagueSharesIsQuarantined`.

@@ -3,6 +3,8 @@ package org.vikela.core.identity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.Services;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.message.api.InboxEntry;
@@ -50,15 +52,20 @@ class LostRevocationTest {
     assertThat(deliverNote(worker)).isEqualTo(InboxEntry.Kind.MESSAGE);
   }
 
-  @Test
-  void noteThatAnUninformedColleagueSharesIsQuarantined() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noteThatAnUninformedColleagueSharesIsQuarantined(boolean handsetUnidentified) {
     TestDevice colleague = network.getDevice(3);
     original.createFacility("ward", clinic, colleague);
     TestAuthority backup = new TestAuthority(network);
     backup.getAuthority().appendSignedEntries(original.getAuthority().getRoster().listEntries(15));
     original.revokeDevice(stolen, clinic);
+    if (handsetUnidentified) {
+      CounterRecord.REVOKED_HANDSETS.writeTo(clinic.getCounter(), new byte[0]);
+    } else {
+      renameWorker(backup);
+    }
     wipeClinic();
-    renameWorker(backup);
     backup.pushRoster(clinic);
     TestAttachments.sendReferral(stolen, "ward");
     network.runSessions(stolen, colleague);

@@ -92,6 +92,43 @@ class CopiedEntryTest extends FacilityFixture {
   }
 
   @Test
+  void laterRetractionThatAnUninformedColleagueDeletedDoesNotApply() {
+    long messageId = sendNote("referral");
+    network.runSessions(worker, dayNurse, nightNurse);
+    network.runFor(Micros.HOUR);
+    authority.revokeDevice(worker, nightNurse);
+    network.runFor(Micros.HOUR);
+    TestApp.retractNote(worker, messageId, "");
+    network.runSessions(worker, dayNurse);
+    dayInbox.deleteEntry(2);
+
+    network.runSessions(dayNurse, nightNurse, dayNurse);
+
+    assertThat(TestApp.getMessage(nightNurse, messageId).retractionId()).isNull();
+  }
+
+  @Test
+  void retractionThatWasDeletedBeforeARevocationAppliesOnEveryMember() {
+    long messageId = sendNote("wrong");
+    network.runSessions(worker, dayNurse, nightNurse);
+    long retractionId = TestApp.retractNote(worker, messageId, "");
+    network.runSessions(worker, dayNurse);
+    dayInbox.deleteEntry(2);
+    network.runFor(Micros.MINUTE);
+    authority.revokeDevice(worker, nightNurse);
+    network.runFor(Micros.HOUR);
+    addMember(newNurse);
+
+    network.runSessions(dayNurse, nightNurse);
+    nightNurse.boot();
+    network.runSessions(nightNurse, newNurse);
+
+    for (TestDevice member : List.of(nightNurse, newNurse)) {
+      assertThat(TestApp.getMessage(member, messageId).retractionId()).isEqualTo(retractionId);
+    }
+  }
+
+  @Test
   void memberWhoKnowsOfARevocationQuarantinesACopy() {
     authority.revokeDevice(worker, nightNurse);
     sendNote("forged");

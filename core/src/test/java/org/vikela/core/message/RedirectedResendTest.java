@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestHandovers;
 import org.vikela.core.testing.TestInbox;
 
 /** The repeat marks of a member whose inbox has one request under several destinations. */
@@ -85,6 +86,23 @@ class RedirectedResendTest extends FacilityFixture {
   }
 
   @Test
+  void retractedNotesAreNotLinkedToAnotherFacilitysLaterNote() {
+    authority.createFacility(HOSPITAL, dayNurse, newNurse);
+    long firstId = deliverReferral(HOSPITAL, null);
+    long resendId = deliverReferral(HOSPITAL, firstId);
+    long clinicId = sendReferral(CLINIC, resendId);
+    long retractionId = retractNote(worker, firstId, "wrong destination");
+    importNote(retractionId);
+
+    importNote(clinicId);
+
+    assertThat(getMessage(dayNurse, firstId).retractionId()).isEqualTo(retractionId);
+    assertThat(getMessage(dayNurse, resendId).repeatedMessageId()).isEqualTo(firstId);
+    assertThat(getMessage(dayNurse, clinicId).repeatedMessageId()).isNull();
+    assertThat(getMessage(dayNurse, clinicId).repeatIndexes()).isEmpty();
+  }
+
+  @Test
   void retractedFacilityResendIsNoOriginalOfAPersonalNote() {
     long firstId = deliverReferral(dayNurse.getDeviceId(), null);
     long resendId = deliverReferral(CLINIC, firstId);
@@ -134,6 +152,11 @@ class RedirectedResendTest extends FacilityFixture {
     assertThat(getMessage(dayNurse, firstId).repeatedMessageId()).isNull();
     assertThat(getMessage(dayNurse, resendId).repeatedMessageId()).isNull();
     assertThat(getMessage(dayNurse, secondResendId).repeatedMessageId()).isEqualTo(resendId);
+  }
+
+  private void importNote(long messageId) {
+    TestHandovers.importFile(
+        dayNurse, worker.call(services -> TestHandovers.exportNote(services, messageId)));
   }
 
   private void deliverRetraction(long messageId) {

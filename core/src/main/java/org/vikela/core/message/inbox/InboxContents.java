@@ -92,7 +92,7 @@ final class InboxContents {
   /**
    * Records the note at {@code index}. It stays unmarked if a restore has quarantined its original.
    */
-  void recordRequest(InboxReplica note, long index, InboxRows rows) {
+  void recordRequest(InboxReplica note, long index, boolean forFacility, InboxRows rows) {
     NoteEnvelope envelope = findEnvelope(note.encodeContentKey());
     if (envelope == null) {
       return;
@@ -102,7 +102,10 @@ final class InboxContents {
       saveRequest(
           note, envelope, new RequestRow(note.messageId(), envelope.sentWallMillis(), List.of()));
     } else if (isRetractedElsewhere(note, request.messageId(), rows)) {
-      replaceOriginal(request, note, envelope, index, rows);
+      // chooseFacilityOriginal gives a second facility its own row.
+      if (!forFacility) {
+        replaceOriginal(request, note, envelope, index, rows);
+      }
     } else if (!note.isQuarantined() && request.repeatIndexes().isEmpty()) {
       InboxRow original = rows.findByIdentity(MessageTables.encodeKey(request.messageId()));
       if (original != null && original.entry().isQuarantinedByRestore()) {

@@ -10,6 +10,7 @@ import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.WithdrawalTimes;
 import org.vikela.core.kernel.Age;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Epochs;
@@ -197,6 +198,10 @@ public final class InboxLog {
     }
     InboxReplica entry =
         hasArrivedBeforeRevocation(row) ? row.entry().withArrivalBeforeRevocation() : row.entry();
+    if (isTombstoneAfterRevocation(row)) {
+      // No colleague could quarantine or accept a deleted retraction, so it is omitted.
+      entry = entry.toTombstone();
+    }
     return entry.withAddedDelay(
         entry.erased() ? Age.ZERO : kernel.getClock().getAgeSince(row.origin().ageMicros()));
   }
@@ -211,6 +216,21 @@ public final class InboxLog {
     InboxReplica entry = exportEntry(index);
     InboxReplica.Note note = entry == null ? null : entry.note();
     return note == null ? 0 : note.delay().estimateMicros();
+  }
+
+  /** Returns whether {@code row} arrived after its handset's revocation, and was never accepted. */
+  private boolean isTombstoneAfterRevocation(InboxRow row) {
+    InboxReplica entry = row.entry();
+    StreamId stream = row.source().stream();
+    if (!entry.isTombstone()
+        || entry.isBeforeRevocation()
+        || entry.marks().countQuarantineAcceptances() > 0
+        || view.getSenderStatus(stream) != SenderStatus.REVOKED) {
+      return false;
+    }
+    WithdrawalTimes.Cutoff cutoff =
+        membership.findCutoff(stream.sender(), stream.senderIncarnation());
+    return cutoff != null && row.origin().wallMillis() > cutoff.wallMillis();
   }
 
   /** Returns false if the handset is not revoked, or its revocation has no date. */
@@ -336,7 +356,7 @@ public final class InboxLog {
     boolean quarantined =
         replica.marks().countQuarantineAcceptances() == 0
             && (replica.isQuarantined()
-                || (isRevoked(replica.source().stream()) && !replica.isBeforeRevocation()));
+                || (mayBeRevoked(replica.source().stream()) && !replica.isBeforeRevocation()));
     appendNote(replica.isNote() ? replica.withQuarantine(quarantined) : replica, recovered, true);
   }
 
@@ -382,7 +402,7 @@ public final class InboxLog {
     InboxRow row = appendRow(entry, recovered);
     contents.recordRetraction(entry);
     if (entry.isNote()) {
-      contents.recordRequest(entry, row.index(), rows);
+      contents.recordRequest(entry, row.index(), isShared(row), rows);
       NoteEnvelope envelope = contents.findEnvelope(entry.encodeContentKey());
       NoteContent content = envelope == null ? null : envelope.content();
       notifyAppendListeners(row.index(), entry, content);

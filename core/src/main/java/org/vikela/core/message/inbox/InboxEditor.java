@@ -16,6 +16,7 @@ import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.InboxMarks;
 import org.vikela.core.message.api.NoteEvent;
+import org.vikela.core.message.api.SenderStatus;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.NoteEnvelope;
 import org.vikela.core.message.note.StreamId;
@@ -335,5 +336,20 @@ public final class InboxEditor {
             first.ageMicros(),
             first.outOfOrder(),
             row.index()));
+  }
+
+  /** Returns whether {@code row} arrived after its handset's revocation, and was never accepted. */
+  boolean isTombstoneAfterRevocation(InboxRow row) {
+    InboxReplica entry = row.entry();
+    StreamId stream = row.source().stream();
+    if (!entry.isTombstone()
+        || entry.isBeforeRevocation()
+        || entry.marks().countQuarantineAcceptances() > 0
+        || view.getSenderStatus(stream) != SenderStatus.REVOKED) {
+      return false;
+    }
+    WithdrawalTimes.Cutoff cutoff =
+        membership.findCutoff(stream.sender(), stream.senderIncarnation());
+    return cutoff != null && row.origin().wallMillis() > cutoff.wallMillis();
   }
 }

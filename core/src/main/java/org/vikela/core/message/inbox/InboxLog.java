@@ -10,7 +10,6 @@ import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
-import org.vikela.core.identity.WithdrawalTimes;
 import org.vikela.core.kernel.Age;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Epochs;
@@ -198,7 +197,7 @@ public final class InboxLog {
     }
     InboxReplica entry =
         hasArrivedBeforeRevocation(row) ? row.entry().withArrivalBeforeRevocation() : row.entry();
-    if (isTombstoneAfterRevocation(row)) {
+    if (editor.isTombstoneAfterRevocation(row)) {
       // No colleague could quarantine or accept a deleted retraction, so it is omitted.
       entry = entry.toTombstone();
     }
@@ -216,21 +215,6 @@ public final class InboxLog {
     InboxReplica entry = exportEntry(index);
     InboxReplica.Note note = entry == null ? null : entry.note();
     return note == null ? 0 : note.delay().estimateMicros();
-  }
-
-  /** Returns whether {@code row} arrived after its handset's revocation, and was never accepted. */
-  private boolean isTombstoneAfterRevocation(InboxRow row) {
-    InboxReplica entry = row.entry();
-    StreamId stream = row.source().stream();
-    if (!entry.isTombstone()
-        || entry.isBeforeRevocation()
-        || entry.marks().countQuarantineAcceptances() > 0
-        || view.getSenderStatus(stream) != SenderStatus.REVOKED) {
-      return false;
-    }
-    WithdrawalTimes.Cutoff cutoff =
-        membership.findCutoff(stream.sender(), stream.senderIncarnation());
-    return cutoff != null && row.origin().wallMillis() > cutoff.wallMillis();
   }
 
   /** Returns false if the handset is not revoked, or its revocation has no date. */

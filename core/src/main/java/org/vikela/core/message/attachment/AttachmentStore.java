@@ -96,6 +96,14 @@ final class AttachmentStore {
     slot.stored.clear();
   }
 
+  /** Like {@link #deleteFragments}, but the store's key cannot recover them. */
+  void eraseFragments(AttachmentSet set, Slot slot) {
+    if (!slot.stored.isEmpty()) {
+      transaction.requireErasure();
+    }
+    deleteFragments(set, slot);
+  }
+
   /** Returns null unless all fragments are stored and together have the descriptor's hash. */
   @Nullable Attachment readAttachment(AttachmentSet set, Slot slot) {
     AttachmentDescriptor descriptor = slot.descriptor;

@@ -153,7 +153,7 @@ public final class Attachments {
     AttachmentSet set = store.findSet(sender, messageId);
     if (set != null) {
       set.erasedCompleteMask |= set.computeCompleteMask();
-      set.slots.values().forEach(slot -> store.deleteFragments(set, slot));
+      set.slots.values().forEach(slot -> store.eraseFragments(set, slot));
       set.slots.clear();
       set.linked = true;
       set.erased = true;

@@ -6,10 +6,10 @@ retracted the referral on a member who knew of the revocation, with nothing to a
 **Cause.** A tombstone names the retracted note, and every member applied that without a test of the sender.
 
 **Fix.** A member who knows of the revocation omits the retracted id from a tombstone that arrived after her cutoff,
-unless it was accepted or a colleague had it before the revocation. The sharing member decides, as only she has the
+unless it was accepted. The sharing member decides, as only she has the
 arrival date; a test by the receiver would drop genuine retractions for lack of evidence.
 
-**Cost.** A tombstone has no age stamp, so the test uses her date. If that was set back between a genuine retraction and
+**Cost.** It can [withhold a genuine retraction](deletion-drops-genuine-retraction.md). A tombstone has no age stamp, so the test uses her date. If that was set back between a genuine retraction and
 the revocation, the deleted retraction may not reach her colleagues. A member who runs 0.4.0, or who shares before she
 has the revocation, still sends the id. The retraction stays in force on the member who deleted it.
 

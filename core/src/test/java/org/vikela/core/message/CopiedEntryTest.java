@@ -12,6 +12,7 @@ import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.platform.Table;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestHandovers;
@@ -105,6 +106,28 @@ class CopiedEntryTest extends FacilityFixture {
     network.runSessions(dayNurse, nightNurse, dayNurse);
 
     assertThat(TestApp.getMessage(nightNurse, messageId).retractionId()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(message = "the genuine retraction")
+  void deletedRetractionThatIsCopiedAfterTheSigningAppliesOnAThirdMember() {
+    long messageId = sendNote("wrong");
+    network.runSessions(worker, dayNurse, nightNurse);
+    long retractionId = TestApp.retractNote(worker, messageId, "");
+    network.runSessions(worker, dayNurse);
+    dayInbox.deleteEntry(2);
+    network.runFor(Micros.MINUTE);
+    authority.revokeDevice(worker, secondCarrier);
+    network.runFor(Micros.HOUR);
+    network.runSessions(dayNurse, nightNurse);
+    addMember(newNurse);
+    authority.pushRoster(nightNurse);
+
+    network.runSessions(nightNurse, newNurse);
+
+    assertThat(TestApp.getMessage(newNurse, messageId).retractionId())
+        .as("the genuine retraction")
+        .isEqualTo(retractionId);
   }
 
   @Test

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.vikela</groupId>
     <artifactId>vikela-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>vikela-plan</artifactId>
   <description>Reads a programme's spreadsheets, and plans its couriers, relays and uplinks.</description>

@@ -10,8 +10,8 @@ unless it was accepted. The sharing member decides, as only she has the
 arrival date; a test by the receiver would drop genuine retractions for lack of evidence.
 
 **Cost.** It can [withhold a genuine retraction](deletion-drops-genuine-retraction.md). A tombstone has no age stamp, so the test uses her date. If that was set back between a genuine retraction and
-the revocation, the deleted retraction may not reach her colleagues. A member who runs 0.4.0, or who shares before she
-has the revocation, still sends the id. The retraction stays in force on the member who deleted it.
+the revocation, the deleted retraction may not reach her colleagues. A member who shares before she has the revocation
+still sends the id. Release 0.4.0 neither stores nor sends one. The retraction stays in force on the member who deleted it.
 
 **Test.** `CopiedEntryTest.laterRetractionThatAnUninformedColleagueDeletedDoesNotApply` and
 `retractionThatWasDeletedBeforeARevocationAppliesOnEveryMember`.

@@ -1,12 +1,17 @@
-# A deleted genuine retraction does not reach a third member (open)
+# A deleted genuine retraction did not reach a third member
 
-A tester found it, as a regression of [another fix](deleted-retraction-skips-quarantine.md). A member copied a genuine
+**Found** by a tester, as a regression of [another fix](deleted-retraction-skips-quarantine.md). A member copied a genuine
 retraction after its sender's revocation, and deleted it. A third member who met only her showed the referral as valid.
 
-**Cause.** From reading: `InboxReplica.toTombstone` clears the flag that a colleague had the entry before the revocation,
-and `mergeEntry` never takes it from a later summary. Only the member's own arrival date is then tested.
+**Cause.** Only the sharing member's own arrival date was compared with the cutoff. Deletion also cleared the flag that a
+colleague had the entry before the revocation.
 
-**Fix.** None was attempted yet. It needs the flag kept on deletion and merged. The other fix stays, since without it a
-thief's retraction hides a valid referral on every member.
+**Fix.** The tombstone of a retraction keeps that flag. No member can set it before she knows of the revocation, so copies
+and summaries of a retraction also state the time since it first reached any member (`RetractionAges`). The longest time
+wins, and the sharing member subtracts it from her arrival date. It is a duration, so members' dates need not agree.
 
-**Test.** `CopiedEntryTest.deletedRetractionThatIsCopiedAfterTheSigningAppliesOnAThirdMember` is expected to fail.
+**Cost.** Optional tag 21 of an entry, about 5 bytes for each retraction, and one more read of a copied note's content.
+Release 0.4.0 drops the tag. A forward step of the date of a member who has deleted a retraction makes it look older.
+
+**Test.** `CopiedEntryTest.deletedRetractionThatIsCopiedAfterTheSigningAppliesOnAThirdMember` and
+`retractionThatASecondMemberDeletedAppliesOnlyIfItReachedTheFirstBeforeTheSigning`.

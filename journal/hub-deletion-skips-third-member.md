@@ -7,7 +7,7 @@ a note, and a second got it. It was confirmed at once, the hub dropped it, and t
 
 **Fix.** A tombstone's age is the date's advance since its arrival.
 
-**Cost.** If both members have deleted a note that arrived late, they wait longer for the third, and the sender can see `unconfirmed`. A step of
+**Cost.** It omitted the time in transit, which was [fixed later](late-deleted-note-is-unconfirmed.md). A step of
 a member's date shortens or lengthens her wait.
 
 **Test.** `FacilityUplinkTest.absentThirdMemberStillGetsANoteThatAColleagueDeleted` and

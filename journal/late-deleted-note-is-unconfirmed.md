@@ -1,11 +1,12 @@
-# A late note that two of three members delete becomes `unconfirmed` (open)
+# A late note that two of three members deleted became `unconfirmed`
 
 **Found by** a tester, as a regression of [the wait for a third member](hub-deletion-skips-third-member.md). A note with a lifetime
 of 120 s reached two members behind a hub after 80 s. It was `unconfirmed` at 124 s, and `confirmed` at 148 s.
 
-**Cause.** A tombstone has no age, so `InboxLog.estimateAgeMicros` counts from its arrival and omits the time in transit.
+**Cause.** Deletion cleared the note's delay, so `InboxLog.estimateAgeMicros` omitted the time in transit.
 
-**Fix.** None was attempted yet. It needs the delay of a deleted note in the stored format. Undoing the wait would lose the
-third member's copy, which is worse than a false warning.
+**Fix.** A tombstone keeps the delay, in the field that it already had.
 
-**Test.** `FacilityUplinkTest.twoOfThreeMembersConfirmALateNoteThatBothDeleted` is expected to fail.
+**Cost.** Usually one or two bytes for each tombstone. One that an earlier build stored still counts from its arrival.
+
+**Test.** `FacilityUplinkTest.twoOfThreeMembersConfirmALateNoteThatBothDeleted`.

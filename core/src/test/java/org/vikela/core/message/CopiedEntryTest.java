@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.InboxEntry;
@@ -12,7 +13,6 @@ import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.platform.Table;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestHandovers;
@@ -109,7 +109,6 @@ class CopiedEntryTest extends FacilityFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "the genuine retraction")
   void deletedRetractionThatIsCopiedAfterTheSigningAppliesOnAThirdMember() {
     long messageId = sendNote("wrong");
     network.runSessions(worker, dayNurse, nightNurse);
@@ -128,6 +127,39 @@ class CopiedEntryTest extends FacilityFixture {
     assertThat(TestApp.getMessage(newNurse, messageId).retractionId())
         .as("the genuine retraction")
         .isEqualTo(retractionId);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void retractionThatASecondMemberDeletedAppliesOnlyIfItReachedTheFirstBeforeTheSigning(
+      boolean genuine, boolean receivedDirectly) {
+    long messageId = sendNote("wrong");
+    network.runSessions(worker, dayNurse, nightNurse);
+    if (!genuine) {
+      authority.revokeDevice(worker, secondCarrier);
+      network.runFor(Micros.MINUTE);
+    }
+    long retractionId = TestApp.retractNote(worker, messageId, "");
+    network.runSessions(worker, dayNurse);
+    network.runFor(Micros.MINUTE);
+    if (genuine) {
+      authority.revokeDevice(worker, secondCarrier);
+    }
+    network.runFor(Micros.HOUR);
+    if (receivedDirectly) {
+      network.runSessions(worker, nightNurse);
+      assertThat(nightInbox.listKinds()).hasSize(2);
+    }
+    network.runSessions(dayNurse, nightNurse);
+    nightInbox.deleteEntry(2);
+    nightNurse.boot();
+    addMember(newNurse);
+    authority.pushRoster(nightNurse);
+
+    network.runSessions(nightNurse, newNurse);
+
+    assertThat(TestApp.getMessage(newNurse, messageId).retractionId())
+        .isEqualTo(genuine ? retractionId : null);
   }
 
   @Test

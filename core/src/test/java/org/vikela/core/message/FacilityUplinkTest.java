@@ -8,7 +8,6 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestInbox;
@@ -169,7 +168,6 @@ class FacilityUplinkTest extends FacilityFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "replication before the expiry")
   void twoOfThreeMembersConfirmALateNoteThatBothDeleted() {
     addMember(newNurse);
     authority.pushRoster(worker, carrier, dayNurse, nightNurse);

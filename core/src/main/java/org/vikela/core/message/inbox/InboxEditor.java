@@ -338,7 +338,9 @@ public final class InboxEditor {
             row.index()));
   }
 
-  /** Returns whether {@code row} arrived after its handset's revocation, and was never accepted. */
+  /**
+   * Returns whether {@code row} reached no member before its revocation, and was never accepted.
+   */
   boolean isTombstoneAfterRevocation(InboxRow row) {
     InboxReplica entry = row.entry();
     StreamId stream = row.source().stream();
@@ -350,6 +352,7 @@ public final class InboxEditor {
     }
     WithdrawalTimes.Cutoff cutoff =
         membership.findCutoff(stream.sender(), stream.senderIncarnation());
-    return cutoff != null && row.origin().wallMillis() > cutoff.wallMillis();
+    return cutoff != null
+        && row.origin().wallMillis() - entry.getFacilityAgeMillis() > cutoff.wallMillis();
   }
 }

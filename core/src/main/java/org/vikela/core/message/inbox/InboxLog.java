@@ -113,6 +113,10 @@ public final class InboxLog {
     return facilityNotes;
   }
 
+  RetractionAges createRetractionAges() {
+    return new RetractionAges(kernel.getClock(), rows, contents);
+  }
+
   CancelledNotes getCancelledNotes() {
     return cancelledNotes;
   }
@@ -205,16 +209,12 @@ public final class InboxLog {
         entry.erased() ? Age.ZERO : kernel.getClock().getAgeSince(row.origin().ageMicros()));
   }
 
-  /** A tombstone has no age, so its result is the date's advance since its arrival. */
   long estimateAgeMicros(long index) {
     InboxRow row = rows.findRow(index);
-    if (row != null && row.entry().isTombstone()) {
-      long elapsedMillis = kernel.getClock().getReading().wallMillis() - row.origin().wallMillis();
-      return elapsedMillis * Micros.MILLISECOND;
-    }
-    InboxReplica entry = exportEntry(index);
-    InboxReplica.Note note = entry == null ? null : entry.note();
-    return note == null ? 0 : note.delay().estimateMicros();
+    InboxReplica.Note note = row == null ? null : row.entry().note();
+    return row == null || note == null
+        ? 0
+        : note.delay().estimateMicros() + row.estimateMicrosSinceArrival(kernel.getClock());
   }
 
   /** Returns false if the handset is not revoked, or its revocation has no date. */
@@ -301,7 +301,8 @@ public final class InboxLog {
                 wasRestored || mayBeRevoked(header.stream()),
                 null,
                 false,
-                wasRestored)),
+                wasRestored,
+                0)),
         recovered,
         false);
   }

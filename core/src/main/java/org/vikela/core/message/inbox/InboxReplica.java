@@ -41,6 +41,7 @@ record InboxReplica(
   private static final int RETRACTED_ID_TAG = 18;
   private static final int BEFORE_REVOCATION_TAG = 19;
   private static final int QUARANTINED_BY_RESTORE_TAG = 20;
+  private static final int FACILITY_AGE_TAG = 21;
 
   /**
    * What an entry states about a note that has arrived.
@@ -49,6 +50,8 @@ record InboxReplica(
    * @param beforeRevocation whether a member had the note before its handset's revocation was
    *     signed
    * @param quarantinedByRestore whether it is quarantined as one of the {@link RestoredNotes}
+   * @param facilityAgeMillis of a retraction that applies, the time from its first arrival at any
+   *     member to this entry's arrival or export
    */
   record Note(
       long messageId,
@@ -58,9 +61,10 @@ record InboxReplica(
       boolean quarantined,
       @Nullable Long retractedId,
       boolean beforeRevocation,
-      boolean quarantinedByRestore) {
+      boolean quarantinedByRestore,
+      long facilityAgeMillis) {
     Note(long messageId, boolean urgent, long ttlSeconds, Age delay, boolean quarantined) {
-      this(messageId, urgent, ttlSeconds, delay, quarantined, null, false, false);
+      this(messageId, urgent, ttlSeconds, delay, quarantined, null, false, false, 0);
     }
   }
 
@@ -96,7 +100,8 @@ record InboxReplica(
                 fields.getBoolean(QUARANTINED_TAG),
                 fields.findLong(RETRACTED_ID_TAG),
                 fields.getBoolean(BEFORE_REVOCATION_TAG),
-                fields.getBoolean(QUARANTINED_BY_RESTORE_TAG))
+                fields.getBoolean(QUARANTINED_BY_RESTORE_TAG),
+                Math.min(fields.getVarint(FACILITY_AGE_TAG, 0), Age.MAX_OUTAGE_MILLIS))
             : null,
         fields.getBoolean(ELSEWHERE_TAG),
         fields.getBoolean(ERASED_TAG),
@@ -127,7 +132,8 @@ record InboxReplica(
           .writeBoolean(QUARANTINED_TAG, note.quarantined)
           .writeOptionalLong(RETRACTED_ID_TAG, note.retractedId)
           .writeBoolean(BEFORE_REVOCATION_TAG, note.beforeRevocation)
-          .writeBoolean(QUARANTINED_BY_RESTORE_TAG, note.quarantinedByRestore);
+          .writeBoolean(QUARANTINED_BY_RESTORE_TAG, note.quarantinedByRestore)
+          .writeNonZero(FACILITY_AGE_TAG, note.facilityAgeMillis);
     }
     return fields
         .writeBoolean(ELSEWHERE_TAG, isElsewhere)
@@ -195,7 +201,8 @@ record InboxReplica(
                 quarantined,
                 null,
                 old.beforeRevocation,
-                quarantined && old.quarantinedByRestore),
+                quarantined && old.quarantinedByRestore,
+                old.facilityAgeMillis),
         erased);
   }
 
@@ -218,7 +225,8 @@ record InboxReplica(
                 old.quarantined,
                 old.retractedId,
                 true,
-                old.quarantinedByRestore),
+                old.quarantinedByRestore,
+                old.facilityAgeMillis),
         erased);
   }
 
@@ -233,7 +241,28 @@ record InboxReplica(
                 old.quarantined,
                 old.retractedId,
                 old.beforeRevocation,
-                old.quarantinedByRestore),
+                old.quarantinedByRestore,
+                old.facilityAgeMillis),
+        erased);
+  }
+
+  long getFacilityAgeMillis() {
+    return note == null ? 0 : note.facilityAgeMillis;
+  }
+
+  InboxReplica withFacilityAge(long ageMillis) {
+    return mapNote(
+        old ->
+            new Note(
+                old.messageId,
+                old.urgent,
+                old.ttlSeconds,
+                old.delay,
+                old.quarantined,
+                old.retractedId,
+                old.beforeRevocation,
+                old.quarantinedByRestore,
+                ageMillis),
         erased);
   }
 
@@ -241,9 +270,22 @@ record InboxReplica(
     return toTombstone(null);
   }
 
+  /** The tombstone of a retraction keeps the evidence that it preceded a revocation. */
   InboxReplica toTombstone(@Nullable Long retractedId) {
+    boolean retraction = retractedId != null;
     return mapNote(
-        old -> new Note(old.messageId, false, 0, Age.ZERO, false, retractedId, false, false), true);
+        old ->
+            new Note(
+                old.messageId,
+                false,
+                0,
+                old.delay,
+                false,
+                retractedId,
+                retraction && old.beforeRevocation,
+                false,
+                retraction ? old.facilityAgeMillis : 0),
+        true);
   }
 
   private InboxReplica mapNote(UnaryOperator<Note> mapper, boolean nextErased) {

@@ -1,5 +1,7 @@
 package org.vikela.core.message.inbox;
 
+import org.vikela.core.kernel.DeviceClock;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.note.EpochStream;
 import org.vikela.core.wire.FieldReader;
 
@@ -82,6 +84,13 @@ record InboxRow(
     return entry.isNote()
         && successorIndex != 0
         && (listedAsDamaged || (entry.marks().acceptCount() == 0 && !exempted));
+  }
+
+  /** An erased row has no age stamp, so its result is the date's advance. */
+  long estimateMicrosSinceArrival(DeviceClock clock) {
+    return entry.erased()
+        ? Math.max(0, clock.getReading().wallMillis() - origin.wallMillis) * Micros.MILLISECOND
+        : clock.getAgeSince(origin.ageMicros).estimateMicros();
   }
 
   EpochStream source() {

@@ -34,6 +34,7 @@ public final class SharedEntries implements SharedItems {
   private final Inbox inbox;
   private final InboxLog log;
   private final FacilityNotes notes;
+  private final RetractionAges retractionAges;
   private final BiConsumer<NoteHeader, byte[]> replicationListener;
 
   /** {@code replicationListener} gets each recent note once, when two members have it. */
@@ -44,6 +45,7 @@ public final class SharedEntries implements SharedItems {
     this.replicationListener = replicationListener;
     log = inbox.getLog();
     notes = log.getFacilityNotes();
+    retractionAges = log.createRetractionAges();
   }
 
   static byte[] encodeKey(long index) {
@@ -113,7 +115,7 @@ public final class SharedEntries implements SharedItems {
   /** A damaged note is not offered, as the peer would take that for a second copy. */
   @Override
   public byte @Nullable [] summarizeItem(byte[] key) {
-    InboxReplica entry = findEntry(key);
+    InboxReplica entry = findEntryWithFacilityAge(key);
     return entry == null || (entry.isNote() && log.readContent(entry) == null)
         ? null
         : findPrecedingCancellations(entry).appendFields(entry.encode());
@@ -148,13 +150,14 @@ public final class SharedEntries implements SharedItems {
     } else if (inbox.isContentLost(note.header())) {
       return entry.isNote();
     }
+    retractionAges.mergeAge(note.index(), entry);
     recordReplication(entry);
     return false;
   }
 
   @Override
   public byte @Nullable [] exportItem(byte[] key) {
-    InboxReplica entry = findEntry(key);
+    InboxReplica entry = findEntryWithFacilityAge(key);
     FacilityNotes.Note note =
         entry == null || entry.note() == null ? null : notes.findNote(entry.messageId());
     if (entry == null || note == null) {
@@ -203,7 +206,7 @@ public final class SharedEntries implements SharedItems {
       return;
     }
     notes.markReplicated(entry.messageId(), note);
-    // A tombstone has no age. One that retention left is old.
+    // A tombstone's delay does not advance. One that retention left is old.
     boolean recent =
         entry.isTombstone()
             ? entry.marks().deleted()
@@ -231,6 +234,11 @@ public final class SharedEntries implements SharedItems {
     InboxReplica entry = log.exportEntry(new ByteReader(key).readVarint());
     // A member that took such a tombstone would refuse the note.
     return isDeletedOnlyLocally(entry) ? null : entry;
+  }
+
+  private @Nullable InboxReplica findEntryWithFacilityAge(byte[] key) {
+    InboxReplica entry = findEntry(key);
+    return entry == null ? null : retractionAges.addAge(new ByteReader(key).readVarint(), entry);
   }
 
   private static boolean isDeletedOnlyLocally(@Nullable InboxReplica entry) {

@@ -43,10 +43,12 @@ public final class Downtime {
     for (FaultInjected fault : faults) {
       long endMicros = fault.timeMicros() + fault.durationMicros();
       if (hasKind(fault, FaultKind.PAUSE) || hasKind(fault, FaultKind.DISK_FULL)) {
+        // A full disk loses no earlier time. If a crash follows, that outage includes it.
+        long unsavedMicros = hasKind(fault, FaultKind.PAUSE) ? MAX_UNSAVED_NOTE_MICROS : 0;
         outages.add(
             new Outage(
                 fault.timeMicros(),
-                fault.timeMicros() - MAX_UNSAVED_NOTE_MICROS,
+                fault.timeMicros() - unsavedMicros,
                 fault.timeMicros(),
                 findEndBeforeCrash(fault)));
       } else if (!hasKind(fault, FaultKind.RADIO_OFF) && !hasKind(fault, FaultKind.CLOCK_STEP)) {

@@ -3,6 +3,7 @@ package org.vikela.analysis.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.vikela.history.HistoryRecord.Commit;
@@ -23,5 +24,19 @@ class DowntimeTest {
             List.of(Commit.of(0, crashMicros - 1, 1, List.of())));
 
     assertThat(downtime.computeLostMicros(0)).isEqualTo(expectedMicros);
+  }
+
+  @Test
+  void fullDisksExtendANoteDeadlineOnlyByTheirDurations() {
+    Downtime downtime =
+        new Downtime(
+            List.of(
+                new FaultInjected(0, 100, FaultKind.DISK_FULL.toString(), 0, 0),
+                new FaultInjected(0, 200, FaultKind.DISK_FULL.toString(), 30, 0),
+                new FaultInjected(0, 2_000, FaultKind.DISK_FULL.toString(), 30, 0)),
+            List.of());
+
+    assertThat(downtime.extendNoteDeadline(0, 1_000, Long.MAX_VALUE, Long.MAX_VALUE))
+        .isEqualTo(1_030);
   }
 }

@@ -1,6 +1,7 @@
 package org.vikela.replay.handset;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.StoreReader;
 import org.vikela.core.platform.WriteBatch;
@@ -33,6 +34,15 @@ public interface HandsetStorage extends StoreReader {
 
   /** Gives the next commit {@link WriteBatch#requiresErasure}. */
   default void requireErasure() {}
+
+  /**
+   * Returns the interval of the commits that were refused for lack of space since the last accepted
+   * one, also by an earlier process.
+   */
+  HistoryRecord.@Nullable FaultInjected findRefusalInterval();
+
+  /** Needs no free space. {@code interval} is null after a commit that has recorded it. */
+  void setRefusalInterval(HistoryRecord.@Nullable FaultInjected interval);
 
   /** Returns the cursor of the last commit, or {@link Cursor#INITIAL}. Called once. */
   Cursor readCursor();

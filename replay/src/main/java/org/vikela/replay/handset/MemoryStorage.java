@@ -32,6 +32,7 @@ public final class MemoryStorage implements HandsetStorage {
   private final Map<Integer, Snapshot> snapshots = new HashMap<>();
   private Int2ObjectMap<MemoryTable> tables = new Int2ObjectOpenHashMap<>();
   private Cursor cursor = Cursor.INITIAL;
+  private HistoryRecord.@Nullable FaultInjected refusalInterval;
   private long stateBytes;
   private volatile List<WriteBatch.Write> queuedWrites = List.of();
 
@@ -82,6 +83,16 @@ public final class MemoryStorage implements HandsetStorage {
         stateBytes += measureRow(write.key(), write.value()) - measureRow(write.key(), previous);
       }
     }
+  }
+
+  @Override
+  public HistoryRecord.@Nullable FaultInjected findRefusalInterval() {
+    return refusalInterval;
+  }
+
+  @Override
+  public void setRefusalInterval(HistoryRecord.@Nullable FaultInjected interval) {
+    refusalInterval = interval;
   }
 
   @Override

@@ -24,8 +24,8 @@ final class RecordingStore implements Store {
   private @Nullable HistoryRecord stagedRecord;
   private int stagedNextSequence;
 
-  /** From the first to the last commit that the real disk has refused since it accepted one. */
-  private HistoryRecord.@Nullable FaultInjected refusalInterval;
+  /** The free space after the latest commit, if the real disk refused it; otherwise -1. */
+  private long freeBytesAtRefusal = -1;
 
   RecordingStore(int device, HandsetStorage storage) {
     this.device = device;
@@ -51,7 +51,7 @@ final class RecordingStore implements Store {
 
   /** Returns the refusals by the real disk that no commit has recorded yet. */
   Optional<HistoryRecord> findRefusalInterval() {
-    return Optional.ofNullable(refusalInterval);
+    return Optional.ofNullable(storage.findRefusalInterval());
   }
 
   boolean isCompleted(int sequence) {
@@ -96,7 +96,15 @@ final class RecordingStore implements Store {
 
   @Override
   public long getFreeBytes() {
-    return diskFull ? 0 : storage.getFreeBytes();
+    if (diskFull) {
+      return 0;
+    }
+    long freeBytes = storage.getFreeBytes();
+    if (freeBytes <= freeBytesAtRefusal) {
+      // A device that sees no new space postpones its next commit.
+      extendRefusalInterval();
+    }
+    return freeBytes;
   }
 
   @Override
@@ -123,16 +131,23 @@ final class RecordingStore implements Store {
     try {
       storage.commit(writes, records, next);
       cursor = next;
-      refusalInterval = null;
+      freeBytesAtRefusal = -1;
+      storage.setRefusalInterval(null);
     } catch (StoreFullException e) {
-      long startMicros = refusalInterval == null ? timeMicros : refusalInterval.timeMicros();
-      refusalInterval =
-          new HistoryRecord.FaultInjected(
-              device, startMicros, FaultKind.DISK_FULL.toString(), timeMicros - startMicros, 0);
+      freeBytesAtRefusal = storage.getFreeBytes();
+      extendRefusalInterval();
       throw e;
     } finally {
       stagedRecord = null;
       stagedNextSequence = cursor.nextSequence();
     }
+  }
+
+  private void extendRefusalInterval() {
+    HistoryRecord.FaultInjected interval = storage.findRefusalInterval();
+    long startMicros = interval == null ? timeMicros : interval.timeMicros();
+    storage.setRefusalInterval(
+        new HistoryRecord.FaultInjected(
+            device, startMicros, FaultKind.DISK_FULL.toString(), timeMicros - startMicros, 0));
   }
 }

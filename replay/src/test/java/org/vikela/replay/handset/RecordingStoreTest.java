@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.vikela.core.platform.Reading;
 import org.vikela.core.platform.StoreFullException;
 import org.vikela.core.platform.WriteBatch;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.history.HistoryRecord;
 
 class RecordingStoreTest {
@@ -46,7 +45,6 @@ class RecordingStoreTest {
   }
 
   @Test
-  @ExpectedToFail(message = "history after a kill")
   void refusalsBeforeAKillAreRecorded() {
     realDiskFull = true;
     assertRefusedAt(20, false);
@@ -60,16 +58,35 @@ class RecordingStoreTest {
         .anyMatch(HistoryRecord.FaultInjected.class::isInstance);
   }
 
+  @Test
+  void intervalLastsWhileTheDeviceSeesNoNewSpace() {
+    realDiskFull = true;
+    assertRefusedAt(20, false);
+    beginRequestAt(80, false);
+    store.getFreeBytes();
+
+    realDiskFull = false;
+    commitAt(90, false);
+    store.getFreeBytes();
+
+    assertThat(history).contains(new HistoryRecord.FaultInjected(0, 20, "disk_full", 60, 0));
+    assertThat(store.findRefusalInterval()).isEmpty();
+  }
+
   private void assertRefusedAt(long timeMicros, boolean scenarioDiskFull) {
     assertThatThrownBy(() -> commitAt(timeMicros, scenarioDiskFull))
         .isInstanceOf(StoreFullException.class);
   }
 
-  /** Each commit has a record, so that {@link #appendRecord} can refuse it. */
-  private void commitAt(long timeMicros, boolean scenarioDiskFull) {
+  private void beginRequestAt(long timeMicros, boolean scenarioDiskFull) {
     Reading reading = new Reading(timeMicros, 0, 1, 1);
     store.beginRequest(
         new HandsetRequest(0, timeMicros, reading, false, scenarioDiskFull, List.of(), List.of()));
+  }
+
+  /** Each commit has a record, so that {@link #appendRecord} can refuse it. */
+  private void commitAt(long timeMicros, boolean scenarioDiskFull) {
+    beginRequestAt(timeMicros, scenarioDiskFull);
     store.stageCompletion(0, new HistoryRecord.CommitsEnded(0, timeMicros));
     store.commit(new WriteBatch(List.of(), List.of(), false));
   }

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -61,6 +62,8 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
   /** The effects of the commits since the last sync, in order. */
   private final List<Runnable> effectsAfterSync = new ArrayList<>();
 
+  private final RefusalFile refusalFile;
+  private HistoryRecord.@Nullable FaultInjected refusalInterval;
   private FileCommitCounter counter;
   private SqliteStore store;
   private boolean hasUnsyncedCommits;
@@ -87,6 +90,8 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
     directory = new DataDirectory(layout.getDataDirectory(device));
     lock = directory.acquireLock();
     counter = FileCommitCounter.openWriteBack(layout.getPlatformFile(device, "counter"));
+    refusalFile = new RefusalFile(layout.getPlatformFile(device, "refusals"));
+    refusalInterval = refusalFile.loadInterval(device);
     store = openStore();
     // The counter lags after a kill or power loss, and a rollback may come before the next boot.
     counter.write(Kernel.readCommitNumber(store));
@@ -184,6 +189,23 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
   @Override
   public void scan(Table table, BiConsumer<byte[], byte[]> visitor) {
     store.scan(table, visitor);
+  }
+
+  @Override
+  public HistoryRecord.@Nullable FaultInjected findRefusalInterval() {
+    return refusalInterval;
+  }
+
+  @Override
+  public void setRefusalInterval(HistoryRecord.@Nullable FaultInjected interval) {
+    if (!Objects.equals(interval, refusalInterval)) {
+      if (interval == null) {
+        // The file keeps the interval until the commit that has recorded it is durable.
+        syncCommits();
+      }
+      refusalInterval = interval;
+      blockingExecutor.execute(() -> refusalFile.writeInterval(interval));
+    }
   }
 
   @Override

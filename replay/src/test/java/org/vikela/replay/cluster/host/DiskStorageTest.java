@@ -78,6 +78,29 @@ class DiskStorageTest {
     }
   }
 
+  @Test
+  void refusalIntervalSurvivesARestartAndAWipeUntilItIsCleared() throws IOException {
+    HistoryRecord.FaultInjected interval = new HistoryRecord.FaultInjected(0, 0, "disk_full", 0, 0);
+    try (DiskStorage storage = openStorage(openHistory())) {
+      assertThat(storage.findRefusalInterval()).isNull();
+      // The file has its final size before the disk is full.
+      assertThat(new RunLayout(directory).getPlatformFile(0, "refusals")).hasSize(16);
+      storage.setRefusalInterval(interval);
+      storage.wipe();
+    }
+    SharedHistory history = openHistory();
+    try (DiskStorage storage = openStorage(history)) {
+      assertThat(storage.findRefusalInterval()).isEqualTo(interval);
+      storage.commit(List.of(), List.of(interval), HandsetStorage.Cursor.INITIAL);
+      storage.setRefusalInterval(null);
+      history.syncRecords();
+      assertThat(readHistory()).containsExactly(interval);
+    }
+    try (DiskStorage storage = openStorage(openHistory())) {
+      assertThat(storage.findRefusalInterval()).isNull();
+    }
+  }
+
   private long readCounterFile() throws IOException {
     return ByteBuffer.wrap(
             Files.readAllBytes(new RunLayout(directory).getPlatformFile(0, "counter")))

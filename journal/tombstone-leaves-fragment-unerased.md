@@ -4,7 +4,7 @@
 data key still recovered the fragment from the database's journal 172 s later.
 
 That run also reported seven attachments as falsely `delivered`. Four were on the disk of a member who never listed their
-notes, which the rule cannot see. The other three probably were too; that is not established.
+notes, which [the rule could not see](checker-misses-unlisted-attachment.md). The other three probably were too; that is not established.
 
 **Cause.** A tombstone required an erasure only if the note's text had arrived.
 
@@ -12,4 +12,4 @@ notes, which the rule cannot see. The other three probably were too; that is not
 
 **Cost.** One checkpoint for such a tombstone.
 
-**Test.** `OrphanErasureTest`. The run was not repeated.
+**Test.** `OrphanErasureTest`.

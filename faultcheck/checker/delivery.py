@@ -115,14 +115,14 @@ def find_wrong_quarantines(record):
             note = record.notes.get(entry.first["message_id"])
             if entry.first["kind"] == "quarantined" and may_be_restored(record, note, entry.latest):
                 continue
-            if version.latest < record.get_roster_time("revoke", entry.first["sender"]):
+            if version.latest < record.get_revocation_time(entry.first["sender"]):
                 # A counter can prove that its device has forgotten some revocation.
                 has_loss = record.list_losses(entry.node, end=version.latest)
                 if not has_loss or entry.first["sender_status"] != "unverified":
                     yield entry
         if entry.first["kind"] == "message":
             note = record.notes.get(entry.first["message_id"])
-            is_later = note and note.earliest > record.get_roster_time("revoke", note.node)
+            is_later = note and note.earliest > record.get_revocation_time(note.node)
             if is_later and entry.first["sender_status"] == "revoked":
                 yield note, entry
 

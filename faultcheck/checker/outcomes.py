@@ -36,6 +36,14 @@ def may_have_attachment(record, entry, index, time):
     return False
 
 
+def list_probed_holders(record, note, attachment, time):
+    """Returns the members that returned all of `attachment` to a probe requested by `time`."""
+    probes = record.list_events("probe", id=note.first["message_id"], digest=attachment["sha256"])
+    receivers = record.list_receivers(note.first["destination"])
+    nodes = {probe["node"] for probe in probes if probe["start"] <= time}
+    return nodes.intersection(receivers) - {note.node}
+
+
 def find_false_attachment_deliveries(record):
     """No inbox lists an attachment before its text is shown, or after its deletion."""
     for note, version in record.list_note_versions():
@@ -47,6 +55,7 @@ def find_false_attachment_deliveries(record):
             time = max(time, min(entry.latest for entry in showings))
         for index, attachment in enumerate(version.item.get("attachments", [])):
             holders = {e.node for e in showings if may_have_attachment(record, e, index, time)}
+            holders |= list_probed_holders(record, note, attachment, version.latest)
             required_count = 2 if version.item.get("replication") == "confirmed" else 1
             if attachment["state"] == "delivered" and len(holders) < required_count:
                 yield note, version.latest, attachment["name"]

@@ -93,6 +93,11 @@ class Record:
             (e["end"] for e in self.list_events("roster", kind=kind, node=node)), default=inf
         )
 
+    def get_revocation_time(self, node):
+        """Returns the revocation's signed date. `get_roster_time` is the start of its command."""
+        events = self.list_events("roster", kind="revoke", node=node)
+        return min((event.get("signing_time", event["end"]) for event in events), default=inf)
+
     def is_withdrawn(self, node, time):
         """Returns whether the handset that `node` has at `time` is revoked or replaced."""
         has_successor = self.get_roster_time("replace", node) < time

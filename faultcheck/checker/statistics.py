@@ -14,6 +14,7 @@ def compute_statistics(record):
     counts["notes"] = len(record.notes)
     counts["notes handed over"] = len({note for note, *_ in list_handed_notes(record)})
     counts["erasures"] = len({deletion[:2] for deletion in list_deletions(record)})
+    counts["attachments probed"] = len(record.events["probe"])
     disks = record.events["snapshot"][-1]["disks"]
     for note in record.notes.values():
         counts["notes to the facility"] += note.first["destination"] == record.facility

@@ -53,24 +53,29 @@ def is_repeat_of(repeat, original):
     )
 
 
+def list_hashes(item, states):
+    return {a["sha256"] for a in item.get("attachments", []) if a["state"] in states}
+
+
+def may_lack_attachment(original, hashes, call):
+    """Returns whether `original` may have been a note without one of `hashes` during `call`."""
+    notes = [item for item in list_items_during(original, call) if "digest" in item]
+    # An entry can arrive and get its attachments between two polls.
+    is_new = original.latest > call["start"]
+    return any(hashes - (set() if is_new else list_hashes(n, {"complete"})) for n in notes)
+
+
 def has_incomplete_original(record, call):
     """Returns whether the note is a repeat that has or awaits an attachment its original lacks."""
-    repeats = [
-        entry
-        for entry in record.showings[call["id"]]
-        if entry.node == call["node"]
-        for item in list_items_during(entry, call)
-        if any(a["state"] in ("complete", "pending") for a in item.get("attachments", []))
-    ]
     return any(
-        attachment["state"] != "complete" or original.latest > call["start"]
-        for repeat in repeats
+        may_lack_attachment(original, list_hashes(item, {"complete", "pending"}), call)
+        for repeat in record.showings[call["id"]]
+        if repeat.node == call["node"]
         for original in record.entries
         if original.node == call["node"] and original.first["message_id"] not in (None, call["id"])
         if original.first.get("digest") == repeat.first.get("digest")
         if is_repeat_of(repeat, original)
-        for item in list_items_during(original, call)
-        for attachment in item.get("attachments", [])
+        for item in list_items_during(repeat, call)
     )
 
 

@@ -12,9 +12,10 @@ VOLATILE_FIELDS = dict.fromkeys(
 
 
 class Client:
-    def __init__(self, node, log):
+    def __init__(self, node, log, prober):
         self.node = node
         self.log = log
+        self.prober = prober
         self.views = {"inbox": {}, "outbox": {}, "files": {}, "alerts": {}}
         self.change_time = 0
         self.request_lock = threading.RLock()
@@ -69,7 +70,9 @@ class Client:
             if any(fields.values()):
                 self.change_time = start
             fields |= {name: status[name] for name in ("incarnation", "epoch", "roster_current")}
+            fields["commit_count"] = status["storage"]["commit_count"]
             self.log.append_event("poll", node=self.node.name, start=start, **fields)
+            self.prober.request_probes(fields["outbox"].values(), start)
             self.views = views
             return True
 

@@ -10,6 +10,7 @@ from .client import Client
 from .event_log import EventLog
 from .network import Network
 from .node import Node
+from .probes import AttachmentProber
 
 
 class Cluster:
@@ -22,7 +23,10 @@ class Cluster:
             name: Node(name, launcher, self.directory, ports) for name in topology.DEVICES
         }
         self.log = EventLog(self.directory / "record.jsonl")
-        self.clients = {name: Client(node, self.log) for name, node in self.nodes.items()}
+        self.prober = AttachmentProber(self.nodes, self.log)
+        self.clients = {
+            name: Client(node, self.log, self.prober) for name, node in self.nodes.items()
+        }
         self.started_names = set()
 
     def run_command(self, *arguments):

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import re
 import shutil
 import threading
 import time
@@ -11,6 +12,15 @@ from .node import wait_until
 from .topology import DEVICES, DIRECTED_LINKS, PUBLISHER
 
 MAX_FILLER_DRAFT_COUNT = 1000
+# A roster entry's field 4: its key, then milliseconds since 1970 in 8 bytes.
+SIGNING_DATE_PATTERN = re.compile(rb"\x11(?=(.{8}))", re.DOTALL)
+
+
+def read_signing_date(roster, start_ms, end_ms):
+    """Returns the only signing date in `roster` between `start_ms` and `end_ms`, or raises."""
+    dates_ms = {int.from_bytes(value, "big") for value in SIGNING_DATE_PATTERN.findall(roster)}
+    (signing_ms,) = (date_ms for date_ms in dates_ms if start_ms <= date_ms <= end_ms)
+    return signing_ms
 
 
 class FaultInjector:
@@ -92,6 +102,8 @@ class FaultInjector:
         with self.record_fault(kind, [name]), client.request_lock, client.poll_lock:
             with self.cluster.network.impair_links("cut", links):
                 client.wait_for_poll()
+                if kind != "backup":
+                    self.cluster.prober.probe_disk(name)
                 with node.lock:
                     node.kill_process()
                     yield node
@@ -122,11 +134,19 @@ class FaultInjector:
 
     def change_roster(self, kind, name, command):
         with self.roster_lock:
-            self.log.append_event("roster", kind=kind, node=name)
+            start, start_ms = self.log.get_time(), time.time() * 1000
             self.cluster.run_command("program", *command.split())
+            fields = {"kind": kind, "node": name, "end": start}
+            if kind == "revoke":
+                signing_ms = read_signing_date(self.read_roster(), start_ms, time.time() * 1000)
+                fields["signing_time"] = start + (signing_ms - start_ms) / 1000
+            self.log.append_event("roster", **fields)
+
+    def read_roster(self):
+        return (self.cluster.directory / "program" / "roster.bin").read_bytes()
 
     def push_roster(self):
-        roster = (self.cluster.directory / "program" / "roster.bin").read_bytes()
+        roster = self.read_roster()
         client = self.cluster.clients[PUBLISHER]
         wait_until(
             lambda: client.send_request("push", "PUT", "/v1/roster", roster)[0] == 200,

@@ -71,6 +71,7 @@ class Run:
             copy_limit=topology.COPY_LIMIT,
         )
         cluster.create_program()
+        probers = [start_task(0, cluster.prober.run_probes, name) for name in topology.MEMBERS]
         end_time = log.get_time() + LOAD_DURATION_S
         devices = [start_task(0, self.run_device, name, end_time) for name in topology.DEVICES]
         schedule = create_schedule(FaultInjector(cluster), Random(self.seed))
@@ -88,6 +89,9 @@ class Run:
             workload.client.wait_for_poll()
             workload.read_paths.clear()
             workload.read_attachments()
+        cluster.prober.stop_probes()
+        for task in probers:
+            task.result()
         for snapshot in [task.result() for task in snapshots] + [take_snapshot(cluster)]:
             record_snapshot(cluster, *snapshot)
         record_images(cluster)

@@ -2,6 +2,7 @@
 
 FACILITY = "ward"
 INITIAL_MEMBERS = ["m1", "m2", "m3"]
+MEMBERS = [*INITIAL_MEMBERS, "m4"]
 PUBLISHER = "hq"
 LATE_DEVICE = "w7"
 COPY_LIMIT = 6

@@ -14,6 +14,7 @@ class Sample:
         self.views = {node: {view: {} for view in VIEWS} for node in NODES}
         self.incarnations = dict.fromkeys(NODES, 1)
         self.epochs = dict.fromkeys(NODES, 1)
+        self.commit_counts = dict.fromkeys(NODES, 0)
         self.add_event("begin", facility="ward", members=["m1", "m2"], copy_limit=3)
         self.poll_nodes()
 
@@ -28,6 +29,7 @@ class Sample:
 
     def add_poll(self, node, **fields):
         status = {"incarnation": self.incarnations[node], "epoch": self.epochs[node]}
+        status["commit_count"] = self.commit_counts[node]
         fields = {view: {} for view in VIEWS} | status | {"roster_current": True} | fields
         for view in VIEWS:
             self.views[node][view] |= fields[view]

@@ -107,6 +107,26 @@ def show_revoked_note(sample, kind):
     sample.show_note("b", "1", kind, sender_status="revoked")
 
 
+@check_rule(delivery.find_wrong_quarantines, ("send sign show", "message"))
+@check_rule(
+    delivery.find_wrong_quarantines,
+    ("send sign show", "quarantined"),
+    ("sign send show", "message"),
+    ("send show sign", "quarantined"),
+)
+def show_note_during_revocation_command(sample, values):
+    steps, kind = values
+    sample.add_event("roster", kind="revoke", node="a")
+    revocation = sample.events[-1]
+    actions = {
+        "send": lambda: sample.send_note("1"),
+        "sign": lambda: revocation.update(signing_time=sample.time + 0.75),
+        "show": lambda: sample.show_note("b", "1", kind, sender_status="revoked"),
+    }
+    for step in steps.split():
+        actions[step]()
+
+
 @check_rule(delivery.find_wrong_quarantines, {"node": "m2"})
 @check_rule(
     delivery.find_wrong_quarantines,

@@ -27,6 +27,25 @@ def deliver_attachment(sample, values):
     sample.report_state("1", "delivered", replication=replication)
 
 
+@check_rule(
+    outcomes.find_false_attachment_deliveries,
+    ({}, "pending"),
+    ({}, "confirmed"),
+    ({"digest": "truncated"}, "pending"),
+    ({"id": "2"}, "pending"),
+    ({"node": "carrier"}, "pending"),
+    ({"start": 1000}, "pending"),
+)
+def deliver_attachment_to_member_without_entry(sample, values):
+    overrides, replication = values
+    sample.send_note("1", "ward", attachments=[PHOTO | {"state": "saved"}])
+    sample.show_note("m1", "1", attachments=[PHOTO | {"state": "pending"}])
+    probe = {"node": "m2", "id": "1", "digest": "photo", "start": sample.time + 1}
+    attachments = [PHOTO | {"state": "delivered"}]
+    sample.report_state("1", "delivered", replication=replication, attachments=attachments)
+    sample.add_event("probe", **probe | overrides)
+
+
 @check_rule(outcomes.find_early_expiries, 5, 1000)
 @check_rule(outcomes.find_overstated_ages, 5, 1000)
 def expire_note(sample, ttl_s):

@@ -50,6 +50,35 @@ def reject_deletion_of_repeat(sample, overrides):
     sample.add_call("delete_entry", "b", 409, id=values["deleted_id"], answer=answer)
 
 
+def create_attachments(states):
+    return [PHOTO | {"sha256": str(index), "state": state} for index, state in enumerate(states)]
+
+
+@check_rule(
+    statuses.find_unexplained_failures,
+    ("complete expired", "complete complete"),
+    ("complete expired", "complete expired"),
+    ("complete pending", "complete"),
+    ("complete complete", "complete pending"),
+)
+@check_rule(statuses.find_unexplained_failures, ("complete", "complete complete"))
+@check_rule(statuses.find_unexplained_failures, ("", "complete"), ("", ""))
+def reject_deletion_with_several_attachments(sample, states):
+    original, repeat = (create_attachments(names.split()) for names in states)
+    sample.send_note("1")
+    sample.send_note("2", digest="1")
+    sample.show_note("b", "1", attachments=original)
+    sample.show_note("b", "2", repeat_of="1", attachments=repeat)
+    sample.add_call("delete_entry", "b", 409, id="2", answer={"code": "original_incomplete"})
+
+
+@check_rule(statuses.find_unexplained_failures, {}, {"1/1": {"kind": "deleted", "message_id": "1"}})
+def reject_deletion_after_deletion_of_original(sample, changes):
+    reject_deletion_with_several_attachments(sample, ("pending", "complete"))
+    sample.add_poll("b", inbox=changes)
+    sample.add_call("delete_entry", "b", 409, id="2", answer={"code": "original_incomplete"})
+
+
 @check_rule(statuses.find_unexplained_failures, [1], [])
 def reject_deletion_of_unmarked_repeat(sample, repeat_indexes):
     sample.send_note("1")

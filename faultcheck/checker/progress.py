@@ -52,6 +52,15 @@ def summarize_state(item):
     return "deleted" if item["kind"] == "deleted" else "read" if item["read"] else "unread"
 
 
+def has_lost_all_entries(record, note):
+    """Returns whether at least two members had `note`, and each has lost that disk or left."""
+    members = record.list_receivers(record.facility, is_final=True)
+    entries = record.list_showings(note)
+    return len({entry.node for entry in entries}) >= 2 and all(
+        entry.node not in members or record.is_erased(entry.node, entry.latest) for entry in entries
+    )
+
+
 def find_unreplicated_notes(record):
     """All members have each note in the same state, if one has it or it is confirmed."""
     members = record.list_receivers(record.facility, is_final=True)
@@ -61,7 +70,8 @@ def find_unreplicated_notes(record):
             states = {summarize_state(entry.get_item()) for entry in entries}
             is_replicated = len(entries) == len(members) and len(states) == 1
             if (entries or note.list_versions(replication="confirmed")) and not is_replicated:
-                yield note, states, record.list_showings(note)
+                if entries or not has_lost_all_entries(record, note):
+                    yield note, states, record.list_showings(note)
 
 
 def has_lost_all_holders(record, note, index):

@@ -7,6 +7,8 @@ from .record import NO_ANSWER
 # These answer 409 in a state that can change between the client's poll and its call.
 CONDITIONAL_OPERATIONS = {"cancel", "retract", "delete_sent", "export", "handover", "read_title"}
 RESTARTS = {"kill", "reboot", "backup", "restore", "wipe", "replace"}
+# A process listens before it has opened its device.
+STARTUP_DETAIL = "no device is served under this path"
 
 
 def overlaps_fault(record, call, kinds):
@@ -102,6 +104,8 @@ def has_cause(record, call):
         return overlaps_fault(record, call, RESTARTS) or is_response_outdated(record, call)
     if status == 507:
         return overlaps_fault(record, call, {"full_disk"})
+    if status == 503 and call["answer"].get("detail") == STARTUP_DETAIL:
+        return overlaps_fault(record, call, RESTARTS)
     if status == 503:
         polls = [poll for poll in record.polls[node] if poll["end"] < call["start"]]
         return not polls[-1]["roster_current"]

@@ -26,6 +26,39 @@ def copy_to_colleague(sample, fields):
     sample.show_note(**{"node": "m2", "message_id": "1"} | fields)
 
 
+@check_rule(
+    progress.find_unreplicated_notes,
+    "show:m1 show:m2 wipe:m1 wipe:m2",
+    "show:m1 show:m2 wipe:m1",
+    "show:m1 show:m2 wipe:m1 unlist:m2",
+    "show:m1 wipe:m1 wipe:m2",
+    "show:m1 show:m2 wipe:m1 wipe:m2 show:m1",
+)
+@check_rule(
+    progress.find_unreplicated_notes,
+    "show:m1 show:m2 remove:m1 wipe:m2",
+    "show:m1 show:m2 remove:m1 unlist:m2",
+)
+@check_rule(
+    progress.find_unreplicated_notes,
+    "backup:m1 show:m1 show:m2 restore:m1 wipe:m2",
+    "show:m1 show:m2 backup:m1 restore:m1 wipe:m2",
+)
+def lose_holders_of_confirmed_note(sample, steps):
+    actions = {
+        "show": lambda node: sample.show_note(node, "1"),
+        "unlist": lambda node: sample.add_poll(node, inbox={"1/1": None}),
+        "remove": lambda node: sample.add_event("roster", kind="remove", node=node),
+        "backup": sample.save_backup,
+        "restore": lambda node: sample.lose_disk(node, "restore"),
+        "wipe": sample.lose_disk,
+    }
+    end_note(sample, {"replication": "confirmed"})
+    for step in steps.split():
+        action, node = step.split(":")
+        actions[action](node)
+
+
 @check_rule(progress.find_pending_attachments, "a", "carrier")
 def wait_for_attachment(sample, wiped_node):
     sample.send_note("1")

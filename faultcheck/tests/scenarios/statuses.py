@@ -13,6 +13,13 @@ def fail_call(sample, values):
     sample.add_event("fault", kind=fault_kind, nodes=["a"], start=0)
 
 
+@check_rule(statuses.find_unexplained_failures, ("kill", "a"), ("kill", "b"), ("pause", "a"))
+def call_starting_node(sample, values):
+    fault_kind, node = values
+    sample.add_call("mark", "a", 503, id="1", answer={"detail": statuses.STARTUP_DETAIL})
+    sample.add_event("fault", kind=fault_kind, nodes=[node], start=0)
+
+
 @check_rule(statuses.find_unexplained_failures, "a", "b")
 def refuse_revoked_sender(sample, revoked_node):
     sample.add_event("roster", kind="revoke", node=revoked_node)

@@ -105,9 +105,28 @@ public final class OpenRosaServer implements RecordsSystem {
     client.close();
   }
 
+  /** If only HEAD fails, a POST without a body reveals the authentication scheme. */
   private void negotiateAuthentication() throws IOException {
-    if (!probed) {
+    if (probed || probeWithHead()) {
+      return;
+    }
+    client.negotiateAuthentication(createRequest("POST", SUBMISSION_PATH).build());
+    // An outage may have just ended, and a server may refuse an empty POST without a challenge.
+    probeWithHead();
+  }
+
+  /** Returns false after a failure that may affect only HEAD requests. */
+  private boolean probeWithHead() throws IOException {
+    try {
       client.negotiateAuthentication(createRequest("HEAD", SUBMISSION_PATH).build());
+      return true;
+    } catch (IOException e) {
+      if (e instanceof ApiException answer
+          ? !answer.isTransient() || !answer.getRetryDelay().isZero()
+          : EntrySender.isOutage(e)) {
+        throw e;
+      }
+      return false;
     }
   }
 

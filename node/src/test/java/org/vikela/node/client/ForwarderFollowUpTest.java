@@ -7,17 +7,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.client.MockServer.Answer;
 import org.vikela.node.client.MockServer.Call;
 import org.vikela.node.testing.TestNode;
@@ -162,9 +163,41 @@ class ForwarderFollowUpTest {
   }
 
   @Test
-  @ExpectedToFail(message = "requests while HEAD fails")
   void failingHeadBlocksNoFormWithCredentials() throws Exception {
     assertFormIsPostedDespiteFailingHead("user:password@");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Basic, 99, 401", "Basic, 99, 400", "Digest, 99, 401", "Digest, 1, 400"})
+  void failingHeadSelectsTheServersScheme(String scheme, int failingCallCount, int emptyPostStatus)
+      throws Exception {
+    deliverSubmission();
+    Answer challenge =
+        new Answer(401, Map.of("WWW-Authenticate", scheme + " realm=\"odk\", nonce=\"abc\""), "");
+    server.responder =
+        call -> {
+          if (call.method().equals("HEAD")) {
+            return server.calls.size() <= failingCallCount ? new Answer(502) : challenge;
+          } else if (call.body().isEmpty() && emptyPostStatus != 401) {
+            return new Answer(emptyPostStatus);
+          }
+          return call.getHeader("Authorization").startsWith(scheme) ? new Answer(201) : challenge;
+        };
+
+    forwardSubmissions("user:password@");
+
+    assertThat(server.calls)
+        .hasSizeLessThan(6)
+        .filteredOn(call -> !call.getHeader("Authorization").isEmpty())
+        .singleElement()
+        .matches(call -> call.body().contains("instanceID"));
+  }
+
+  private void forwardSubmissions(String userInfo) throws Exception {
+    try (OpenRosaServer system = new OpenRosaServer(server.createClient(userInfo, ""))) {
+      MockServer.createForwarder(clinic, program.getDirectory().resolve("cursor"), system)
+          .readAvailable();
+    }
   }
 
   private void assertFormIsPostedDespiteFailingHead(String userInfo) throws Exception {
@@ -174,10 +207,7 @@ class ForwarderFollowUpTest {
         call ->
             new Answer(call.method().equals("POST") ? 201 : server.calls.size() < 4 ? 502 : 204);
 
-    try (OpenRosaServer system = new OpenRosaServer(server.createClient(userInfo, ""))) {
-      MockServer.createForwarder(clinic, program.getDirectory().resolve("cursor"), system)
-          .readAvailable();
-    }
+    forwardSubmissions(userInfo);
 
     assertThat(server.calls.stream().limit(3).map(Call::method))
         .as("requests while HEAD fails")

@@ -2,14 +2,17 @@
 
 A tester cleared the format `"CHW-"000`. `sync --apply` invited 7, and a later `--revoke-missing` revoked CHW-007.
 
-**Cause.** The check compared missing devices only with ids that had no invitation.
+**Cause.** The check compared missing devices only with ids that were new. Without `--revoke-missing`, it ignored an id
+that only contained the number.
 
-**Fix.** With `--revoke-missing`, it compares enrolled devices with invited ids too.
+**Fix.** `--revoke-missing` compares each device that it would remove with every row. Any command refuses a new row that has
+an unlisted device's number and name, or, if either has no name, that number without its leading zeros. The error names the line.
 
-**Cost.** A departed `relay-2` must be revoked by name while worker 2 is only invited.
+**Cost.** A departed `relay-2` must be revoked by name while the register has a worker 2.
 
-**Open.** The first run still invites 7, because CHW-7 and an unlisted `relay-7` look alike; refusing both blocked valid
-registers. Once 7 is enrolled, for example by `--directories`, `--revoke-missing` revokes CHW-007. A fix needs the raw
-value of the cell to be stored at enrolment, which was not tried.
+**Open.** An unnamed 7 is still invited beside CHW-7, which has no zeros to lose, and so is one whose name changed too. Nobody is revoked.
+If CHW-7 came from a CSV export, the programme and the register are the same as for an unlisted `relay-7` and a new worker 7,
+except for the letters of the prefix. Refusing both was tried, and [blocked valid registers](kept-relay-blocks-numeric-id.md).
 
-**Test.** `SyncCommandTest.invitedIdDoesNotReplaceItsFormattedId`; `enrolledIdDoesNotReplaceItsFormattedId` is expected to fail.
+**Test.** `FormattedIdTest.enrolledIdDoesNotReplaceItsFormattedId`, `invitedIdDoesNotUninviteItsFormattedId` and `clearedFormatAddsNoDevice`.
+`clearedFormatWithoutZerosOrNamesInvitesNoDevice` is expected to fail.

@@ -5,10 +5,8 @@ A tester revoked 7 with 0.4.0. Its cell had the format `00`, so `sync --apply` i
 **Cause.** The check for reformatted ids skipped revoked devices.
 
 **Fix.** `RegisterReader.addRow` refuses a formatted new id whose raw value is a known device, revoked or not.
+If the format of a revoked 007 is cleared, 7 is [refused too](cleared-format-revokes-in-two-syncs.md).
 
-**Cost.** A new 07 beside a known 7 must be written as text.
+**Cost.** A new 07 beside a known 7 must be written as text. A new unnamed 7 beside a revoked 007 must first be given to `invite` as an argument.
 
-**Open.** If the format of a revoked 007 is cleared, 7 is invited. The same row results when an operator revokes 007 in
-order to use 7, as the refusal advises. No fix was tried.
-
-**Test.** `SyncCommandTest.formattedIdDoesNotDuplicateItsRawValue`; `clearedFormatDoesNotInviteARevokedDevice` is expected to fail.
+**Test.** `FormattedIdTest.formattedIdDoesNotDuplicateItsRawValue` and `clearedFormatAddsNoDevice`.

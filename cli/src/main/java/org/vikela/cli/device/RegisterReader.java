@@ -72,7 +72,7 @@ final class RegisterReader {
   /** The rows of a workbook without their number formats, by row index. */
   private final Map<Integer, CsvRow> rawRowsByIndex = new HashMap<>();
 
-  private final Map<String, String> rawValuesById = new HashMap<>();
+  private final Map<String, CsvRow> rowsById = new HashMap<>();
   private final Set<String> invitedFacilityIds = new TreeSet<>();
   private final List<String> errors = new ArrayList<>();
   private @Nullable List<String> villages;
@@ -158,42 +158,56 @@ final class RegisterReader {
   }
 
   /**
-   * Adds an error for each missing device that a new row may name with another number format. With
-   * {@code revokeMissing}, an invited row also counts as new for the enrolled devices.
+   * Adds an error for each unlisted device that a new row may name with another number format. With
+   * {@code revokeMissing}, every row counts as new for the devices that would be removed.
    */
   void rejectReformattedIds(boolean revokeMissing) {
     List<FormattedId> newIds = listFormattedIds(id -> findPrevious(id).isEmpty());
     List<FormattedId> candidateIds =
-        revokeMissing ? listFormattedIds(id -> authority.findMember(id) == null) : newIds;
-    authority.listMembers().stream()
-        .filter(Member::isActiveDevice)
-        .map(member -> member.enrolment().deviceId())
-        .forEach(id -> rejectReformattedId(id, candidateIds, revokeMissing));
-    invitedById.keySet().stream()
-        .filter(id -> authority.findMember(id) == null)
-        .forEach(id -> rejectReformattedId(id, newIds, revokeMissing));
+        revokeMissing ? listFormattedIds(id -> !isKnownFacility(id)) : newIds;
+    Stream.concat(
+            authority.listMembers().stream()
+                .filter(member -> !member.isFacility())
+                .map(Member::enrolment),
+            invitedById.values().stream()
+                .filter(invited -> authority.findMember(invited.deviceId()) == null))
+        .filter(known -> !deviceIds.contains(known.deviceId()))
+        .forEach(
+            known -> {
+              Member member = authority.findMember(known.deviceId());
+              if (mode == Mode.SYNC && (member == null || !member.revoked())) {
+                rejectReformattedId(
+                    known,
+                    candidateIds.stream().filter(FormattedId.createMatcher(known, revokeMissing)),
+                    "give '" + known.deviceId() + "' its own row, or revoke or uninvite it first");
+              } else {
+                rejectReformattedId(
+                    known,
+                    newIds.stream().filter(FormattedId.createStrictMatcher(known)),
+                    "first give the new id to 'vikela program invite' as an argument");
+              }
+            });
   }
 
   private List<FormattedId> listFormattedIds(Predicate<String> filter) {
-    return deviceIds.stream()
-        .filter(filter)
-        .map(id -> new FormattedId(id, rawValuesById.getOrDefault(id, id)))
-        .toList();
+    List<FormattedId> ids = new ArrayList<>();
+    for (Enrolment enrolment : enrolments) {
+      CsvRow row = rowsById.get(enrolment.deviceId());
+      if (row != null && filter.test(enrolment.deviceId())) {
+        ids.add(new FormattedId(enrolment, normalizeText(getRawValue(row, "device_id"))));
+      }
+    }
+    return ids;
   }
 
-  private void rejectReformattedId(
-      String knownId, List<FormattedId> candidateIds, boolean revokeMissing) {
-    if (deviceIds.contains(knownId)) {
-      return;
+  private void rejectReformattedId(Enrolment known, Stream<FormattedId> matches, String remedy) {
+    CsvRow row = matches.findFirst().map(id -> rowsById.get(id.getText())).orElse(null);
+    if (row != null) {
+      String detail =
+          "may be the device known as '%1$s' with another number format; if so, write '%1$s' as text in that cell; if not, %2$s"
+              .formatted(known.deviceId(), remedy);
+      errors.add(String.valueOf(row.createFieldError("device_id", detail).getMessage()));
     }
-    candidateIds.stream()
-        .filter(FormattedId.createMatcher(knownId, revokeMissing))
-        .findFirst()
-        .ifPresent(
-            id ->
-                errors.add(
-                    "device_id '%1$s' may be the device known as '%2$s'; if so, write '%2$s' as text in that cell; if not, give '%2$s' its own row, or revoke or uninvite it first"
-                        .formatted(id.getText(), knownId)));
   }
 
   /** Release 0.4.0 ignored number formats, so the programme may have a cell's raw value. */
@@ -240,7 +254,7 @@ final class RegisterReader {
 
   private void addRow(CsvRow row, Defaults defaults) {
     String deviceId = normalizeText(row.getText("device_id"));
-    rawValuesById.put(deviceId, getRawValue(row, "device_id"));
+    rowsById.putIfAbsent(deviceId, row);
     if (findPrevious(deviceId).isEmpty()) {
       rejectReformattedName(row, "device_id", this::isKnownDevice);
     }

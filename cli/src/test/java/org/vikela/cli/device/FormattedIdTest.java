@@ -6,6 +6,7 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.testing.ExpectedToFail;
 
 class FormattedIdTest extends RegisterFixture {
@@ -50,32 +51,88 @@ class FormattedIdTest extends RegisterFixture {
 
   @Test
   void invitedIdDoesNotReplaceItsFormattedId() throws IOException {
-    assertThat(syncClearedFormatTwice("--apply")).as(output).isEqualTo(2);
+    assertThat(syncClearedFormatTwice("CHW-7", "--apply")).as(output).isEqualTo(2);
 
-    assertThat(output).contains("'7' may be the device known as 'CHW-007'");
-    assertThat(runWithRegister("sync", REGISTER + "CHW-007,,,,\n", "--apply", "--revoke-missing"))
+    assertThat(output).contains("'7' may be the device known as 'CHW-7'");
+    assertThat(runWithRegister("sync", REGISTER + "CHW-7,,,,\n", "--apply", "--revoke-missing"))
         .as(output)
         .isZero();
-    assertThat(readRoster().findMember("CHW-007").revoked()).isFalse();
+    assertThat(readRoster().findMember("CHW-7").revoked()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CHW-007", "CHW-7", "7-2024"})
+  void enrolledIdDoesNotReplaceItsFormattedId(String knownId) throws IOException {
+    assertThat(syncClearedFormatTwice(knownId, "--apply", "--directories")).isEqualTo(2);
+
+    assertThat(output).contains("workers.csv:5", "'7' may be the device known as '" + knownId);
+    assertThat(readRoster().findMember(knownId).revoked()).isFalse();
   }
 
   @Test
-  @ExpectedToFail(message = "CHW-007 is revoked")
-  void enrolledIdDoesNotReplaceItsFormattedId() throws IOException {
-    syncClearedFormatTwice("--apply", "--directories");
+  void invitedIdDoesNotUninviteItsFormattedId() throws IOException {
+    assertThat(runProgram("invite", "CHW-7", "7", "--village", "Kisian")).isZero();
 
-    assertThat(readRoster().findMember("CHW-007").revoked()).as("CHW-007 is revoked").isFalse();
+    assertThat(runWithRegister("sync", REGISTER + "7,,,,\n", "--apply", "--revoke-missing"))
+        .isEqualTo(2);
+
+    assertThat(readInvitations()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "sync, 007, '', true",
+    "sync, CHW-007, '', true",
+    "sync, CHW-007, '', false",
+    "sync, CHW-7, Juma, true",
+    "sync, CHW-7, Juma, false",
+    "invite, 007, '', true",
+    "enroll, CHW-007, Juma, false"
+  })
+  void clearedFormatAddsNoDevice(String command, String knownId, String name, boolean revoked)
+      throws IOException {
+    assertThat(runProgram("enroll", knownId, "--village", "Kisian", "--name", name)).isZero();
+    if (revoked) {
+      assertThat(runProgram("revoke", knownId)).isZero();
+    }
+    String register = "device_id,name,village\n7," + name + ",Kisian\n";
+
+    assertThat(runWithRegister(command, register)).as(output).isEqualTo(2);
+
+    assertThat(output).contains("workers.csv:2", "'" + knownId + "' with another number format");
+    assertThat(readInvitations()).isEmpty();
+    assertThat(runProgram("invite", "7", "--village", "Kisian")).isZero();
+    assertThat(runWithRegister(command, register)).as(output).isZero();
   }
 
   @Test
-  @ExpectedToFail(message = "the revoked worker is invited")
-  void clearedFormatDoesNotInviteARevokedDevice() throws IOException {
-    assertThat(runProgram("enroll", "007", "--village", "Kisian")).isZero();
-    assertThat(runProgram("revoke", "007")).isZero();
+  @ExpectedToFail(message = "invitations beside an unnamed CHW-7")
+  void clearedFormatWithoutZerosOrNamesInvitesNoDevice() throws IOException {
+    syncClearedFormatTwice("CHW-7", "--apply");
 
-    runWithRegister("sync", REGISTER + "7,,Kisian,,\n", "--apply");
+    assertThat(readInvitations()).as("invitations beside an unnamed CHW-7").isEmpty();
+  }
 
-    assertThat(readInvitations()).as("the revoked worker is invited").isEmpty();
+  @Test
+  void paddedIdWithAnotherNameDoesNotBlockANumericId() throws IOException {
+    assertThat(runProgram("enroll", "relay-02", "--village", "Kisian", "--name", "Market"))
+        .isZero();
+
+    assertThat(runWithRegister("sync", REGISTER + "2,Juma,Kisian,,\n")).as(output).isZero();
+  }
+
+  @Test
+  void digitInTheFormatPreventsNoRevocation() throws IOException {
+    String register = "device_id,village\n2,Kisian";
+    String format = "\"KE-2-\"000";
+    assertThat(runProgram("enroll", "KE-2-002", "KE-2-015", "--village", "Kisian")).isZero();
+    String file = TestWorkbooks.writeWorkbook(directory, register, format).toString();
+
+    assertThat(runProgram("sync", "--csv", file, "--apply", "--revoke-missing"))
+        .as(output)
+        .isZero();
+
+    assertThat(readRoster().findMember("KE-2-015").revoked()).isTrue();
   }
 
   @ParameterizedTest
@@ -107,8 +164,8 @@ class FormattedIdTest extends RegisterFixture {
   }
 
   /** Returns the exit status of the second sync, which has {@code --revoke-missing}. */
-  private int syncClearedFormatTwice(String... firstOptions) throws IOException {
-    assertThat(runProgram("enroll", "CHW-007", "--village", "Kisian")).isZero();
+  private int syncClearedFormatTwice(String knownId, String... firstOptions) throws IOException {
+    assertThat(runProgram("enroll", knownId, "--village", "Kisian")).isZero();
     String register = REGISTER + "7,,Kisian,,\n";
     runWithRegister("sync", register, firstOptions);
     return runWithRegister("sync", register, "--apply", "--revoke-missing");

@@ -5,11 +5,11 @@ refused its own code. It was a regression from [updating superseded corrections]
 
 **Cause.** The read recorded the copy's revision in the corrections file, which all copies of a programme share.
 
-**Fix.** [Listing records nothing](unlocked-read-loses-correction.md).
+**Fix.** [Listing records nothing](unlocked-read-loses-correction.md), and neither does a preview. Each correction names the directory in
+which it was made, and only a command in that directory updates it from another laptop's revision.
 
-**Cost.** None beyond that fix's.
+**Cost.** A revision that this laptop has only previewed, or has loaded after moving the directory, does not supersede its correction.
+A correction or cancellation that this laptop itself makes in a copy still applies to the original, as it must to a backup.
 
-**Still open.** A command that loads the copy's invitations for editing, even a preview of `sync`, still records the revision. The original
-is then treated as a restored backup of that copy. No fix was tried, for lack of time.
-
-**Test.** `InviteCommandTest.listingAnotherCopyChangesNoInvitation`, and `previewInAnotherCopyChangesNoInvitation`, which is expected to fail.
+**Test.** `InviteCommandTest.listingAnotherCopyChangesNoInvitation`, `previewInAnotherCopyChangesNoInvitation` and
+`changeInAnotherDirectoryExpiresNoOtherWorkersCode`.

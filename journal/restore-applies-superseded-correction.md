@@ -5,12 +5,12 @@ she enrolled as a member and got a referral. It was a regression from [keeping c
 
 **Cause.** Only this user's own saves updated a stored correction.
 
-**Fix.** A command that holds the programme's lock updates it too, when it loads an invitation of a higher revision for editing.
+**Fix.** A command that edits the same directory updates it too, when it finds an invitation of a higher revision.
 
-**Cost.** A preview of `sync` can write to the state directory. At first every read did, which
+**Cost.** Such a command can write to the state directory. At first every read did, which
 [lost a correction](unlocked-read-loses-correction.md) and [expired a code](reading-another-copy-expires-code.md).
 
-**Still open.** If the first laptop never loaded the later revision for editing, it applies its own correction. Its files are then the same
+**Still open.** If the first laptop ran no such command after the later revision, it applies its own correction. Its files are then the same
 as if no second laptop existed, where that correction must be kept.
 
 **Test.** `InviteCommandTest.restoreAppliesNoCorrectionThatThisMachineHasSeenSuperseded`, and

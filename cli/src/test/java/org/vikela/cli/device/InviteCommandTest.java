@@ -194,7 +194,6 @@ class InviteCommandTest {
   }
 
   @Test
-  @ExpectedToFail(message = "invitations after a preview in another copy")
   void previewInAnotherCopyChangesNoInvitation() throws IOException {
     assertThat(runProgram("invite", "joy", "--name", "Joy Otieno")).isZero();
     List<Invitation> expected = readInvitations();
@@ -204,6 +203,26 @@ class InviteCommandTest {
     assertThat(readInvitations())
         .as("invitations after a preview in another copy")
         .isEqualTo(expected);
+  }
+
+  @Test
+  void changeInAnotherDirectoryExpiresNoOtherWorkersCode(@TempDir Path copy) throws IOException {
+    assertThat(runProgram("invite", "joy", "--name", "Joy Otieno")).isZero();
+    List<Invitation> expected = readInvitations();
+    byte[] original = replaceCodeOnAnotherMachine();
+    for (String name : List.of("program.key", "roster.bin", "invitations.json")) {
+      Files.copy(directory.resolve(name), copy.resolve(name));
+    }
+    Files.write(directory.resolve("invitations.json"), original);
+
+    new Invitations(copy, Clock.systemUTC())
+        .issueInvitations(
+            List.of(new Enrolment("mary", "Mary", "Town", false)),
+            Map.of(),
+            false,
+            Duration.ofDays(1));
+
+    assertThat(readInvitations()).isEqualTo(expected);
   }
 
   @Test
@@ -234,6 +253,17 @@ class InviteCommandTest {
         Path.of(new RosterCopy(directory).getFile().toString().replaceFirst("bin$", "cancelled")));
 
     assertThat(readInvitations()).as("invitations on another machine").hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(message = "invitations with a later one")
+  void restoreLosesNoLaterInvitation() throws IOException {
+    byte[] backup = Files.readAllBytes(directory.resolve("invitations.json"));
+    assertThat(runProgram("invite", "mary", "--village", "Town")).isZero();
+
+    Files.write(directory.resolve("invitations.json"), backup);
+
+    assertThat(readInvitations()).as("invitations with a later one").hasSize(3);
   }
 
   @Test
@@ -379,6 +409,13 @@ class InviteCommandTest {
 
   /** Runs {@code command} on an invitations file in which another machine replaced joy's code. */
   private void runOnAnotherCopy(String command, String... arguments) throws IOException {
+    byte[] original = replaceCodeOnAnotherMachine();
+    assertThat(runProgram(command, arguments)).isZero();
+    Files.write(directory.resolve("invitations.json"), original);
+  }
+
+  /** Returns the invitations file from before the replacement of joy's code. */
+  private byte[] replaceCodeOnAnotherMachine() throws IOException {
     Path file = directory.resolve("invitations.json");
     Path cancelledFile = getStateFile("cancelled");
     byte[] original = Files.readAllBytes(file);
@@ -387,8 +424,7 @@ class InviteCommandTest {
     assertThat(runProgram("invite", "joy", "--name", "Test")).isZero();
     Files.write(getCorrectionsFile(), corrections);
     Files.write(cancelledFile, cancelledCodes);
-    assertThat(runProgram(command, arguments)).isZero();
-    Files.write(file, original);
+    return original;
   }
 
   private Path getCorrectionsFile() throws IOException {

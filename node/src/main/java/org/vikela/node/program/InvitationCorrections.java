@@ -31,13 +31,15 @@ record InvitationCorrections(Path programDirectory) {
    * The details of {@link Invitation#revision}.
    *
    * @param digests the invitation's codes, of which all but the last were replaced
+   * @param directory the real path of the programme's copy in which the correction was made
    */
   record Correction(
       List<String> digests,
       long revision,
       Enrolment enrolment,
       List<Enrolment> facilities,
-      long expiryEpochSeconds) {}
+      long expiryEpochSeconds,
+      String directory) {}
 
   /**
    * Gives each changed invitation of {@code edited} a higher revision than it has in {@code
@@ -105,21 +107,26 @@ record InvitationCorrections(Path programDirectory) {
     saveCorrections(stored, corrections);
   }
 
-  /** Updates the corrections that another user or machine has superseded in {@code invitations}. */
+  /**
+   * Updates the corrections that another user or machine has superseded in {@code invitations}.
+   * Those of another directory stay, since that copy would otherwise read as a restored backup.
+   */
   void recordLaterRevisions(List<Invitation> invitations) {
     Map<String, Correction> stored = readCorrections();
     Map<String, Correction> corrections = new HashMap<>(stored);
     for (Invitation invitation : invitations) {
       String deviceId = invitation.enrolment().deviceId();
       Correction earlier = stored.get(deviceId);
-      if (earlier != null && invitation.revision() > earlier.revision()) {
+      if (earlier != null
+          && invitation.revision() > earlier.revision()
+          && resolveDirectory().equals(earlier.directory())) {
         corrections.put(deviceId, createCorrection(earlier, invitation, invitation));
       }
     }
     saveCorrections(stored, corrections);
   }
 
-  private static Correction createCorrection(
+  private Correction createCorrection(
       @Nullable Correction earlier, Invitation former, Invitation latest) {
     return new Correction(
         Stream.concat(
@@ -130,7 +137,16 @@ record InvitationCorrections(Path programDirectory) {
         latest.revision(),
         latest.enrolment(),
         latest.facilities(),
-        latest.expiryEpochSeconds());
+        latest.expiryEpochSeconds(),
+        resolveDirectory());
+  }
+
+  private String resolveDirectory() {
+    try {
+      return programDirectory.toRealPath().toString();
+    } catch (IOException e) {
+      return programDirectory.toAbsolutePath().normalize().toString();
+    }
   }
 
   private void saveCorrections(

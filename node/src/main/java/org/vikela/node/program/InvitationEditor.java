@@ -31,7 +31,7 @@ final class InvitationEditor {
 
   InvitationEditor(Invitations invitations) throws IOException {
     this.invitations = invitations;
-    storedInvitations = invitations.readInvitationsForUpdate();
+    storedInvitations = invitations.readInvitations();
     storedInvitations.forEach(this::putInvitation);
     facilityVillages = new FacilityVillages(invitationsById.values());
   }
@@ -73,9 +73,7 @@ final class InvitationEditor {
   void updateInvitations(UnaryOperator<Invitation> edit) throws IOException {
     Map<String, Invitation> previous = Map.copyOf(invitationsById);
     invitationsById.replaceAll((id, invitation) -> edit.apply(invitation));
-    if (!invitationsById.equals(previous)) {
-      saveInvitations();
-    }
+    saveInvitationsIfChanged(!invitationsById.equals(previous));
   }
 
   /** Returns the symbols of a code whose selector no invitation has. */
@@ -109,7 +107,17 @@ final class InvitationEditor {
     }
   }
 
+  /** Ends a command that is no preview. */
+  void saveInvitationsIfChanged(boolean changed) throws IOException {
+    if (changed) {
+      saveInvitations();
+    } else {
+      invitations.recordLaterRevisions();
+    }
+  }
+
   void saveInvitations() throws IOException {
+    invitations.recordLaterRevisions();
     List<Invitation> saved =
         InvitationCorrections.assignRevisions(
             storedInvitations,

@@ -19,21 +19,16 @@ import org.vikela.runtime.http.Json;
 public record Invitations(Path directory, Clock clock) {
   /** Applies {@link CancelledCodes} and {@link InvitationCorrections} to a restored file. */
   public List<Invitation> readInvitations() throws IOException {
-    return applyCorrections(readStoredInvitations());
-  }
-
-  /** Also updates the superseded corrections, so the caller must hold the programme's lock. */
-  List<Invitation> readInvitationsForUpdate() throws IOException {
     List<Invitation> stored = readStoredInvitations();
-    new InvitationCorrections(directory).recordLaterRevisions(stored);
-    return applyCorrections(stored);
-  }
-
-  private List<Invitation> applyCorrections(List<Invitation> stored) {
     return stored.isEmpty()
         ? stored
         : new InvitationCorrections(directory)
             .applyCorrections(stored, new CancelledCodes(directory).readFilter());
+  }
+
+  /** Updates the superseded corrections. The caller must hold the programme's lock. */
+  void recordLaterRevisions() throws IOException {
+    new InvitationCorrections(directory).recordLaterRevisions(readStoredInvitations());
   }
 
   private List<Invitation> readStoredInvitations() throws IOException {

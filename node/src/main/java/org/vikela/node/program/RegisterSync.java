@@ -139,9 +139,7 @@ public final class RegisterSync {
    * between the two, a new plan has the rest.
    */
   public List<ProgramDirectory.Handset> applyChanges() throws IOException {
-    if (invitationsChanged) {
-      invitations.saveInvitations();
-    }
+    invitations.saveInvitationsIfChanged(invitationsChanged);
     ProgramAuthority authority = program.loadAuthority();
     rosterSteps.forEach(step -> step.accept(authority));
     if (!directoryIds.isEmpty()) {

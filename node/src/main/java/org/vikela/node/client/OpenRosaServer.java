@@ -84,6 +84,7 @@ public final class OpenRosaServer implements RecordsSystem {
 
   @Override
   public int readHeadStatus() throws IOException {
+    negotiateAuthentication();
     return client.executeRequest(createRequest("HEAD", SUBMISSION_PATH).build()).getStatus();
   }
 

@@ -193,6 +193,24 @@ class ForwarderFollowUpTest {
         .matches(call -> call.body().contains("instanceID"));
   }
 
+  @Test
+  void longOutageRevealsNoPasswordToADigestServer() throws Exception {
+    deliverSubmission();
+    Answer challenge =
+        new Answer(401, Map.of("WWW-Authenticate", "Digest realm=\"odk\", nonce=\"abc\""), "");
+    server.responder =
+        call ->
+            server.calls.size() <= 12
+                ? new Answer(502)
+                : call.getHeader("Authorization").isEmpty() ? challenge : new Answer(201);
+
+    forwardSubmissions("user:password@");
+
+    assertThat(server.calls)
+        .anyMatch(call -> call.getHeader("Authorization").startsWith("Digest"))
+        .noneMatch(call -> call.getHeader("Authorization").startsWith("Basic"));
+  }
+
   private void forwardSubmissions(String userInfo) throws Exception {
     try (OpenRosaServer system = new OpenRosaServer(server.createClient(userInfo, ""))) {
       MockServer.createForwarder(clinic, program.getDirectory().resolve("cursor"), system)

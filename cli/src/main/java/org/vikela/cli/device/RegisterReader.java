@@ -159,34 +159,27 @@ final class RegisterReader {
 
   /**
    * Adds an error for each unlisted device that a new row may name with another number format. With
-   * {@code revokeMissing}, every row counts as new for the devices that would be removed.
+   * {@code revokeMissing}, an invited row counts as new too, and so does an enrolled one for a
+   * device that would be revoked.
    */
   void rejectReformattedIds(boolean revokeMissing) {
     List<FormattedId> newIds = listFormattedIds(id -> findPrevious(id).isEmpty());
+    List<FormattedId> unenrolledIds =
+        revokeMissing ? listFormattedIds(id -> authority.findMember(id) == null) : newIds;
     List<FormattedId> candidateIds =
         revokeMissing ? listFormattedIds(id -> !isKnownFacility(id)) : newIds;
-    Stream.concat(
-            authority.listMembers().stream()
-                .filter(member -> !member.isFacility())
-                .map(Member::enrolment),
-            invitedById.values().stream()
-                .filter(invited -> authority.findMember(invited.deviceId()) == null))
-        .filter(known -> !deviceIds.contains(known.deviceId()))
+    for (Member member : authority.listMembers()) {
+      if (member.isActiveDevice()) {
+        rejectReformattedId(member.enrolment(), candidateIds, mode == Mode.SYNC, revokeMissing);
+      } else if (!member.isFacility()) {
+        rejectReformattedId(member.enrolment(), newIds, /* expected= */ false, revokeMissing);
+      }
+    }
+    invitedById.values().stream()
+        .filter(invited -> authority.findMember(invited.deviceId()) == null)
         .forEach(
-            known -> {
-              Member member = authority.findMember(known.deviceId());
-              if (mode == Mode.SYNC && (member == null || !member.revoked())) {
-                rejectReformattedId(
-                    known,
-                    candidateIds.stream().filter(FormattedId.createMatcher(known, revokeMissing)),
-                    "give '" + known.deviceId() + "' its own row, or revoke or uninvite it first");
-              } else {
-                rejectReformattedId(
-                    known,
-                    newIds.stream().filter(FormattedId.createStrictMatcher(known)),
-                    "first give the new id to 'vikela program invite' as an argument");
-              }
-            });
+            invited ->
+                rejectReformattedId(invited, unenrolledIds, mode == Mode.SYNC, revokeMissing));
   }
 
   private List<FormattedId> listFormattedIds(Predicate<String> filter) {
@@ -200,9 +193,26 @@ final class RegisterReader {
     return ids;
   }
 
-  private void rejectReformattedId(Enrolment known, Stream<FormattedId> matches, String remedy) {
-    CsvRow row = matches.findFirst().map(id -> rowsById.get(id.getText())).orElse(null);
+  /** {@code expected} is whether the register should list {@code known}. */
+  private void rejectReformattedId(
+      Enrolment known, List<FormattedId> candidateIds, boolean expected, boolean revokeMissing) {
+    if (deviceIds.contains(known.deviceId())) {
+      return;
+    }
+    CsvRow row =
+        candidateIds.stream()
+            .filter(
+                expected
+                    ? FormattedId.createMatcher(known, revokeMissing)
+                    : FormattedId.createStrictMatcher(known))
+            .findFirst()
+            .map(id -> rowsById.get(id.getText()))
+            .orElse(null);
     if (row != null) {
+      String remedy =
+          expected
+              ? "give '" + known.deviceId() + "' its own row, or revoke or uninvite it first"
+              : "first give the new id to 'vikela program invite' as an argument";
       String detail =
           "may be the device known as '%1$s' with another number format; if so, write '%1$s' as text in that cell; if not, %2$s"
               .formatted(known.deviceId(), remedy);

@@ -262,6 +262,7 @@ public final class SharedReplies implements SharedItems {
       long noteId = Objects.requireNonNull(note.messageId());
       for (long messageId : rows.listReplyIds(noteId)) {
         ReplyCopy reply = rows.findReply(messageId);
+        requireErasureIfOrphaned(reply, note);
         if (reply != null && reply.hasAttachments()) {
           // Its sender still offers the fragments, which the summary makes other members refuse.
           eraseAttachments(reply);
@@ -288,9 +289,17 @@ public final class SharedReplies implements SharedItems {
             && (note.message() == null || note.message().content().inReplyTo() != null);
     if (!(forFacility && note.sender().index() == selfIndex) && (reply != null || mayBeShared)) {
       rows.markDeletedFromInbox(messageId);
+      requireErasureIfOrphaned(reply, note);
       if (reply != null) {
         rows.saveReply(reply.toSummary());
       }
+    }
+  }
+
+  /** The tombstone of a {@code note} whose content never arrived requires no erasure by itself. */
+  private void requireErasureIfOrphaned(@Nullable ReplyCopy reply, InboxEntry note) {
+    if (reply != null && reply.hasBody() && note.message() == null) {
+      transaction.requireErasure();
     }
   }
 

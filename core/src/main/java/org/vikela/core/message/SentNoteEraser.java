@@ -14,6 +14,7 @@ import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.note.RetainedLog;
+import org.vikela.core.message.outbox.FacilityOutbox;
 import org.vikela.core.message.outbox.OutboxLog;
 import org.vikela.core.message.relay.Relay;
 
@@ -133,6 +134,10 @@ final class SentNoteEraser implements RetainedLog {
     if (entry.state() != OutboxState.DELIVERED
         || replication == Replication.PENDING
         || replication == Replication.UNCONFIRMED
+        || (replication == Replication.SINGLE_MEMBER
+            && !entry.isRecalled()
+            && entry.age().minimumMicros()
+                <= FacilityOutbox.computeLossWindowMicros(entry.ttlMicros()))
         || relay.outbox().getFacilities().isLossSuspected(entry)) {
       return false;
     }

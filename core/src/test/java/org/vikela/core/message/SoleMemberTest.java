@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.identity.ProgramSettings;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.AttachmentList;
@@ -159,6 +160,26 @@ class SoleMemberTest extends FacilityFixture {
     assertThat(listWarnedIds()).containsExactly(recentId);
     worker.boot();
     assertThat(listWarnedIds()).containsExactly(recentId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retentionSparesANoteOnlyWhileItsLossWouldWarn(boolean wiped) {
+    leaveOneMember();
+    authority.getAuthority().setSettings(new ProgramSettings(Micros.DAY / Micros.SECOND));
+    authority.pushRoster(worker);
+    long messageId = TestAttachments.sendReferral(worker, CLINIC);
+    network.runSessions(worker, dayNurse);
+    network.runFor(5 * Micros.DAY);
+    if (wiped) {
+      wipeDevice(dayNurse);
+    }
+
+    network.runSessions(worker, dayNurse, worker);
+    network.runFor(2 * Micros.DAY);
+
+    assertThat(listWarnedIds()).isEqualTo(wiped ? List.of(messageId) : List.of());
+    assertThat(TestApp.getOutboxEntry(worker, messageId).deleted()).isEqualTo(!wiped);
   }
 
   @Test

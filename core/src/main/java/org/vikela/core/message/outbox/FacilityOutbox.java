@@ -158,13 +158,12 @@ public final class FacilityOutbox {
 
   /**
    * Warns of the {@code single_member} notes for {@code facility} that were within their lifetime
-   * or grace period when it lost a disk at {@code lossMicros}. Notes with a longer lifetime count
-   * as routine ones.
+   * or grace period when it lost a disk at {@code lossMicros}.
    *
    * @param latestStampMicros the latest value of the age clock that can precede the loss
    */
   public void recordMemberLoss(int facility, long lossMicros, long latestStampMicros) {
-    long maxAgeMicros = Priority.ROUTINE.getDefaultTtlMicros() + SecondReceipt.GRACE_MICROS;
+    long maxAgeMicros = computeLossWindowMicros(Priority.ROUTINE.getDefaultTtlMicros());
     for (long index = log.getEntryCount(); index > 0; index--) {
       SentNote note = log.findByIndex(index);
       if (note == null || note.submission().erased()) {
@@ -176,12 +175,18 @@ public final class FacilityOutbox {
         return;
       } else if (note.header().stream().destination() == facility
           && note.getSavedMicros() <= latestStampMicros
-          && ageMicros <= ttlMicros + SecondReceipt.computeGraceMicros(ttlMicros)
+          && ageMicros <= computeLossWindowMicros(ttlMicros)
           && Arrays.equals(replications.findRow(note.encodeKey()), SINGLE_MEMBER)) {
         transaction.put(MessageTables.REPLICATION, note.encodeKey(), SINGLE_MEMBER_LOST);
         log.markUnsettled(index);
       }
     }
+  }
+
+  /** Returns the age up to which {@link #recordMemberLoss} warns of a note. */
+  public static long computeLossWindowMicros(long ttlMicros) {
+    long cappedMicros = Math.min(ttlMicros, Priority.ROUTINE.getDefaultTtlMicros());
+    return cappedMicros + SecondReceipt.computeGraceMicros(cappedMicros);
   }
 
   /**

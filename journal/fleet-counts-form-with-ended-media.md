@@ -1,11 +1,14 @@
-# The fleet page counts a form whose media file was withdrawn
+# The fleet page counted a form whose media file was withdrawn
 
-Open. A tester withdrew a form's media file. Collect was offered no form, but `fleet --assignment` said "yes".
+**Found by** a tester, who withdrew a form's media file. Collect was offered no form, but `fleet --assignment` said "yes".
 
-**Cause.** `AssignedTitles` requires only the live titles among a form's required names.
+**Cause.** `AssignedTitles` required only the live titles among a form's required names.
 
-**Fix.** None yet, and none was run. Requiring every name would be wrong for a form that computes media names: its
-listing also requires each file that it may use, and it is still offered after one of those is withdrawn. A listing
-does not distinguish the two kinds, so a fix needs a new field in `TitleStatement`.
+**Fix.** A form is received only if one of its names has a live file for each required name, and no correction of such a file
+has ended under another. A form that computes media names is still offered after one of those is withdrawn, so its
+listing states how many of its required names are optional. Release 0.4.0 required only constant names, so the default is 0.
 
-**Test.** `AssignmentTest.titleIsNotReceivedAfterTheWithdrawalOfAFileThatItRequires` is expected to fail.
+**Cost.** 3 bytes in the entry of a form that computes media names. A phone on 0.4.0 still reports the form as received. Listings
+of 0.3.0 name no media, so those forms count without them.
+
+**Test.** `AssignmentTest.titleIsNotReceivedAfterTheWithdrawalOfAFileThatItRequires` and the three tests after it.

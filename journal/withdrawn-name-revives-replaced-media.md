@@ -1,4 +1,4 @@
-# Withdrawing one name of a form brings its replaced media back (open)
+# Withdrawing one name of a form brings its replaced media back (partly open)
 
 **Found by** a tester. A directory and its parent were published, a media file was corrected under one, and that name of
 the form was withdrawn. Collect got the replaced file, marked "(conflicting versions)". Once the correction was withdrawn
@@ -13,14 +13,16 @@ undone, since a tester found three worse results:
 - Withdrawing a duplicate and its edited media unlisted the remaining form.
 - Of two withdrawn names with different corrections, the first won, unmarked.
 
-The form list knows no order between the listings of two names, so it cannot tell a forgotten copy of the old media from one
-that was published again on purpose.
+The form list knew no order between the listings of two names, so publishing the old media again did not clear the mark, and a
+rollback under the remaining name added it. A publication now states the keys of the content's replaced listings that its signer
+knows, and the correction of a withdrawn name that precedes the served file gives no mark. A change of labels keeps the keys, so it
+clears nothing, and neither does a renewal while the corrected name's form is live.
+Listings of 0.4.0 have no such keys, so serving the correction would still give their forms the first result.
 
-**Cost.** The remaining name serves its own media, marked. Publishing them again does not clear the mark. Other content
-under the remaining name does, and so do the old media under the withdrawn name. If both names had the correction, a
-rollback under the remaining name serves the right media, but adds the mark.
+**Cost.** The remaining name serves its own media, marked, until that file is published again. 10 bytes for each replaced name
+of the content, at most 16, in an optional field.
 
-**Test.** `FormVersionsTest.formIsFlaggedIfOnlyItsWithdrawnNameHasTheCorrectedMedia` and
-`formKeepsItsOwnMediaAndIsFlaggedIfItsWithdrawnNamesHaveDifferentCorrections`.
-`formKeepsTheMediaThatWereCorrectedUnderItsWithdrawnName`, `republicationUnderTheRemainingNameClearsTheFlag` and
-`rollbackUnderTheRemainingNameOverridesTheCorrectionOfAWithdrawnName` are expected to fail.
+**Test.** `FormVersionsTest.formIsFlaggedIfOnlyItsWithdrawnNameHasTheCorrectedMedia`,
+`formKeepsItsOwnMediaAndIsFlaggedIfItsWithdrawnNamesHaveDifferentCorrections`, `republicationUnderTheRemainingNameClearsTheFlag`,
+`rollbackUnderTheRemainingNameOverridesTheCorrectionOfAWithdrawnName` and `earlierRenewalAndRelabellingLeaveTheFlagUnchanged`.
+`formKeepsTheMediaThatWereCorrectedUnderItsWithdrawnName` is expected to fail.

@@ -14,6 +14,8 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.file.FileFixture.TestFile;
 import org.vikela.core.file.model.Audience;
 import org.vikela.core.file.model.FetchObstacle;
@@ -22,9 +24,9 @@ import org.vikela.core.file.model.FileInfo;
 import org.vikela.core.file.model.FileState;
 import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.file.model.RequestState;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.RequestRejectedException.Reason;
 import org.vikela.core.platform.MemoryStore;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
 
@@ -148,7 +150,6 @@ class AssignmentTest {
   }
 
   @Test
-  @ExpectedToFail(message = "the form whose media file was withdrawn")
   void titleIsNotReceivedAfterTheWithdrawalOfAFileThatItRequires() {
     TestFile media = publishFile(publisher, "media", 1, null, null);
     TestFile form = publishForm();
@@ -159,6 +160,79 @@ class AssignmentTest {
     assertThat(publisher.read(services -> services.files().listAssignedItems()).stream())
         .as("the form whose media file was withdrawn")
         .noneMatch(item -> item.received());
+  }
+
+  @Test
+  void titleIsNotReceivedBetweenTheExpiryAndTheRepublicationOfAFileThatItRequires() {
+    TestFile media = fixture.createFile(100);
+    fixture.publishFile(publisher, media, new PublishOptions("media", Micros.HOUR, 100, null));
+    TestFile form = publishForm();
+    callFiles(publisher, files -> files.assignFile(form.id(), KISIAN));
+    assertThat(isReceived(publisher, form)).isTrue();
+
+    network.runFor(2 * Micros.HOUR);
+    assertThat(isReceived(publisher, form)).isFalse();
+
+    publishFile(publisher, "media", 1, null, null);
+    assertThat(isReceived(publisher, form)).isTrue();
+  }
+
+  @Test
+  void relabelledTitleIsReceivedAfterTheWithdrawalOfOnlyAnOptionalFile() {
+    TestFile media = publishFile(publisher, "media", 1, null, null);
+    TestFile map = publishFile(publisher, "map", 1, null, null);
+    TestFile form =
+        fixture.publishFile(
+            publisher,
+            fixture.createFile(100),
+            new PublishOptions(
+                "form",
+                PublishOptions.NO_EXPIRY,
+                100,
+                null,
+                false,
+                List.of("media", "map"),
+                null,
+                null,
+                KISIAN,
+                "",
+                1));
+    callFiles(publisher, files -> files.labelFile(form.id(), "form", "Malaria", null));
+
+    callFiles(publisher, files -> files.withdrawFile(map.id()));
+    network.runSessions(publisher, worker);
+    worker.boot();
+    assertThat(isReceived(worker, form)).isTrue();
+
+    callFiles(publisher, files -> files.withdrawFile(media.id()));
+    network.runSessions(publisher, worker);
+    assertThat(isReceived(worker, form)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void titleWithTwoNamesNeedsTheFilesOfOneUnlessTheirCorrectionWasWithdrawn(boolean corrected) {
+    TestFile media = publishFile(publisher, "media", 1, null, null);
+    TestFile form = publishForm();
+    fixture.publishFile(publisher, media, "copy-media");
+    fixture.publishFile(
+        publisher,
+        form,
+        new PublishOptions(
+            "copy",
+            PublishOptions.NO_EXPIRY,
+            100,
+            null,
+            false,
+            List.of("copy-media"),
+            null,
+            null,
+            KISIAN));
+    TestFile withdrawn = corrected ? publishFile(publisher, "media", 1, null, null) : media;
+
+    callFiles(publisher, files -> files.withdrawFile(withdrawn.id(), "media", ""));
+
+    assertThat(isReceived(publisher, form)).isEqualTo(!corrected);
   }
 
   @Test
@@ -309,6 +383,11 @@ class AssignmentTest {
 
   private static FileInfo.Listing getListing(TestDevice device, TestFile file) {
     return Objects.requireNonNull(getInfo(device, file).listing());
+  }
+
+  private static boolean isReceived(TestDevice device, TestFile file) {
+    return device.read(services -> services.files().listAssignedItems()).stream()
+        .anyMatch(item -> file.id().equals(item.fileId()) && item.received());
   }
 
   private TestFile publishForm() {

@@ -19,6 +19,7 @@ import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.testing.Reply;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
+import org.vikela.runtime.http.Json;
 
 /** Which version of a form is listed while several exist. */
 class FormVersionsTest {
@@ -110,7 +111,6 @@ class FormVersionsTest {
   }
 
   @Test
-  @ExpectedToFail(message = "list after the rollback")
   void rollbackUnderTheRemainingNameOverridesTheCorrectionOfAWithdrawnName() throws Exception {
     TestNode clinic = program.startNode("clinic");
     String formPath = publishFormWithTwoNames(clinic);
@@ -145,7 +145,6 @@ class FormVersionsTest {
   }
 
   @Test
-  @ExpectedToFail(message = "list after the republication")
   void republicationUnderTheRemainingNameClearsTheFlag() throws Exception {
     TestNode clinic = program.startNode("clinic");
     String formPath = publishFormWithTwoNames(clinic);
@@ -157,6 +156,25 @@ class FormVersionsTest {
     assertThat(listForms(clinic))
         .as("list after the republication")
         .contains("<name>Referral</name>");
+  }
+
+  @Test
+  void earlierRenewalAndRelabellingLeaveTheFlagUnchanged() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    String formPath = publishFormWithTwoNames(clinic);
+    clinic.publishFile("a-media/itemsets.csv", new byte[20]);
+    String mediaPath = clinic.publishFile("b-media/itemsets.csv", new byte[10]);
+    clinic.client().deleteResource(formPath + "?name=a.xml");
+
+    for (String expectedName : List.of("Referral (conflicting versions)", "Referral")) {
+      clinic
+          .client()
+          .patchJson(
+              mediaPath,
+              Json.createObject().put("name", "b-media/itemsets.csv").put("course", expectedName));
+      assertThat(listForms(clinic)).contains("<name>" + expectedName + "</name>");
+      clinic.publishFile("b-media/itemsets.csv", new byte[10]);
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.vikela.core.file.model.FileId;
@@ -70,9 +71,24 @@ final class FormListings {
         .anyMatch(
             other ->
                 listReplacedNames(other, form, files)
+                    .filter(name -> other.isLive() || !isCorrectionOverridden(other, form, name))
                     .anyMatch(
                         name ->
                             hasMedia(other, name, files) || form.definition().mayUseMedia(name)));
+  }
+
+  /**
+   * Returns whether {@code mediaName} of {@code form} was published after its replacement under
+   * {@code other}.
+   */
+  private static boolean isCorrectionOverridden(NamedFile other, Form form, String mediaName) {
+    String nameKey = FileNames.toKey(FormNames.getMediaPrefix(other.listing().name()) + mediaName);
+    return Objects.requireNonNull(form.mediaByName().get(mediaName))
+        .listing()
+        .overriddenNames()
+        .stream()
+        .map(FileNames::toKey)
+        .anyMatch(nameKey::equals);
   }
 
   private static boolean hasMedia(NamedFile form, String mediaName, List<NamedFile> files) {

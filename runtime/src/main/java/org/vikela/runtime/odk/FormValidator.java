@@ -41,8 +41,10 @@ public final class FormValidator {
    * @param content all of its bytes
    * @param requiredNames the catalog names of the media that it refers to
    * @param contentKey identifies a form's id and version; empty for another file
+   * @param optionalNameCount how many of the last {@code requiredNames} only match a computed name
    */
-  public record Result(InputStream content, List<String> requiredNames, String contentKey) {}
+  public record Result(
+      InputStream content, List<String> requiredNames, String contentKey, int optionalNameCount) {}
 
   private FormValidator() {}
 
@@ -70,7 +72,7 @@ public final class FormValidator {
       if (replaces != null && replacesForm(device, name, replaces)) {
         throw createRefusal(name, "it replaces a form, so its name must end in .xml");
       }
-      return new Result(body, List.of(), "");
+      return new Result(body, List.of(), "", 0);
     }
     byte[] document = Streams.readBytes(body, FormNames.MAX_FORM_BYTES + 1);
     InputStream content = new SequenceInputStream(new ByteArrayInputStream(document), body);
@@ -89,7 +91,7 @@ public final class FormValidator {
       if (replacesForm(device, name, replaces)) {
         throw createRefusal(name, "it replaces a form, but is not an XForm");
       }
-      return new Result(content, List.of(), "");
+      return new Result(content, List.of(), "", 0);
     }
     String defect = parsed.get().defect();
     if (defect != null) {
@@ -141,7 +143,11 @@ public final class FormValidator {
         .map(file -> file.info().id())
         .filter(predecessorId -> !predecessorId.equals(id))
         .forEach(predecessorId -> publishContentKey(device, predecessorId));
-    return new Result(content, requiredNames, contentKey);
+    return new Result(
+        content,
+        requiredNames,
+        contentKey,
+        requiredNames.size() - parsed.get().mediaNames().size());
   }
 
   /**

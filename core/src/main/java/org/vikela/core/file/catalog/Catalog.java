@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileState;
@@ -25,6 +26,9 @@ public final class Catalog {
    */
   private static final long END_REVISION_INCREMENT = 1_000;
 
+  /** Bounds the size of a statement. A listing that it omits stays unordered. */
+  private static final int MAX_EARLIER_LISTINGS = 16;
+
   private final Kernel kernel;
   private final int ownIndex;
   private final PublisherLogs logs;
@@ -38,6 +42,7 @@ public final class Catalog {
   private final AlertIndex alerts = new AlertIndex();
   private final VersionChains versions = new VersionChains(this::findTitle);
   private final NameRevisions nameRevisions = new NameRevisions();
+  private final Requirements requirements = new Requirements(titles, versions);
   private long changeCount;
   private Consumer<Title> listener = title -> {};
   private @Nullable TitleIndex index;
@@ -185,6 +190,11 @@ public final class Catalog {
     return required;
   }
 
+  /** Returns whether {@code title} is unusable because a file that it requires has ended. */
+  public boolean hasEndedRequirement(Title title) {
+    return requirements.hasEndedRequirement(title);
+  }
+
   /** Returns the withdrawal of an ended {@code title} or of its latest version, if there is one. */
   public @Nullable Listing findWithdrawal(Title title) {
     return title.isLive()
@@ -198,26 +208,41 @@ public final class Catalog {
 
   /** Returns the titles that this device's publisher listed last under {@code name}. */
   public List<Title> listLatestTitles(String name) {
-    List<Listing> listings = listOwnListings(name);
+    List<Listing> listings = listNamedListings(ownIndex, name);
     long latestRevision = listings.stream().mapToLong(nameRevisions::getRevision).max().orElse(0);
+    listings.removeIf(listing -> nameRevisions.getRevision(listing) != latestRevision);
+    // A second retraction shows that the signer's view of the name may have been outdated.
+    List<Listing> ordering = new ArrayList<>(listings);
+    ordering.removeIf(listing -> getTitle(listing).countRetractions(listing) != 1);
     return listings.stream()
-        .filter(listing -> nameRevisions.getRevision(listing) == latestRevision)
+        .filter(listing -> ordering.stream().noneMatch(later -> later.followsListing(listing)))
         .map(this::getTitle)
         .collect(Collectors.toList());
   }
 
   /** Lists a title in this device's log for {@code ttlMicros} from now. */
   public void publishTitle(
-      FileDescriptor descriptor, Labels labels, long ttlMicros, List<String> requiredNames) {
+      FileDescriptor descriptor,
+      Labels labels,
+      long ttlMicros,
+      List<String> requiredNames,
+      int optionalNameCount) {
     List<Long> hashes = requiredNames.stream().map(Listing::hashName).collect(Collectors.toList());
-    appendListing(descriptor, labels, ttlMicros, hashes);
+    Title known = findTitle(descriptor.id());
+    List<Long> earlierKeys = known == null ? List.of() : listOverriddenKeys(known, labels.name());
+    appendListing(descriptor, labels, ttlMicros, hashes, optionalNameCount, earlierKeys);
   }
 
   /** Repeats this device's {@code listing} as a live one, with {@code labels} of the same name. */
   public void relabelListing(Listing listing, Labels labels) {
     TitleStatement previous = listing.statement();
     appendListing(
-        previous.descriptor(), labels, getRemainingMicros(listing), previous.requiredNameHashes());
+        previous.descriptor(),
+        labels,
+        getRemainingMicros(listing),
+        previous.requiredNameHashes(),
+        previous.optionalNameCount(),
+        listing.isLive() ? previous.earlierListingKeys() : List.of());
   }
 
   /** Withdraws any publisher's {@code listing}. */
@@ -250,7 +275,12 @@ public final class Catalog {
   }
 
   private void appendListing(
-      FileDescriptor descriptor, Labels labels, long ttlMicros, List<Long> nameHashes) {
+      FileDescriptor descriptor,
+      Labels labels,
+      long ttlMicros,
+      List<Long> nameHashes,
+      int optionalNameCount,
+      List<Long> earlierListingKeys) {
     Title title = findTitle(descriptor.id());
     Listing previous = title == null ? null : title.findListing(ownIndex, labels.name());
     logs.appendStatement(
@@ -268,7 +298,9 @@ public final class Catalog {
             "",
             List.of(),
             title == null ? List.of() : title.listWithdrawalKeys(),
-            getNextNameRevision(descriptor.id(), labels.name())));
+            getNextNameRevision(descriptor.id(), labels.name()),
+            optionalNameCount,
+            earlierListingKeys));
   }
 
   private void retractListing(
@@ -301,32 +333,43 @@ public final class Catalog {
             // A live listing of release 0.4.0 has no revision that orders it after the ended ones.
             own && listing.isLive() && replacedBy == null
                 ? getNextNameRevision(descriptor.id(), listing.name())
-                : 0));
+                : 0,
+            own || replacedBy == null ? 0 : previous.optionalNameCount(),
+            !own && listing.isLive() ? listEarlierVersionKeys(listing) : List.of()));
   }
 
   private void addRequiredTitles(Listing dependent, List<Title> required) {
-    List<Long> nameHashes = dependent.statement().requiredNameHashes();
-    if (nameHashes.isEmpty()) {
-      return;
-    }
-    List<Listing> named =
-        titles.stream()
-            .flatMap(title -> title.getListings().stream())
+    requirements.listLiveFiles(dependent).forEach(listing -> required.add(getTitle(listing)));
+  }
+
+  private static List<Long> listCatalogKeys(Stream<Listing> listings) {
+    return listings
+        .limit(MAX_EARLIER_LISTINGS)
+        .map(Listing::getCatalogKey)
+        .collect(Collectors.toList());
+  }
+
+  /** The renewal of a live name overrides no replacement that a live listing still requires. */
+  private List<Long> listOverriddenKeys(Title title, String name) {
+    Listing own = title.findListing(ownIndex, name);
+    return listCatalogKeys(
+        title.getListings().stream()
+            .filter(other -> other.replacedBy() != null && !other.hasName(name))
             .filter(
-                listing ->
-                    listing.getPublisherIndex() == dependent.getPublisherIndex()
-                        && nameHashes.contains(listing.nameHash()))
-            .collect(Collectors.toList());
-    Set<Long> liveNameHashes =
-        named.stream().filter(Listing::isLive).map(Listing::nameHash).collect(Collectors.toSet());
-    for (Listing listing : named) {
-      // A name that this publisher no longer lists stands for the file that replaced it.
-      Listing latest =
-          liveNameHashes.contains(listing.nameHash()) ? listing : versions.findLatest(listing);
-      if (latest != null && latest.isLive()) {
-        required.add(getTitle(latest));
-      }
-    }
+                other ->
+                    own == null
+                        || !own.isLive()
+                        || own.followsListing(other)
+                        || !requirements.isNameRequired(other)));
+  }
+
+  /** Returns the keys that order another publisher's {@code live} listing, if no revision does. */
+  private List<Long> listEarlierVersionKeys(Listing live) {
+    return nameRevisions.getRevision(live) > 0
+        ? List.of()
+        : listCatalogKeys(
+            listNamedListings(live.getPublisherIndex(), live.name()).stream()
+                .filter(listing -> !listing.isLive() && listing.replacedBy() == null));
   }
 
   private long getWithdrawalCount(FileDescriptor descriptor) {
@@ -346,19 +389,20 @@ public final class Catalog {
   }
 
   private long getNextNameRevision(FileId id, String name) {
-    return listOwnListings(name).stream()
+    return listNamedListings(ownIndex, name).stream()
         .filter(listing -> !listing.statement().descriptor().id().equals(id))
         .mapToLong(listing -> Math.min(Integer.MAX_VALUE, nameRevisions.getRevision(listing) + 1))
         .max()
         .orElse(0);
   }
 
-  private List<Listing> listOwnListings(String name) {
+  private List<Listing> listNamedListings(int publisherIndex, String name) {
     long nameHash = Listing.hashName(name);
     return titles.stream()
         .flatMap(title -> title.getListings().stream())
         .filter(
-            listing -> listing.getPublisherIndex() == ownIndex && listing.nameHash() == nameHash)
+            listing ->
+                listing.getPublisherIndex() == publisherIndex && listing.nameHash() == nameHash)
         .collect(Collectors.toList());
   }
 

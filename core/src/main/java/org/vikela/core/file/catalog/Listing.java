@@ -94,6 +94,17 @@ public record Listing(
             : revision());
   }
 
+  /** Returns a value that identifies the statement among those about all titles. */
+  long getCatalogKey() {
+    return statement.descriptor().id().word0() + getStatementKey();
+  }
+
+  /** Returns whether the signer stated that {@code ended} precedes this listing. */
+  public boolean followsListing(Listing ended) {
+    List<Long> keys = statement.earlierListingKeys();
+    return !keys.isEmpty() && keys.contains(ended.getCatalogKey());
+  }
+
   /**
    * Gives a retraction of release 0.4.0, which states no count, the highest count among the earlier
    * {@code retractions} of its listing.

@@ -180,6 +180,11 @@ public final class Title {
         .orElse(null);
   }
 
+  /** Returns how many statements have ended the publisher's name of {@code listing}. */
+  long countRetractions(Listing listing) {
+    return retractions.stream().filter(other -> other.coversListing(listing)).count();
+  }
+
   int getRetractionCount() {
     return retractions.size();
   }

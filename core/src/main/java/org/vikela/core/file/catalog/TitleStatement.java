@@ -37,6 +37,11 @@ import org.vikela.core.wire.MalformedDataException;
  *     concurrent ones have equal counts
  * @param nameRevision exceeds that of every other title that the signer knows to have listed under
  *     this name; 0 if there is none, or if the statement does not tell
+ * @param optionalNameCount how many of the last {@code requiredNameHashes} are needed only while
+ *     they are published
+ * @param earlierListingKeys the {@link Listing#getCatalogKey} of ended listings that the signer
+ *     knows to precede this one. A publication states the title's replaced listings. The end of
+ *     another publisher's listing with no name revision states the name's ended listings.
  */
 record TitleStatement(
     FileDescriptor descriptor,
@@ -52,7 +57,9 @@ record TitleStatement(
     String successorName,
     List<Long> remainingListingKeys,
     List<Long> knownWithdrawalKeys,
-    long nameRevision)
+    long nameRevision,
+    int optionalNameCount,
+    List<Long> earlierListingKeys)
     implements Statement {
   static final long VERSION_1_REVISION = 0;
 
@@ -71,6 +78,8 @@ record TitleStatement(
   private static final int REMAINING_LISTING_TAG = 15;
   private static final int KNOWN_WITHDRAWAL_TAG = 18;
   private static final int NAME_REVISION_TAG = 19;
+  private static final int OPTIONAL_NAME_COUNT_TAG = 20;
+  private static final int EARLIER_LISTING_TAG = 21;
 
   TitleStatement {
     int nameLength = labels.name().length();
@@ -101,7 +110,9 @@ record TitleStatement(
         fields.getString(SUCCESSOR_NAME_TAG, ""),
         List.copyOf(fields.listLongs(REMAINING_LISTING_TAG)),
         List.copyOf(fields.listLongs(KNOWN_WITHDRAWAL_TAG)),
-        readCount(fields, NAME_REVISION_TAG));
+        readCount(fields, NAME_REVISION_TAG),
+        (int) readCount(fields, OPTIONAL_NAME_COUNT_TAG),
+        List.copyOf(fields.listLongs(EARLIER_LISTING_TAG)));
   }
 
   static TitleStatement readVersion1(ByteReader reader) {
@@ -124,7 +135,9 @@ record TitleStatement(
         "",
         List.of(),
         List.of(),
-        0);
+        0,
+        0,
+        List.of());
   }
 
   /** Returns whether this statement provably withdraws all names. Release 0.4.0's do not tell. */
@@ -159,7 +172,11 @@ record TitleStatement(
     writeNonEmpty(fields, SUCCESSOR_NAME_TAG, successorName);
     remainingListingKeys.forEach(key -> fields.writeLong(REMAINING_LISTING_TAG, key));
     knownWithdrawalKeys.forEach(key -> fields.writeLong(KNOWN_WITHDRAWAL_TAG, key));
-    return fields.writeNonZero(NAME_REVISION_TAG, nameRevision);
+    fields
+        .writeNonZero(NAME_REVISION_TAG, nameRevision)
+        .writeNonZero(OPTIONAL_NAME_COUNT_TAG, optionalNameCount);
+    earlierListingKeys.forEach(key -> fields.writeLong(EARLIER_LISTING_TAG, key));
+    return fields;
   }
 
   private static long readCount(FieldReader fields, int tag) {

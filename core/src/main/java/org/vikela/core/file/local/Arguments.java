@@ -39,6 +39,15 @@ final class Arguments {
               + " others, got "
               + options.requiredNames().size());
     }
+    if (options.optionalNameCount() < 0
+        || options.optionalNameCount() > options.requiredNames().size()) {
+      throw new RequestRejectedException(
+          Reason.INVALID,
+          "optionalNameCount must be from 0 to "
+              + options.requiredNames().size()
+              + ", got "
+              + options.optionalNameCount());
+    }
     if (options.ttlMicros() != PublishOptions.NO_EXPIRY) {
       validateTtl(options.ttlMicros());
     }

@@ -66,6 +66,7 @@ final class AssignedTitles {
                         title.getMainListing().name(),
                         audiences.toAudience(villages),
                         copies.isWhole(title)
+                            && !catalog.hasEndedRequirement(title)
                             && catalog.listRequiredTitles(title).stream().allMatch(copies::isWhole),
                         false));
               }

@@ -184,7 +184,8 @@ public final class CatalogEditor {
         labels.applyChanges(
             options.name(), options.course(), options.language(), options.contentKey()),
         ttlMicros,
-        options.requiredNames());
+        options.requiredNames(),
+        options.optionalNameCount());
 
     return getTitle(descriptor.id());
   }

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.catalog.Catalog;
 import org.vikela.core.file.catalog.Listing;
@@ -177,7 +178,8 @@ public final class LibraryView {
             assignedTitles.getAudience(title),
             assignedTitles.isAssignedToSelf(title),
             describeWithdrawal(title, listing),
-            listing.labels().contentKey()),
+            listing.labels().contentKey(),
+            listOverriddenNames(title, listing)),
         copy == null ? 0 : copy.getHeldBytes(),
         copy != null && copy.isInCustody(),
         copy != null && copy.hasFlag(Copy.Flag.KEPT),
@@ -186,6 +188,21 @@ public final class LibraryView {
                 && !catalog.getLogs().isSignedSinceLoad(listing.signer())),
         requests.getState(title.getId()),
         space.findObstacle(title));
+  }
+
+  private static List<String> listOverriddenNames(Title title, Listing listing) {
+    List<Listing> replaced = new ArrayList<>(title.getListings());
+    replaced.removeIf(other -> other.replacedBy() == null);
+    return replaced.stream()
+        .filter(listing::followsListing)
+        .map(Listing::name)
+        // Several publishers can have one name.
+        .filter(
+            name ->
+                replaced.stream()
+                    .filter(other -> other.hasName(name))
+                    .allMatch(listing::followsListing))
+        .collect(Collectors.toList());
   }
 
   private FileInfo.@Nullable Withdrawal describeWithdrawal(Title title, Listing listing) {

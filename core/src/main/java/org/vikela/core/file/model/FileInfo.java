@@ -38,6 +38,8 @@ public record FileInfo(
    * @param assigned whether {@code assignedTo} includes this device
    * @param withdrawal null unless this name, or its latest version, was withdrawn
    * @param contentKey as in {@link PublishOptions}; empty if there is none
+   * @param overriddenNames the names under which this content had been replaced when it was
+   *     published under this one
    */
   public record Listing(
       String name,
@@ -51,7 +53,8 @@ public record FileInfo(
       Audience assignedTo,
       boolean assigned,
       @Nullable Withdrawal withdrawal,
-      String contentKey) {}
+      String contentKey,
+      List<String> overriddenNames) {}
 
   /**
    * The id of the device that withdrew a title, and its {@code reason}, which may be empty.

@@ -20,6 +20,8 @@ import org.vikela.core.kernel.Micros;
  * @param assignedTo null keeps the audience of the previous version
  * @param contentKey the app's own identifier of the content, such as a form's id and version, or
  *     empty. The catalog keeps it after the content is deleted.
+ * @param optionalNameCount how many of the last {@code requiredNames} are needed only while they
+ *     are published
  */
 public record PublishOptions(
     String name,
@@ -31,7 +33,8 @@ public record PublishOptions(
     @Nullable String course,
     @Nullable String language,
     @Nullable Audience assignedTo,
-    String contentKey) {
+    String contentKey,
+    int optionalNameCount) {
   public static final int MAX_LABEL_LENGTH = 100;
   public static final int MAX_REQUIRED_NAMES = 1_000;
   public static final long NO_EXPIRY = Long.MAX_VALUE;
@@ -77,6 +80,31 @@ public record PublishOptions(
         language,
         assignedTo,
         "");
+  }
+
+  public PublishOptions(
+      String name,
+      long ttlMicros,
+      long sizeBytes,
+      @Nullable FileId replaces,
+      boolean reinstate,
+      List<String> requiredNames,
+      @Nullable String course,
+      @Nullable String language,
+      @Nullable Audience assignedTo,
+      String contentKey) {
+    this(
+        name,
+        ttlMicros,
+        sizeBytes,
+        replaces,
+        reinstate,
+        requiredNames,
+        course,
+        language,
+        assignedTo,
+        contentKey,
+        0);
   }
 
   /**

@@ -33,6 +33,7 @@ class PublisherLogsTest {
   private static final int PUBLISHER = 0;
   private static final int WORKER = 1;
   private static final int OTHER_PUBLISHER = 2;
+  private static final Labels CHART_LABELS = new Labels("chart", "", "", "");
 
   private final TestProgram program =
       new TestProgram(
@@ -62,7 +63,8 @@ class PublisherLogsTest {
           new FileDescriptor(id, 100, new byte[ChunkHash.BYTES]),
           new Labels("form", "", "", ""),
           PublishOptions.NO_EXPIRY,
-          List.of());
+          List.of(),
+          0);
     }
     return exportPage(catalog, firstSequence);
   }
@@ -128,7 +130,8 @@ class PublisherLogsTest {
           new FileDescriptor(new FileId(version, 0, 0, 0), 100, new byte[ChunkHash.BYTES]),
           new Labels("form", "", "", "key" + version),
           PublishOptions.NO_EXPIRY,
-          List.of());
+          List.of(),
+          0);
     }
     Listing second = catalog.getTitle(1).getMainListing();
     catalog.replaceListing(
@@ -148,7 +151,9 @@ class PublisherLogsTest {
             "",
             List.of(),
             List.of(),
-            0);
+            0,
+            0,
+            List.of());
 
     importPage(catalog, signStatement(withdrawal.encode(), 0));
 
@@ -175,9 +180,9 @@ class PublisherLogsTest {
     FileId successorId = new FileId(2, 0, 0, 0);
     Labels labels = new Labels("form", "", "", "");
     Catalog origin = createCatalog(PUBLISHER);
-    origin.publishTitle(descriptor, labels, PublishOptions.NO_EXPIRY, List.of());
+    origin.publishTitle(descriptor, labels, PublishOptions.NO_EXPIRY, List.of(), 0);
     origin.replaceListing(origin.getTitle(0).getMainListing(), successorId, "form");
-    origin.publishTitle(descriptor, labels, PublishOptions.NO_EXPIRY, List.of());
+    origin.publishTitle(descriptor, labels, PublishOptions.NO_EXPIRY, List.of(), 0);
     Listing rollback = origin.getTitle(0).getMainListing();
     Statement replacement =
         new TitleStatement(
@@ -194,7 +199,9 @@ class PublisherLogsTest {
             "",
             List.of(),
             List.of(),
-            0);
+            0,
+            0,
+            List.of());
     byte[] replacementPage = signStatement(replacement.encode());
     byte[] rollbackPage = exportPage(origin, 0);
     Catalog relay = createCatalog(WORKER);
@@ -204,51 +211,122 @@ class PublisherLogsTest {
     assertThat(relay.getTitle(0).getMainListing().state()).isEqualTo(FileState.REPLACED);
 
     importPage(origin, replacementPage);
-    origin.publishTitle(descriptor, labels, PublishOptions.NO_EXPIRY, List.of());
+    origin.publishTitle(descriptor, labels, PublishOptions.NO_EXPIRY, List.of(), 0);
     importPage(relay, exportPage(origin, rollback.log()));
     assertThat(relay.getTitle(0).isLive()).isTrue();
   }
 
   @Test
-  @ExpectedToFail(message = "latest titles of the name")
   void titleWithoutANameRevisionIsTheLatestAfterAnotherPublishersWithdrawal() {
-    Catalog origin = createCatalog(PUBLISHER);
-    Labels labels = new Labels("chart", "", "", "");
-    for (int version = 1; version <= 2; version++) {
-      // As in release 0.4.0, neither listing states a name revision.
-      origin
-          .getLogs()
-          .appendStatement(
-              new TitleStatement(
-                  new FileDescriptor(new FileId(version, 0, 0, 0), 100, new byte[ChunkHash.BYTES]),
-                  labels,
-                  1,
-                  version == 1 ? 0 : PublishOptions.NO_EXPIRY,
-                  null,
-                  List.of(),
-                  "",
-                  null,
-                  0,
-                  0,
-                  "",
-                  List.of(),
-                  List.of(),
-                  0));
-    }
-    Catalog office = createCatalog(OTHER_PUBLISHER);
-    importPage(office, exportPage(origin, 0));
+    Catalog origin = createCatalogWithoutNameRevisions();
+    Catalog office = createOfficeWithWithdrawal(origin);
 
-    office.withdrawListing(office.getTitle(1).getMainListing(), "");
-    office
-        .getLogs()
-        .getHeads()
-        .keySet()
-        .forEach(log -> importPage(origin, exportPage(office, log)));
+    importOfficeLog(origin, office);
 
     assertThat(origin.getTitle(1).isLive()).isFalse();
     assertThat(origin.listLatestTitles("chart"))
         .as("latest titles of the name")
         .containsExactly(origin.getTitle(1));
+  }
+
+  @Test
+  @ExpectedToFail(message = "latest titles after the expiry")
+  void titleWithoutANameRevisionIsTheLatestAfterItsExpiry() {
+    Kernel kernel = createKernel();
+    Catalog origin = new Catalog(kernel, new Membership(program.getIdentity(PUBLISHER), kernel));
+    appendWithoutNameRevision(origin, 1, 1, 0);
+    appendWithoutNameRevision(origin, 2, 1, 1);
+
+    origin.getTitle(1).expireListings(kernel.getClock().getAgeMicros() + 1);
+
+    assertThat(origin.getTitle(1).getMainListing().state()).isEqualTo(FileState.EXPIRED);
+    assertThat(origin.listLatestTitles("chart"))
+        .as("latest titles after the expiry")
+        .containsExactly(origin.getTitle(1));
+  }
+
+  @Test
+  void outdatedWithdrawalDoesNotOutrankALaterNameRevision() {
+    Catalog origin = createCatalogWithoutNameRevisions();
+    Catalog office = createOfficeWithWithdrawal(origin);
+    origin.publishTitle(createDescriptor(3), CHART_LABELS, PublishOptions.NO_EXPIRY, List.of(), 0);
+
+    importOfficeLog(origin, office);
+
+    assertThat(origin.listLatestTitles("chart")).containsExactly(origin.getTitle(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void withdrawalDoesNotOrderAListingThatItsSignerLacked(int version) {
+    Catalog origin = createCatalogWithoutNameRevisions();
+    Catalog office = createOfficeWithWithdrawal(origin);
+    appendWithoutNameRevision(origin, version, 2_000, 0);
+
+    importOfficeLog(origin, office);
+
+    assertThat(origin.listLatestTitles("chart")).contains(origin.findTitle(version));
+  }
+
+  @Test
+  void withdrawalOrdersNothingIfThePublisherHadEndedTheListing() {
+    Catalog origin = createCatalogWithoutNameRevisions();
+    Catalog office = createOfficeWithWithdrawal(origin);
+    appendWithoutNameRevision(origin, 2, 1_002, 0);
+
+    importOfficeLog(origin, office);
+
+    assertThat(origin.listLatestTitles("chart")).hasSize(2);
+  }
+
+  /** Returns a catalog in which version 1 is withdrawn and version 2 is live. */
+  private Catalog createCatalogWithoutNameRevisions() {
+    Catalog origin = createCatalog(PUBLISHER);
+    appendWithoutNameRevision(origin, 1, 1, 0);
+    appendWithoutNameRevision(origin, 2, 1, PublishOptions.NO_EXPIRY);
+    return origin;
+  }
+
+  private Catalog createOfficeWithWithdrawal(Catalog origin) {
+    Catalog office = createCatalog(OTHER_PUBLISHER);
+    importPage(office, exportPage(origin, 0));
+    office.withdrawListing(office.getTitle(1).getMainListing(), "");
+    return office;
+  }
+
+  private void importOfficeLog(Catalog origin, Catalog office) {
+    office.getLogs().getHeads().keySet().stream()
+        .filter(office::isOwnLog)
+        .forEach(log -> importPage(origin, exportPage(office, log)));
+  }
+
+  /** Appends a statement as release 0.4.0 signs it. */
+  private static void appendWithoutNameRevision(
+      Catalog catalog, int version, long revision, long ttlMicros) {
+    catalog
+        .getLogs()
+        .appendStatement(
+            new TitleStatement(
+                createDescriptor(version),
+                CHART_LABELS,
+                revision,
+                ttlMicros,
+                null,
+                List.of(),
+                "",
+                null,
+                0,
+                0,
+                "",
+                List.of(),
+                List.of(),
+                0,
+                0,
+                List.of()));
+  }
+
+  private static FileDescriptor createDescriptor(int version) {
+    return new FileDescriptor(new FileId(version, 0, 0, 0), 100, new byte[ChunkHash.BYTES]);
   }
 
   @Test

@@ -2,7 +2,6 @@ package org.vikela.runtime.api.library;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +43,7 @@ final class FileHandlers {
     FormValidator.Result upload =
         FormValidator.validateUpload(
             device, name, replaces, request.exchange().openBufferedBody(heapBytes));
-    PublishOptions options =
-        parseOptions(request, replaces, upload.requiredNames(), upload.contentKey());
+    PublishOptions options = parseOptions(request, replaces, upload);
     long uploadId = device.call(services -> services.files().beginPublish(options));
     try {
       while (true) {
@@ -144,7 +142,7 @@ final class FileHandlers {
   }
 
   private static PublishOptions parseOptions(
-      Request request, @Nullable FileId replaces, List<String> requiredNames, String contentKey) {
+      Request request, @Nullable FileId replaces, FormValidator.Result upload) {
     Fields query = request.parseQuery();
     // In a scaled run the body holds the stored bytes, so its length is not the nominal size.
     boolean scaled =
@@ -157,11 +155,12 @@ final class FileHandlers {
         request.findContentLength().filter(length -> !scaled).orElse(PublishOptions.UNKNOWN_SIZE),
         replaces,
         query.getFlag("reinstate"),
-        requiredNames,
+        upload.requiredNames(),
         query.findClearableText("course").orElse(null),
         query.findClearableText("language").orElse(null),
         AudienceJson.findAudience(query).orElse(null),
-        contentKey);
+        upload.contentKey(),
+        upload.optionalNameCount());
   }
 
   private static FileInfo waitForFile(Request request) {

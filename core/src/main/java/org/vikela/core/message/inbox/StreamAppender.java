@@ -149,6 +149,7 @@ final class StreamAppender {
     if (held != null) {
       heldBack.removeNote(held);
     }
+    log.getCancelledNotes().resolveRestatedRanges(header);
     appendPredecessors(header, copy.getLastShownPredecessor());
     copy.gaps().forEach(log::mergeEntry);
     log.appendReplica(

@@ -8,5 +8,5 @@
   count the referral twice. The photo cannot move to the original, because its fragments are signed for the repeat's id,
   and no colleague would accept them.
 - **Cost:** To erase both notes, the original goes first. A retracted repeat, and one whose original is damaged, are not checked:
-  the app cannot delete a damaged entry. A member that runs 0.4.0 still deletes such a repeat for all.
+  the app cannot delete a damaged entry. A member that runs 0.4.0 still [deletes such a repeat for all](old-member-deletes-repeat-with-photo.md).
 - **Test:** `FacilityRepeatTest.deletionOfARepeatKeepsThePhotoThatItsOriginalLacks` and the four tests after it.

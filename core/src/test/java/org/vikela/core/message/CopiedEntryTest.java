@@ -10,9 +10,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.message.inbox.TestTombstones;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.platform.Table;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestHandovers;
@@ -90,6 +92,23 @@ class CopiedEntryTest extends FacilityFixture {
 
     assertThat(TestApp.getMessage(nightNurse, messageId).retractionId())
         .isEqualTo(revoked ? null : retractionId);
+  }
+
+  @Test
+  @ExpectedToFail(message = "the deleted retraction")
+  void retractionThatRelease040DeletedAppliesOnAColleague() {
+    long messageId = sendNote("wrong");
+    network.runSessions(worker, dayNurse, nightNurse);
+    long retractionId = TestApp.retractNote(worker, messageId, "");
+    network.runSessions(worker, dayNurse);
+    dayInbox.deleteEntry(2);
+    TestTombstones.removeRetractedId(dayNurse, 2);
+
+    network.runSessions(dayNurse, nightNurse, worker);
+
+    assertThat(TestApp.getMessage(nightNurse, messageId).retractionId())
+        .as("the deleted retraction")
+        .isEqualTo(retractionId);
   }
 
   @Test

@@ -16,7 +16,11 @@ import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.CommitCounter;
+import org.vikela.core.platform.Table;
+import org.vikela.core.testing.ExpectedToFail;
+import org.vikela.core.testing.FaultyStore;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
@@ -117,6 +121,36 @@ class FacilityRepeatTest extends FacilityFixture {
     assertThat(getMessage(nightNurse, secondId).repeatedMessageId()).isNull();
 
     assertDeletionIsRejected(nightNurse, TestApp.readInbox(nightNurse).size() - 1);
+  }
+
+  @Test
+  @ExpectedToFail(message = "the facility's only photo")
+  void uncheckedDeletionOfARepeatKeepsTheColleaguesPhoto() {
+    shareUncheckedDeletionOfARepeat();
+
+    assertThat(listAttachmentStates(nightNurse))
+        .as("the facility's only photo")
+        .contains(AttachmentState.COMPLETE);
+  }
+
+  @Test
+  void uncheckedDeletionOfARepeatErasesItOnEveryMember() {
+    shareUncheckedDeletionOfARepeat();
+
+    assertThat(readEntries(nightNurse)).endsWith("DELETED 2-2");
+  }
+
+  /** A member without her request rows checks no deletion, like one on release 0.4.0. */
+  private void shareUncheckedDeletionOfARepeat() {
+    sendReferral(deliverReferralWithoutItsPhoto());
+    network.runSessions(worker, dayNurse, nightNurse);
+    assertThat(listAttachmentStates(nightNurse)).containsOnlyOnce(AttachmentState.COMPLETE);
+    FaultyStore store = dayNurse.getStore();
+    Table table = MessageTables.SHOWN_REQUEST;
+    store.takeSnapshot().scan(table, (key, row) -> store.loseRow(table, key));
+    dayNurse.boot();
+    new TestInbox(dayNurse).deleteEntry(2);
+    network.runSessions(dayNurse, nightNurse);
   }
 
   @Test

@@ -87,6 +87,8 @@ class InboxReaderTest {
       await().untilAsserted(() -> assertThat(acceptedTexts).containsExactly("one", "two", "three"));
     } finally {
       executor.shutdownNow();
+      // The follower may still be saving its cursor in the directory that the fixture deletes.
+      await().until(executor::isTerminated);
     }
   }
 

@@ -3,9 +3,11 @@ package org.vikela.cli.device;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.Member;
 import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.node.program.Invitation;
 import org.vikela.node.program.Invitations;
@@ -61,7 +63,8 @@ final class EnrolmentOptions {
 
   /**
    * Returns the devices. One that {@code authority} has enrolled keeps the name and village not
-   * given. One that is only invited also keeps its facilities and right to publish.
+   * given. A pending invitation takes precedence, and also gives its facilities and a new id's
+   * right to publish.
    */
   Register readRegister(ProgramAuthority authority, RegisterReader.Mode mode) throws IOException {
     if (!name.isEmpty() && deviceIds.size() != 1) {
@@ -69,9 +72,7 @@ final class EnrolmentOptions {
     }
     List<Invitation> invitations = new Invitations(directory, Clock.systemUTC()).readInvitations();
     List<Invitation> pending =
-        invitations.stream()
-            .filter(invitation -> authority.findMember(invitation.enrolment().deviceId()) == null)
-            .toList();
+        invitations.stream().filter(invitation -> isPending(invitation, authority, mode)).toList();
     RegisterReader reader = new RegisterReader(authority, pending, mode);
     RegisterReader.Defaults defaults =
         new RegisterReader.Defaults(
@@ -90,5 +91,18 @@ final class EnrolmentOptions {
       }
     }
     return register.inheritInvitations(pending);
+  }
+
+  /** Excludes the expired replacement of a working handset, which {@code sync} does not update. */
+  private static boolean isPending(
+      Invitation invitation, ProgramAuthority authority, RegisterReader.Mode mode) {
+    Member member = authority.findMember(invitation.enrolment().deviceId());
+    if (member == null) {
+      return true;
+    }
+    Invitation.State state = invitation.getState(member, Instant.now());
+    return mode == RegisterReader.Mode.REPLACE
+        && (state == Invitation.State.OPEN
+            || (state == Invitation.State.EXPIRED && member.revoked()));
   }
 }

@@ -397,7 +397,7 @@ final class RegisterReader {
   private Optional<Enrolment> findPrevious(String deviceId) {
     Member member = authority.findMember(deviceId);
     Enrolment invited = invitedById.get(deviceId);
-    if (member == null || (member.revoked() && invited != null)) {
+    if (member == null || (invited != null && (member.revoked() || mode == Mode.REPLACE))) {
       return Optional.ofNullable(invited);
     }
     // A revoked entry can have its village's former name.

@@ -303,6 +303,28 @@ class SyncCommandTest extends RegisterFixture {
     assertThat(output).containsPattern(id + " .* open");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void renewalOfAReplacementKeepsOmittedDetails(boolean revoked) throws IOException {
+    if (revoked) {
+      assertThat(runProgram("revoke", "amina")).isZero();
+    }
+    String register = "device_id,name,village,facility,publisher\namina,Amina,Maseno,ward,no\n";
+    assertThat(runWithRegister("invite", register, "--replace")).isZero();
+    Invitation expected = readInvitations().get(0);
+
+    assertThat(runProgram("invite", "amina", "--replace", "--days", "30")).isZero();
+
+    Invitation renewed = readInvitations().get(0);
+    assertThat(renewed.facilities()).isNotEmpty().isEqualTo(expected.facilities());
+    assertThat(renewed.enrolment()).isEqualTo(expected.enrolment());
+    assertThat(renewed.symbols()).isEqualTo(expected.symbols());
+    assertThat(runProgram("invite", "amina", "--replace", "--publisher", "amina")).isZero();
+    assertThat(runProgram("enroll", "amina", "--replace")).isZero();
+    assertThat(readRoster().findMember("amina").enrolment()).isEqualTo(expected.enrolment());
+    assertThat(readRoster().findMember("ward").facility().memberIndexes()).hasSize(3);
+  }
+
   @Test
   void absentColumnsLeaveAReplacementsInvitationUnchanged() throws IOException {
     assertThat(runProgram("invite", "joy", "--replace", "--name", "Joy Auma", "--publisher", "joy"))

@@ -49,7 +49,9 @@ public record Register(
         continue;
       }
       List<String> columns = statedColumnsById.get(id);
-      if (invitation.enrolment().publisher()
+      // A replacement's right to publish must be given each time.
+      if (invitation.generation() == 0
+          && invitation.enrolment().publisher()
           && (columns == null || !columns.contains("publisher"))) {
         enrolmentsById.put(id, new Enrolment(id, listed.name(), listed.village(), true));
       }

@@ -9,8 +9,12 @@ their keys. The other branch refuses such a handset, tells it, reports notes to 
 notes as `replaced`.
 
 **Still open.** That branch does not admit the new handset, and lists the address as revoked until it signs its own
-replacement. Admitting it was rejected: both replacements would have one incarnation and one sequence of note numbers,
-so a note of the second could be dropped as a duplicate of the first's.
+replacement.
+
+**Failed attempt.** `findMember`, `findHandset` and `getKeys` returned the other branch's replacement, and `replacementSpreads` passed.
+But both branches' replacements have one incarnation. Once the admitted handset had got a note, an urgent note
+[did not reach](repeated-replacement-strands-notes.md) this branch's own replacement. That is worse than a refusal that the sender sees.
+`repeatedReplacementOnTheOtherBranchGetsItsNotes` failed with the attempt.
 
 **Cost.** The hello's digest also appears in a programme that has only replaced handsets.
 

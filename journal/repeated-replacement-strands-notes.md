@@ -6,6 +6,10 @@
 
 **Open** once [the roster has forked](restored-roster-reattributes-referrals.md).
 
+**Failed attempt.** A handset fenced itself on learning of another branch's replacement with its own generation. It learns that only at
+a contact, when the note is already addressed to the shared incarnation. The note ended `undeliverable`, directly and through a carrier.
+A unique generation would avoid this, but a restored programme does not know which ones it has lost.
+
 **Fix on the same machine.** The programme [refuses to change an outdated roster](restored-roster-reattributes-referrals.md).
 The tester's case stops at that refusal.
 

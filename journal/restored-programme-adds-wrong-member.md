@@ -4,7 +4,7 @@
 
 **Cause.** Both branches gave out one index, and a facility names its members by index.
 
-**Open** once [the roster has forked](restored-roster-reattributes-referrals.md).
+**Open** once the roster has forked. [The attempt](restored-roster-reattributes-referrals.md) to ignore a second id at one index failed.
 
 **Fix on the same machine.** The programme [refuses to change an outdated roster](restored-roster-reattributes-referrals.md).
 The tester's case stops at that refusal.

@@ -87,11 +87,26 @@ final class Revocations {
           && revocation.replacement()
           && revocation.generation() > handset.generation()
           && (first == null || revocation.generation() < first.getMember().generation())
-          && entry.getMember().enrolment().deviceId().equals(handset.enrolment().deviceId())) {
+          && entry.getMember().enrolment().deviceId().equals(handset.enrolment().deviceId())
+          && !isEnrolledAfter(handset, entry)) {
         first = entry;
       }
     }
     return first;
+  }
+
+  /**
+   * Returns whether the branch of {@code forkedEntry} cannot have had the replacement {@code
+   * handset}.
+   */
+  private boolean isEnrolledAfter(Member handset, RosterEntry forkedEntry) {
+    return listRevocations(handset.index()).stream()
+        .anyMatch(
+            enrolment ->
+                enrolment.replacement()
+                    && enrolment.forkedEntry() == null
+                    && enrolment.generation() == handset.generation()
+                    && enrolment.version() >= forkedEntry.getMember().version());
   }
 
   /** Returns the present revocations, the highest version first, and reads each on demand. */

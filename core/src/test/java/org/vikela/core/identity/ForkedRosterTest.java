@@ -171,6 +171,25 @@ class ForkedRosterTest {
   }
 
   @Test
+  void repeatedReplacementOnTheOtherBranchGetsItsNotes() {
+    renameDevice(worker, clinic);
+    restored.replaceHandset(lost);
+    restored.pushRoster(worker);
+    network.runSessions(worker, clinic, lost);
+    if (!getMembership(clinic).findMember(lost.getIndex()).revoked()) {
+      TestApp.sendNote(clinic, lost, "first");
+      network.runSessions(clinic, lost, clinic);
+    }
+    original.replaceHandset(lost);
+    original.pushRoster(clinic);
+
+    TestApp.sendNote(clinic, lost, "second", Priority.URGENT);
+    network.runSessions(clinic, lost, clinic, lost);
+
+    assertThat(TestApp.readTexts(lost)).containsExactly("second");
+  }
+
+  @Test
   void replacementSparesAnotherDeviceAtTheSameIndex() {
     original.enrollDevice(DeviceSettings.DEFAULT);
     renameDevice(worker, clinic);

@@ -105,24 +105,46 @@ class LongerBranchTest {
   }
 
   @Test
-  @ExpectedToFail(message = "new handset is revoked")
   void earlierReplacementsOfAnotherBranchWithdrawNoNewHandset() {
-    Enrolment enrolment = worker.getIdentity().getMember().enrolment();
-    for (byte generation = 1; generation <= 2; generation++) {
-      byte[] seed = new byte[32];
-      seed[0] = generation;
-      original.getAuthority().replace(enrolment, new PrivateKeys(seed).getPublicKeys());
-      signer.setSettings(new ProgramSettings(generation * 1_000_000L));
-    }
-    original.pushRoster(office);
+    replaceTwiceOnTheOriginalBranch();
+    changeRestoredSettings(2);
     restored.replaceHandset(worker);
-    restored.pushRoster(clinic);
+    exchangeWithdrawals();
 
-    network.runSessions(office, clinic, office, clinic);
+    network.runSessions(office, worker, clinic);
+    clinic.boot();
+    TestApp.sendNote(worker, clinic, "referral");
+    network.runSessions(worker, clinic);
 
-    assertThat(clinic.read(Services::membership).findMember(worker.getIndex()).revoked())
-        .as("new handset is revoked")
-        .isFalse();
+    assertNewHandsetIsEnrolled();
+    assertThat(TestApp.readTexts(clinic)).containsExactly("referral");
+  }
+
+  /** Compare {@link #replacementOfAnotherBranchWithdrawsASharedReplacement}. */
+  @Test
+  @ExpectedToFail(message = "new handset is revoked")
+  void earlierReplacementAtAHigherVersionWithdrawsNoNewHandset() {
+    replaceTwiceOnTheOriginalBranch();
+    restored.replaceHandset(worker);
+    changeRestoredSettings(1);
+
+    exchangeWithdrawals();
+
+    assertNewHandsetIsEnrolled();
+  }
+
+  @Test
+  void replacementOfAnotherBranchWithdrawsASharedReplacement() {
+    original.enrollReplacement(worker);
+    restored.enrollReplacement(worker);
+    original.enrollReplacement(worker);
+    changeRestoredSettings(1);
+    signer.editMember(createEnrolment(worker.getDeviceId()));
+    original.getAuthority().setSettings(new ProgramSettings(5_000_000));
+
+    exchangeWithdrawals();
+
+    assertThat(isWorkerRevoked()).isTrue();
   }
 
   @Test
@@ -143,6 +165,35 @@ class LongerBranchTest {
     network.runSessions(clinic, worker);
 
     assertThat(TestApp.readTexts(worker)).as("inbox of the second replacement").contains("second");
+  }
+
+  private void replaceTwiceOnTheOriginalBranch() {
+    Enrolment enrolment = worker.getIdentity().getMember().enrolment();
+    for (byte generation = 1; generation <= 2; generation++) {
+      byte[] seed = new byte[32];
+      seed[0] = generation;
+      original.getAuthority().replace(enrolment, new PrivateKeys(seed).getPublicKeys());
+    }
+  }
+
+  private void changeRestoredSettings(int changeCount) {
+    for (int change = 1; change <= changeCount; change++) {
+      signer.setSettings(new ProgramSettings(change * 1_000_000L));
+    }
+  }
+
+  private void exchangeWithdrawals() {
+    original.pushRoster(office);
+    restored.pushRoster(clinic);
+    network.runSessions(office, clinic, office, clinic);
+  }
+
+  private void assertNewHandsetIsEnrolled() {
+    assertThat(isWorkerRevoked()).as("new handset is revoked").isFalse();
+  }
+
+  private boolean isWorkerRevoked() {
+    return clinic.read(Services::membership).findMember(worker.getIndex()).revoked();
   }
 
   private void spreadRestoredRoster(boolean reboots) {

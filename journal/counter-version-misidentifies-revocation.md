@@ -14,6 +14,6 @@ lost revocation could never end it. Later revocations evict first those that the
 
 **Cost.** One more sync for each revocation, and 40 bytes of the counter, which has no space for more. They hold 9 handsets
 with an index below 128, and 7 up to 16,383. For earlier ones, and those that 0.4.0 recorded, the version decides as
-before. So it does if the enrolment was lost too, and no other device has got its index.
+before. A [lost enrolment](lost-enrolment-quarantines-all-notes.md) affects only its own index.
 
 **Test.** `LostRevocationTest`. Its case of an unidentified handset is expected to fail: nothing on the device names it.

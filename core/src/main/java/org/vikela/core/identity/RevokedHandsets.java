@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.platform.CounterRecord;
@@ -74,13 +75,23 @@ public final class RevokedHandsets {
     saveRecord();
   }
 
-  /** Returns whether the counter lists the handset that had {@code incarnation} as revoked. */
+  /** Returns whether the counter lists the handset of {@code incarnation}, or its successor. */
   public boolean containsHandset(int index, long incarnation) {
-    if (handsets.stream().noneMatch(listed -> listed.index() == index)) {
+    long generation = Member.getGenerationOf(incarnation);
+    Member handset = handsets.isEmpty() ? null : roster.findHandset(index, generation, any -> true);
+    if (handset == null) {
       return false;
     }
-    Member handset = roster.findHandset(index, Member.getGenerationOf(incarnation), entry -> true);
-    return handset != null && handsets.contains(identifyHandset(handset));
+    for (Handset listed : handsets) {
+      Member entry =
+          listed.index() == index && listed.generation() >= generation ? findEntry(listed) : null;
+      if (entry != null
+          && entry.version() >= handset.version()
+          && identifyHandset(entry).equals(listed)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether only the counter has a revocation of the latest handset at {@code index}. */
@@ -91,21 +102,35 @@ public final class RevokedHandsets {
         && containsHandset(index, latest.getFirstIncarnation());
   }
 
-  /** As {@link #isRevocationMissing()}, up to the version that the counter had at this load. */
+  /** Returns whether the roster may lack a revocation that the counter had at this load. */
   boolean isRevocationMissingSinceLoad() {
-    return isRevocationMissing(versionAtLoad);
+    return isRevocationMissing(versionAtLoad, handset -> true);
   }
 
-  /** Returns whether the roster may lack a revocation that this device has ever learned. */
-  public boolean isRevocationMissing() {
-    return isRevocationMissing(kernel.getRevocationVersion());
+  /**
+   * Returns whether the roster may lack a revocation that this device has ever learned. That of a
+   * handset whose enrolment is missing too counts only at its own {@code senderIndex}, because a
+   * programme that lost both cannot repeat it.
+   */
+  public boolean isRevocationMissing(int senderIndex) {
+    return isRevocationMissing(
+        kernel.getRevocationVersion(),
+        handset -> handset.index() == senderIndex || hasContiguousEntry(handset));
   }
 
-  private boolean isRevocationMissing(int latestVersion) {
+  private boolean isRevocationMissing(int latestVersion, Predicate<Handset> filter) {
     int version = roster.getVersion();
     return version < latestVersion
         && (version < omittedVersion
-            || handsets.stream().anyMatch(handset -> getWithdrawalVersion(handset) > version));
+            || handsets.stream()
+                .anyMatch(
+                    handset -> filter.test(handset) && getWithdrawalVersion(handset) > version));
+  }
+
+  private boolean hasContiguousEntry(Handset handset) {
+    return roster.findHandset(
+            handset.index(), handset.generation(), entry -> entry.version() <= roster.getVersion())
+        != null;
   }
 
   /**

@@ -128,6 +128,46 @@ class LostRevocationTest {
   }
 
   @Test
+  void lostEnrolmentQuarantinesOnlyItsOwnHandset() {
+    TestDevice newcomer = original.enrollDevice(DeviceSettings.DEFAULT);
+    newcomer.boot();
+    original.revokeDevice(newcomer, clinic);
+    wipeClinic();
+
+    restored.pushRoster(clinic);
+
+    assertThat(deliverNote(worker)).as("an enrolled worker").isEqualTo(InboxEntry.Kind.MESSAGE);
+    assertThat(deliverNote(newcomer)).isEqualTo(InboxEntry.Kind.QUARANTINED);
+  }
+
+  @Test
+  void lostReplacementQuarantinesOnlyItsOwnDevice() {
+    original.enrollReplacement(stolen);
+    original.revokeDevice(stolen, clinic);
+    wipeClinic();
+
+    restored.pushRoster(clinic);
+
+    assertThat(deliverNote(worker)).as("an enrolled worker").isEqualTo(InboxEntry.Kind.MESSAGE);
+    assertThat(deliverNote(stolen)).isEqualTo(InboxEntry.Kind.QUARANTINED);
+  }
+
+  @Test
+  void lostRevocationAppliesToTheReplacedHandset() {
+    original.enrollReplacement(stolen);
+    restored.enrollReplacement(stolen);
+    original.revokeDevice(stolen, clinic);
+    wipeClinic();
+
+    renameWorker(restored);
+    restored.pushRoster(clinic);
+
+    RevokedHandsets handsets = clinic.read(Services::membership).getRevokedHandsets();
+    assertThat(handsets.containsHandset(stolen.getIndex(), Member.getFirstIncarnationOf(0)))
+        .isTrue();
+  }
+
+  @Test
   @ExpectedToFail(message = "the note of the unidentified handset")
   void unrelatedChangeLeavesAnUnidentifiedHandsetInQuarantine() {
     original.revokeDevice(stolen, clinic);

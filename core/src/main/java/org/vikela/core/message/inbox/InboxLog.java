@@ -310,7 +310,7 @@ public final class InboxLog {
   private boolean mayBeRevoked(StreamId stream) {
     return isRevoked(stream)
         || (view.getSenderStatus(stream) == SenderStatus.UNVERIFIED
-            && membership.getRevokedHandsets().isRevocationMissing());
+            && membership.getRevokedHandsets().isRevocationMissing(stream.sender()));
   }
 
   /** Returns whether the roster or the commit counter lists the sending handset as revoked. */

@@ -199,6 +199,11 @@ class OpenRosaTest {
     assertRefused(createPart("other", "text/xml", INSTANCE) + END, 400, "xml_submission_file");
     assertRefused(FORM_PART.replace("uuid:1", "") + END, 400, "instanceID");
     assertRefused(FORM_PART.replace("</data>", "") + END, 400, "not valid XML");
+    for (String character : List.of("&#29;", "&#x1d;", "\u001d")) {
+      String body = FORM_PART.replace("Zoë", "<batch>A&#10;" + character + "</batch>") + END;
+      assertRefused(body, 400, "'batch' has the invisible control character U+001D");
+      assertRefused(body, 400, "Fill in the form again");
+    }
     assertRefused(
         FORM_PART.replace("<data", "<!DOCTYPE data [<!ENTITY a 'b'>]><data") + END, 400, "DOCTYPE");
     assertRefused(FORM_PART.replace("Zoë", "A".repeat(65_537)) + END, 413, "xml_submission_file");

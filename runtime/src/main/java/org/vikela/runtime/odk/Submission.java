@@ -308,7 +308,8 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
       return Xml.parseRoot(document);
     } catch (SAXException e) {
       throw HttpException.createBadRequest(
-          SubmissionParts.FORM_PART_NAME + " is not valid XML: " + e.getMessage());
+          ControlCharacters.describeFirst(document)
+              .orElse(SubmissionParts.FORM_PART_NAME + " is not valid XML: " + e.getMessage()));
     }
   }
 

@@ -47,6 +47,7 @@ final class DeviceDriver implements DeviceAccess, AutoCloseable {
   private final Condition timerChanged = lock.newCondition();
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private final EventCoalescer coalescer = new EventCoalescer();
+  private final WriteBackoff writeBackoff;
   private StepListener stepListener = committed -> {};
   private long nextTimerMicros;
 
@@ -56,6 +57,10 @@ final class DeviceDriver implements DeviceAccess, AutoCloseable {
     this.sensors = sensors;
     this.device = device;
     this.radio = radio;
+    writeBackoff =
+        new WriteBackoff(
+            () -> sensors.get().monotonicMicros(),
+            () -> query(services -> services.status().getFreeBytes()));
   }
 
   void startDevice(StepListener listener) {
@@ -86,6 +91,21 @@ final class DeviceDriver implements DeviceAccess, AutoCloseable {
           setTimer(0);
           return action.apply(services);
         });
+  }
+
+  @Override
+  public DeviceAccess applyBackoff(String key, int byteCount) {
+    return new DeviceAccess() {
+      @Override
+      public <T> T call(Function<Services, T> action) {
+        lock.lock();
+        try {
+          return writeBackoff.runWrite(key, byteCount, () -> DeviceDriver.this.call(action));
+        } finally {
+          lock.unlock();
+        }
+      }
+    };
   }
 
   @Override

@@ -32,6 +32,17 @@ public interface DeviceAccess {
         });
   }
 
+  /**
+   * Returns an access for a write that clients repeat by themselves. After a {@code
+   * StoreFullException}, it may throw that for the same {@code key} without running the action,
+   * until a delay has passed, space is freed or {@code byteCount} is lower.
+   *
+   * @param byteCount the size of the write, or 0 if that is constant
+   */
+  default DeviceAccess applyBackoff(String key, int byteCount) {
+    return this;
+  }
+
   /** Like {@link #call} for an {@code action} that changes nothing, so that no step is needed. */
   default <T> T query(Function<Services, T> action) {
     return call(action);

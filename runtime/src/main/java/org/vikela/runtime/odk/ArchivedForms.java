@@ -23,7 +23,9 @@ record ArchivedForms(DeviceAccess device) {
     }
     try {
       byte[] compressed = FormArchive.compressForm(List.of(file.readContent(device)));
-      device.run(services -> services.forms().saveForm(file.info().id(), compressed));
+      device
+          .applyBackoff("form archive " + file.info().id(), 0)
+          .run(services -> services.forms().saveForm(file.info().id(), compressed));
     } catch (RequestRejectedException | StoreFullException e) {
       LoggerFactory.getLogger(ArchivedForms.class)
           .warn("Form file {} was not archived: {}", file.info().id(), e.getMessage());

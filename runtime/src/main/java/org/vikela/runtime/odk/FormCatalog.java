@@ -319,13 +319,14 @@ final class FormCatalog {
   }
 
   private void updateRetention(FileInfo file, boolean used) {
+    DeviceAccess writer = device.applyBackoff("form retention " + file.id(), 0);
     try {
       if (!used && file.kept()) {
-        device.run(services -> services.files().releaseFile(file.id()));
+        writer.run(services -> services.files().releaseFile(file.id()));
       } else if (used && file.state().isWhole() && !file.kept()) {
-        device.run(services -> services.files().keepFile(file.id()));
+        writer.run(services -> services.files().keepFile(file.id()));
       } else if (used && !file.state().isWhole() && file.requestState() != RequestState.OPEN) {
-        device.run(
+        writer.run(
             services ->
                 services.files().requestFile(file.id(), FileLibrary.DEFAULT_REQUEST_TTL_MICROS));
       }

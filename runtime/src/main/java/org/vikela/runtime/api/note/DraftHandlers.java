@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.List;
 import org.vikela.core.app.Drafts;
+import org.vikela.runtime.driver.DeviceAccess;
 import org.vikela.runtime.http.Fields;
 import org.vikela.runtime.http.Json;
 import org.vikela.runtime.http.Request;
@@ -38,31 +39,28 @@ final class DraftHandlers {
     String key = request.getPathParameter("key");
     byte[] content = request.readBody(Drafts.MAX_DRAFT_BYTES);
     Fields.requireJsonObject(content);
+    DeviceAccess device = request.getDevice().applyBackoff("draft " + key, content.length);
     if (hasWriter(request)) {
       String conflictKey = request.parseQuery().getText("conflict_key");
       ObjectNode draft = NoteDrafts.parseDraft(content);
       return Response.fromJson(
           Status.OK,
-          request
-              .getDevice()
-              .call(
-                  services ->
-                      openNoteDrafts(request, services.drafts())
-                          .saveDraft(key, conflictKey, draft)));
+          device.call(
+              services ->
+                  openNoteDrafts(request, services.drafts()).saveDraft(key, conflictKey, draft)));
     }
-    request.getDevice().run(services -> services.drafts().saveDraft(key, content));
+    device.run(services -> services.drafts().saveDraft(key, content));
     return Response.fromJson(Status.OK, Json.createObject());
   }
 
   static Response deleteDraft(Request request) {
     String key = request.getPathParameter("key");
     boolean sent = request.parseQuery().getFlag("sent");
+    DeviceAccess device = request.getDevice().applyBackoff("draft deletion " + key, 0);
     if (hasWriter(request)) {
-      request
-          .getDevice()
-          .run(services -> openNoteDrafts(request, services.drafts()).deleteDraft(key, sent));
+      device.run(services -> openNoteDrafts(request, services.drafts()).deleteDraft(key, sent));
     } else {
-      request.getDevice().run(services -> services.drafts().deleteDraft(key, sent));
+      device.run(services -> services.drafts().deleteDraft(key, sent));
     }
     if (!sent) {
       Erasures.requireFinishedErasure(request);

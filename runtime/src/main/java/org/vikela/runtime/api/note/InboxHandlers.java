@@ -14,6 +14,7 @@ import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.QueueStatistics;
 import org.vikela.core.message.api.WaitingNotes;
+import org.vikela.runtime.driver.DeviceAccess;
 import org.vikela.runtime.http.Fields;
 import org.vikela.runtime.http.HttpException;
 import org.vikela.runtime.http.Json;
@@ -75,8 +76,12 @@ final class InboxHandlers {
             body.findBoolean("answered").orElse(null),
             body.findBoolean("forwarded").orElse(null),
             parseSetAsideReason(body));
+    DeviceAccess device =
+        body.getFlag("read")
+            ? request.getDevice().applyBackoff("read mark", 0)
+            : request.getDevice();
     return createResponse(
-        request, changeEntry(request, index, inbox -> inbox.markEntry(index, update)));
+        request, changeEntry(device, request, index, inbox -> inbox.markEntry(index, update)));
   }
 
   static Response acceptEntry(Request request) {
@@ -128,21 +133,24 @@ final class InboxHandlers {
   /** A wiped or restored device reuses indexes, so a change may name its entry's epoch too. */
   private static InboxEntry changeEntry(
       Request request, long index, Function<ReceivedNotes, InboxEntry> change) {
+    return changeEntry(request.getDevice(), request, index, change);
+  }
+
+  private static InboxEntry changeEntry(
+      DeviceAccess device,
+      Request request,
+      long index,
+      Function<ReceivedNotes, InboxEntry> change) {
     Optional<Long> epoch = request.parseQuery().findInteger("device_epoch", 0);
-    return request
-        .getDevice()
-        .call(
-            services -> {
-              if (epoch.isPresent() && epoch.get() != services.messages().findInboxEpoch(index)) {
-                throw new RequestRejectedException(
-                    RequestRejectedException.Reason.NOT_FOUND,
-                    "the inbox has no entry with index "
-                        + index
-                        + " and device_epoch "
-                        + epoch.get());
-              }
-              return change.apply(services.messages().getInbox());
-            });
+    return device.call(
+        services -> {
+          if (epoch.isPresent() && epoch.get() != services.messages().findInboxEpoch(index)) {
+            throw new RequestRejectedException(
+                RequestRejectedException.Reason.NOT_FOUND,
+                "the inbox has no entry with index " + index + " and device_epoch " + epoch.get());
+          }
+          return change.apply(services.messages().getInbox());
+        });
   }
 
   private static @Nullable Long parseExpectedMessageId(Request request) {

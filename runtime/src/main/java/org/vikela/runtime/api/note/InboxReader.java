@@ -25,7 +25,10 @@ record InboxReader(Request request) implements LogListing.BatchReader {
     long index = entry.path("index").asLong();
     try {
       return Optional.of(
-          request.getDevice().call(services -> recordListing(services.messages(), index)));
+          request
+              .getDevice()
+              .applyBackoff("damaged listing", 0)
+              .call(services -> recordListing(services.messages(), index)));
     } catch (StoreFullException e) {
       // A full disk must not hide the later entries.
       return Optional.of(entry);

@@ -7,7 +7,7 @@ import { createBadge, createField, createGroup, createHint, createNotice, create
 import { askConfirmation } from '../ui/dialog.js';
 import { createElement, setAttributes } from '../ui/dom.js';
 import { PagedList } from '../ui/paged-list.js';
-import { INPUT_EVENTS, isInView } from '../ui/visibility.js';
+import { INPUT_EVENTS, isAttended, isInView } from '../ui/visibility.js';
 import { createAlertForm } from './alert-form.js';
 import { describeAudience, describeWithdrawal, MAX_TEXT_LENGTH } from './alert-text.js';
 
@@ -78,7 +78,7 @@ export function createAlertsScreen() {
     list.limit = Math.max(list.limit, alerts.map(isUnopened).lastIndexOf(true) + 1);
     list.renderItems(described, translate('alerts.none'));
     listedAlerts = alerts.slice(0, list.limit);
-    if (firstRendering) {
+    if (firstRendering && isAttended()) {
       await markVisibleAlerts();
     }
   }

@@ -32,13 +32,13 @@ function playTones() {
   return true;
 }
 
-/** Rings once for those of `alerts` for which no page or notification has rung. */
-export async function ringAlerts(alerts) {
-  const dueAlerts = alerts.filter((alert) => !alert.rung);
+/** Rings once for the alerts for which no page or notification has rung, also while the app is locked. */
+export async function ringAlerts() {
+  const { due: dueAlerts } = await callApi('rings');
   if (dueAlerts.every((alert) => rungKeys.has(getKey(alert))) || playTones()) {
     await Promise.all(dueAlerts.map(async (alert) => {
       rungKeys.add(getKey(alert));
-      await callApi(`alerts/${alert.alert_id}/ring`, { method: 'POST' });
+      await callApi(`rings/${alert.alert_id}`, { method: 'POST' });
       rungKeys.delete(getKey(alert));
     }));
   }

@@ -8,6 +8,7 @@ import { translate } from '../text/translate.js';
 import { requestRefresh } from '../ui/action.js';
 import { createNotice, createUserText } from '../ui/controls.js';
 import { createElement, getElement, renderList, showText } from '../ui/dom.js';
+import { isAttended } from '../ui/visibility.js';
 import { closeViewer } from './attachment.js';
 import { createMemberParts } from './member-card.js';
 import { expireCachedNotes, getApiPath, getFragment, isDeleted, loadForm, summarizeNote } from './note-data.js';
@@ -167,8 +168,10 @@ export function createConversationScreen(tabName, id) {
     updateComposer(answerable, notes[openedPosition], draftKeys);
     if (firstRendering && notes.length > 0) {
       element.parentElement.scrollTop = list.children[openedPosition].offsetTop - OPENED_CARD_TOP_PX;
-      readMarker.markNote(notes[openedPosition]);
-      readMarker.markVisibleNotes();
+      if (isAttended()) {
+        readMarker.markNote(notes[openedPosition]);
+        readMarker.markVisibleNotes();
+      }
     } else {
       await readMarker.retryMarks();
     }

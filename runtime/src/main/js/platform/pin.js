@@ -1,6 +1,6 @@
 // The PIN's state. The device enforces it, and locks by itself unless it is told of activity.
 import { callApi } from './api.js';
-import { saveValue } from './storage.js';
+import { loadValue, saveValue } from './storage.js';
 
 const ACTIVITY_INTERVAL_MS = 10000;
 const ACTIVITY_EVENTS = ['input', 'keydown', 'mousedown', 'touchstart', 'wheel', 'timeupdate'];
@@ -10,8 +10,11 @@ let activityTimeMs = 0;
 
 /** Makes a call that answers with the PIN's state. Only the token that the PIN locks is kept. */
 export async function callPinApi(path, options) {
+  const sentToken = loadValue('token', '');
   pinState = await callApi(path, options);
-  saveValue('token', pinState.app_token);
+  if (loadValue('token', '') === sentToken) {
+    saveValue('token', pinState.app_token);
+  }
   return pinState;
 }
 

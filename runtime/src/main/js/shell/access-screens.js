@@ -2,12 +2,24 @@ import { callPinApi } from '../platform/pin.js';
 import { saveValue } from '../platform/storage.js';
 import { createLanguagePicker } from '../device/language-picker.js';
 import { createPinInput, readPin, submitPin } from '../device/pin-form.js';
-import { UNAUTHORIZED } from '../platform/api.js';
+import { callApi, UNAUTHORIZED } from '../platform/api.js';
 import { translate } from '../text/translate.js';
 import { requestRefresh } from '../ui/action.js';
-import { createField, createHint } from '../ui/controls.js';
+import { createAlert, createField, createHint } from '../ui/controls.js';
 import { createElement, setAttributes, showText } from '../ui/dom.js';
 import { createForm } from '../ui/form.js';
+import { setAttended } from '../ui/visibility.js';
+
+/** Runs the user's `request` for access. A poll may show the screens before its response arrives. */
+async function requestAccess(request) {
+  setAttended(true);
+  try {
+    await request();
+  } catch (error) {
+    setAttended(false);
+    throw error;
+  }
+}
 
 export function createSignInScreen() {
   const input = setAttributes(createElement('input#token'), { type: 'password', autocomplete: 'off', autofocus: '' });
@@ -16,7 +28,7 @@ export function createSignInScreen() {
     [createElement('button.primary.wide', translate('signIn.action'))],
     async () => {
       saveValue('token', input.value.trim());
-      await callPinApi('pin').catch((error) => {
+      await requestAccess(() => callPinApi('pin')).catch((error) => {
         throw error.status === UNAUTHORIZED ? new Error(translate('signIn.wrong')) : error;
       });
       requestRefresh();
@@ -30,15 +42,18 @@ export function createUnlockScreen() {
   const form = createForm('unlock-form',
     [createField(translate('pin.label'), input)],
     [createElement('button#unlock.primary.wide', translate('unlock.action'))],
-    () => submitPin('POST', 'unlock', { pin: readPin(input) }));
+    () => requestAccess(() => submitPin('POST', 'unlock', { pin: readPin(input) })));
   const advice = createElement('p');
-  const element = createElement('section.card.stack',
+  const alertCount = createAlert('locked-alert-count');
+  const element = createElement('section.card.stack', alertCount,
     createElement('h2', translate('unlock.heading')), createHint(translate('unlock.explanation')), form,
     createElement('details#forgotten-pin', createElement('summary', translate('unlock.forgotten')), advice),
     createLanguagePicker());
 
   async function refresh() {
     showText(advice, translate('unlock.reset', { challenge: (await callPinApi('pin')).reset_challenge }));
+    const { unopened_count: count } = await callApi('rings');
+    showText(alertCount, count > 0 && translate('banner.alerts', { count }));
   }
 
   return { element, refresh };

@@ -1,5 +1,4 @@
 // What every screen shows: the header, the unread count and the warnings.
-import { ringAlerts } from '../alert/ring.js';
 import { describeDamageWarning } from '../device/damage.js';
 import { searchInbox, URGENT_UNREAD } from '../inbox/search.js';
 import { getFragment } from '../note/note-data.js';
@@ -59,7 +58,6 @@ async function refreshAlerts() {
     ? translate('alerts.stopUsing', { name: alerts[0].text })
     : translate('banner.alerts', { count: alerts.length });
   showBanner('alert-banner', alerts.length > 0 && text);
-  await ringAlerts(alerts);
 }
 
 async function refreshWaiting(status) {

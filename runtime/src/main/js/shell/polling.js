@@ -1,4 +1,5 @@
 // Polls the device's status. No screen's call delays the poll, so a hung device is noticed at once.
+import { ringAlerts } from '../alert/ring.js';
 import { expireCachedNotes } from '../note/note-data.js';
 import { callApi, isUnanswered, LOCKED, UNAUTHORIZED } from '../platform/api.js';
 import { coalesceCalls } from '../platform/coalesce.js';
@@ -8,6 +9,7 @@ import { translate } from '../text/translate.js';
 import { closeDialog } from '../ui/dialog.js';
 import { getElement, showText } from '../ui/dom.js';
 import { hideUnanswered } from '../ui/toast.js';
+import { setAttended } from '../ui/visibility.js';
 import { createSignInScreen, createUnlockScreen } from './access-screens.js';
 import { clearBanners, refreshBanners, renderHeader } from './banners.js';
 import { showAccessScreen, showRoute } from './router.js';
@@ -17,10 +19,13 @@ const SLOW_ANSWER_MS = 2500;
 const POLL_TIMEOUT_MS = 10000;
 
 let status = null;
-let tokenExchanged = false;
+let accessScreenKey = '';
 
 // A failed call leaves its banner as it is until the next poll, which reports the cause.
 const requestBanners = coalesceCalls(() => status && refreshBanners(status).catch(() => {}));
+
+// Android rings with a notification, so its hidden page need not spend energy on this. The status poll reports any failure.
+const requestRing = coalesceCalls(() => !(document.hidden && window.VikelaAndroid) && ringAlerts().catch(() => {}));
 
 const showConnectionError = (text) => showText(getElement('connection-error'), text);
 
@@ -32,6 +37,10 @@ function showConnected() {
 }
 
 function denyAccess(key, createScreen) {
+  if (key !== accessScreenKey) {
+    setAttended(false);
+  }
+  accessScreenKey = key;
   status = null;
   clearBanners();
   showAccessScreen(key, createScreen);
@@ -56,12 +65,10 @@ const requestPoll = coalesceCalls(async () => {
   }
   const slowTimer = setTimeout(() => showConnectionError(translate('banner.unanswered')), SLOW_ANSWER_MS);
   try {
-    if (!tokenExchanged) {
-      await callPinApi('pin', { timeoutMs: POLL_TIMEOUT_MS });
-      tokenExchanged = true;
-    }
+    await callPinApi('pin', { timeoutMs: POLL_TIMEOUT_MS }); // Another client may have set or changed the PIN.
     const previousEpoch = status?.epoch;
     status = await callApi('status', { timeoutMs: POLL_TIMEOUT_MS });
+    accessScreenKey = '';
     if (status.epoch !== previousEpoch) {
       hideUnanswered(); // The device may have restarted between two polls.
     }
@@ -82,11 +89,11 @@ function handleNavigation() {
   const token = new URLSearchParams(location.hash.slice(1)).get('token');
   if (token) {
     saveValue('token', token);
-    tokenExchanged = false;
     history.replaceState(null, '', '#inbox');
   }
   closeDialog();
   if (status && !document.hidden) {
+    setAttended(true);
     showRoute(status);
   }
   requestPoll();
@@ -97,5 +104,6 @@ export function startPolling() {
   window.addEventListener('refresh', requestPoll);
   document.addEventListener('visibilitychange', requestPoll);
   setInterval(requestPoll, POLL_INTERVAL_MS);
+  setInterval(requestRing, POLL_INTERVAL_MS);
   handleNavigation();
 }

@@ -2,6 +2,15 @@
 
 const MIN_VISIBLE_PX = 200;
 
+let attended = true;
+
+/** Returns false from a lock until the user unlocks this page or navigates in it. Another client may unlock it too. */
+export const isAttended = () => attended;
+
+export function setAttended(value) {
+  attended = value;
+}
+
 /** The events that show that a user is at the screen. */
 export const INPUT_EVENTS = ['click', 'keyup', 'touchend', 'wheel'];
 

@@ -768,6 +768,38 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Alert"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/rings:
+    get:
+      operationId: listRings
+      summary: List the unopened alerts that have not rung, without their content. The PIN does not lock this call.
+      responses:
+        "200":
+          description: The alerts that are due to ring
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [unopened_count, due]
+                properties:
+                  unopened_count: {type: integer, description: Includes the alerts that have rung}
+                  due:
+                    type: array
+                    items:
+                      type: object
+                      required: [alert_id, state]
+                      properties:
+                        alert_id: {type: string}
+                        state: {enum: [active, withdrawn]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rings/{alert_id}:
+    post:
+      operationId: recordRing
+      summary: As markAlertRung, but returns no content. The PIN does not lock this call.
+      parameters:
+        - {name: alert_id, in: path, required: true, schema: {type: string}}
+      responses:
+        "204": {description: The ring is recorded}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/handover:
     get:
       operationId: getHandover

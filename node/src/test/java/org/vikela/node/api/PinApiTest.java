@@ -38,7 +38,7 @@ class PinApiTest {
     assertStatus(200, "POST", "/v1/activity", "");
 
     for (Route route : ApiRoutes.ROUTES) {
-      if (!route.path().matches("/v1/(pin|unlock|lock|activity)")) {
+      if (!route.path().matches("/v1/(pin|unlock|lock|activity|rings|rings/\\{alert_id})")) {
         assertStatus(423, route.method(), route.path().replaceAll("\\{\\w+}", "1"), "");
       }
     }
@@ -50,6 +50,21 @@ class PinApiTest {
 
     assertStatus(200, "POST", "/v1/unlock", RIGHT_PIN);
     assertThat(Reply.sendGet(contentUrl).getStatus()).isEqualTo(200);
+  }
+
+  @Test
+  void lockedAppLearnsOnlyTheIdAndStateOfAnAlert() throws Exception {
+    TestNode amina = program.startNode("amina", clinic);
+    String alertId =
+        callAsApp("POST", "/v1/alerts", "{'text': 'Boil water', 'assigned_to': 'everyone'}")
+            .getField("alert_id");
+    amina.waitForValue("/v1/rings", "/unopened_count", "1");
+
+    assertThat(amina.client().getJson("/v1/rings").toString().replace('"', '\''))
+        .isEqualTo("{'unopened_count':1,'due':[{'alert_id':'%s','state':'active'}]}", alertId);
+    assertStatus(200, "POST", "/v1/lock", "");
+    assertStatus(200, "GET", "/v1/rings", "");
+    assertStatus(204, "POST", "/v1/rings/" + alertId, "");
   }
 
   @Test

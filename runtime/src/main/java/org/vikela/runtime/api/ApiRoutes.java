@@ -26,7 +26,12 @@ public final class ApiRoutes {
           new Route("GET", "/metrics", Metrics::getMetrics));
 
   public static final List<Route> ROUTES =
-      Stream.of(NoteRoutes.ROUTES, LibraryRoutes.ROUTES, DEVICE_ROUTES, PinHandlers.ROUTES)
+      Stream.of(
+              NoteRoutes.ROUTES,
+              LibraryRoutes.ROUTES,
+              LibraryRoutes.RING_ROUTES,
+              DEVICE_ROUTES,
+              PinHandlers.ROUTES)
           .flatMap(List::stream)
           .collect(
               Collectors.collectingAndThen(Collectors.toList(), Collections::unmodifiableList));
@@ -34,6 +39,6 @@ public final class ApiRoutes {
   private ApiRoutes() {}
 
   public static boolean isAllowedWhileLocked(Route route) {
-    return PinHandlers.ROUTES.contains(route);
+    return PinHandlers.ROUTES.contains(route) || LibraryRoutes.RING_ROUTES.contains(route);
   }
 }

@@ -56,8 +56,38 @@ final class AlertHandlers {
   }
 
   static Response markRung(Request request) {
+    return Response.fromJson(Status.OK, encodeAlert(saveRungMark(request)));
+  }
+
+  /** The locked app may call this, so the response has no text, publisher or audience. */
+  static Response listRings(Request request) {
+    List<Alert> alerts =
+        request.getDevice().query(services -> services.files().getAlerts().listUnopenedAlerts());
+    ObjectNode json = Json.createObject().put("unopened_count", alerts.size());
+    ArrayNode array = json.putArray("due");
+    for (Alert alert : alerts) {
+      if (!alert.rung()) {
+        array
+            .addObject()
+            .put("alert_id", MessageIds.format(alert.id()))
+            .put("state", Json.formatEnum(alert.state()));
+      }
+    }
+    return Response.fromJson(Status.OK, json);
+  }
+
+  /** The locked app may call this, so the response is empty. */
+  static Response recordRing(Request request) {
+    saveRungMark(request);
+    return Response.fromStatus(Status.NO_CONTENT);
+  }
+
+  private static Alert saveRungMark(Request request) {
     long id = parseAlertId(request);
-    return changeAlert(request, Status.OK, alerts -> alerts.markRung(id));
+    return request
+        .getDevice()
+        .applyBackoff("rung mark", 0)
+        .call(services -> services.files().getAlerts().markRung(id));
   }
 
   static Response withdrawAlert(Request request) {

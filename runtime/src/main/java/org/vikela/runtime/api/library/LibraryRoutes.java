@@ -33,5 +33,11 @@ public final class LibraryRoutes {
           new Route("POST", "/v1/alerts/{alert_id}/open", AlertHandlers::markOpened),
           new Route("POST", "/v1/alerts/{alert_id}/ring", AlertHandlers::markRung));
 
+  /** These reveal no content, and the PIN does not lock them. */
+  public static final List<Route> RING_ROUTES =
+      List.of(
+          new Route("GET", "/v1/rings", AlertHandlers::listRings),
+          new Route("POST", "/v1/rings/{alert_id}", AlertHandlers::recordRing));
+
   private LibraryRoutes() {}
 }

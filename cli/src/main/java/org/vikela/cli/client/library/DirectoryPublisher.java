@@ -130,11 +130,16 @@ final class DirectoryPublisher {
       labels.put("course", source.course());
     }
     try {
-      // Only an upload extends a lifetime.
-      String outcome =
-          state.equals("saved") && !options.hasLifetime()
-              ? updateLabels(entry, labels, lacksContentKey(source, sha256))
-              : uploadSource(source, labels);
+      // Only an upload extends a lifetime, or replaces other content.
+      String outcome;
+      if (!state.equals("saved") || options.hasLifetime()) {
+        outcome = uploadSource(source, labels);
+      } else if (hasOtherOwnVersion(entry)) {
+        // An upload never shortens a lifetime, so the shortest one keeps the expiry.
+        outcome = uploadSource(source, labels.put("ttl_s", 1));
+      } else {
+        outcome = updateLabels(entry, labels, lacksContentKey(source, sha256));
+      }
       return Json.createObject().put("outcome", outcome).put("sha256", sha256);
     } catch (ApiException e) {
       if (!FILE_STATUSES.contains(e.getStatus())) {
@@ -146,6 +151,22 @@ final class DirectoryPublisher {
                   ? "; see 'vikela node --cache-bytes'"
                   : ""));
     }
+  }
+
+  /** Returns whether this device lists both {@code entry} and other live content under its name. */
+  private boolean hasOtherOwnVersion(JsonNode entry) throws IOException {
+    JsonNode publisher = entry.path("publisher");
+    return entriesByNameAndHash.values().stream()
+            .filter(
+                other ->
+                    other.path("publisher").equals(publisher)
+                        && !Catalog.hasEnded(other)
+                        && !isRetracted(other))
+            .anyMatch(
+                other ->
+                    !other.equals(entry)
+                        && Catalog.getNameKey(other).equals(Catalog.getNameKey(entry)))
+        && publisher.equals(client.getJson("/v1/status").path("device_id"));
   }
 
   /** Returns whether {@code source} is a form that only release 0.3.0 has published. */

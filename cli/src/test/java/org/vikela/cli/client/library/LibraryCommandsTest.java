@@ -449,6 +449,26 @@ class LibraryCommandsTest {
     assertThat(output.toString()).contains("2 unchanged");
   }
 
+  @Test
+  void directoryPublishReplacesThisDevicesOtherLiveVersion() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    String oldPath = clinic.publishFile("chart.pdf", "old".getBytes(UTF_8));
+    program.startNode("amina", clinic).waitForValue(oldPath, "/publisher", "clinic");
+    program.stopNodes();
+    clinic = program.startWipedNode("clinic");
+    clinic.publishFile("chart.pdf", "new".getBytes(UTF_8));
+    program.startNode("amina", clinic);
+    clinic.waitForValue(oldPath, "/publisher", "clinic");
+    writeFile("chart.pdf", "new");
+
+    assertThat(runCommand("clinic", "publish", directory)).isZero();
+
+    assertThat(output.toString()).contains("1 published");
+    clinic.waitForState(oldPath, "replaced");
+    assertThat(runCommand("clinic", "publish", directory)).isZero();
+    assertThat(output.toString()).contains("1 unchanged");
+  }
+
   private void writeFile(String name, String text) throws IOException {
     Path file = directory.resolve(name);
     Files.createDirectories(file.getParent());

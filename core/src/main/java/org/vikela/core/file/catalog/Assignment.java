@@ -32,10 +32,13 @@ record Assignment(FileId id, long revision, VillageSet villages, @Nullable Conte
    *     which is a log's nonce plus the assigned title's key
    * @param successorKeys the keys of the title's later versions, which do not inherit the
    *     assignment
+   * @param restated whether it only repeats inherited villages for release 0.4.0, and so has no
+   *     effect here
    */
-  record Context(Map<Long, Long> supersededRevisions, List<Long> successorKeys) {
+  record Context(Map<Long, Long> supersededRevisions, List<Long> successorKeys, boolean restated) {
     private static final int SUPERSEDED_TAG = 1;
     private static final int SUCCESSOR_TAG = 2;
+    private static final int RESTATED_TAG = 3;
 
     static Context read(FieldReader fields) {
       Map<Long, Long> revisions = new TreeMap<>();
@@ -43,7 +46,8 @@ record Assignment(FileId id, long revision, VillageSet villages, @Nullable Conte
         ByteReader reader = new ByteReader(pair);
         revisions.put(reader.readLong(), reader.readVarint());
       }
-      return new Context(revisions, List.copyOf(fields.listLongs(SUCCESSOR_TAG)));
+      return new Context(
+          revisions, List.copyOf(fields.listLongs(SUCCESSOR_TAG)), fields.hasField(RESTATED_TAG));
     }
 
     FieldWriter encodeFields() {
@@ -54,7 +58,7 @@ record Assignment(FileId id, long revision, VillageSet villages, @Nullable Conte
                   SUPERSEDED_TAG,
                   new ByteWriter().writeLong(source).writeVarint(revision).toByteArray()));
       successorKeys.forEach(key -> fields.writeLong(SUCCESSOR_TAG, key));
-      return fields;
+      return restated ? fields.writeVarint(RESTATED_TAG, 1) : fields;
     }
   }
 

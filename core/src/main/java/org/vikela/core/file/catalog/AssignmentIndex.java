@@ -7,10 +7,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.model.FileId;
@@ -30,6 +31,15 @@ public final class AssignmentIndex {
    * Every replacement so far: a version keeps what it inherited if its predecessor is withdrawn.
    */
   private final Map<FileId, Set<FileId>> successorIds = new HashMap<>();
+
+  /** The replacements that a release after 0.4.0 signed. */
+  private final Map<FileId, Set<FileId>> durableSuccessorIds = new HashMap<>();
+
+  /** The replacements that no rollback or withdrawal has ended. */
+  private final Map<FileId, Set<FileId>> currentSuccessorIds = new HashMap<>();
+
+  /** The highest revision that names each title, which is what release 0.4.0 applies. */
+  private final Map<FileId, Assignment> latestAssignments = new HashMap<>();
 
   /** The highest revision of each title's assignments that have no context. */
   private final Map<FileId, Long> contextFreeRevisions = new HashMap<>();
@@ -60,13 +70,27 @@ public final class AssignmentIndex {
 
   /** Returns the titles that have ever replaced {@code id}, directly or not. */
   public Set<FileId> collectLaterVersions(FileId id) {
-    Set<FileId> ids = collectVersions(id, successor -> true);
+    Set<FileId> ids = collectVersions(id, (predecessor, successor) -> true);
     ids.remove(id);
     return ids;
   }
 
   /** Returns a statement that supersedes all the assignments that apply to {@code id}. */
   Assignment createAssignment(FileId id, VillageSet villages) {
+    return createAssignment(id, villages, false);
+  }
+
+  /** Returns a statement of the villages that {@code id} inherits, or null if none is needed. */
+  @Nullable Assignment createRestatement(FileId id) {
+    Assignment latest = latestAssignments.get(id);
+    VillageSet villages = getVillages(id);
+    return villages.equals(latest == null ? VillageSet.EMPTY : latest.villages())
+        ? null
+        : createAssignment(id, villages, true);
+  }
+
+  private Assignment createAssignment(FileId id, VillageSet villages, boolean restated) {
+    Assignment latest = latestAssignments.get(id);
     Map<Long, Long> superseded = new TreeMap<>();
     listEntries(id)
         .forEach(
@@ -75,12 +99,19 @@ public final class AssignmentIndex {
         collectLaterVersions(id).stream().map(FileId::word0).collect(Collectors.toList());
     return new Assignment(
         id,
-        superseded.values().stream().reduce(0L, Math::max) + 1,
+        superseded.values().stream().reduce(latest == null ? 0L : latest.revision(), Math::max) + 1,
         villages,
-        new Assignment.Context(superseded, successorKeys));
+        new Assignment.Context(superseded, successorKeys, restated));
   }
 
   void addAssignment(LogId signer, Assignment assignment) {
+    latestAssignments.merge(
+        assignment.id(),
+        assignment,
+        (known, added) -> added.revision() > known.revision() ? added : known);
+    if (assignment.context() != null && assignment.context().restated()) {
+      return;
+    }
     entries.add(new Entry(signer.nonce() + assignment.id().word0(), assignment));
     if (assignment.context() == null) {
       contextFreeRevisions.merge(assignment.id(), assignment.revision(), Math::max);
@@ -88,9 +119,24 @@ public final class AssignmentIndex {
     entriesById = null;
   }
 
-  void addReplacement(FileId id, FileId successorId) {
-    successorIds.computeIfAbsent(id, key -> new HashSet<>()).add(successorId);
-    entriesById = null;
+  /** Updates the replacements of {@code title}, to which {@code added} was just applied. */
+  void addListing(Title title, Listing added) {
+    FileId id = title.getId();
+    if (added.replacedBy() != null) {
+      successorIds.computeIfAbsent(id, key -> new HashSet<>()).add(added.replacedBy());
+      if (added.statesRetractionCount()) {
+        durableSuccessorIds.computeIfAbsent(id, key -> new HashSet<>()).add(added.replacedBy());
+      }
+    }
+    if (successorIds.containsKey(id)) {
+      currentSuccessorIds.put(
+          id,
+          title.getListings().stream()
+              .map(Listing::replacedBy)
+              .filter(Objects::nonNull)
+              .collect(Collectors.toSet()));
+      entriesById = null;
+    }
   }
 
   private List<Entry> listEntries(FileId id) {
@@ -106,7 +152,9 @@ public final class AssignmentIndex {
           continue;
         }
         for (FileId id :
-            collectVersions(assignment.id(), successor -> isInherited(assignment, successor))) {
+            collectVersions(
+                assignment.id(),
+                (predecessor, successor) -> isInherited(assignment, predecessor, successor))) {
           entriesById.computeIfAbsent(id, key -> new ArrayList<>()).add(entry);
         }
       }
@@ -114,20 +162,25 @@ public final class AssignmentIndex {
     return entriesById;
   }
 
-  private boolean isInherited(Assignment assignment, FileId successorId) {
+  private boolean isInherited(Assignment assignment, FileId predecessorId, FileId successorId) {
     Assignment.Context context = assignment.context();
     return !contextFreeRevisions.containsKey(successorId)
-        && (context == null || !context.successorKeys().contains(successorId.word0()));
+        && (context != null
+            ? !context.successorKeys().contains(successorId.word0())
+            : durableSuccessorIds.getOrDefault(predecessorId, Set.of()).contains(successorId)
+                || currentSuccessorIds.getOrDefault(predecessorId, Set.of()).contains(successorId));
   }
 
   /** Returns {@code firstId}, and the later versions that it reaches through {@code filter}. */
-  private Set<FileId> collectVersions(FileId firstId, Predicate<FileId> filter) {
+  private Set<FileId> collectVersions(FileId firstId, BiPredicate<FileId, FileId> filter) {
     Set<FileId> ids = new TreeSet<>();
     Deque<FileId> pending = new ArrayDeque<>(List.of(firstId));
     while (!pending.isEmpty()) {
       FileId id = pending.remove();
       if (ids.add(id)) {
-        successorIds.getOrDefault(id, Set.of()).stream().filter(filter).forEach(pending::add);
+        successorIds.getOrDefault(id, Set.of()).stream()
+            .filter(successor -> filter.test(id, successor))
+            .forEach(pending::add);
       }
     }
     return ids;

@@ -262,6 +262,14 @@ public final class Catalog {
     }
   }
 
+  /** Signs the villages that {@code id} inherits, for devices that derive them from listings. */
+  public void restateAssignment(FileId id) {
+    Assignment restatement = assignments.createRestatement(id);
+    if (restatement != null) {
+      logs.appendStatement(restatement);
+    }
+  }
+
   /** Appends {@code alert}, which expires {@code extensionMicros} after its signed lifetime. */
   public void publishAlert(AlertStatement alert, long extensionMicros) {
     logs.appendStatement(alert, extensionMicros);
@@ -453,9 +461,7 @@ public final class Catalog {
       withdrawnTitles.onTitleChanged(title);
       scheduleExpiry(title);
       changed.add(title);
-      if (listing.replacedBy() != null) {
-        assignments.addReplacement(title.getId(), listing.replacedBy());
-      }
+      assignments.addListing(title, listing);
     }
   }
 

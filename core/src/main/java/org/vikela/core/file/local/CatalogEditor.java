@@ -57,11 +57,16 @@ public final class CatalogEditor {
       throw new RequestRejectedException(
           Reason.NOT_FOUND, "sha256 " + id + " is not published under name '" + name + "'");
     }
+    Map<FileId, VillageSet> laterVillages = getLaterVillages(id);
+    laterVillages.keySet().removeIf(laterId -> !isLive(laterId));
     for (Listing listing : listings) {
       if (!listing.isWithdrawn() || (name == null && title.isListingMissing())) {
         catalog.withdrawListing(listing, reason);
       }
     }
+    // Release 0.4.0 passes no assignment through a withdrawn version.
+    laterVillages.forEach(catalog::assignTitle);
+    laterVillages.keySet().forEach(catalog::restateAssignment);
   }
 
   /** Replaces the audience of a live title. */
@@ -208,13 +213,23 @@ public final class CatalogEditor {
 
   /** Returns the audiences that must hold after {@code id} is published, which must follow. */
   Map<FileId, VillageSet> planAssignments(FileId id, PublishOptions options) {
-    Map<FileId, VillageSet> planned = new TreeMap<>();
     // Content that is published again has successors, which must not inherit from its predecessors.
-    for (FileId laterId : catalog.getAssignments().collectLaterVersions(id)) {
-      planned.put(laterId, catalog.getAssignments().getVillages(laterId));
-    }
+    Map<FileId, VillageSet> planned = getLaterVillages(id);
     planned.put(id, computeVillages(id, options));
     return planned;
+  }
+
+  private Map<FileId, VillageSet> getLaterVillages(FileId id) {
+    Map<FileId, VillageSet> villagesById = new TreeMap<>();
+    for (FileId laterId : catalog.getAssignments().collectLaterVersions(id)) {
+      villagesById.put(laterId, catalog.getAssignments().getVillages(laterId));
+    }
+    return villagesById;
+  }
+
+  private boolean isLive(FileId id) {
+    Title title = catalog.findTitle(id);
+    return title != null && title.isLive();
   }
 
   /** Ends the predecessors, and signs those {@code planned} audiences that are not inherited. */
@@ -225,8 +240,7 @@ public final class CatalogEditor {
     }
     planned.forEach(
         (id, villages) -> {
-          Title title = catalog.findTitle(id);
-          if (title != null && title.isLive()) {
+          if (isLive(id)) {
             catalog.assignTitle(id, villages);
           }
         });

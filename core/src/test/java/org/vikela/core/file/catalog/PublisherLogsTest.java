@@ -1,6 +1,7 @@
 package org.vikela.core.file.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.List;
 import java.util.SplittableRandom;
@@ -277,6 +278,71 @@ class PublisherLogsTest {
     importOfficeLog(origin, office);
 
     assertThat(origin.listLatestTitles("chart")).hasSize(2);
+  }
+
+  @Test
+  void assignmentWithoutAContextDoesNotFollowAReplacementThatWasRolledBack() {
+    Catalog origin = createCatalogWithoutNameRevisions();
+    FileId firstId = createDescriptor(1).id();
+    FileId secondId = createDescriptor(2).id();
+    origin
+        .getLogs()
+        .appendStatement(
+            new TitleStatement(
+                createDescriptor(1),
+                CHART_LABELS,
+                1_002,
+                PublishOptions.NO_EXPIRY,
+                secondId,
+                List.of(),
+                "",
+                null,
+                0,
+                0,
+                "",
+                List.of(),
+                List.of(),
+                0,
+                0,
+                List.of()));
+    origin.getLogs().appendStatement(new Assignment(firstId, 1, VillageSet.ALL, null));
+    assertThat(origin.getAssignments().getVillages(secondId)).isEqualTo(VillageSet.ALL);
+
+    appendWithoutNameRevision(origin, 1, 1_003, PublishOptions.NO_EXPIRY);
+
+    assertThat(origin.getAssignments().getVillages(secondId)).isEqualTo(VillageSet.EMPTY);
+  }
+
+  @Test
+  void withdrawalRestatesTheAssignmentOfTheNextVersionWithoutBlockingAConcurrentChange() {
+    Kernel kernel = createKernel();
+    LocalFiles files =
+        new LocalFiles(
+            kernel,
+            new Membership(program.getIdentity(PUBLISHER), kernel),
+            CachePolicy.Factory.DEFAULT);
+    Catalog origin = files.getCatalog();
+    FileId firstId = createDescriptor(1).id();
+    FileId secondId = createDescriptor(2).id();
+    appendWithoutNameRevision(origin, 1, 1, PublishOptions.NO_EXPIRY);
+    origin.assignTitle(firstId, VillageSet.ALL);
+    Catalog office = createCatalog(OTHER_PUBLISHER);
+    importPage(office, exportPage(origin, 0));
+    office.assignTitle(firstId, VillageSet.EMPTY);
+    appendWithoutNameRevision(origin, 2, 1, PublishOptions.NO_EXPIRY);
+    origin.replaceListing(origin.getTitle(0).getMainListing(), secondId, "chart");
+
+    files.getEditor().withdrawTitle(firstId, null, "");
+
+    assertThat(
+            origin.getLogs().listPages().stream()
+                .flatMap(page -> page.entries().stream())
+                .map(LogEntry::statement))
+        .filteredOn(statement -> statement instanceof Assignment)
+        .extracting("id", "villages")
+        .contains(tuple(secondId, VillageSet.ALL));
+    importOfficeLog(origin, office);
+    assertThat(origin.getAssignments().getVillages(secondId)).isEqualTo(VillageSet.EMPTY);
   }
 
   /** Returns a catalog in which version 1 is withdrawn and version 2 is live. */

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.identity.ProgramSettings;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Attachment;
@@ -274,12 +276,17 @@ class AttachmentOutcomeTest extends NoteFixture {
     assertReceivedStates(AttachmentState.COMPLETE);
   }
 
-  @Test
-  void announcedAttachmentThatArrivesAfterItsSendersRevocationIsListedAsUndeliverable() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void announcedAttachmentThatArrivesAfterItsSendersRevocationIsListedAsUndeliverable(
+      boolean replacedFirst) {
     long messageId = sendReferral(PHOTO.withSuccessor());
     network.runSessions(sender, destination);
     addAttachment(messageId, TestAttachments.createPhoto("second.jpg", 20_000));
     network.runSessions(sender, carrier);
+    if (replacedFirst) {
+      authority.enrollReplacement(sender);
+    }
     authority.revokeDevice(sender, destination);
 
     network.runSessions(carrier, destination);

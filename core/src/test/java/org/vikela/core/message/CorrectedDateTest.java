@@ -132,8 +132,59 @@ class CorrectedDateTest extends FacilityFixture {
     assertForgedEntriesAreQuarantined(messageId);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4_000})
+  void rebootThatCorrectsADateByUnderAYearExemptsNoLaterEntry(int correctionHours) {
+    long messageId = deliverForgedEntriesBeforeACorrectingReboot(correctionHours);
+
+    spreadRevocation();
+
+    assertForgedEntriesAreQuarantined(messageId);
+  }
+
+  /** The readings equal those of {@link #outageUndoesNoEarlierRetraction} with a correct date. */
   @Test
   @ExpectedToFail(message = "the thief's retraction")
+  void rebootThatCorrectsADateExemptsNoBackdatedEntry() {
+    shiftDate(worker, -2);
+    long messageId = deliverForgedEntriesBeforeACorrectingReboot(2);
+
+    spreadRevocation();
+
+    assertThat(TestApp.getMessage(dayNurse, messageId).retractionId())
+        .as("the thief's retraction")
+        .isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "24, 0", "0, -5"})
+  void outageUndoesNoEarlierRetraction(int senderOffsetHours, int authorityOffsetHours) {
+    shiftDate(worker, senderOffsetHours);
+    authority.setClockOffsets(authorityOffsetHours * Micros.HOUR, 0);
+    long messageId = deliverReferralWithDateOffset(0);
+    new TestInbox(dayNurse).markEntries(TestInbox.READ, 1);
+    long retractionId = deliverRetractionBeforeAnOutage(messageId);
+
+    spreadRevocation();
+
+    assertThat(TestApp.getMessage(dayNurse, messageId).retractionId()).isEqualTo(retractionId);
+  }
+
+  /** The readings equal those of a thief's retraction and a reboot that corrects the date. */
+  @Test
+  void retractionWithALateDateBeforeAnOutageNeedsAcceptance() {
+    long messageId = deliverReferralWithDateOffset(0);
+    shiftDate(worker, 2);
+    long retractionId = deliverRetractionBeforeAnOutage(messageId);
+
+    spreadRevocation();
+
+    assertThat(new TestInbox(dayNurse).listKinds()).containsExactly(MESSAGE, QUARANTINED);
+    new TestInbox(dayNurse).runAction(inbox -> inbox.acceptEntry(2));
+    assertThat(TestApp.getMessage(dayNurse, messageId).retractionId()).isEqualTo(retractionId);
+  }
+
+  @Test
   void earlyDateThatIsLostInARebootExemptsNoLaterEntry() {
     long messageId = deliverReferralWithDateOffset(-2);
     authority.revokeDevice(worker);
@@ -167,6 +218,28 @@ class CorrectedDateTest extends FacilityFixture {
     return messageId;
   }
 
+  private long deliverForgedEntriesBeforeACorrectingReboot(int correctionHours) {
+    long messageId = deliverReferralWithDateOffset(-correctionHours);
+    authority.revokeDevice(worker);
+    deliverForgedEntries(messageId);
+    dayNurse.crash();
+    shiftDate(correctionHours);
+    dayNurse.boot();
+    return messageId;
+  }
+
+  /** The sender is revoked at the end of the outage. */
+  private long deliverRetractionBeforeAnOutage(long referralId) {
+    long retractionId = TestApp.retractNote(worker, referralId, "");
+    network.runSessions(worker, dayNurse);
+    dayNurse.crash();
+    network.runFor(2 * Micros.HOUR - 20 * Micros.SECOND);
+    authority.revokeDevice(worker);
+    network.runFor(20 * Micros.SECOND);
+    dayNurse.boot();
+    return retractionId;
+  }
+
   private void deliverForgedEntries(long referralId) {
     network.runFor(20 * Micros.SECOND);
     sendNote("forged");
@@ -183,7 +256,11 @@ class CorrectedDateTest extends FacilityFixture {
   }
 
   private void shiftDate(int hours) {
-    dayNurse.setWallMillis(dayNurse.getWallMillis() + hours * Micros.HOUR / Micros.MILLISECOND);
+    shiftDate(dayNurse, hours);
+  }
+
+  private static void shiftDate(TestDevice device, int hours) {
+    device.setWallMillis(device.getWallMillis() + hours * Micros.HOUR / Micros.MILLISECOND);
   }
 
   private void spreadRevocation() {

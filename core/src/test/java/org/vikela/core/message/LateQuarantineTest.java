@@ -48,7 +48,6 @@ class LateQuarantineTest {
   }
 
   @Test
-  @ExpectedToFail(message = "kinds after the push")
   void laterNoteOfAReplacedHandsetIsQuarantinedIfItsDeviceIsRevoked() {
     authority.enrollReplacement(sender);
     authority.revokeDevice(sender);
@@ -62,6 +61,66 @@ class LateQuarantineTest {
     assertThat(new TestInbox(clinic).listKinds())
         .as("kinds after the push")
         .containsExactly(MESSAGE, QUARANTINED);
+  }
+
+  @Test
+  void revocationAfterAPushedReplacementKeepsEarlierEntries() {
+    authority.enrollReplacement(sender);
+    authority.pushRoster(office);
+    network.runFor(Micros.MINUTE);
+    long retractionId = TestApp.retractNote(sender, messageId, "");
+    network.runSessions(sender, clinic);
+    network.runFor(Micros.MINUTE);
+    network.runSessions(office, clinic);
+
+    authority.revokeDevice(sender, clinic);
+
+    assertThat(new TestInbox(clinic).listKinds()).containsExactly(MESSAGE, MESSAGE);
+    assertThat(TestApp.getMessage(clinic, messageId).retractionId()).isEqualTo(retractionId);
+  }
+
+  @Test
+  void carriedNoteOfAReplacedHandsetIsQuarantinedOnArrival() {
+    authority.enrollReplacement(sender);
+    authority.revokeDevice(sender, clinic);
+    TestApp.sendNote(sender, clinic, "forged", Priority.URGENT);
+    network.runSessions(sender, office);
+
+    network.runSessions(office, clinic);
+
+    assertThat(new TestInbox(clinic).listKinds()).containsExactly(MESSAGE, QUARANTINED);
+  }
+
+  @Test
+  void handsetThatIsEnrolledAfterTheRevocationIsNotQuarantined() {
+    authority.enrollReplacement(sender);
+    authority.revokeDevice(sender, clinic);
+    authority.replaceHandset(sender);
+    TestApp.sendNote(sender, clinic, "referral");
+
+    network.runSessions(sender, clinic, sender);
+
+    assertThat(new TestInbox(clinic).listKinds()).containsExactly(MESSAGE, MESSAGE);
+  }
+
+  @Test
+  void colleagueQuarantinesOnlyTheLaterNoteOfAReplacedHandset() {
+    authority.createFacility("ward", clinic, office);
+    NoteRequest request =
+        new NoteRequest("ward", new byte[1], Priority.ROUTINE, Micros.DAY, "", null);
+    authority.enrollReplacement(sender);
+    sender.call(services -> services.messages().send(request));
+    network.runSessions(sender, clinic);
+    network.runFor(Micros.MINUTE);
+    authority.revokeDevice(sender, office);
+    network.runFor(Micros.MINUTE);
+    sender.call(services -> services.messages().send(request));
+    network.runSessions(sender, clinic);
+
+    network.runSessions(clinic, office, clinic);
+
+    assertThat(new TestInbox(clinic).listKinds()).containsExactly(MESSAGE, MESSAGE, QUARANTINED);
+    assertThat(new TestInbox(office).listKinds()).containsExactly(MESSAGE, QUARANTINED);
   }
 
   @Test

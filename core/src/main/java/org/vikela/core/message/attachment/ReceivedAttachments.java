@@ -76,7 +76,11 @@ public final class ReceivedAttachments {
         stream.destination(),
         false,
         fragment,
-        handset == null || handset.revoked());
+        handset == null
+            || membership
+                    .getRoster()
+                    .findRevokedHandset(stream.sender(), stream.senderIncarnation())
+                != null);
   }
 
   private FragmentOutcome storeFragment(

@@ -219,16 +219,15 @@ public final class InboxLog {
 
   /** Returns false if the handset is not revoked, or its revocation has no date. */
   private boolean hasArrivedBeforeRevocation(InboxRow row) {
-    StreamId stream = row.source().stream();
-    Member handset = membership.findHandset(stream.sender(), stream.senderIncarnation());
-    if (handset == null || !handset.revoked()) {
+    Member handset = view.findRevokedHandset(row.source().stream());
+    if (handset == null) {
       return false;
     }
     long revokedMillis = membership.getRoster().getSignedEntry(handset).getSigningWallMillis();
     return editor.isProvablyOlderThanCutoff(row)
         || (revokedMillis != Long.MAX_VALUE
             && row.origin().wallMillis() < revokedMillis
-            && !editor.isYoungerThanCutoff(row));
+            && !editor.mayFollowCutoff(row, revokedMillis));
   }
 
   /** Returns the receipt and envelope of {@code note}, unless they are erased or damaged. */

@@ -171,12 +171,17 @@ public final class InboxView {
   public SenderStatus getSenderStatus(StreamId stream) {
     Member handset = membership.findHandset(stream.sender(), stream.senderIncarnation());
     Member latest = membership.findMember(stream.sender());
-    if (handset != null && handset.revoked()) {
+    if (findRevokedHandset(stream) != null) {
       return SenderStatus.REVOKED;
     } else if (handset == null || latest == null || !membership.isStandingKnown(stream.sender())) {
       return SenderStatus.UNVERIFIED;
     }
     return latest.withdrawsHandset(handset) ? SenderStatus.REPLACED : SenderStatus.ENROLLED;
+  }
+
+  /** Returns the handset whose revocation applies to {@code stream}, if there is one. */
+  @Nullable Member findRevokedHandset(StreamId stream) {
+    return membership.getRoster().findRevokedHandset(stream.sender(), stream.senderIncarnation());
   }
 
   private static InboxEntry.Kind getKind(InboxReplica entry, boolean hasContent) {

@@ -332,7 +332,8 @@ public final class NoteIntake {
     Member facility = membership.findFacility(stream.destination());
     if (sender != null
         && facility == null
-        && !sender.revoked()
+        && membership.getRoster().findRevokedHandset(stream.sender(), stream.senderIncarnation())
+            == null
         && relay.incarnations().mayHaveHad(stream.destinationIncarnation())
         && relay.inbox().isAuthentic(note, sender)) {
       throw relay.incarnations().createFenceAbove(stream.destinationIncarnation());

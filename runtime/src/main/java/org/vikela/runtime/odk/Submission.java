@@ -1,5 +1,7 @@
 package org.vikela.runtime.odk;
 
+import java.io.UnsupportedEncodingException;
+import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -234,7 +236,8 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
   private boolean completeNote(Messages messages, OutboxEntry note, NoteRequest request) {
     // A note has no content once it is deleted, or if release 0.3.0 delivered it.
     if (messages.findOutboxContent(note.messageId()) == null) {
-      return messages.compareContent(note.messageId(), request.getContent()) == ContentMatch.EQUAL;
+      return messages.compareContent(note.messageId(), request.getContent()) == ContentMatch.EQUAL
+          || wasSentAsSeparateNotes(messages, note, request);
     }
     List<AttachmentList.Item> saved = listAttachments(messages, note);
     List<Attachment> files = selectNewFiles(note, saved);
@@ -244,6 +247,42 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
       messages.getAttachments().endAttachments(note.messageId());
     }
     return true;
+  }
+
+  /** Release 0.3.0 saved the XML as {@code form}, and each file as a note of its own. */
+  private boolean wasSentAsSeparateNotes(Messages messages, OutboxEntry form, NoteRequest request) {
+    NoteContent document = new NoteContent(request.contentType(), request.body());
+    return messages.compareContent(form.messageId(), document) == ContentMatch.EQUAL
+        && parts.listFiles().stream().allMatch(file -> hasFileNote(messages, form, file));
+  }
+
+  /** Returns whether release 0.3.0 saved {@code file} as a note that has not failed. */
+  private boolean hasFileNote(Messages messages, OutboxEntry form, Attachment file) {
+    AttachmentDescriptor descriptor = file.getDescriptor();
+    OutboxEntry answer = messages.findFirstAnswer(createPartKey(descriptor.name()));
+    OutboxEntry note = answer == null ? null : messages.findOutboxEntry(answer.messageId());
+    if (note == null
+        || descriptor.isOmitted()
+        || (note.state() != OutboxState.SAVED && note.state() != OutboxState.DELIVERED)) {
+      return false;
+    }
+    String contentType =
+        descriptor.contentType()
+            + "; submission="
+            + MessageIds.format(form.messageId())
+            + "; name="
+            + encodeFileName(descriptor.name());
+    return messages.compareContent(
+            note.messageId(), new NoteContent(contentType, file.getContent()))
+        == ContentMatch.EQUAL;
+  }
+
+  private static String encodeFileName(String name) {
+    try {
+      return URLEncoder.encode(name, "UTF-8");
+    } catch (UnsupportedEncodingException e) {
+      throw new IllegalStateException("the platform has no UTF-8 charset", e);
+    }
   }
 
   /** Returns the files that are not among {@code saved}, and fails if a saved one differs. */
@@ -290,10 +329,13 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
 
   /** Stored notes of release 0.3.0 have the same keys. */
   private String createKey(int attemptIndex) {
-    ByteWriter identity =
-        new ByteWriter().writeString(instanceId).writeString(SubmissionParts.FORM_PART_NAME);
-    String key = "odk:" + Hex.toHexString(Hashes.computeSha256(identity.toByteArray()));
+    String key = createPartKey(SubmissionParts.FORM_PART_NAME);
     return attemptIndex == 0 ? key : key + ":" + attemptIndex;
+  }
+
+  private String createPartKey(String partName) {
+    ByteWriter identity = new ByteWriter().writeString(instanceId).writeString(partName);
+    return "odk:" + Hex.toHexString(Hashes.computeSha256(identity.toByteArray()));
   }
 
   private static RequestRejectedException createConflict(OutboxEntry note) {

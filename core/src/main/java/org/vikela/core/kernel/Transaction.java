@@ -122,6 +122,16 @@ public final class Transaction {
     return result;
   }
 
+  /**
+   * Runs {@code action}, and ignores its {@link #requireErasure}; the caller requires one later.
+   */
+  public <T> T callWithoutErasure(Supplier<T> action) {
+    boolean wasRequired = erasureRequired;
+    T result = action.get();
+    erasureRequired = wasRequired;
+    return result;
+  }
+
   public boolean isCommitRequired() {
     return commitRequired;
   }

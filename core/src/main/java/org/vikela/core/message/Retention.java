@@ -57,14 +57,15 @@ final class Retention {
   }
 
   private void continueSweep() {
+    Transaction transaction = kernel.getTransaction();
     long periodMicros = getPeriodMicros();
     // A restored roster may have a period that the programme has since raised.
     long lastIndex = periodMicros == 0 || !isPeriodConfirmed() ? 0 : log.getEntryCount();
     for (int count = 0; sweptIndex < lastIndex && count < ENTRIES_PER_STEP; ) {
       if (log.mayExpire(++sweptIndex)) {
         count++;
-        if (log.deleteIfExpired(sweptIndex, periodMicros)) {
-          kernel.getTransaction().put(MessageTables.RETENTION, ERASURE_DUE_KEY, new byte[0]);
+        if (transaction.callWithoutErasure(() -> log.deleteIfExpired(sweptIndex, periodMicros))) {
+          transaction.put(MessageTables.RETENTION, ERASURE_DUE_KEY, new byte[0]);
         }
       }
     }

@@ -6,7 +6,9 @@ import static org.vikela.core.message.api.InboxEntry.Kind.MESSAGE;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,7 +17,10 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.platform.WriteBatch;
+import org.vikela.core.testing.NetworkObserver;
 import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestInbox;
@@ -138,6 +143,33 @@ class RetentionTest extends NoteFixture {
     network.runFor(4 * Micros.HOUR);
 
     assertThat(inbox.listKinds()).containsExactly(DELETED);
+  }
+
+  @Test
+  void stepsOfASweepWithAttachmentsRequireNoErasure() {
+    setRetentionDays(1);
+    for (int step = 0; step < 3; step++) {
+      TestAttachments.sendReferral(
+          sender, destination.getDeviceId(), TestAttachments.createPhoto("wound.jpg", 1_000));
+      deliverNotes(255);
+    }
+    inbox.markEntries(TestInbox.READ, LongStream.rangeClosed(1, 3 * 256).toArray());
+    AtomicInteger erasureCount = new AtomicInteger();
+    network.addObserver(
+        new NetworkObserver() {
+          @Override
+          public void onCommit(TestDevice device, WriteBatch batch) {
+            if (device == destination && batch.requiresErasure()) {
+              erasureCount.incrementAndGet();
+            }
+          }
+        });
+
+    network.runFor(2 * Micros.DAY);
+
+    assertThat(inbox.listKinds()).hasSize(3 * 256).containsOnly(DELETED);
+    // The concurrent sweep of the outbox ends after the first step, with an erasure of its own.
+    assertThat(erasureCount).hasValueBetween(1, 2);
   }
 
   private long deliverNotes(int count) {

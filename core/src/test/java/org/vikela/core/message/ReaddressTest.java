@@ -125,6 +125,41 @@ class ReaddressTest extends NoteFixture {
         .containsExactly(AttachmentState.COMPLETE);
   }
 
+  @Test
+  void killBetweenTwoBatchesDoesNotDeliverANoteWithoutItsRetraction() {
+    long retractedId = sendNote("wrong");
+    for (int index = 0; index < 70; index++) {
+      sendNote("x".repeat(65_000));
+    }
+    long retractionId = TestApp.retractNote(sender, retractedId, "");
+    restoreAndBoot(destination, new MemoryStore());
+    List<NoteEvent.NoteResealed> resealed = recordEvents(NoteEvent.NoteResealed.class);
+    network.getRadio().openLink(sender, destination);
+    network.runUntil(() -> !resealed.isEmpty(), Micros.MINUTE);
+
+    sender.restartProcess();
+    network.runUntilLinksClose();
+    network.runSessions(sender, destination);
+
+    assertReported(retractionId);
+    assertThat(TestApp.readInbox(destination))
+        .map(InboxEntry::messageId)
+        .isNotEmpty()
+        .doesNotContain(retractedId);
+    assertReported(retractedId);
+  }
+
+  @Test
+  void noteAndItsRetractionInOneBatchAreBothReaddressed() {
+    long retractedId = sendNote("wrong");
+    long retractionId = TestApp.retractNote(sender, retractedId, "");
+    restoreAndBoot(destination, new MemoryStore());
+
+    network.runSessions(sender, destination);
+
+    assertThat(TestApp.getMessage(destination, retractedId).retractionId()).isEqualTo(retractionId);
+  }
+
   private void assertReported(long messageId) {
     assertThat(TestApp.getOutboxEntry(sender, messageId).reason())
         .isEqualTo(UndeliverableReason.DESTINATION_RESET);

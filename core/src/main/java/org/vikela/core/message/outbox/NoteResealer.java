@@ -192,10 +192,12 @@ final class NoteResealer {
 
   /**
    * Returns, in send order, the notes since the start that never left this device or were saved
-   * after the reset. An older note may have left on a branch that a restore has erased.
+   * after the reset. An older note may have left on a branch that a restore has erased. Omits a
+   * retracted note unless one commit readdresses both it and its retraction.
    */
   private Set<Long> listUnshownIds(Member destination) {
-    Map<Long, Long> idsByIndex = new TreeMap<>();
+    Map<Long, SentNote> notesByIndex = new TreeMap<>();
+    long byteCount = 0;
     for (Copy copy : buffer.getOwnCopies(destination.index())) {
       SentNote note = isForResetDestination(copy) ? log.findByHash(copy.getHash()) : null;
       if (note != null
@@ -207,10 +209,22 @@ final class NoteResealer {
                   destination.index(),
                   note.getSavedMicros(),
                   note.submission().savedWallMillis()))) {
-        idsByIndex.put(note.index(), note.getMessageId());
+        notesByIndex.put(note.index(), note);
+        byteCount += copy.getSizeBytes();
       }
     }
-    return new LinkedHashSet<>(idsByIndex.values());
+    Set<Long> ids = new LinkedHashSet<>();
+    notesByIndex.values().forEach(note -> ids.add(note.getMessageId()));
+    // A restart between two batches would deliver a note and fail its retraction.
+    boolean singleBatch =
+        ids.size() <= MessageTables.MAX_NOTES_PER_COMMIT && byteCount < MAX_READDRESSED_BYTES;
+    for (SentNote note : notesByIndex.values()) {
+      Long retractionId = note.marks().retractionId();
+      if (retractionId != null && !(singleBatch && ids.contains(retractionId))) {
+        ids.remove(note.getMessageId());
+      }
+    }
+    return ids;
   }
 
   /** A note that an earlier form's receipt made delivered can have a copy that never left. */

@@ -89,7 +89,7 @@ public final class SharedEntries implements SharedItems {
 
   /** Records a proof that a colleague had the note with {@code messageId} while this member did. */
   public void recordProvenReplication(long messageId) {
-    recordReplication(Objects.requireNonNull(findNoteEntry(messageId)));
+    recordReplication(Objects.requireNonNull(findNoteEntry(messageId)), false);
   }
 
   private @Nullable InboxReplica findNoteEntry(long messageId) {
@@ -151,7 +151,7 @@ public final class SharedEntries implements SharedItems {
       return entry.isNote();
     }
     retractionAges.mergeAge(note.index(), entry);
-    recordReplication(entry);
+    recordReplication(entry, false);
     return false;
   }
 
@@ -183,7 +183,7 @@ public final class SharedEntries implements SharedItems {
     if (sender != null && copy.isAuthentic(facility, membership.getKeys(sender))) {
       inbox.acceptCopy(copy);
       applyRetraction(copy);
-      recordReplication(copy.entry());
+      recordReplication(copy.entry(), true);
     }
     return sender != null;
   }
@@ -197,7 +197,8 @@ public final class SharedEntries implements SharedItems {
     }
   }
 
-  private void recordReplication(InboxReplica entry) {
+  /** {@code imported} is true if this member has just copied {@code entry}. */
+  private void recordReplication(InboxReplica entry, boolean imported) {
     FacilityNotes.Note note = notes.findNote(entry.messageId());
     // The tombstone of a local deletion is no second copy of a note that colleagues still need.
     if (note == null
@@ -206,12 +207,13 @@ public final class SharedEntries implements SharedItems {
       return;
     }
     notes.markReplicated(entry.messageId(), note);
-    // A tombstone's delay does not advance. One that retention left is old.
+    long offerMicros = note.header().ttlSeconds() * Micros.SECOND + SecondReceipt.GRACE_MICROS;
+    // A tombstone's delay does not advance, so only the member who had the note knows its age.
     boolean recent =
         entry.isTombstone()
             ? entry.marks().deleted()
-            : Objects.requireNonNull(entry.note()).delay().minimumMicros()
-                < note.header().ttlSeconds() * Micros.SECOND + SecondReceipt.GRACE_MICROS;
+                || (!imported && log.estimateAgeMicros(note.index()) < offerMicros)
+            : Objects.requireNonNull(entry.note()).delay().minimumMicros() < offerMicros;
     if (recent) {
       replicationListener.accept(note.header(), note.receipt());
     }

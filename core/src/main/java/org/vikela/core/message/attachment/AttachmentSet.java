@@ -1,8 +1,11 @@
 package org.vikela.core.message.attachment;
 
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.message.note.Fragment;
 import org.vikela.core.wire.ByteReader;
@@ -30,6 +33,7 @@ final class AttachmentSet {
   private static final int ERASED_COMPLETE_TAG = 11;
   private static final int EXTENDED_TAG = 12;
   private static final int TEXT_REPLICATED_TAG = 13;
+  private static final int REPLY_TAG = 14;
 
   final int sender;
   final long messageId;
@@ -54,6 +58,9 @@ final class AttachmentSet {
 
   /** Whether {@link #remainingMicros} was set again after the note's expiry. */
   boolean extended;
+
+  /** At the destination, whether the note is a reply, which its sender may share as a member. */
+  boolean reply;
 
   /** At the sender, whether the text's second receipt waits for those of the attachments. */
   boolean textReplicated;
@@ -92,6 +99,7 @@ final class AttachmentSet {
     set.erasedCompleteMask = (int) fields.getVarint(ERASED_COMPLETE_TAG, 0);
     set.extended = fields.getBoolean(EXTENDED_TAG);
     set.textReplicated = fields.getBoolean(TEXT_REPLICATED_TAG);
+    set.reply = fields.getBoolean(REPLY_TAG);
     set.linked = fields.getBoolean(LINKED_TAG);
     set.erased = fields.getBoolean(ERASED_TAG);
     set.sharedCopy = fields.getBoolean(SHARED_COPY_TAG);
@@ -111,6 +119,7 @@ final class AttachmentSet {
             .writeVarint(ARRIVED_TAG, arrivedMicros)
             .writeBoolean(EXTENDED_TAG, extended)
             .writeBoolean(TEXT_REPLICATED_TAG, textReplicated)
+            .writeBoolean(REPLY_TAG, reply)
             .writeBoolean(LINKED_TAG, linked)
             .writeBoolean(ERASED_TAG, erased)
             .writeBoolean(SHARED_COPY_TAG, sharedCopy)
@@ -123,6 +132,20 @@ final class AttachmentSet {
     }
     slots.values().forEach(slot -> fields.writeFields(SLOT_TAG, slot.encode()));
     return fields.toByteArray();
+  }
+
+  /** Returns the facilities of this device whose members may copy the fragments at any age. */
+  List<Integer> listSharingFacilities(Membership membership) {
+    int selfIndex = membership.getSelf().index();
+    return membership.listFacilities(selfIndex).stream()
+        .map(Member::index)
+        .filter(
+            facility ->
+                facility == destination
+                    || (reply
+                        && destination == selfIndex
+                        && membership.isRecipient(sender, facility)))
+        .collect(Collectors.toList());
   }
 
   byte[] getKey() {

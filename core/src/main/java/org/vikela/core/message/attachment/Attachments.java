@@ -247,6 +247,8 @@ public final class Attachments {
   private boolean mayComeFromMember(AttachmentSet set, Slot slot) {
     return set.getRemainingMicros(clock) > -OFFER_TIMEOUT_MICROS
         && (slot.offered
-            || syncTimes.lacksSyncWithin(set.destination, set.getExpiredMicros(clock)));
+            || set.listSharingFacilities(syncTimes.membership()).stream()
+                .anyMatch(
+                    facility -> syncTimes.lacksSyncWithin(facility, set.getExpiredMicros(clock))));
   }
 }

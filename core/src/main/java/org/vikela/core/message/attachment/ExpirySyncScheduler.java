@@ -37,7 +37,7 @@ final class ExpirySyncScheduler {
     }
   }
 
-  /** Ignores a {@code set} that is complete, expired or not for a facility of this device. */
+  /** Ignores a {@code set} that is complete, expired or shared by no facility. */
   void scheduleSync(AttachmentSet set) {
     long remainingMicros = set.getRemainingMicros(clock);
     if (remainingMicros >= 0 && isIncomplete(set)) {
@@ -54,7 +54,7 @@ final class ExpirySyncScheduler {
       if (set != null && set.getRemainingMicros(clock) >= 0) {
         scheduleSync(set);
       } else if (set != null && isIncomplete(set)) {
-        syncRequester.accept(set.destination);
+        set.listSharingFacilities(membership).forEach(syncRequester::accept);
       }
     }
     if (!expiries.isEmpty()) {
@@ -66,7 +66,6 @@ final class ExpirySyncScheduler {
     return set.linked
         && !set.erased
         && (set.expectsMoreSlots() || !set.slots.values().stream().allMatch(Slot::isStored))
-        && membership.findFacility(set.destination) != null
-        && membership.isRecipient(membership.getSelf().index(), set.destination);
+        && !set.listSharingFacilities(membership).isEmpty();
   }
 }

@@ -306,9 +306,11 @@ public final class ReceivedAttachments {
       StreamId stream,
       long messageId,
       List<AttachmentDescriptor> descriptors,
-      long remainingMicros) {
+      long remainingMicros,
+      boolean reply) {
     byte[] key = AttachmentSet.encodeKey(stream.sender(), messageId);
-    linkSet(key, findSetFor(key, stream.destination()), stream, descriptors, remainingMicros);
+    linkSet(
+        key, findSetFor(key, stream.destination()), stream, descriptors, remainingMicros, reply);
   }
 
   /** Like {@link #linkNote}, for the copy of a reply that the facility of {@code stream} shares. */
@@ -318,7 +320,7 @@ public final class ReceivedAttachments {
       List<AttachmentDescriptor> descriptors,
       long remainingMicros) {
     byte[] key = AttachmentSet.encodeKey(stream.sender(), messageId);
-    linkSet(key, store.findSet(key), stream, descriptors, remainingMicros);
+    linkSet(key, store.findSet(key), stream, descriptors, remainingMicros, true);
   }
 
   private void linkSet(
@@ -326,7 +328,8 @@ public final class ReceivedAttachments {
       @Nullable AttachmentSet stored,
       StreamId stream,
       List<AttachmentDescriptor> descriptors,
-      long remainingMicros) {
+      long remainingMicros,
+      boolean reply) {
     if (stored == null ? descriptors.isEmpty() : stored.linked) {
       return;
     }
@@ -342,6 +345,7 @@ public final class ReceivedAttachments {
     set.setRemainingMicros(clock, remainingMicros);
     awaitCopiedFragments(set, stream.destination());
     set.linked = true;
+    set.reply = reply;
     store.saveSet(set);
     expirySyncs.scheduleSync(set);
   }

@@ -133,7 +133,11 @@ public record Relay(
 
   private static void linkAttachments(AppendedNote note, ReceivedAttachments fragments) {
     fragments.linkNote(
-        note.stream(), note.messageId(), note.content().attachments(), note.remainingMicros());
+        note.stream(),
+        note.messageId(),
+        note.content().attachments(),
+        note.remainingMicros(),
+        note.content().inReplyTo() != null);
   }
 
   private void requestAttachments() {

@@ -3,16 +3,12 @@ package org.vikela.core.message;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.identity.ProgramSettings;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.message.api.Replication;
-import org.vikela.core.message.note.MessageTables;
-import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestInbox;
 
 /** A member deletes the gap that stands for her damaged copy of a note. */
@@ -24,13 +20,6 @@ class DamagedEntryDeletionTest extends FacilityFixture {
     sendNote("referral");
     network.runSessions(worker, dayNurse, nightNurse, worker);
     loseInboxContent(dayNurse);
-  }
-
-  private static void loseInboxContent(TestDevice member) {
-    List<byte[]> keys = new ArrayList<>();
-    member.getStore().scan(MessageTables.INBOX_CONTENT, (key, row) -> keys.add(key));
-    keys.forEach(key -> member.getStore().loseRow(MessageTables.INBOX_CONTENT, key));
-    member.boot();
   }
 
   @Test

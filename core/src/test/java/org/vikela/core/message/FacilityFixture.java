@@ -2,6 +2,7 @@ package org.vikela.core.message;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -17,6 +18,7 @@ import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.buffer.ChangeQueue;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
+import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAuthority;
@@ -81,6 +83,13 @@ abstract class FacilityFixture {
           return services;
         });
     worker.boot();
+  }
+
+  static void loseInboxContent(TestDevice member) {
+    List<byte[]> keys = new ArrayList<>();
+    member.getStore().scan(MessageTables.INBOX_CONTENT, (key, row) -> keys.add(key));
+    keys.forEach(key -> member.getStore().loseRow(MessageTables.INBOX_CONTENT, key));
+    member.boot();
   }
 
   static void wipeDevice(TestDevice device) {

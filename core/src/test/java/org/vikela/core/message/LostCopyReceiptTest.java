@@ -2,8 +2,6 @@ package org.vikela.core.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -11,9 +9,7 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.api.Replication;
-import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.testing.TestAttachments;
-import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestInbox;
 
 /** A member signs for no note or attachment that damage or a local deletion has removed. */
@@ -79,12 +75,5 @@ class LostCopyReceiptTest extends FacilityFixture {
     removeMember(nightNurse, worker, dayNurse);
     loseInboxContent(dayNurse);
     return messageId;
-  }
-
-  private static void loseInboxContent(TestDevice member) {
-    List<byte[]> keys = new ArrayList<>();
-    member.getStore().scan(MessageTables.INBOX_CONTENT, (key, row) -> keys.add(key));
-    keys.forEach(key -> member.getStore().loseRow(MessageTables.INBOX_CONTENT, key));
-    member.boot();
   }
 }

@@ -245,8 +245,29 @@ final class InboxContents {
       return Objects.requireNonNull(note.note()).retractedId();
     }
     NoteEnvelope envelope = note.isQuarantined() ? null : findEnvelope(note.encodeContentKey());
-    NoteContent content = envelope == null ? null : envelope.content();
+    if (envelope == null) {
+      return note.isNote() && !note.isQuarantined() ? findIndexedRetractedId(note) : null;
+    }
+    NoteContent content = envelope.content();
     return content == null ? null : content.getRetractedId();
+  }
+
+  /** Scans the index of retractions for a {@code note} whose content is lost. */
+  private @Nullable Long findIndexedRetractedId(InboxReplica note) {
+    byte[] retractionId = MessageTables.encodeKey(note.messageId());
+    List<Long> retractedIds = new ArrayList<>();
+    transaction
+        .getCommitted()
+        .scan(
+            MessageTables.RETRACTION,
+            (key, row) -> {
+              ByteReader reader = new ByteReader(key);
+              if (Arrays.equals(row, retractionId)
+                  && reader.readVarint() == note.source().stream().sender()) {
+                retractedIds.add(reader.readLong());
+              }
+            });
+    return retractedIds.isEmpty() ? null : retractedIds.get(0);
   }
 
   /** Returns the id of a retraction of {@code note} by its own sender. */

@@ -68,16 +68,30 @@ public final class InboxEditor {
               + InboxMarks.MAX_REASON_LENGTH);
     }
     InboxRow row = rows.findLatest(rows.requireRow(index));
-    // A records system that got the gap of a damaged note does not have the note.
-    boolean damaged =
-        Boolean.TRUE.equals(update.forwarded())
-            && (contents.isLost(row.entry()) || rows.requireRow(index).isReplacedByRepair());
+    boolean lost = contents.isLost(row.entry());
+    if (lost) {
+      MarkState gapMarks =
+          row.gapMarks()
+              .applyUpdate(new InboxMarks.Update(update.read(), update.answered(), null, null));
+      row = gapMarks.equals(row.gapMarks()) ? row : rows.setGapMarks(row, gapMarks);
+    }
+    // A person or a records system that got the gap of a damaged note does not have the note.
     InboxMarks.Update applied =
-        damaged ? new InboxMarks.Update(update.read(), update.answered(), null, reason) : update;
+        lost || rows.requireRow(index).isReplacedByRepair()
+            ? new InboxMarks.Update(
+                omitIfTrue(update.read()),
+                omitIfTrue(update.answered()),
+                omitIfTrue(update.forwarded()),
+                reason)
+            : update;
     MarkState marks = row.entry().marks().applyUpdate(applied);
     boolean handled = Boolean.TRUE.equals(applied.forwarded()) || reason != null;
     mergeMarks(row, handled ? marks.mergeWith(forwarders.createOwnMark(row.entry())) : marks);
     return view.getEntry(index);
+  }
+
+  private static @Nullable Boolean omitIfTrue(@Nullable Boolean value) {
+    return Boolean.TRUE.equals(value) ? null : value;
   }
 
   /**
@@ -171,13 +185,13 @@ public final class InboxEditor {
       int summary = rows.getSummaries().getSummary(index);
       InboxRow row =
           InboxSummaries.getSender(summary) == handset.index()
-                  && (summary & (InboxSummaries.UNREAD | InboxSummaries.FORWARDED))
-                      == InboxSummaries.UNREAD
+                  && (summary & (InboxSummaries.LISTED | InboxSummaries.FORWARDED))
+                      == InboxSummaries.LISTED
               ? rows.findRow(index)
               : null;
       if (row != null
           && row.entry().isNote()
-          && row.successorIndex() == 0
+          && !row.entry().marks().toMarks().read()
           && row.entry().marks().countQuarantineAcceptances() == 0
           && handset.equals(view.findRevokedHandset(row.source().stream()))
           && !isProvablyOlderThanCutoff(row)
@@ -339,8 +353,19 @@ public final class InboxEditor {
         : rows.updateRow(row, row.entry().withMarks(merged), row.successorIndex());
   }
 
+  /**
+   * Erases {@code row} for retention. A colleague would refuse the note after a damaged one's
+   * tombstone.
+   */
+  void eraseExpiredRow(InboxRow row) {
+    MarkState marks = row.entry().marks();
+    eraseRow(
+        row,
+        contents.isLost(row.entry()) ? MarkState.DELETED_BY_FORMER_MEMBER.mergeWith(marks) : marks);
+  }
+
   /** Replaces the latest row of a note, and those that it was accepted from, by tombstones. */
-  InboxRow eraseRow(InboxRow latest, MarkState marks) {
+  private InboxRow eraseRow(InboxRow latest, MarkState marks) {
     Long retractedId = null;
     if (latest.entry().isNote()) {
       retractedId = contents.findRetractedId(latest.entry());

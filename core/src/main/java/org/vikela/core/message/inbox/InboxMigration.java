@@ -94,7 +94,8 @@ public final class InboxMigration implements TableMigration {
                 0,
                 row.changedMicros(),
                 false,
-                false)
+                false,
+                MarkState.NONE)
             .encode());
     InboxRows.saveIdentity(row, target);
   }
@@ -122,7 +123,7 @@ public final class InboxMigration implements TableMigration {
                     Age.ofExact(reader.readVarint()),
                     false))
             : InboxReplica.ofGap(source, sequence, lastSequence);
-    return new InboxRow(index, entry, origin, 0, InboxRow.UNDATED, false, false);
+    return new InboxRow(index, entry, origin, 0, InboxRow.UNDATED, false, false, MarkState.NONE);
   }
 
   private static ArrivedNote readHeldBack(ByteReader reader) {

@@ -65,7 +65,7 @@ final class InboxRetention implements RetainedLog {
                 || isNoteSpared.test(index)))) {
       return false;
     }
-    editor.eraseRow(row, row.entry().marks());
+    editor.eraseExpiredRow(row);
     return true;
   }
 

@@ -2,8 +2,10 @@ package org.vikela.core.message.inbox;
 
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.InboxMarks;
 import org.vikela.core.message.note.EpochStream;
 import org.vikela.core.wire.FieldReader;
+import org.vikela.core.wire.FieldWriter;
 
 /**
  * A stored inbox entry, without its content. See {@link InboxEntry}.
@@ -12,6 +14,8 @@ import org.vikela.core.wire.FieldReader;
  * @param listedAsDamaged whether a client's cursor may have passed the note while its content was
  *     lost
  * @param repairedInPlace whether a copy restored the lost content without a new entry
+ * @param gapMarks the {@code read} and {@code answered} marks that were set while the content was
+ *     lost; they are never shared, and a repair clears them
  */
 record InboxRow(
     long index,
@@ -20,7 +24,8 @@ record InboxRow(
     long successorIndex,
     long changedMicros,
     boolean listedAsDamaged,
-    boolean repairedInPlace) {
+    boolean repairedInPlace,
+    MarkState gapMarks) {
   /** The {@code changedMicros} of an entry from storage format 1. */
   static final long UNDATED = 0;
 
@@ -34,6 +39,7 @@ record InboxRow(
   private static final int CHANGED_TAG = 30;
   private static final int LISTED_AS_DAMAGED_TAG = 31;
   private static final int REPAIRED_IN_PLACE_TAG = 32;
+  private static final int GAP_MARKS_TAG = 33;
 
   /** How an entry was appended. The two clock readings are those of the note's arrival. */
   record Origin(
@@ -59,23 +65,41 @@ record InboxRow(
         fields.getVarint(SUCCESSOR_TAG, 0),
         fields.getVarint(CHANGED_TAG, 0),
         fields.getBoolean(LISTED_AS_DAMAGED_TAG),
-        fields.getBoolean(REPAIRED_IN_PLACE_TAG));
+        fields.getBoolean(REPAIRED_IN_PLACE_TAG),
+        fields.hasField(GAP_MARKS_TAG)
+            ? MarkState.decode(fields.getFields(GAP_MARKS_TAG))
+            : MarkState.NONE);
   }
 
   byte[] encode() {
-    return entry
-        .writeFields()
-        .writeVarint(DEVICE_INCARNATION_TAG, origin.incarnation)
-        .writeVarint(DEVICE_EPOCH_TAG, origin.epoch)
-        .writeLong(WALL_TAG, origin.wallMillis)
-        .writeNonZero(AGE_TAG, entry.erased() ? 0 : origin.ageMicros)
-        .writeBoolean(OUT_OF_ORDER_TAG, origin.outOfOrder)
-        .writeNonZero(ACCEPTED_FROM_TAG, origin.acceptedFromIndex)
-        .writeNonZero(SUCCESSOR_TAG, successorIndex)
-        .writeNonZero(CHANGED_TAG, entry.erased() ? 0 : changedMicros)
-        .writeBoolean(LISTED_AS_DAMAGED_TAG, listedAsDamaged)
-        .writeBoolean(REPAIRED_IN_PLACE_TAG, repairedInPlace)
-        .toByteArray();
+    FieldWriter fields =
+        entry
+            .writeFields()
+            .writeVarint(DEVICE_INCARNATION_TAG, origin.incarnation)
+            .writeVarint(DEVICE_EPOCH_TAG, origin.epoch)
+            .writeLong(WALL_TAG, origin.wallMillis)
+            .writeNonZero(AGE_TAG, entry.erased() ? 0 : origin.ageMicros)
+            .writeBoolean(OUT_OF_ORDER_TAG, origin.outOfOrder)
+            .writeNonZero(ACCEPTED_FROM_TAG, origin.acceptedFromIndex)
+            .writeNonZero(SUCCESSOR_TAG, successorIndex)
+            .writeNonZero(CHANGED_TAG, entry.erased() ? 0 : changedMicros)
+            .writeBoolean(LISTED_AS_DAMAGED_TAG, listedAsDamaged)
+            .writeBoolean(REPAIRED_IN_PLACE_TAG, repairedInPlace);
+    if (!gapMarks.equals(MarkState.NONE)) {
+      fields.writeBytes(GAP_MARKS_TAG, gapMarks.encode().toByteArray());
+    }
+    return fields.toByteArray();
+  }
+
+  /** Returns the marks that this device shows: the shared ones and {@code gapMarks}. */
+  InboxMarks getVisibleMarks() {
+    InboxMarks shared = entry.marks().toMarks();
+    InboxMarks local = gapMarks.toMarks();
+    return new InboxMarks(
+        shared.read() || local.read(),
+        shared.answered() || local.answered(),
+        shared.forwarded(),
+        shared.setAsideReason());
   }
 
   /** Returns whether this note has a successor that a repair appended. It stays damaged. */

@@ -120,7 +120,7 @@ final class InboxRows {
 
   InboxRow appendRow(InboxReplica entry, InboxRow.Origin origin) {
     transaction.put(MessageTables.INBOX, COUNT_KEY, MessageTables.encodeKey(++count));
-    InboxRow row = saveRow(count, entry, origin, 0, false, false);
+    InboxRow row = saveRow(count, entry, origin, 0, false, false, MarkState.NONE);
     InboxRow owner = findByIdentity(entry.encodeIdentityKey());
     // A sender chooses its note's id, and must not take over that of another sender's note.
     if (!entry.erased()
@@ -141,7 +141,8 @@ final class InboxRows {
             row.origin(),
             successorIndex,
             row.listedAsDamaged(),
-            row.repairedInPlace());
+            row.repairedInPlace(),
+            row.gapMarks());
     if (!wasListed || isListed(row.index())) {
       return updated;
     }
@@ -156,12 +157,30 @@ final class InboxRows {
 
   InboxRow setListedAsDamaged(InboxRow row) {
     return saveRow(
-        row.index(), row.entry(), row.origin(), row.successorIndex(), true, row.repairedInPlace());
+        row.index(),
+        row.entry(),
+        row.origin(),
+        row.successorIndex(),
+        true,
+        row.repairedInPlace(),
+        row.gapMarks());
+  }
+
+  InboxRow setGapMarks(InboxRow row, MarkState gapMarks) {
+    return saveRow(
+        row.index(),
+        row.entry(),
+        row.origin(),
+        row.successorIndex(),
+        row.listedAsDamaged(),
+        row.repairedInPlace(),
+        gapMarks);
   }
 
   /** Clears {@code listedAsDamaged}, with which a later acceptance would make the row a gap. */
   void setRepairedInPlace(InboxRow row) {
-    saveRow(row.index(), row.entry(), row.origin(), row.successorIndex(), false, true);
+    saveRow(
+        row.index(), row.entry(), row.origin(), row.successorIndex(), false, true, MarkState.NONE);
   }
 
   private boolean isListed(long index) {
@@ -174,8 +193,8 @@ final class InboxRows {
       InboxRow.Origin origin,
       long successorIndex,
       boolean listedAsDamaged,
-      boolean repairedInPlace) {
-
+      boolean repairedInPlace,
+      MarkState gapMarks) {
     InboxRow row =
         new InboxRow(
             index,
@@ -184,7 +203,8 @@ final class InboxRows {
             successorIndex,
             clock.getAgeMicros(),
             listedAsDamaged,
-            repairedInPlace);
+            repairedInPlace,
+            gapMarks);
     byte[] key = MessageTables.encodeKey(index);
     if (entry.erased()) {
       table.putPacked(key, row.encode());

@@ -119,7 +119,7 @@ final class InboxSummaries {
     if (entry.isNote()) {
       summary |= entry.isUrgent() ? URGENT : ROUTINE;
     }
-    InboxMarks marks = entry.marks().toMarks();
+    InboxMarks marks = row.getVisibleMarks();
     return summary
         | LISTED
         | (marks.read() ? 0 : UNREAD)

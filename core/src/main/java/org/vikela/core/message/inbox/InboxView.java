@@ -161,7 +161,7 @@ public final class InboxView {
         row.successorIndex(),
         successor != null && successor.origin().acceptedFromIndex() == row.index(),
         entry.erased(),
-        rows.findLatest(row).entry().marks().toMarks(),
+        rows.findLatest(row).getVisibleMarks(),
         entry.note() == null ? null : entry.messageId(),
         message,
         entry.isTombstone() ? contents.findRetractedId(entry) : null);

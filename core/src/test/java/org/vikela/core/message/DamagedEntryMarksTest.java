@@ -9,6 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.identity.ProgramSettings;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.InboxMarks;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestInbox;
@@ -64,6 +65,20 @@ class DamagedEntryMarksTest extends FacilityFixture {
 
     assertThat(List.of(getMarks(dayNurse), getMarks(nightNurse)))
         .containsOnly(new InboxMarks(true, true, false, null));
+  }
+
+  @Test
+  @ExpectedToFail(message = "the repaired note is read")
+  void markThatRelease040StoredOnAGapEndsWithItsRepair() {
+    sendNote("referral");
+    network.runSessions(worker, dayNurse, nightNurse);
+    // This leaves the row that release 0.4.0 writes for a mark after the damage.
+    inbox.markEntries(TestInbox.READ, 1);
+    loseInboxContent(dayNurse);
+
+    network.runSessions(dayNurse, nightNurse, dayNurse);
+
+    assertThat(getMarks(dayNurse).read()).as("the repaired note is read").isFalse();
   }
 
   @Test

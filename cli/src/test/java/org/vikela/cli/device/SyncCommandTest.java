@@ -326,6 +326,19 @@ class SyncCommandTest extends RegisterFixture {
   }
 
   @Test
+  void expiredReplacementFollowsItsVillagesRename() throws IOException {
+    assertThat(runProgram("revoke", "joy")).isZero();
+    List<Enrolment> workers = List.of(new Enrolment("joy", "Joy", "Maseno", false));
+    new Invitations(directory, Clock.systemUTC())
+        .issueInvitations(workers, Map.of(), true, Duration.ofDays(-1));
+    assertThat(runWithRegister("sync", "device_id,village\ngrace,Ahero\n", "--apply")).isZero();
+
+    assertThat(runProgram("invite", "joy", "--replace")).isZero();
+
+    assertThat(readInvitations().get(0).enrolment().village()).isEqualTo("Ahero");
+  }
+
+  @Test
   void absentColumnsLeaveAReplacementsInvitationUnchanged() throws IOException {
     assertThat(runProgram("invite", "joy", "--replace", "--name", "Joy Auma", "--publisher", "joy"))
         .isZero();

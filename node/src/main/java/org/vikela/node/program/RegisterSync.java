@@ -177,8 +177,8 @@ public final class RegisterSync {
   }
 
   /**
-   * An expired invitation without a row stays expired, so it neither prevents its village's rename
-   * nor follows it.
+   * An expired invitation without a row stays expired, so it does not prevent its village's rename.
+   * Only a replacement follows the rename, as its predecessor does.
    */
   private void planRenames() {
     Set<Invitation> abandoned =
@@ -205,7 +205,7 @@ public final class RegisterSync {
     for (Invitation invitation :
         invitations.listInvitations(trial, Set.of(Invitation.State.values()))) {
       Invitation renamed = renames.renameVillages(invitation);
-      if (abandoned.contains(invitation)) {
+      if (abandoned.contains(invitation) && invitation.generation() == 0) {
         renamed = renamed.withDetails(invitation.enrolment(), renamed.facilities());
       }
       if (!renamed.equals(invitation)) {

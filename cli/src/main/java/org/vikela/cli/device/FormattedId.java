@@ -19,18 +19,20 @@ final class FormattedId {
   private final String rawValue;
   private final String unpaddedValue;
   private final String nameKey;
+  private final boolean enrolled;
 
-  /** Matches the ids that a format can make of {@link #rawValue}; null if that is no number. */
-  private final @Nullable Pattern formats;
+  /** Finds {@link #rawValue} in an id, in any number format; null if it is no number. */
+  private final @Nullable Pattern number;
 
   /** {@code rawValue} is the value of the id's cell without its number format. */
-  FormattedId(Enrolment row, String rawValue) {
+  FormattedId(Enrolment row, String rawValue, boolean enrolled) {
     text = row.deviceId();
     this.rawValue = rawValue;
+    this.enrolled = enrolled;
     unpaddedText = removePadding(text);
     unpaddedValue = removePadding(rawValue);
     nameKey = getNameKey(row);
-    formats = NUMBER.matcher(rawValue).matches() ? compileFormats(rawValue, "(\\D.*)?") : null;
+    number = isNumber(rawValue) ? Pattern.compile(createNumberRegex(unpaddedValue)) : null;
   }
 
   String getText() {
@@ -39,62 +41,78 @@ final class FormattedId {
 
   /**
    * Returns a test for the ids that may be {@code known}, which the register lacks. Any id that
-   * only contains the number, as {@code relay-2} contains 2, matches with {@code revokeMissing}.
+   * only contains the number, as {@code relay-2} contains 2, matches with {@code revokeMissing}. An
+   * enrolled id with another name never matches.
    */
   static Predicate<FormattedId> createMatcher(Enrolment known, boolean revokeMissing) {
     String knownId = known.deviceId();
     String unpaddedId = removePadding(knownId);
-    Pattern knownFormats =
-        NUMBER.matcher(knownId).matches() ? compileFormats(knownId, "\\D*") : null;
+    String knownNameKey = getNameKey(known);
+    Predicate<String> isFormatOfKnownId = createFormatMatcher(knownId);
     return createStrictMatcher(known)
         .or(
-            id ->
-                unpaddedId.equals(id.unpaddedText)
-                    || unpaddedId.equals(id.rawValue)
-                    || (knownFormats != null && knownFormats.matcher(id.text).matches())
-                    || (revokeMissing && id.isNumberOf(knownId)));
+            id -> {
+              boolean namesDiffer =
+                  !knownNameKey.isEmpty()
+                      && !id.nameKey.isEmpty()
+                      && !knownNameKey.equals(id.nameKey);
+              boolean equalsUnpadded = unpaddedId.equals(id.unpaddedText);
+              boolean hasClearedFormat =
+                  revokeMissing && isNumber(id.text) && id.isNumberOf(knownId);
+              if (id.enrolled) {
+                return !namesDiffer && (equalsUnpadded || hasClearedFormat);
+              }
+              return equalsUnpadded
+                  || hasClearedFormat
+                  || unpaddedId.equals(id.rawValue)
+                  || isFormatOfKnownId.test(id.text)
+                  || (revokeMissing && !namesDiffer && id.isNumberOf(knownId));
+            });
   }
 
   /**
    * Returns a test for the ids that have the number of {@code known} and its name. If either has no
-   * name, {@code known} must have leading zeros that the id has lost.
+   * name, {@code known} must have leading zeros that the id has lost, and a named id must differ in
+   * nothing else.
    */
   static Predicate<FormattedId> createStrictMatcher(Enrolment known) {
     String knownId = known.deviceId();
     String unpaddedId = removePadding(knownId);
     String knownNameKey = getNameKey(known);
+    Predicate<String> isFormatOfKnownId = createFormatMatcher(knownId);
     List<String> paddedNumbers =
         NUMBER
             .matcher(knownId)
             .results()
             .map(MatchResult::group)
-            .filter(number -> number.length() > 1 && number.startsWith("0"))
+            .filter(digits -> digits.length() > 1 && digits.startsWith("0"))
             .map(FormattedId::removePadding)
             .toList();
     return id -> {
-      boolean lostZeros =
-          knownId.length() > id.text.length()
-              && (unpaddedId.equals(id.unpaddedText) || paddedNumbers.contains(id.unpaddedText));
+      boolean equalsUnpadded = unpaddedId.equals(id.unpaddedText);
       if (knownNameKey.isEmpty() || id.nameKey.isEmpty()) {
-        return lostZeros;
+        return knownId.length() > id.text.length()
+            && (equalsUnpadded
+                || (id.nameKey.isEmpty() && paddedNumbers.contains(id.unpaddedText)));
       }
-      return knownNameKey.equals(id.nameKey) && (lostZeros || id.isNumberOf(knownId));
+      return knownNameKey.equals(id.nameKey)
+          && (equalsUnpadded || id.isNumberOf(knownId) || isFormatOfKnownId.test(id.text));
     };
   }
 
   private boolean isNumberOf(String knownId) {
-    return formats != null
-        && formats.matcher(knownId).matches()
-        && !isOtherNumberInSameFormat(knownId, formats.matcher(text));
+    return number != null
+        && number.matcher(knownId).find()
+        && number
+            .matcher(text)
+            .results()
+            .noneMatch(match -> isOtherNumberInSameFormat(knownId, match));
   }
 
   /** With the format {@code "KE-2-"000}, the 2 of {@code KE-2-015} is not that id's number. */
-  private boolean isOtherNumberInSameFormat(String knownId, Matcher ownFormat) {
-    if (!ownFormat.matches()) {
-      return false;
-    }
-    String prefix = text.substring(0, ownFormat.start("number"));
-    String suffix = text.substring(ownFormat.end("number"));
+  private boolean isOtherNumberInSameFormat(String knownId, MatchResult ownNumber) {
+    String prefix = text.substring(0, ownNumber.start());
+    String suffix = text.substring(ownNumber.end());
     Matcher known =
         Pattern.compile(Pattern.quote(prefix) + "(\\d+)" + Pattern.quote(suffix)).matcher(knownId);
     return known.matches() && !removePadding(known.group(1)).equals(unpaddedValue);
@@ -105,9 +123,19 @@ final class FormattedId {
     return device.name().equals(device.deviceId()) ? "" : Names.getComparisonKey(device.name());
   }
 
-  private static Pattern compileFormats(String number, String suffixPattern) {
-    String separated = String.join("\\D*", number.split("", number.length()));
-    return Pattern.compile("(.*\\D)?(?<number>0*" + separated + ")" + suffixPattern);
+  /** Returns a test for the ids that a number format can make of {@code knownId}. */
+  private static Predicate<String> createFormatMatcher(String knownId) {
+    return isNumber(knownId)
+        ? Pattern.compile(".*" + createNumberRegex(knownId) + "\\D*").asMatchPredicate()
+        : id -> false;
+  }
+
+  private static String createNumberRegex(String digits) {
+    return "(?<!\\d)0*" + String.join("\\D*", digits.split("", digits.length())) + "(?!\\d)";
+  }
+
+  private static boolean isNumber(String id) {
+    return NUMBER.matcher(id).matches();
   }
 
   private static String removePadding(String id) {

@@ -187,7 +187,8 @@ final class RegisterReader {
     for (Enrolment enrolment : enrolments) {
       CsvRow row = rowsById.get(enrolment.deviceId());
       if (row != null && filter.test(enrolment.deviceId())) {
-        ids.add(new FormattedId(enrolment, normalizeText(getRawValue(row, "device_id"))));
+        boolean enrolled = authority.findMember(enrolment.deviceId()) != null;
+        ids.add(new FormattedId(enrolment, normalizeText(getRawValue(row, "device_id")), enrolled));
       }
     }
     return ids;

@@ -96,13 +96,14 @@ class FormattedIdTest extends RegisterFixture {
       assertThat(runProgram("revoke", knownId)).isZero();
     }
     String register = "device_id,name,village\n7," + name + ",Kisian\n";
+    String[] options = command.equals("sync") ? new String[] {"--apply"} : new String[0];
 
-    assertThat(runWithRegister(command, register)).as(output).isEqualTo(2);
+    assertThat(runWithRegister(command, register, options)).as(output).isEqualTo(2);
 
     assertThat(output).contains("workers.csv:2", "'" + knownId + "' with another number format");
     assertThat(readInvitations()).isEmpty();
     assertThat(runProgram("invite", "7", "--village", "Kisian")).isZero();
-    assertThat(runWithRegister(command, register)).as(output).isZero();
+    assertThat(runWithRegister(command, register, options)).as(output).isZero();
   }
 
   @Test
@@ -119,6 +120,89 @@ class FormattedIdTest extends RegisterFixture {
         .isZero();
 
     assertThat(runWithRegister("sync", REGISTER + "2,Juma,Kisian,,\n")).as(output).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"invite, false", "sync, false", "sync, true"})
+  void unnamedPaddedRelayDoesNotBlockANamedWorker(String command, boolean revoked)
+      throws IOException {
+    assertThat(runProgram("enroll", "relay-02", "--village", "Kisian")).isZero();
+    if (revoked) {
+      assertThat(runProgram("revoke", "relay-02")).isZero();
+    }
+
+    assertThat(runWithRegister(command, "device_id,name,village\n2,Juma,Kisian\n"))
+        .as(output)
+        .isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2, Juma, relay-2, Market",
+    "2, Juma, relay-2, ''",
+    "2, '', relay-2, ''",
+    "relay-2, Market, 2, Juma",
+    "007, Juma, 7, Ruth"
+  })
+  void listedDeviceDoesNotBlockARevocation(
+      String missingId, String missingName, String listedId, String listedName) throws IOException {
+    String register = REGISTER + listedId + "," + listedName + ",Kisian,,\n";
+    assertThat(runProgram("enroll", missingId, "--village", "Kisian", "--name", missingName))
+        .isZero();
+    assertThat(runProgram("enroll", listedId, "--village", "Kisian", "--name", listedName))
+        .isZero();
+
+    assertThat(runWithRegister("sync", register, "--apply", "--revoke-missing"))
+        .as(output)
+        .isZero();
+
+    assertThat(readRoster().findMember(missingId).revoked()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "000\"-24\", 015-24, enroll, true",
+    "000\"-24\", 015-24, invite, false",
+    "\"A-\"000, B-024, enroll, false",
+    "\"A-\"000, B-024, invite, true",
+    "\"A-\"000, B-024, sync, true"
+  })
+  void formattedWorkerDoesNotBlockARevocation(
+      String format, String missingId, String firstCommand, boolean named) throws IOException {
+    String register =
+        named ? "device_id,name,village\n24,Juma,Kisian" : "device_id,village\n24,Kisian";
+    String file = TestWorkbooks.writeWorkbook(directory, register, format).toString();
+    assertThat(runProgram("enroll", missingId, "--village", "Kisian", "--name", "Ruth")).isZero();
+    assertThat(runProgram(firstCommand, "--csv", file)).as(output).isZero();
+
+    assertThat(runProgram("sync", "--csv", file, "--apply", "--revoke-missing"))
+        .as(output)
+        .isZero();
+
+    assertThat(readRoster().findMember(missingId).revoked()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CHW-007, 7", "007, 7", "7, 007", "7, CHW-7"})
+  void newIdWithARespelledNameRevokesNoDevice(String knownId, String newId) throws IOException {
+    assertThat(runProgram("enroll", knownId, "--village", "Kisian", "--name", "Juma")).isZero();
+    String register = REGISTER + newId + ",Juma Otieno,Kisian,,\n";
+
+    assertThat(runWithRegister("sync", register, "--apply", "--revoke-missing")).isEqualTo(2);
+
+    assertThat(readRoster().findMember(knownId).revoked()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, 007", "7, CHW-007", "CHW-7, 007", "CHW-7, CHW-007"})
+  void paddedCsvIdDoesNotInviteARevokedWorker(String knownId, String newId) throws IOException {
+    assertThat(runProgram("enroll", knownId, "--village", "Kisian", "--name", "Juma")).isZero();
+    assertThat(runProgram("revoke", knownId)).isZero();
+
+    assertThat(runWithRegister("sync", REGISTER + newId + ",Juma,Kisian,,\n", "--apply"))
+        .isEqualTo(2);
+
+    assertThat(readInvitations()).isEmpty();
   }
 
   @Test

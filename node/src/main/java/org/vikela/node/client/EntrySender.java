@@ -93,6 +93,7 @@ final class EntrySender {
   boolean sendEntry(JsonNode entry, List<RecordsSystem.AttachedFile> files) throws IOException {
     ForwardingHistory history = cursor.getHistory();
     Position position = Position.of(entry);
+    system.negotiateAuthentication();
     if (system instanceof Webhook) {
       JsonNode pinned = cursor.pinFields(entry, entry);
       history.setPostedAsRecovered(position, pinned.path("recovered").asBoolean());

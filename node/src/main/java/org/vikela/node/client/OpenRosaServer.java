@@ -79,6 +79,7 @@ public final class OpenRosaServer implements RecordsSystem {
 
   @Override
   public void sendAttachment(JsonNode entry, AttachedFile file) throws IOException {
+    negotiateAuthentication();
     postSubmission(entry, List.of(file));
   }
 
@@ -107,11 +108,12 @@ public final class OpenRosaServer implements RecordsSystem {
   }
 
   /** If only HEAD fails, a POST without a body reveals the authentication scheme. */
-  private void negotiateAuthentication() throws IOException {
+  @Override
+  public void negotiateAuthentication() throws IOException {
     if (probed || probeWithHead()) {
       return;
     }
-    client.negotiateAuthentication(createRequest("POST", SUBMISSION_PATH).build());
+    sendProbe("POST");
     // An outage may have just ended, and a server may refuse an empty POST without a challenge.
     probeWithHead();
   }
@@ -119,7 +121,9 @@ public final class OpenRosaServer implements RecordsSystem {
   /** Returns false after a failure that may affect only HEAD requests. */
   private boolean probeWithHead() throws IOException {
     try {
-      client.negotiateAuthentication(createRequest("HEAD", SUBMISSION_PATH).build());
+      if (sendProbe("HEAD") == HttpStatus.SC_METHOD_NOT_ALLOWED) {
+        probeAfterRejectedHead();
+      }
       return true;
     } catch (IOException e) {
       if (e instanceof ApiException answer
@@ -131,8 +135,22 @@ public final class OpenRosaServer implements RecordsSystem {
     }
   }
 
+  /** A working server may answer every empty POST with 500. */
+  private void probeAfterRejectedHead() throws IOException {
+    try {
+      sendProbe("POST");
+    } catch (ApiException answer) {
+      if (answer.getStatus() != HttpStatus.SC_INTERNAL_SERVER_ERROR) {
+        throw answer;
+      }
+    }
+  }
+
+  private int sendProbe(String method) throws IOException {
+    return client.negotiateAuthentication(createRequest(method, SUBMISSION_PATH).build());
+  }
+
   private void postSubmission(JsonNode entry, List<AttachedFile> files) throws IOException {
-    negotiateAuthentication();
     MultipartEntityBuilder parts =
         MultipartEntityBuilder.create()
             .setMode(HttpMultipartMode.LEGACY)

@@ -94,15 +94,22 @@ public final class RecordsClient implements Closeable {
   /**
    * Switches to Digest authentication if the server asks for it when {@code probe} has no
    * credentials. Otherwise Basic credentials are sent unasked, because ODK Central never asks.
+   *
+   * @return the status of the answer, or 0 if no probe is needed
    */
-  void negotiateAuthentication(ClassicHttpRequest probe) throws IOException {
+  int negotiateAuthentication(ClassicHttpRequest probe) throws IOException {
     if (url.userInfo() == null || usesDigest) {
-      return;
+      return 0;
     }
     ServerAnswer answer = sendRequest(probe);
     if (ApiException.isTransientStatus(answer.getStatus())) {
       answer.requireSuccess();
     }
+    selectScheme(answer);
+    return answer.getStatus();
+  }
+
+  private void selectScheme(ServerAnswer answer) {
     usesDigest =
         Stream.of(answer.response().getHeaders("WWW-Authenticate"))
             .anyMatch(challenge -> challenge.getValue().matches("(?i)(.*,\\s*)?Digest\\s.*"));
@@ -111,9 +118,18 @@ public final class RecordsClient implements Closeable {
     }
   }
 
+  /** Repeats {@code request} if the Basic credentials of the URL get a Digest challenge. */
   ServerAnswer executeRequest(ClassicHttpRequest request) throws IOException {
     if (authorization != null && !usesDigest) {
       request.setHeader("Authorization", authorization);
+      ServerAnswer answer = sendRequest(request);
+      if (url.userInfo() != null && answer.getStatus() == HttpStatus.SC_UNAUTHORIZED) {
+        selectScheme(answer);
+      }
+      if (!usesDigest) {
+        return answer;
+      }
+      request.removeHeaders("Authorization");
     }
     return sendRequest(request);
   }

@@ -16,6 +16,9 @@ public interface RecordsSystem extends Closeable {
   /** Returns whether this kind of server takes {@code entry}, which is a message or a gap. */
   boolean supportsEntry(JsonNode entry);
 
+  /** Learns the authentication scheme, and saves nothing. Must precede each {@link #sendEntry}. */
+  default void negotiateAuthentication() throws IOException {}
+
   /** Sends {@code entry}, and returns whether the same request carried {@code files}. */
   boolean sendEntry(JsonNode entry, List<AttachedFile> files) throws IOException;
 

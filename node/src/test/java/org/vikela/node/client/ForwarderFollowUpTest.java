@@ -211,6 +211,57 @@ class ForwarderFollowUpTest {
         .noneMatch(call -> call.getHeader("Authorization").startsWith("Basic"));
   }
 
+  @Test
+  void formThatIsRetractedWhileItsProbesFailIsNotMarked() throws Exception {
+    deliverSubmission();
+    String messageId = clinic.client().getJson("/v1/inbox/1").path("message_id").asText();
+    server.responder =
+        call -> {
+          if (server.calls.size() == 1) {
+            amina.client().postAction("/v1/messages/" + messageId + "/retract");
+            clinic.waitForValue("/v1/inbox/2", "/retracts", messageId);
+          }
+          return new Answer(502);
+        };
+
+    forwardSubmissions("user:password@");
+
+    assertThat(server.calls).isNotEmpty().allMatch(call -> call.body().isEmpty());
+    assertThat(clinic.client().getJson("/v1/inbox/1").path("forwarded").asBoolean()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Digest, 405, 401, Digest",
+    "Basic, 405, 400, Basic",
+    "Basic, 405, 500, Basic",
+    "Digest, 405, 400, Basic Digest",
+    "Digest, 204, 401, Basic Digest"
+  })
+  void headWithoutAChallengeBlocksNoForm(
+      String scheme, int headStatus, int emptyPostStatus, String expectedSchemes) throws Exception {
+    deliverSubmission();
+    Answer challenge =
+        new Answer(401, Map.of("WWW-Authenticate", scheme + " realm=\"odk\", nonce=\"abc\""), "");
+    server.responder =
+        call -> {
+          if (call.method().equals("HEAD")) {
+            return new Answer(headStatus);
+          } else if (call.body().isEmpty() && emptyPostStatus != 401) {
+            return new Answer(emptyPostStatus);
+          }
+          return call.getHeader("Authorization").startsWith(scheme) ? new Answer(201) : challenge;
+        };
+
+    forwardSubmissions("user:password@");
+
+    assertThat(server.calls)
+        .filteredOn(call -> !call.getHeader("Authorization").isEmpty())
+        .allMatch(call -> call.body().contains("instanceID"))
+        .map(call -> call.getHeader("Authorization").replaceFirst(" .*", ""))
+        .containsExactly(expectedSchemes.split(" "));
+  }
+
   private void forwardSubmissions(String userInfo) throws Exception {
     try (OpenRosaServer system = new OpenRosaServer(server.createClient(userInfo, ""))) {
       MockServer.createForwarder(clinic, program.getDirectory().resolve("cursor"), system)

@@ -8,7 +8,7 @@ refused its own code. It was a regression from [updating superseded corrections]
 **Fix.** [Listing records nothing](unlocked-read-loses-correction.md), and neither does a preview. Each correction names the directory in
 which it was made, and only a command in that directory updates it from another laptop's revision.
 
-**Cost.** A revision that this laptop has only previewed, or has loaded after moving the directory, does not supersede its correction.
+**Cost.** A revision that this laptop has only previewed, or has loaded in another copy while the first [still exists](moved-programme-restores-withdrawn-membership.md), does not supersede its correction.
 A correction or cancellation that this laptop itself makes in a copy still applies to the original, as it must to a backup.
 
 **Test.** `InviteCommandTest.listingAnotherCopyChangesNoInvitation`, `previewInAnotherCopyChangesNoInvitation` and

@@ -162,6 +162,18 @@ class InviteCommandTest {
   }
 
   @Test
+  void restoreAfterAMoveAppliesNoSupersededCorrection(@TempDir Path parent) throws IOException {
+    directory = Files.move(directory, parent.resolve("original"));
+    byte[] backup = supersedeCorrectionOnAnotherMachine();
+    directory = Files.move(directory, parent.resolve("moved"));
+    syncFacility("");
+
+    Files.write(directory.resolve("invitations.json"), backup);
+
+    assertThat(readInvitations().get(1).facilities()).isEmpty();
+  }
+
+  @Test
   @ExpectedToFail(message = "facilities after an unread correction")
   void restoreAppliesNoCorrectionThatWasSupersededUnread() throws IOException {
     byte[] backup = supersedeCorrectionOnAnotherMachine();

@@ -1,6 +1,7 @@
 package org.vikela.node.program;
 
 import com.fasterxml.jackson.core.type.TypeReference;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,7 +40,7 @@ record InvitationCorrections(Path programDirectory) {
       Enrolment enrolment,
       List<Enrolment> facilities,
       long expiryEpochSeconds,
-      String directory) {}
+      @Nullable String directory) {}
 
   /**
    * Gives each changed invitation of {@code edited} a higher revision than it has in {@code
@@ -109,7 +110,8 @@ record InvitationCorrections(Path programDirectory) {
 
   /**
    * Updates the corrections that another user or machine has superseded in {@code invitations}.
-   * Those of another directory stay, since that copy would otherwise read as a restored backup.
+   * Those of another existing directory stay, since that copy would otherwise read as a restored
+   * backup.
    */
   void recordLaterRevisions(List<Invitation> invitations) {
     Map<String, Correction> stored = readCorrections();
@@ -119,7 +121,7 @@ record InvitationCorrections(Path programDirectory) {
       Correction earlier = stored.get(deviceId);
       if (earlier != null
           && invitation.revision() > earlier.revision()
-          && resolveDirectory().equals(earlier.directory())) {
+          && !isOtherCopy(earlier.directory())) {
         corrections.put(deviceId, createCorrection(earlier, invitation, invitation));
       }
     }
@@ -139,6 +141,13 @@ record InvitationCorrections(Path programDirectory) {
         latest.facilities(),
         latest.expiryEpochSeconds(),
         resolveDirectory());
+  }
+
+  /** A {@code directory} that no longer exists counts as moved to {@link #programDirectory}. */
+  private boolean isOtherCopy(@Nullable String directory) {
+    return directory != null
+        && !directory.equals(resolveDirectory())
+        && new File(directory).exists();
   }
 
   private String resolveDirectory() {

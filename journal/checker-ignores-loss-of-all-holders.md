@@ -13,7 +13,9 @@ The last column is inferred from the recorded faults; the record has no sessions
 **Cause.** The rule lacked [a documented risk](../docs/facilities.md#what-remains-at-risk), which the rule for attachments has.
 
 **Fix.** A confirmed note may be missing only if at least two members listed it, and a recorded disk loss erased each entry or its member was removed.
+A review showed that this alone excused a member who never copied a note. The exemption therefore ends if a linked member lacked
+the note for 30 s without a fault. In the three runs, the longest such time was 4.5 s.
 
-**Cost.** The rule cannot tell whether members copied such a note too slowly. A removed member still had 15 of the 25, and gives them to nobody.
+**Cost.** A removed member still had 15 of the 25, and gives them to nobody.
 
-**Test.** `lose_holders_of_confirmed_note` in `faultcheck/tests/scenarios/progress.py`.
+**Test.** `lose_holders_of_confirmed_note` and `lose_second_holder_after_delay` in `faultcheck/tests/scenarios/progress.py`.

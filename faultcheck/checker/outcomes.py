@@ -36,11 +36,27 @@ def may_have_attachment(record, entry, index, time):
     return False
 
 
-def list_probed_holders(record, note, attachment, time):
+def is_probe_outdated(record, note, index, probe, time):
+    """Returns whether a poll between `time` and `probe` listed attachment `index` as incomplete."""
+    return any(
+        attachments[index]["state"] != "complete"
+        for poll in record.polls[probe["node"]]
+        if time < poll["start"] < probe["end"]
+        for entry in record.list_showings(note)
+        if entry.node == probe["node"]
+        if (attachments := entry.get_item(poll["end"]).get("attachments"))
+    )
+
+
+def list_probed_holders(record, note, index, attachment, time):
     """Returns the members that returned all of `attachment` to a probe requested by `time`."""
     probes = record.list_events("probe", id=note.first["message_id"], digest=attachment["sha256"])
     receivers = record.list_receivers(note.first["destination"])
-    nodes = {probe["node"] for probe in probes if probe["start"] <= time}
+    nodes = {
+        probe["node"]
+        for probe in probes
+        if probe["start"] <= time and not is_probe_outdated(record, note, index, probe, time)
+    }
     return nodes.intersection(receivers) - {note.node}
 
 
@@ -55,7 +71,7 @@ def find_false_attachment_deliveries(record):
             time = max(time, min(entry.latest for entry in showings))
         for index, attachment in enumerate(version.item.get("attachments", [])):
             holders = {e.node for e in showings if may_have_attachment(record, e, index, time)}
-            holders |= list_probed_holders(record, note, attachment, version.latest)
+            holders |= list_probed_holders(record, note, index, attachment, version.latest)
             required_count = 2 if version.item.get("replication") == "confirmed" else 1
             if attachment["state"] == "delivered" and len(holders) < required_count:
                 yield note, version.latest, attachment["name"]

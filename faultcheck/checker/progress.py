@@ -3,8 +3,12 @@
 from itertools import pairwise
 from math import inf
 
+from ..recorder.topology import LINKS
 from .outcomes import may_have_attachment
 from .record import may_have_expired
+
+# Two linked members with no fault for this long have copied each other's notes.
+REPLICATION_TIMEOUT_S = 30
 
 
 def list_final_items(record, view):
@@ -52,10 +56,50 @@ def summarize_state(item):
     return "deleted" if item["kind"] == "deleted" else "read" if item["read"] else "unread"
 
 
+def list_unavailable_intervals(record, holder, member):
+    """Returns the (start, end) intervals in which `member` may be unable to copy from `holder`."""
+    targets = [holder, member, [holder, member], [member, holder]]
+    intervals = [
+        (fault["start"], fault["end"])
+        for fault in record.events["fault"]
+        if fault["kind"] != "clock_step" and any(target in fault["nodes"] for target in targets)
+    ]
+    for node in (holder, member):
+        intervals.append((record.get_roster_time("remove", node), inf))
+        if node not in record.settings["members"]:
+            intervals.append((0, record.get_roster_time("add", node)))
+        for loss in record.list_losses(node, kind="replace"):
+            intervals.append((record.get_roster_time("replace", node), loss["end"]))
+    return intervals
+
+
+def has_missed_copy(record, entry, entries):
+    """Returns whether a member linked to `entry.node` lacked its note for REPLICATION_TIMEOUT_S."""
+
+    def get_end(held):
+        return next((version.earliest for version in held.versions if not version.item), inf)
+
+    for member in record.list_receivers(record.facility):
+        if (entry.node, member) in LINKS or (member, entry.node) in LINKS:
+            intervals = list_unavailable_intervals(record, entry.node, member)
+            intervals += [(e.earliest, get_end(e)) for e in entries if e.node == member]
+            intervals.append((min(get_end(entry), record.polls[member][-1]["start"]), inf))
+            available_time = entry.latest
+            for start, end in sorted(intervals):
+                if start - available_time > REPLICATION_TIMEOUT_S:
+                    return True
+                available_time = max(available_time, end)
+                if available_time == inf:
+                    break
+    return False
+
+
 def has_lost_all_entries(record, note):
-    """Returns whether at least two members had `note`, and each has lost that disk or left."""
+    """Two members had `note`, and each lost that disk or left before another could copy it."""
     members = record.list_receivers(record.facility, is_final=True)
     entries = record.list_showings(note)
+    if any(has_missed_copy(record, entry, entries) for entry in entries):
+        return False
     return len({entry.node for entry in entries}) >= 2 and all(
         entry.node not in members or record.is_erased(entry.node, entry.latest) for entry in entries
     )

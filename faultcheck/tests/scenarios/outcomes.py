@@ -96,3 +96,8 @@ def end_replication_early(sample, revoked_node):
     sample.send_note("1", "ward")
     sample.add_event("roster", kind="revoke", node=revoked_node)
     sample.report_state("1", "delivered", replication="unconfirmed")
+
+
+@check_rule(outcomes.find_false_attachment_deliveries, "m2", "m1")
+def probe_member_who_listed_pending_attachment(sample, node):
+    deliver_attachment_to_member_without_entry(sample, ({"node": node}, "pending"))

@@ -78,3 +78,12 @@ def send_alert(sample, missed_node):
     sample.add_call("alert", "a", 201, request={"text": "Cholera"}, answer={"alert_id": "1"})
     for node in sample.views.keys() - {missed_node}:
         sample.add_poll(node, alerts={"1": {"text": "Cholera"}})
+
+
+@check_rule(progress.find_unreplicated_notes, 10, 100)
+def lose_second_holder_after_delay(sample, delay_s):
+    lose_holders_of_confirmed_note(sample, "show:m1 show:m2 wipe:m1")
+    sample.time += delay_s
+    sample.poll_nodes()
+    sample.lose_disk("m2")
+    sample.poll_nodes()

@@ -25,6 +25,9 @@ public final class Downtime {
   /** A device that holds a note commits every 30 minutes. */
   private static final long MAX_UNSAVED_NOTE_MICROS = 2_100 * Micros.PER_SECOND;
 
+  /** A device repeats a refused commit after this time. */
+  private static final long COMMIT_RETRY_MICROS = 300 * Micros.PER_SECOND;
+
   private final List<FaultInjected> faults;
   private final long[] commitMicros;
 
@@ -43,8 +46,9 @@ public final class Downtime {
     for (FaultInjected fault : faults) {
       long endMicros = fault.timeMicros() + fault.durationMicros();
       if (hasKind(fault, FaultKind.PAUSE) || hasKind(fault, FaultKind.DISK_FULL)) {
-        // A full disk loses no earlier time. If a crash follows, that outage includes it.
-        long unsavedMicros = hasKind(fault, FaultKind.PAUSE) ? MAX_UNSAVED_NOTE_MICROS : 0;
+        // If a crash follows a full disk, that outage includes the unsaved time.
+        long unsavedMicros =
+            hasKind(fault, FaultKind.PAUSE) ? MAX_UNSAVED_NOTE_MICROS : findRetryGapMicros(fault);
         outages.add(
             new Outage(
                 fault.timeMicros(),
@@ -63,6 +67,19 @@ public final class Downtime {
       }
     }
     outages.sort(Comparator.comparingLong(Outage::noteStartMicros));
+  }
+
+  /**
+   * Returns the time since the last full disk before {@code fault}, if no retry need fall in it.
+   */
+  private long findRetryGapMicros(FaultInjected fault) {
+    return faults.stream()
+        .filter(other -> hasKind(other, FaultKind.DISK_FULL))
+        .filter(other -> other.timeMicros() < fault.timeMicros())
+        .map(other -> Math.max(0, fault.timeMicros() - other.timeMicros() - other.durationMicros()))
+        .filter(gapMicros -> gapMicros < COMMIT_RETRY_MICROS)
+        .min(Long::compare)
+        .orElse(0L);
   }
 
   /** Returns the end of {@code fault}, or the start of a crash that covers the rest of it. */

@@ -3,12 +3,12 @@ package org.vikela.analysis.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.vikela.history.HistoryRecord.Commit;
 import org.vikela.history.HistoryRecord.FaultInjected;
 import org.vikela.scenario.FaultKind;
+import org.vikela.scenario.Micros;
 
 class DowntimeTest {
   /** The disk is full from 100 to 200, and the device commits just before its crash. */
@@ -26,17 +26,30 @@ class DowntimeTest {
     assertThat(downtime.computeLostMicros(0)).isEqualTo(expectedMicros);
   }
 
-  @Test
-  void fullDisksExtendANoteDeadlineOnlyByTheirDurations() {
+  /** A device may make no commit between two full disks that are less than five minutes apart. */
+  @ParameterizedTest
+  @CsvSource({"400, 1030", "399, 1329"})
+  void fullDisksExtendANoteDeadlineOnlyByTheirDurations(long secondStartS, long expectedS) {
     Downtime downtime =
         new Downtime(
             List.of(
-                new FaultInjected(0, 100, FaultKind.DISK_FULL.toString(), 0, 0),
-                new FaultInjected(0, 200, FaultKind.DISK_FULL.toString(), 30, 0),
-                new FaultInjected(0, 2_000, FaultKind.DISK_FULL.toString(), 30, 0)),
+                createFullDisk(100, 0),
+                createFullDisk(secondStartS, 30),
+                createFullDisk(2_000, 30)),
             List.of());
 
-    assertThat(downtime.extendNoteDeadline(0, 1_000, Long.MAX_VALUE, Long.MAX_VALUE))
-        .isEqualTo(1_030);
+    assertThat(
+            downtime.extendNoteDeadline(
+                0, 1_000 * Micros.PER_SECOND, Long.MAX_VALUE, Long.MAX_VALUE))
+        .isEqualTo(expectedS * Micros.PER_SECOND);
+  }
+
+  private static FaultInjected createFullDisk(long startS, long durationS) {
+    return new FaultInjected(
+        0,
+        startS * Micros.PER_SECOND,
+        FaultKind.DISK_FULL.toString(),
+        durationS * Micros.PER_SECOND,
+        0);
   }
 }

@@ -200,6 +200,29 @@ class AgeTest extends NoteFixture {
   }
 
   @Test
+  void rebootWithLittleFreeSpaceLosesAtMostThirtyMinutes() {
+    assertRebootKeepsAge(600 << 10);
+  }
+
+  @Test
+  @ExpectedToFail(message = "age after the reboot")
+  void rebootWithAFullDiskLosesAtMostThirtyMinutes() {
+    assertRebootKeepsAge(0);
+  }
+
+  private void assertRebootKeepsAge(long freeBytes) {
+    long messageId = sendUrgentNote();
+    sender.getStore().setMaxFreeBytes(freeBytes);
+    network.runFor(Micros.DAY);
+
+    sender.boot();
+
+    assertThat(getMinimumAge(messageId))
+        .as("age after the reboot")
+        .isGreaterThan(Micros.DAY - 35 * Micros.MINUTE);
+  }
+
+  @Test
   void readingFromAPeersOtherBranchProvesNothing() {
     network.runFor(10 * Micros.DAY);
     MemoryStore laterClock = carrier.getStore().takeSnapshot();

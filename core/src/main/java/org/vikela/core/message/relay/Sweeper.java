@@ -23,6 +23,9 @@ final class Sweeper {
   private static final long MAX_SAVE_INTERVAL_MICROS = 30 * Micros.MINUTE;
   private static final long SAVES_PER_UPTIME = 8;
 
+  /** With less free space a save would probably fail, which ends every open session. */
+  private static final long MIN_SAVE_FREE_BYTES = 64 << 10;
+
   private final Kernel kernel;
   private final Relay relay;
   private final NoteCipher cipher;
@@ -48,7 +51,10 @@ final class Sweeper {
       dropExpired(nowMicros);
     }
     boolean saveDue = computeSaveMicros(kernel.getCommittedAgeMicros()) <= nowMicros;
-    if (saveDue && kernel.hasSpareSpace()) {
+    if (saveDue
+        && (hasNotes()
+            ? kernel.getTransaction().getFreeBytes() >= MIN_SAVE_FREE_BYTES
+            : kernel.hasSpareSpace())) {
       kernel.getTransaction().requireCommit();
     }
     scheduleNextRun(saveDue ? nowMicros : kernel.getCommittedAgeMicros());
@@ -75,8 +81,12 @@ final class Sweeper {
     timer.scheduleAtAge(Math.min(nextSweepMicros, computeSaveMicros(savedMicros)));
   }
 
+  private boolean hasNotes() {
+    return relay.buffer().getStoredBytes() > 0 || relay.inbox().getHeldBackCount() > 0;
+  }
+
   private long computeSaveMicros(long savedMicros) {
-    if (relay.buffer().getStoredBytes() == 0 && relay.inbox().getHeldBackCount() == 0) {
+    if (!hasNotes()) {
       return savedMicros + IDLE_SAVE_INTERVAL_MICROS;
     }
     long uptimeMicros = savedMicros - kernel.getClock().getStartAgeMicros();

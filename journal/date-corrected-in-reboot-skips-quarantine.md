@@ -8,6 +8,6 @@ when they arrived, and correct after its next reboot. Both stayed valid.
 **Fix.** An excess of the date over the age clock is a step if it is over 365 days, the longest plausible outage.
 
 **Cost.** After a real outage of over a year, a genuine unread entry can need acceptance. A reboot that corrects a date by less than a
-year still has the readings of an outage, so [the sender's date decides](date-corrected-by-hours-skips-quarantine.md).
+year still has the readings of an outage.
 
 **Test.** `CorrectedDateTest.rebootThatCorrectsADateByYearsExemptsNoLaterEntry`.

@@ -7,7 +7,8 @@ clinic booted with a lost date, which was corrected before the push. An earlier 
 
 **Fix.** The outage log records the latest reboot that lost the date. For an entry from before it, the date's advance counts.
 
-**Cost.** One optional field (tag 3) in table 71. If the date was also behind when a thief's entry arrived, only
-[its sender's date](date-corrected-by-hours-skips-quarantine.md) tells it from an earlier one.
+**Cost.** One optional field (tag 3) in table 71. If the date was also behind when a thief's entry arrived, that entry passes for an earlier one;
+its readings equal those of a genuine entry.
 
 **Test.** `CorrectedDateTest.dateThatIsLostInARebootAndCorrectedUndoesNoEarlierRetraction`.
+`earlyDateThatIsLostInARebootExemptsNoLaterEntry` is expected to fail.

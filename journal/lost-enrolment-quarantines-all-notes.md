@@ -12,3 +12,4 @@ handset introduces itself, its key identifies it, and its notes are quarantined.
 the device has only forgotten a revocation, and quarantines all notes until that is repeated or the version is reached.
 
 **Test.** `LostRevocationTest.lostEnrolmentQuarantinesOnlyItsOwnHandset` and `lostReplacementQuarantinesOnlyItsOwnDevice`.
+`lostEnrolmentThatItsHandsetSuppliesQuarantinesNoOtherSender` is expected to fail; no fix was attempted.

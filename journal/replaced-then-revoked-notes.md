@@ -1,15 +1,21 @@
-# A revocation did not quarantine the notes of a handset that was replaced first
+# A revocation does not quarantine the notes of a handset that was replaced first (open)
 
 **Found by** a tester. After `enroll --replace` and `revoke`, the old handset sent a note to a clinic that knew of neither. The
-note stayed a normal message after the `push`.
+note stayed a normal message after the `push`. The catalog does apply such a revocation to the old handset.
 
-**Cause.** A revocation names the device's latest handset, and each check looked up only the handset that wrote the note.
+**Cause.** `InboxEditor.quarantineUnhandledNotes` matches only the revoked generation, which is the new handset's.
 
-**Fix.** `Roster.findRevokedHandset` returns the handset itself or its first revoked successor. The sender's status, both
-quarantines, the members' exemption and added attachments use that revocation and its cutoff. The counter's list applies likewise.
+**Fix.** Tried and undone. The sender's status, both quarantines, the members' exemption, added attachments and the counter's list
+used the revocation of the handset's first revoked successor. Nothing tells which handset was stolen, so a tester found that it harmed
+a handset that was replaced long before its worker's revocation, which is more common:
 
-**Cost.** Nothing tells which handset was stolen. If it is the new one, the old one's notes that are still on their way need
-acceptance too, files that it added to a note are refused, and its `sender_status` changes from `replaced` to `revoked`.
+- A member who copied the inbox between `revoke` and `push` quarantined a genuine retraction, by the date of her own copy.
+- A member quarantined every note that she copied from one on 0.4.0, which exports no exemption.
+- A photo that was still on its way was refused, and lost.
 
-**Test.** `LateQuarantineTest.laterNoteOfAReplacedHandsetIsQuarantinedIfItsDeviceIsRevoked` and the four after it;
-`LostRevocationTest.lostRevocationAppliesToTheReplacedHandset`.
+Revoking a stolen handset before replacing it avoids the bug.
+
+**Test.** `LateQuarantineTest.laterNoteOfAReplacedHandsetIsQuarantinedIfItsDeviceIsRevoked`, two more there and
+`LostRevocationTest.lostRevocationAppliesToTheReplacedHandset` are expected to fail. A fix must also pass
+`CorrectedDateTest.lateCopyUndoesNoRetractionOfAReplacedHandset` and
+`AttachmentOutcomeTest.announcedAttachmentOfAReplacedHandsetArrivesAfterItsSuccessorsRevocation`.

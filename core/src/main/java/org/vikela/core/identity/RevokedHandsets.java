@@ -75,23 +75,13 @@ public final class RevokedHandsets {
     saveRecord();
   }
 
-  /** Returns whether the counter lists the handset of {@code incarnation}, or its successor. */
+  /** Returns whether the counter lists the handset that had {@code incarnation} as revoked. */
   public boolean containsHandset(int index, long incarnation) {
-    long generation = Member.getGenerationOf(incarnation);
-    Member handset = handsets.isEmpty() ? null : roster.findHandset(index, generation, any -> true);
-    if (handset == null) {
+    if (handsets.stream().noneMatch(listed -> listed.index() == index)) {
       return false;
     }
-    for (Handset listed : handsets) {
-      Member entry =
-          listed.index() == index && listed.generation() >= generation ? findEntry(listed) : null;
-      if (entry != null
-          && entry.version() >= handset.version()
-          && identifyHandset(entry).equals(listed)) {
-        return true;
-      }
-    }
-    return false;
+    Member handset = roster.findHandset(index, Member.getGenerationOf(incarnation), entry -> true);
+    return handset != null && handsets.contains(identifyHandset(handset));
   }
 
   /** Returns whether only the counter has a revocation of the latest handset at {@code index}. */

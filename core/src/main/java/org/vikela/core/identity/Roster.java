@@ -231,29 +231,6 @@ public final class Roster {
     return null;
   }
 
-  /**
-   * Returns the revoked handset whose revocation applies to the notes of the one that had {@code
-   * incarnation}: itself, or else its first revoked successor. A revocation names only a device's
-   * latest handset, although the stolen one may have been replaced before.
-   */
-  public @Nullable Member findRevokedHandset(int index, long incarnation) {
-    long generation = Member.getGenerationOf(incarnation);
-    Member revoked = null;
-    int version = findValue(roster -> roster.latestVersions, index);
-    for (; version != LongIntMap.ABSENT; version = findPreviousVersion(version)) {
-      Member entry = applyRevocation(log.getMember(version));
-      if (entry.revoked()
-          && entry.generation() >= generation
-          && (revoked == null || entry.generation() < revoked.generation())) {
-        revoked = entry;
-      }
-      if (entry.generation() == generation) {
-        return revoked;
-      }
-    }
-    return null;
-  }
-
   Member findLatestEdit(Member handset) {
     Member latest = findHandset(handset.index(), handset.generation(), entry -> !entry.revoked());
     return latest != null && latest.version() > handset.version() ? latest : handset;

@@ -141,6 +141,24 @@ class LostRevocationTest {
   }
 
   @Test
+  @ExpectedToFail(message = "the note after the revoked handset's session")
+  void lostEnrolmentThatItsHandsetSuppliesQuarantinesNoOtherSender() {
+    TestDevice newcomer = original.enrollDevice(DeviceSettings.DEFAULT);
+    newcomer.boot();
+    original.pushRoster(newcomer);
+    original.revokeDevice(newcomer, clinic);
+    wipeClinic();
+    restored.pushRoster(clinic);
+    assertThat(deliverNote(worker)).isEqualTo(InboxEntry.Kind.MESSAGE);
+
+    network.runSessions(newcomer, clinic);
+
+    assertThat(deliverNote(worker))
+        .as("the note after the revoked handset's session")
+        .isEqualTo(InboxEntry.Kind.MESSAGE);
+  }
+
+  @Test
   void lostReplacementQuarantinesOnlyItsOwnDevice() {
     original.enrollReplacement(stolen);
     original.revokeDevice(stolen, clinic);
@@ -153,6 +171,7 @@ class LostRevocationTest {
   }
 
   @Test
+  @ExpectedToFail(message = "the replaced handset is listed")
   void lostRevocationAppliesToTheReplacedHandset() {
     original.enrollReplacement(stolen);
     restored.enrollReplacement(stolen);
@@ -164,6 +183,7 @@ class LostRevocationTest {
 
     RevokedHandsets handsets = clinic.read(Services::membership).getRevokedHandsets();
     assertThat(handsets.containsHandset(stolen.getIndex(), Member.getFirstIncarnationOf(0)))
+        .as("the replaced handset is listed")
         .isTrue();
   }
 

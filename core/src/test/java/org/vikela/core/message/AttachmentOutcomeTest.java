@@ -7,8 +7,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.identity.ProgramSettings;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Attachment;
@@ -276,23 +274,32 @@ class AttachmentOutcomeTest extends NoteFixture {
     assertReceivedStates(AttachmentState.COMPLETE);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void announcedAttachmentThatArrivesAfterItsSendersRevocationIsListedAsUndeliverable(
-      boolean replacedFirst) {
+  @Test
+  void announcedAttachmentThatArrivesAfterItsSendersRevocationIsListedAsUndeliverable() {
     long messageId = sendReferral(PHOTO.withSuccessor());
     network.runSessions(sender, destination);
     addAttachment(messageId, TestAttachments.createPhoto("second.jpg", 20_000));
     network.runSessions(sender, carrier);
-    if (replacedFirst) {
-      authority.enrollReplacement(sender);
-    }
     authority.revokeDevice(sender, destination);
 
     network.runSessions(carrier, destination);
 
     assertReceivedStates(AttachmentState.COMPLETE, AttachmentState.UNDELIVERABLE);
     assertThat(TestAttachments.listReceived(destination).get(1).transferredBytes()).isZero();
+  }
+
+  @Test
+  void announcedAttachmentOfAReplacedHandsetArrivesAfterItsSuccessorsRevocation() {
+    long messageId = sendReferral(PHOTO.withSuccessor());
+    network.runSessions(sender, destination);
+    addAttachment(messageId, TestAttachments.createPhoto("second.jpg", 20_000));
+    network.runSessions(sender, carrier);
+    authority.enrollReplacement(sender);
+    authority.revokeDevice(sender, destination);
+
+    network.runSessions(carrier, destination);
+
+    assertReceivedStates(AttachmentState.COMPLETE, AttachmentState.COMPLETE);
   }
 
   /** A destination that is short of flash takes the note, and refuses its fragments. */

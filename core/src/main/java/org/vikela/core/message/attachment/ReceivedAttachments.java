@@ -76,11 +76,7 @@ public final class ReceivedAttachments {
         stream.destination(),
         false,
         fragment,
-        handset == null
-            || membership
-                    .getRoster()
-                    .findRevokedHandset(stream.sender(), stream.senderIncarnation())
-                != null);
+        handset == null || handset.revoked());
   }
 
   private FragmentOutcome storeFragment(

@@ -54,10 +54,9 @@ final class ReceiptSender {
    */
   void sendProof(SealedNote note) {
     StreamId stream = note.header().stream();
-    Member revoked =
-        membership.getRoster().findRevokedHandset(stream.sender(), stream.senderIncarnation());
-    if (revoked != null) {
-      session.sendRosterUpTo(revoked.version());
+    Member sender = membership.findHandset(stream.sender(), stream.senderIncarnation());
+    if (sender != null && sender.revoked()) {
+      session.sendRosterUpTo(sender.version());
     }
     sendPlaceholders(placeholders.listPlaceholdersFor(note.header()));
     Rumor receipt =

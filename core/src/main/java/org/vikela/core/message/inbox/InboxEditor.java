@@ -29,9 +29,6 @@ public final class InboxEditor {
   /** Allows for the time that a cutoff's age spent in pushes and frames, which nothing counts. */
   private static final long TRANSFER_DELAY_MICROS = 10 * Micros.SECOND;
 
-  /** A sender's date that is provably further ahead than this is no evidence. */
-  private static final long MAX_SENDER_DATE_OFFSET_MICROS = Micros.HOUR;
-
   private final Kernel kernel;
   private final InboxRows rows;
   private final InboxContents contents;
@@ -174,11 +171,10 @@ public final class InboxEditor {
   }
 
   /**
-   * Quarantines the unread and unforwarded notes of {@code handset}, and of the handsets that it
-   * replaced, that arrived after {@code revokedMillis}. That date may be too late, which the age of
-   * {@code cutoff} reveals, or too early. A quarantined retraction ceases to apply until it is
-   * accepted. A retraction in force hides a referral, so it is exempt only if it arrived before a
-   * measured {@code cutoff}.
+   * Quarantines the unread and unforwarded notes of {@code handset} that arrived after {@code
+   * revokedMillis}. That date may be too late, which the age of {@code cutoff} reveals, or too
+   * early. A quarantined retraction ceases to apply until it is accepted. A retraction in force
+   * hides a referral, so it is exempt only if it arrived before a measured {@code cutoff}.
    */
   void quarantineUnhandledNotes(Member handset, long revokedMillis, WithdrawalTimes.Cutoff cutoff) {
     for (long index = 1; index <= rows.getCount(); index++) {
@@ -193,16 +189,17 @@ public final class InboxEditor {
           && row.entry().isNote()
           && !row.entry().marks().toMarks().read()
           && row.entry().marks().countQuarantineAcceptances() == 0
-          && handset.equals(view.findRevokedHandset(row.source().stream()))
           && !isProvablyOlderThanCutoff(row)
           && (row.origin().wallMillis() > revokedMillis
-              || mayFollowCutoff(row, revokedMillis)
-              || (!cutoff.measured() && isRetractionDatedAfter(row.entry(), revokedMillis)))) {
+              || isYoungerThanCutoff(row)
+              || (!cutoff.measured() && isRetractionDatedAfter(row.entry(), revokedMillis)))
+          && Member.getGenerationOf(row.source().stream().senderIncarnation())
+              == handset.generation()) {
         Long retractedId = contents.findRetractedId(row.entry());
         if (retractedId != null
             && cutoff.measured()
             && row.origin().wallMillis() <= cutoff.wallMillis()
-            && !mayFollowCutoff(row, revokedMillis)) {
+            && !isYoungerThanCutoff(row)) {
           continue;
         }
         quarantineRows(row);
@@ -223,39 +220,10 @@ public final class InboxEditor {
   }
 
   /**
-   * Returns whether {@code row} may follow its handset's cutoff despite an earlier arrival date.
-   */
-  boolean mayFollowCutoff(InboxRow row, long revokedMillis) {
-    return isYoungerThanCutoff(row) || isDatedAfterCutoffBeforeOutage(row, revokedMillis);
-  }
-
-  /**
-   * A date that is corrected during a reboot has the readings of an outage, so the arrival date of
-   * {@code row} proves nothing after one. The sender's date then counts, unless it is implausible.
-   */
-  private boolean isDatedAfterCutoffBeforeOutage(InboxRow row, long revokedMillis) {
-    DeviceClock clock = kernel.getClock();
-    WithdrawalTimes.Cutoff cutoff = findCutoff(row);
-    NoteEnvelope envelope =
-        row.entry().isNote() && clock.hasOutageSince(row.origin().ageMicros())
-            ? contents.findEnvelope(row.entry().encodeContentKey())
-            : null;
-    if (cutoff == null || envelope == null) {
-      return false;
-    }
-    long ageMicros = clock.getAgeSince(row.origin().ageMicros()).minimumMicros();
-    long latestMillis =
-        clock.getReading().wallMillis()
-            + (MAX_SENDER_DATE_OFFSET_MICROS - ageMicros) / Micros.MILLISECOND;
-    return envelope.sentWallMillis() > (cutoff.measured() ? cutoff.wallMillis() : revokedMillis)
-        && envelope.sentWallMillis() <= latestMillis;
-  }
-
-  /**
    * Returns whether {@code row} arrived after its handset's cutoff, by this device's clocks alone.
    * The age clock omits drift and short suspends, so the date must agree, unless it has jumped.
    */
-  private boolean isYoungerThanCutoff(InboxRow row) {
+  boolean isYoungerThanCutoff(InboxRow row) {
     WithdrawalTimes.Cutoff cutoff = findCutoff(row);
     DeviceClock clock = kernel.getClock();
     long elapsedMillis = clock.getReading().wallMillis() - row.origin().wallMillis();
@@ -285,10 +253,8 @@ public final class InboxEditor {
   }
 
   private WithdrawalTimes.@Nullable Cutoff findCutoff(InboxRow row) {
-    Member handset = view.findRevokedHandset(row.source().stream());
-    return handset == null
-        ? null
-        : membership.findCutoff(handset.index(), handset.getFirstIncarnation());
+    StreamId stream = row.source().stream();
+    return membership.findCutoff(stream.sender(), stream.senderIncarnation());
   }
 
   private void quarantineRows(InboxRow latest) {
@@ -409,7 +375,8 @@ public final class InboxEditor {
         || view.getSenderStatus(stream) != SenderStatus.REVOKED) {
       return false;
     }
-    WithdrawalTimes.Cutoff cutoff = findCutoff(row);
+    WithdrawalTimes.Cutoff cutoff =
+        membership.findCutoff(stream.sender(), stream.senderIncarnation());
     return cutoff != null
         && row.origin().wallMillis() - entry.getFacilityAgeMillis() > cutoff.wallMillis();
   }

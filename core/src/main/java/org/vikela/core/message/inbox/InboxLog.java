@@ -219,15 +219,16 @@ public final class InboxLog {
 
   /** Returns false if the handset is not revoked, or its revocation has no date. */
   private boolean hasArrivedBeforeRevocation(InboxRow row) {
-    Member handset = view.findRevokedHandset(row.source().stream());
-    if (handset == null) {
+    StreamId stream = row.source().stream();
+    Member handset = membership.findHandset(stream.sender(), stream.senderIncarnation());
+    if (handset == null || !handset.revoked()) {
       return false;
     }
     long revokedMillis = membership.getRoster().getSignedEntry(handset).getSigningWallMillis();
     return editor.isProvablyOlderThanCutoff(row)
         || (revokedMillis != Long.MAX_VALUE
             && row.origin().wallMillis() < revokedMillis
-            && !editor.mayFollowCutoff(row, revokedMillis));
+            && !editor.isYoungerThanCutoff(row));
   }
 
   /** Returns the receipt and envelope of {@code note}, unless they are erased or damaged. */

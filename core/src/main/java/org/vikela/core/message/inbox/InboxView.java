@@ -171,17 +171,12 @@ public final class InboxView {
   public SenderStatus getSenderStatus(StreamId stream) {
     Member handset = membership.findHandset(stream.sender(), stream.senderIncarnation());
     Member latest = membership.findMember(stream.sender());
-    if (findRevokedHandset(stream) != null) {
+    if (handset != null && handset.revoked()) {
       return SenderStatus.REVOKED;
     } else if (handset == null || latest == null || !membership.isStandingKnown(stream.sender())) {
       return SenderStatus.UNVERIFIED;
     }
     return latest.withdrawsHandset(handset) ? SenderStatus.REPLACED : SenderStatus.ENROLLED;
-  }
-
-  /** Returns the handset whose revocation applies to {@code stream}, if there is one. */
-  @Nullable Member findRevokedHandset(StreamId stream) {
-    return membership.getRoster().findRevokedHandset(stream.sender(), stream.senderIncarnation());
   }
 
   private static InboxEntry.Kind getKind(InboxReplica entry, boolean hasContent) {

@@ -332,8 +332,7 @@ public final class NoteIntake {
     Member facility = membership.findFacility(stream.destination());
     if (sender != null
         && facility == null
-        && membership.getRoster().findRevokedHandset(stream.sender(), stream.senderIncarnation())
-            == null
+        && !sender.revoked()
         && relay.incarnations().mayHaveHad(stream.destinationIncarnation())
         && relay.inbox().isAuthentic(note, sender)) {
       throw relay.incarnations().createFenceAbove(stream.destinationIncarnation());

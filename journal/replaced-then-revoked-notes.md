@@ -19,3 +19,4 @@ Revoking a stolen handset before replacing it avoids the bug.
 `LostRevocationTest.lostRevocationAppliesToTheReplacedHandset` are expected to fail. A fix must also pass
 `CorrectedDateTest.lateCopyUndoesNoRetractionOfAReplacedHandset` and
 `AttachmentOutcomeTest.announcedAttachmentOfAReplacedHandsetArrivesAfterItsSuccessorsRevocation`.
+No test has a member on 0.4.0, so check that case with real processes.

@@ -1,17 +1,17 @@
-# A deleted genuine retraction did not reach a third member
+# A deleted genuine retraction does not reach a third member (open)
 
 **Found** by a tester, as a regression of [another fix](deleted-retraction-skips-quarantine.md). A member copied a genuine
 retraction after its sender's revocation, and deleted it. A third member who met only her showed the referral as valid.
 
-**Cause.** Only the sharing member's own arrival date was compared with the cutoff. Deletion also cleared the flag that a
-colleague had the entry before the revocation.
+**Cause.** Only the sharing member's own arrival date is compared with the cutoff. The tombstone of a retraction keeps the flag
+that a colleague had the entry before the revocation, but no member can set it before she knows of the revocation.
 
-**Fix.** The tombstone of a retraction keeps that flag. No member can set it before she knows of the revocation, so copies
-and summaries of a retraction also state the time since it first reached any member (`RetractionAges`). The longest time
-wins, and the sharing member subtracts it from her arrival date. It is a duration, so members' dates need not agree.
+**Fix.** One was undone. Members stated the time since a retraction first reached any of them, and the longest time won. A
+tester then made a thief's retraction hide a valid referral, with a forward step of a stolen member's date, and with a
+colleague's temporary date error. A tombstone has no age stamp, so that time came from the date. A safe version needs a lower
+bound from the age clock that the retraction's sender never states; it has not been written.
 
-**Cost.** Optional tag 21 of an entry, about 5 bytes for each retraction, and one more read of a copied note's content.
-Release 0.4.0 drops the tag. A forward step of the date of a member who has deleted a retraction makes it look older.
+**Cost.** The retraction is missing until the third member meets the first. A hidden referral is worse.
 
-**Test.** `CopiedEntryTest.deletedRetractionThatIsCopiedAfterTheSigningAppliesOnAThirdMember` and
-`retractionThatASecondMemberDeletedAppliesOnlyIfItReachedTheFirstBeforeTheSigning`.
+**Test.** In `CopiedEntryTest`, `deletedRetractionThatIsCopiedAfterTheSigningAppliesOnAThirdMember` and both
+`genuineRetractionThatASecondMember*AndDeletedApplies` are expected to fail.

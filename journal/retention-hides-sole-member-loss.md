@@ -11,4 +11,5 @@ makes it `loss_suspected`. An erased note gets no warning, and has no text to se
 **Cost.** A period of under ten days is longer for these sent notes. News of a loss that arrives after both times have ended
 still finds the note erased; waiting for news that may never come would end retention.
 
-**Test.** `SoleMemberTest.retentionSparesANoteOnlyWhileItsLossWouldWarn`.
+**Test.** `SoleMemberTest.retentionSparesANoteOnlyWhileItsLossWouldWarn`. `earlyWipeWarnsAfterRetentionErasedTheNote` is expected
+to fail: a warning for the erased note has not been attempted.

@@ -14,6 +14,7 @@ import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestInbox;
@@ -180,6 +181,23 @@ class SoleMemberTest extends FacilityFixture {
 
     assertThat(listWarnedIds()).isEqualTo(wiped ? List.of(messageId) : List.of());
     assertThat(TestApp.getOutboxEntry(worker, messageId).deleted()).isEqualTo(!wiped);
+  }
+
+  @Test
+  @ExpectedToFail(message = "the warning for the erased note")
+  void earlyWipeWarnsAfterRetentionErasedTheNote() {
+    leaveOneMember();
+    authority.getAuthority().setSettings(new ProgramSettings(Micros.DAY / Micros.SECOND));
+    authority.pushRoster(worker);
+    long messageId = TestAttachments.sendReferral(worker, CLINIC);
+    network.runSessions(worker, dayNurse);
+    wipeDevice(dayNurse);
+    network.runFor(11 * Micros.DAY);
+    assertThat(TestApp.getOutboxEntry(worker, messageId).deleted()).isTrue();
+
+    network.runSessions(worker, dayNurse, worker);
+
+    assertThat(listWarnedIds()).as("the warning for the erased note").containsExactly(messageId);
   }
 
   @Test

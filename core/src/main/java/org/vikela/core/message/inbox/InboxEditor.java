@@ -377,7 +377,6 @@ public final class InboxEditor {
     }
     WithdrawalTimes.Cutoff cutoff =
         membership.findCutoff(stream.sender(), stream.senderIncarnation());
-    return cutoff != null
-        && row.origin().wallMillis() - entry.getFacilityAgeMillis() > cutoff.wallMillis();
+    return cutoff != null && row.origin().wallMillis() > cutoff.wallMillis();
   }
 }

@@ -113,10 +113,6 @@ public final class InboxLog {
     return facilityNotes;
   }
 
-  RetractionAges createRetractionAges() {
-    return new RetractionAges(kernel.getClock(), rows, contents);
-  }
-
   CancelledNotes getCancelledNotes() {
     return cancelledNotes;
   }
@@ -301,8 +297,7 @@ public final class InboxLog {
                 wasRestored || mayBeRevoked(header.stream()),
                 null,
                 false,
-                wasRestored,
-                0)),
+                wasRestored)),
         recovered,
         false);
   }

@@ -41,7 +41,6 @@ record InboxReplica(
   private static final int RETRACTED_ID_TAG = 18;
   private static final int BEFORE_REVOCATION_TAG = 19;
   private static final int QUARANTINED_BY_RESTORE_TAG = 20;
-  private static final int FACILITY_AGE_TAG = 21;
 
   /**
    * What an entry states about a note that has arrived.
@@ -50,8 +49,6 @@ record InboxReplica(
    * @param beforeRevocation whether a member had the note before its handset's revocation was
    *     signed
    * @param quarantinedByRestore whether it is quarantined as one of the {@link RestoredNotes}
-   * @param facilityAgeMillis of a retraction that applies, the time from its first arrival at any
-   *     member to this entry's arrival or export
    */
   record Note(
       long messageId,
@@ -61,10 +58,9 @@ record InboxReplica(
       boolean quarantined,
       @Nullable Long retractedId,
       boolean beforeRevocation,
-      boolean quarantinedByRestore,
-      long facilityAgeMillis) {
+      boolean quarantinedByRestore) {
     Note(long messageId, boolean urgent, long ttlSeconds, Age delay, boolean quarantined) {
-      this(messageId, urgent, ttlSeconds, delay, quarantined, null, false, false, 0);
+      this(messageId, urgent, ttlSeconds, delay, quarantined, null, false, false);
     }
   }
 
@@ -100,8 +96,7 @@ record InboxReplica(
                 fields.getBoolean(QUARANTINED_TAG),
                 fields.findLong(RETRACTED_ID_TAG),
                 fields.getBoolean(BEFORE_REVOCATION_TAG),
-                fields.getBoolean(QUARANTINED_BY_RESTORE_TAG),
-                Math.min(fields.getVarint(FACILITY_AGE_TAG, 0), Age.MAX_OUTAGE_MILLIS))
+                fields.getBoolean(QUARANTINED_BY_RESTORE_TAG))
             : null,
         fields.getBoolean(ELSEWHERE_TAG),
         fields.getBoolean(ERASED_TAG),
@@ -132,8 +127,7 @@ record InboxReplica(
           .writeBoolean(QUARANTINED_TAG, note.quarantined)
           .writeOptionalLong(RETRACTED_ID_TAG, note.retractedId)
           .writeBoolean(BEFORE_REVOCATION_TAG, note.beforeRevocation)
-          .writeBoolean(QUARANTINED_BY_RESTORE_TAG, note.quarantinedByRestore)
-          .writeNonZero(FACILITY_AGE_TAG, note.facilityAgeMillis);
+          .writeBoolean(QUARANTINED_BY_RESTORE_TAG, note.quarantinedByRestore);
     }
     return fields
         .writeBoolean(ELSEWHERE_TAG, isElsewhere)
@@ -201,8 +195,7 @@ record InboxReplica(
                 quarantined,
                 null,
                 old.beforeRevocation,
-                quarantined && old.quarantinedByRestore,
-                old.facilityAgeMillis),
+                quarantined && old.quarantinedByRestore),
         erased);
   }
 
@@ -225,8 +218,7 @@ record InboxReplica(
                 old.quarantined,
                 old.retractedId,
                 true,
-                old.quarantinedByRestore,
-                old.facilityAgeMillis),
+                old.quarantinedByRestore),
         erased);
   }
 
@@ -241,28 +233,7 @@ record InboxReplica(
                 old.quarantined,
                 old.retractedId,
                 old.beforeRevocation,
-                old.quarantinedByRestore,
-                old.facilityAgeMillis),
-        erased);
-  }
-
-  long getFacilityAgeMillis() {
-    return note == null ? 0 : note.facilityAgeMillis;
-  }
-
-  InboxReplica withFacilityAge(long ageMillis) {
-    return mapNote(
-        old ->
-            new Note(
-                old.messageId,
-                old.urgent,
-                old.ttlSeconds,
-                old.delay,
-                old.quarantined,
-                old.retractedId,
-                old.beforeRevocation,
-                old.quarantinedByRestore,
-                ageMillis),
+                old.quarantinedByRestore),
         erased);
   }
 
@@ -283,8 +254,7 @@ record InboxReplica(
                 false,
                 retractedId,
                 retraction && old.beforeRevocation,
-                false,
-                retraction ? old.facilityAgeMillis : 0),
+                false),
         true);
   }
 

@@ -34,7 +34,6 @@ public final class SharedEntries implements SharedItems {
   private final Inbox inbox;
   private final InboxLog log;
   private final FacilityNotes notes;
-  private final RetractionAges retractionAges;
   private final BiConsumer<NoteHeader, byte[]> replicationListener;
 
   /** {@code replicationListener} gets each recent note once, when two members have it. */
@@ -45,7 +44,6 @@ public final class SharedEntries implements SharedItems {
     this.replicationListener = replicationListener;
     log = inbox.getLog();
     notes = log.getFacilityNotes();
-    retractionAges = log.createRetractionAges();
   }
 
   static byte[] encodeKey(long index) {
@@ -115,7 +113,7 @@ public final class SharedEntries implements SharedItems {
   /** A damaged note is not offered, as the peer would take that for a second copy. */
   @Override
   public byte @Nullable [] summarizeItem(byte[] key) {
-    InboxReplica entry = findEntryWithFacilityAge(key);
+    InboxReplica entry = findEntry(key);
     return entry == null || (entry.isNote() && log.readContent(entry) == null)
         ? null
         : findPrecedingCancellations(entry).appendFields(entry.encode());
@@ -150,14 +148,13 @@ public final class SharedEntries implements SharedItems {
     } else if (inbox.isContentLost(note.header())) {
       return entry.isNote();
     }
-    retractionAges.mergeAge(note.index(), entry);
     recordReplication(entry, false);
     return false;
   }
 
   @Override
   public byte @Nullable [] exportItem(byte[] key) {
-    InboxReplica entry = findEntryWithFacilityAge(key);
+    InboxReplica entry = findEntry(key);
     FacilityNotes.Note note =
         entry == null || entry.note() == null ? null : notes.findNote(entry.messageId());
     if (entry == null || note == null) {
@@ -236,11 +233,6 @@ public final class SharedEntries implements SharedItems {
     InboxReplica entry = log.exportEntry(new ByteReader(key).readVarint());
     // A member that took such a tombstone would refuse the note.
     return isDeletedOnlyLocally(entry) ? null : entry;
-  }
-
-  private @Nullable InboxReplica findEntryWithFacilityAge(byte[] key) {
-    InboxReplica entry = findEntry(key);
-    return entry == null ? null : retractionAges.addAge(new ByteReader(key).readVarint(), entry);
   }
 
   private static boolean isDeletedOnlyLocally(@Nullable InboxReplica entry) {

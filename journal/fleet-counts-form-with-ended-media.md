@@ -8,7 +8,8 @@
 has ended under another. A form that computes media names is still offered after one of those is withdrawn, so its
 listing states how many of its required names are optional. Release 0.4.0 required only constant names, so the default is 0.
 
-**Cost.** 3 bytes in the entry of a form that computes media names. A phone on 0.4.0 still reports the form as received. Listings
-of 0.3.0 name no media, so those forms count without them.
+**Cost.** 3 bytes in the entry of a form that computes media names. A phone on 0.4.0 still reports the form as received. The page
+shows each phone's last report, so one that has not heard of the withdrawal counts too; Collect still has the form there.
+Listings of 0.3.0 [name no media](fleet-counts-upgraded-form-without-media.md).
 
 **Test.** `AssignmentTest.titleIsNotReceivedAfterTheWithdrawalOfAFileThatItRequires` and the three tests after it.

@@ -9,7 +9,11 @@ withdrawn version.
 **Fix.** A withdrawal restates the villages of each later live version. Release 0.4.0 applies that as an assignment. This release
 ignores it, so a concurrent change still applies.
 
-**Cost.** One entry for each such version. A phone on 0.4.0 still loses the assignment if the predecessor expires, or if a
-publisher on 0.4.0 withdraws it.
+A tester found that the restatement's revision tied with or beat a concurrent assignment under 0.4.0. It now has revision 0, and
+is signed only for a version that no assignment names.
+
+**Cost.** One entry for each such version. A phone on 0.4.0 still loses the assignment if the predecessor expires, or is withdrawn
+by a publisher who runs 0.4.0 or lacks the correction. Restating at each publication was rejected: that phone would then keep the
+restated villages after a concurrent change or a rollback.
 
 **Test.** `PublisherLogsTest.withdrawalRestatesTheAssignmentOfTheNextVersionWithoutBlockingAConcurrentChange`.

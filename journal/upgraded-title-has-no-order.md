@@ -12,10 +12,17 @@ ignored if any other statement has ended the same listing.
 
 **Cost.** 10 bytes for each ended version, at most 16, in an optional field.
 
-**Still open.** If version 2 expires, nobody signs anything. "Version 1 was withdrawn, then version 2 was published and expired"
-and the reverse order give the same entries in two logs. The publisher would have to record the order while version 2 is live,
-which was not tried. State `--course` and `--assign` with the new version.
+**Expiry.** If version 2 expires, nobody signs anything. But the publisher's store has each entry's expiry on its age clock, and a
+withdrawal's is its arrival. A version that expired after another had ended is the later one, since a publication replaces the
+live version. `OwnVersions` uses this only for entries of the current incarnation, because an expired entry from a peer expires on
+arrival. A damaged page that a peer returns has that fault too, and can pass on the earlier version's values.
 
-**Test.** `PublisherLogsTest.titleWithoutANameRevisionIsTheLatestAfterAnotherPublishersWithdrawal`,
-`outdatedWithdrawalDoesNotOutrankALaterNameRevision` and the two tests after it.
-`titleWithoutANameRevisionIsTheLatestAfterItsExpiry` is expected to fail.
+**Reinstatement.** A tester found that the keys were ignored if 0.4.0 had withdrawn and reinstated version 2. Retractions that
+precede the ended listing no longer count.
+
+**Still open.** There is no order if 0.4.0 withdrew the last version, if an earlier one was withdrawn after it expired, or if it
+expired and is from 0.3.0 or from before a restore. The time of a withdrawal does not tell whether its version was live: "A
+expired, B was published and withdrawn, A was withdrawn" ends in the wrong order.
+
+**Test.** `PublisherLogsTest.titleWithoutANameRevisionIsTheLatestAfterAnotherPublishersWithdrawal` and the seven tests after it, of
+which `titleWithoutANameRevisionIsTheLatestAfterAWithdrawalWithoutOne` is expected to fail.

@@ -1342,6 +1342,7 @@ components:
         withdrawal: {type: object, properties: {publisher: {type: string}, reason: {type: string}, later_version_only: {const: true, description: "A later version was withdrawn, which marks no submission of this one"}}}
         content_type: {type: string, description: "By a known extension. Otherwise the content call detects it"}
         conflicts_with: {type: array, items: {type: string}, description: Other live content under this name}
+        published_last: {type: boolean, description: This device published it after its own versions in conflicts_with}
         name: {type: string}
         publisher: {type: string}
         size_bytes: {type: integer}

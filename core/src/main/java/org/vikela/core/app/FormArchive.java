@@ -8,13 +8,14 @@ import java.util.List;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.model.FileId;
+import org.vikela.core.file.model.MediaNames;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.platform.Table;
 
 /** Gzipped copies of blank forms, which outlive their files. */
 public final class FormArchive {
   public static final int MAX_FORM_BYTES = 4 << 20;
-  public static final String FORM_SUFFIX = ".xml";
+  public static final String FORM_SUFFIX = MediaNames.FORM_SUFFIX;
 
   /** Bounds the size of a row of the store. */
   private static final int MAX_COMPRESSED_BYTES = 1 << 20;

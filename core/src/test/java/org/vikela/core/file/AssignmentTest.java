@@ -27,6 +27,7 @@ import org.vikela.core.file.model.RequestState;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.RequestRejectedException.Reason;
 import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
 
@@ -147,6 +148,42 @@ class AssignmentTest {
     assertThat(otherPublisher.read(services -> services.files().listAssignedItems()).stream())
         .hasSize(2)
         .noneMatch(item -> item.received());
+  }
+
+  @Test
+  void formWithoutAContentKeyIsNotReceivedWithoutItsMediaDirectory() {
+    TestFile media = publishFile(publisher, "form-media/dose.png", 5, null, null);
+    TestFile draft = publishFile(publisher, "form-media/drafts/dose.png", 4, null, null);
+    TestFile form = publishFile(publisher, "form.xml", 1, null, null);
+    TestFile video = publishFile(otherPublisher, "video", 7, null, null);
+    network.runSessions(publisher, otherPublisher);
+    requestFile(otherPublisher, form);
+    network.runSessions(publisher, otherPublisher);
+    callFiles(otherPublisher, files -> files.assignFile(form.id(), KISIAN));
+    assertThat(getState(otherPublisher, form).isWhole()).isTrue();
+    assertThat(getState(otherPublisher, media).isWhole()).isFalse();
+    assertThat(isReceived(otherPublisher, form)).isFalse();
+
+    callFiles(otherPublisher, files -> files.withdrawFile(video.id()));
+    publishFile(otherPublisher, "shorter video", 3, null, null);
+    requestFile(otherPublisher, media);
+    network.runSessions(publisher, otherPublisher);
+
+    assertThat(getState(otherPublisher, draft).isWhole()).isFalse();
+    assertThat(isReceived(otherPublisher, form)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(message = "the form whose media file was withdrawn")
+  void formWithoutAContentKeyIsNotReceivedAfterTheWithdrawalOfItsMediaFile() {
+    TestFile media = publishFile(publisher, "form-media/dose.png", 1, null, null);
+    TestFile form = publishFile(publisher, "form.xml", 1, null, null);
+    callFiles(publisher, files -> files.assignFile(form.id(), KISIAN));
+    assertThat(isReceived(publisher, form)).isTrue();
+
+    callFiles(publisher, files -> files.withdrawFile(media.id()));
+
+    assertThat(isReceived(publisher, form)).as("the form whose media file was withdrawn").isFalse();
   }
 
   @Test

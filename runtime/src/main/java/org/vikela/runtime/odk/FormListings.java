@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileNames;
+import org.vikela.core.file.model.MediaNames;
 import org.vikela.runtime.odk.FormCatalog.Form;
 
 /** Chooses among the listings of one form file, each of which has its own media. */
@@ -82,7 +83,7 @@ final class FormListings {
    * {@code other}.
    */
   private static boolean isCorrectionOverridden(NamedFile other, Form form, String mediaName) {
-    String nameKey = FileNames.toKey(FormNames.getMediaPrefix(other.listing().name()) + mediaName);
+    String nameKey = FileNames.toKey(MediaNames.getMediaPrefix(other.listing().name()) + mediaName);
     return Objects.requireNonNull(form.mediaByName().get(mediaName))
         .listing()
         .overriddenNames()
@@ -109,7 +110,7 @@ final class FormListings {
   /** Returns the media names of {@code form} whose content was replaced under {@code other}. */
   private static Stream<String> listReplacedNames(
       NamedFile other, Form form, List<NamedFile> files) {
-    String prefix = FormNames.getMediaPrefix(other.listing().name());
+    String prefix = MediaNames.getMediaPrefix(other.listing().name());
     return form.mediaByName().entrySet().stream()
         .filter(
             media ->

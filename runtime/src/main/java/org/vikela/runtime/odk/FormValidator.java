@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileNames;
+import org.vikela.core.file.model.MediaNames;
 import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.identity.Hashes;
 import org.vikela.core.kernel.RequestRejectedException;
@@ -101,18 +102,18 @@ public final class FormValidator {
     Set<String> published = NamedFile.findMedia(name, getDeviceId(device), files).keySet();
     List<String> requiredNames = new ArrayList<>();
     for (String mediaName : parsed.get().mediaNames()) {
-      String requiredName = FormNames.getMediaPrefix(name) + mediaName;
+      String requiredName = MediaNames.getMediaPrefix(name) + mediaName;
       if (!published.contains(FileNames.toKey(mediaName))) {
         throw createRefusal(
             name,
-            FormNames.isMediaName(mediaName)
+            MediaNames.isMediaName(mediaName)
                 ? "its media file is missing; first publish '" + requiredName + "'"
                 : "its media file '" + mediaName + "' does not have a plain file name");
       }
       requiredNames.add(requiredName);
     }
     for (String mediaName : published) {
-      String requiredName = FormNames.getMediaPrefix(name) + mediaName;
+      String requiredName = MediaNames.getMediaPrefix(name) + mediaName;
       if (parsed.get().mayUseMedia(mediaName)
           && requiredNames.size() < PublishOptions.MAX_REQUIRED_NAMES
           && !requiredNames.contains(requiredName)) {

@@ -14,6 +14,7 @@ import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileInfo;
 import org.vikela.core.file.model.FileNames;
 import org.vikela.core.file.model.FileState;
+import org.vikela.core.file.model.MediaNames;
 import org.vikela.runtime.content.FileContent;
 import org.vikela.runtime.driver.DeviceAccess;
 import org.xml.sax.SAXException;
@@ -60,7 +61,7 @@ record NamedFile(FileInfo info, FileInfo.Listing listing) {
 
   static Map<String, List<NamedFile>> findMedia(
       String formName, String publisher, List<NamedFile> files) {
-    String prefix = FormNames.getMediaPrefix(formName);
+    String prefix = MediaNames.getMediaPrefix(formName);
     Map<String, List<NamedFile>> media = new TreeMap<>();
     for (NamedFile file : files) {
       String name = FileNames.toKey(file.listing.name());
@@ -75,7 +76,7 @@ record NamedFile(FileInfo info, FileInfo.Listing listing) {
       versions.removeIf(version -> !version.isWhole() && !version.isMissing());
     }
     media.values().removeIf(List::isEmpty);
-    media.keySet().removeIf(name -> !FormNames.isMediaName(name));
+    media.keySet().removeIf(name -> !MediaNames.isMediaName(name));
     return media;
   }
 

@@ -125,6 +125,12 @@ final class DirectoryPublisher {
                   retracted.get().has("replaced_by") ? "replaced" : "withdrawn",
                   retracted.get().path("name").asText()));
     }
+    boolean hasOtherOwnVersion = entry.has("conflicts_with") && hasOtherOwnVersion(entry);
+    if (hasOtherOwnVersion && !entry.has("published_last") && !options.isReinstating()) {
+      return createFailure(
+          "this device lists other content under its name, which may be newer; update the file,"
+              + " or give --reinstate");
+    }
     ObjectNode labels = options.createLabels();
     if (source.course() != null && !labels.has("course")) {
       labels.put("course", source.course());
@@ -134,7 +140,7 @@ final class DirectoryPublisher {
       String outcome;
       if (!state.equals("saved") || options.hasLifetime()) {
         outcome = uploadSource(source, labels);
-      } else if (hasOtherOwnVersion(entry)) {
+      } else if (hasOtherOwnVersion) {
         // An upload never shortens a lifetime, so the shortest one keeps the expiry.
         outcome = uploadSource(source, labels.put("ttl_s", 1));
       } else {

@@ -459,6 +459,8 @@ class LibraryCommandsTest {
     clinic.publishFile("chart.pdf", "new".getBytes(UTF_8));
     program.startNode("amina", clinic);
     clinic.waitForValue(oldPath, "/publisher", "clinic");
+    writeFile("chart.pdf", "old");
+    assertThat(runCommand("clinic", "publish", directory)).as("the earlier version").isOne();
     writeFile("chart.pdf", "new");
 
     assertThat(runCommand("clinic", "publish", directory)).isZero();

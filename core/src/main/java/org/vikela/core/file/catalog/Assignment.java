@@ -15,7 +15,8 @@ import org.vikela.core.wire.FieldWriter;
  * The villages that fetch and keep a title. Any publisher may sign it. It is no part of a listing,
  * so it cannot revive a title that was withdrawn meanwhile.
  *
- * @param revision one more than that of any assignment of the title that the publisher knew
+ * @param revision one more than that of any assignment of the title that the publisher knew, or 0
+ *     in a restatement
  * @param context null if release 0.4.0 signed it. It then supersedes the title's lower revisions,
  *     and all assignments of its earlier versions.
  */

@@ -39,7 +39,7 @@ public final class AssignmentIndex {
   private final Map<FileId, Set<FileId>> currentSuccessorIds = new HashMap<>();
 
   /** The highest revision that names each title, which is what release 0.4.0 applies. */
-  private final Map<FileId, Assignment> latestAssignments = new HashMap<>();
+  private final Map<FileId, Long> maxRevisions = new HashMap<>();
 
   /** The highest revision of each title's assignments that have no context. */
   private final Map<FileId, Long> contextFreeRevisions = new HashMap<>();
@@ -77,20 +77,6 @@ public final class AssignmentIndex {
 
   /** Returns a statement that supersedes all the assignments that apply to {@code id}. */
   Assignment createAssignment(FileId id, VillageSet villages) {
-    return createAssignment(id, villages, false);
-  }
-
-  /** Returns a statement of the villages that {@code id} inherits, or null if none is needed. */
-  @Nullable Assignment createRestatement(FileId id) {
-    Assignment latest = latestAssignments.get(id);
-    VillageSet villages = getVillages(id);
-    return villages.equals(latest == null ? VillageSet.EMPTY : latest.villages())
-        ? null
-        : createAssignment(id, villages, true);
-  }
-
-  private Assignment createAssignment(FileId id, VillageSet villages, boolean restated) {
-    Assignment latest = latestAssignments.get(id);
     Map<Long, Long> superseded = new TreeMap<>();
     listEntries(id)
         .forEach(
@@ -99,16 +85,24 @@ public final class AssignmentIndex {
         collectLaterVersions(id).stream().map(FileId::word0).collect(Collectors.toList());
     return new Assignment(
         id,
-        superseded.values().stream().reduce(latest == null ? 0L : latest.revision(), Math::max) + 1,
+        superseded.values().stream().reduce(maxRevisions.getOrDefault(id, 0L), Math::max) + 1,
         villages,
-        new Assignment.Context(superseded, successorKeys, restated));
+        new Assignment.Context(superseded, successorKeys, false));
+  }
+
+  /**
+   * Returns a statement of the villages that {@code id} inherits, or null if none is needed. Its
+   * revision is 0, so that any assignment of {@code id} overrides it under release 0.4.0.
+   */
+  @Nullable Assignment createRestatement(FileId id) {
+    VillageSet villages = getVillages(id);
+    return maxRevisions.containsKey(id) || villages.equals(VillageSet.EMPTY)
+        ? null
+        : new Assignment(id, 0, villages, new Assignment.Context(Map.of(), List.of(), true));
   }
 
   void addAssignment(LogId signer, Assignment assignment) {
-    latestAssignments.merge(
-        assignment.id(),
-        assignment,
-        (known, added) -> added.revision() > known.revision() ? added : known);
+    maxRevisions.merge(assignment.id(), assignment.revision(), Math::max);
     if (assignment.context() != null && assignment.context().restated()) {
       return;
     }

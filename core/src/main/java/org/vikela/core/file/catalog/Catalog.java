@@ -24,7 +24,7 @@ public final class Catalog {
    * Added to the revision of a statement that ends a listing, so that concurrent edits do not
    * revive it.
    */
-  private static final long END_REVISION_INCREMENT = 1_000;
+  static final long END_REVISION_INCREMENT = 1_000;
 
   /** Bounds the size of a statement. A listing that it omits stays unordered. */
   private static final int MAX_EARLIER_LISTINGS = 16;
@@ -42,6 +42,7 @@ public final class Catalog {
   private final AlertIndex alerts = new AlertIndex();
   private final VersionChains versions = new VersionChains(this::findTitle);
   private final NameRevisions nameRevisions = new NameRevisions();
+  private final OwnVersions ownVersions = new OwnVersions(this::getTitle, this::isOwnLog);
   private final Requirements requirements = new Requirements(titles, versions);
   private long changeCount;
   private Consumer<Title> listener = title -> {};
@@ -208,16 +209,13 @@ public final class Catalog {
 
   /** Returns the titles that this device's publisher listed last under {@code name}. */
   public List<Title> listLatestTitles(String name) {
-    List<Listing> listings = listNamedListings(ownIndex, name);
-    long latestRevision = listings.stream().mapToLong(nameRevisions::getRevision).max().orElse(0);
-    listings.removeIf(listing -> nameRevisions.getRevision(listing) != latestRevision);
-    // A second retraction shows that the signer's view of the name may have been outdated.
-    List<Listing> ordering = new ArrayList<>(listings);
-    ordering.removeIf(listing -> getTitle(listing).countRetractions(listing) != 1);
-    return listings.stream()
-        .filter(listing -> ordering.stream().noneMatch(later -> later.followsListing(listing)))
-        .map(this::getTitle)
-        .collect(Collectors.toList());
+    return ownVersions.selectLatest(listNamedListings(ownIndex, name), nameRevisions);
+  }
+
+  /** Returns whether this device published the live {@code listing} after its other live ones. */
+  public boolean isPublishedLast(Listing listing) {
+    return listing.getPublisherIndex() == ownIndex
+        && ownVersions.isPublishedLast(listing, listNamedListings(ownIndex, listing.name()));
   }
 
   /** Lists a title in this device's log for {@code ttlMicros} from now. */
@@ -434,6 +432,9 @@ public final class Catalog {
         Listing listing = Listing.fromStatement(page.log(), statement, entry.expiryMicros());
         if (listing.isRetracted()) {
           withdrawnTitles.onListingRetracted(listing, logs.getReleaseMillis(page.log(), sequence));
+        }
+        if (listing.getPublisherIndex() == ownIndex) {
+          ownVersions.addListing(listing, sequence, entry.expiryMicros());
         }
         applyListing(listing, changed);
       } else if (entry.statement() instanceof Assignment assignment) {

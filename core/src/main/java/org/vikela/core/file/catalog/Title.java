@@ -180,9 +180,19 @@ public final class Title {
         .orElse(null);
   }
 
-  /** Returns how many statements have ended the publisher's name of {@code listing}. */
-  long countRetractions(Listing listing) {
-    return retractions.stream().filter(other -> other.coversListing(listing)).count();
+  /**
+   * Returns how many statements have ended the listing that another publisher's {@code retraction}
+   * ends. Those that precede that listing do not count.
+   */
+  long countRetractions(Listing retraction) {
+    long endedRevision = retraction.revision() - Catalog.END_REVISION_INCREMENT - 1;
+    return retractions.stream()
+        .filter(other -> other.coversListing(retraction))
+        .filter(
+            other ->
+                other.log().incarnation() != retraction.log().incarnation()
+                    || other.revision() >= endedRevision)
+        .count();
   }
 
   int getRetractionCount() {

@@ -1,17 +1,21 @@
 package org.vikela.core.file.local;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.catalog.Catalog;
+import org.vikela.core.file.catalog.Listing;
 import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.catalog.VillageSet;
 import org.vikela.core.file.model.AssignedItem;
 import org.vikela.core.file.model.Audience;
 import org.vikela.core.file.model.FileId;
+import org.vikela.core.file.model.FileNames;
+import org.vikela.core.file.model.MediaNames;
 import org.vikela.core.file.storage.Copies;
 
 /**
@@ -67,11 +71,38 @@ final class AssignedTitles {
                         audiences.toAudience(villages),
                         copies.isWhole(title)
                             && !catalog.hasEndedRequirement(title)
-                            && catalog.listRequiredTitles(title).stream().allMatch(copies::isWhole),
+                            && catalog.listRequiredTitles(title).stream().allMatch(copies::isWhole)
+                            && title.getListings().stream()
+                                .anyMatch(
+                                    listing -> listing.isLive() && !lacksUnlistedMedia(listing)),
                         false));
               }
             });
     return items;
+  }
+
+  /**
+   * Returns whether {@code form} has no content key, as under release 0.3.0, and a live name in its
+   * media directory has no whole version. Such a listing requires no names.
+   */
+  private boolean lacksUnlistedMedia(Listing form) {
+    if (!FormArchiver.hasFormSuffix(form) || !form.labels().contentKey().isEmpty()) {
+      return false;
+    }
+    String prefix = MediaNames.getMediaPrefix(form.name());
+    Map<String, Boolean> isWholeByName = new HashMap<>();
+    for (Title title : catalog.getTitles()) {
+      for (Listing listing : title.getListings()) {
+        String name = FileNames.toKey(listing.name());
+        if (listing.isLive()
+            && listing.getPublisherIndex() == form.getPublisherIndex()
+            && name.startsWith(prefix)
+            && MediaNames.isMediaName(name.substring(prefix.length()))) {
+          isWholeByName.merge(name, copies.isWhole(title), Boolean::logicalOr);
+        }
+      }
+    }
+    return isWholeByName.containsValue(false);
   }
 
   private Map<Title, VillageSet> getVillagesByTitle() {

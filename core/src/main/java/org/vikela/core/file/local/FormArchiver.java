@@ -39,7 +39,7 @@ record FormArchiver(FormArchive archive, ContentReader reader) {
     archive.saveForm(title.getId(), FormArchive.compressForm(chunks));
   }
 
-  private static boolean hasFormSuffix(Listing listing) {
+  static boolean hasFormSuffix(Listing listing) {
     return listing.name().toLowerCase(Locale.ROOT).endsWith(FormArchive.FORM_SUFFIX);
   }
 

@@ -173,6 +173,7 @@ public final class LibraryView {
             title.getLayout().getContentBytes(),
             listing.replacedBy(),
             concurrentIds,
+            !concurrentIds.isEmpty() && catalog.isPublishedLast(listing),
             listing.labels().course(),
             listing.labels().language(),
             assignedTitles.getAudience(title),

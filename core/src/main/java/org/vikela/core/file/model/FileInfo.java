@@ -33,6 +33,8 @@ public record FileInfo(
    * @param contentBytes the length of the content that can be read; {@code sizeBytes} on a handset
    * @param replacedBy the next version, if the state is {@code OUTDATED} or {@code REPLACED}
    * @param concurrentIds other content that is live under the same name
+   * @param publishedLast whether this device published it after those of {@code concurrentIds} that
+   *     it published; false if {@code concurrentIds} is empty
    * @param course empty if there is none
    * @param language empty if there is none
    * @param assigned whether {@code assignedTo} includes this device
@@ -48,6 +50,7 @@ public record FileInfo(
       long contentBytes,
       @Nullable FileId replacedBy,
       List<FileId> concurrentIds,
+      boolean publishedLast,
       String course,
       String language,
       Audience assignedTo,

@@ -45,10 +45,14 @@ class PublisherLogsTest {
               new Enrolment("office", "Office", "village", true)));
 
   private static Kernel createKernel() {
+    return createKernel(1);
+  }
+
+  private static Kernel createKernel(long incarnation) {
     Platform platform =
         new Platform(new MemoryStore(), new MemoryCounter(), new SplittableRandom(1)::nextBytes);
     DeviceClock clock = Kernel.resumeClock(platform.store(), new Reading(0, 0, 0, 0));
-    return new Kernel(platform, DeviceSettings.DEFAULT, clock, 1);
+    return new Kernel(platform, DeviceSettings.DEFAULT, clock, incarnation);
   }
 
   private Catalog createCatalog(int memberIndex) {
@@ -231,7 +235,18 @@ class PublisherLogsTest {
   }
 
   @Test
-  @ExpectedToFail(message = "latest titles after the expiry")
+  void reinstatedTitleWithoutANameRevisionIsTheLatestAfterAnotherPublishersWithdrawal() {
+    Catalog origin = createCatalogWithoutNameRevisions();
+    appendWithoutNameRevision(origin, 2, 1_002, 0);
+    appendWithoutNameRevision(origin, 2, 1_003, PublishOptions.NO_EXPIRY);
+
+    importOfficeLog(origin, createOfficeWithWithdrawal(origin));
+
+    assertThat(origin.getTitle(1).isLive()).isFalse();
+    assertThat(origin.listLatestTitles("chart")).containsExactly(origin.getTitle(1));
+  }
+
+  @Test
   void titleWithoutANameRevisionIsTheLatestAfterItsExpiry() {
     Kernel kernel = createKernel();
     Catalog origin = new Catalog(kernel, new Membership(program.getIdentity(PUBLISHER), kernel));
@@ -244,6 +259,33 @@ class PublisherLogsTest {
     assertThat(origin.listLatestTitles("chart"))
         .as("latest titles after the expiry")
         .containsExactly(origin.getTitle(1));
+  }
+
+  @Test
+  @ExpectedToFail(message = "latest titles after both withdrawals")
+  void titleWithoutANameRevisionIsTheLatestAfterAWithdrawalWithoutOne() {
+    Catalog origin = createCatalogWithoutNameRevisions();
+
+    appendWithoutNameRevision(origin, 2, 1_002, 0);
+
+    assertThat(origin.listLatestTitles("chart"))
+        .as("latest titles after both withdrawals")
+        .containsExactly(origin.getTitle(1));
+  }
+
+  @Test
+  void expiredTitleThatAPeerReturnedOrdersNothing() {
+    Catalog origin = createCatalog(PUBLISHER);
+    appendWithoutNameRevision(origin, 1, 1, 0);
+    appendWithoutNameRevision(origin, 2, 1, 1);
+    Kernel kernel = createKernel(2);
+    Catalog restored = new Catalog(kernel, new Membership(program.getIdentity(PUBLISHER), kernel));
+    importPage(restored, exportPage(origin, 0));
+
+    restored.getTitle(1).expireListings(Long.MAX_VALUE - 1);
+
+    assertThat(restored.getTitle(1).getMainListing().state()).isEqualTo(FileState.EXPIRED);
+    assertThat(restored.listLatestTitles("chart")).hasSize(2);
   }
 
   @Test
@@ -339,8 +381,9 @@ class PublisherLogsTest {
                 .flatMap(page -> page.entries().stream())
                 .map(LogEntry::statement))
         .filteredOn(statement -> statement instanceof Assignment)
-        .extracting("id", "villages")
-        .contains(tuple(secondId, VillageSet.ALL));
+        .extracting("id", "revision", "villages")
+        .as("revision 0, which any assignment overrides under release 0.4.0")
+        .contains(tuple(secondId, 0L, VillageSet.ALL));
     importOfficeLog(origin, office);
     assertThat(origin.getAssignments().getVillages(secondId)).isEqualTo(VillageSet.EMPTY);
   }

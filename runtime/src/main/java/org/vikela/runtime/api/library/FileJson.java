@@ -89,6 +89,9 @@ final class FileJson {
     listing
         .concurrentIds()
         .forEach(other -> json.withArrayProperty("conflicts_with").add(other.toHex()));
+    if (listing.publishedLast()) {
+      json.put("published_last", true);
+    }
     FileInfo.Withdrawal withdrawal = listing.withdrawal();
     if (withdrawal != null) {
       json.putObject("withdrawal")

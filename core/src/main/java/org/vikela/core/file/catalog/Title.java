@@ -133,16 +133,18 @@ public final class Title {
   }
 
   private void mergeListing(Listing added) {
-    List<Listing> updated = new ArrayList<>(List.of(added));
+    List<Listing> updated = new ArrayList<>();
+    boolean covered = false;
     for (Listing known : listings) {
       boolean later = Listing.ORDER.compare(known, added) > 0;
-      if (later && known.coversListing(added)) {
-        setListings(new ArrayList<>(listings));
-        return;
-      }
+      covered |= later && known.coversListing(added);
+      // A covered version 1 entry still ends the title's earlier names.
       if (later || !added.coversListing(known)) {
         updated.add(known);
       }
+    }
+    if (!covered) {
+      updated.add(0, added);
     }
     setListings(updated);
   }

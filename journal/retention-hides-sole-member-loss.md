@@ -6,10 +6,11 @@ device, and its sender showed `delivered` with no warning.
 **Cause.** `single_member` counted as finished at any age, although a later loss within the note's lifetime or grace period
 makes it `loss_suspected`. An erased note gets no warning, and has no text to send again.
 
-**Fix.** Retention spares such a note for that time, unless it is retracted.
+**Fix.** Retention spares such a note for that time, unless it is retracted. It also marks the replication row of a note that
+it erases (value 4), so later news of an earlier loss makes the deleted entry `loss_suspected`. A user's deletion leaves no mark.
 
-**Cost.** A period of under ten days is longer for these sent notes. News of a loss that arrives after both times have ended
-still finds the note erased; waiting for news that may never come would end retention.
+**Cost.** A period of under ten days is longer for these sent notes. An erased note has no text to send again and is in no
+list, so only a request for its id shows the warning; waiting for news that may never come would end retention. A note that an
+earlier build erased gets no warning.
 
-**Test.** `SoleMemberTest.retentionSparesANoteOnlyWhileItsLossWouldWarn`. `earlyWipeWarnsAfterRetentionErasedTheNote` is expected
-to fail: a warning for the erased note has not been attempted.
+**Test.** `SoleMemberTest.retentionSparesANoteOnlyWhileItsLossWouldWarn` and `erasedNoteWarnsOfAnEarlyWipeUnlessItsUserDeletedIt`.

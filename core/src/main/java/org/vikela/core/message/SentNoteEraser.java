@@ -61,6 +61,7 @@ final class SentNoteEraser implements RetainedLog {
       eraseNote(entry);
       transaction.requireErasure();
     }
+    relay.outbox().getFacilities().setExpired(entry.index(), false);
   }
 
   @Override
@@ -85,6 +86,7 @@ final class SentNoteEraser implements RetainedLog {
     if (found.isEmpty()) {
       erasedIndexes.set((int) index);
     } else if (found.get(0).age().minimumMicros() >= periodMicros && isFinished(found.get(0))) {
+      relay.outbox().getFacilities().setExpired(index, true);
       eraseNote(found.get(0));
       return true;
     }

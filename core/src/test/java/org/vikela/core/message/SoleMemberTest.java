@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.identity.ProgramSettings;
 import org.vikela.core.kernel.Micros;
@@ -14,7 +15,6 @@ import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.note.MessageTables;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestInbox;
@@ -183,21 +183,36 @@ class SoleMemberTest extends FacilityFixture {
     assertThat(TestApp.getOutboxEntry(worker, messageId).deleted()).isEqualTo(!wiped);
   }
 
-  @Test
-  @ExpectedToFail(message = "the warning for the erased note")
-  void earlyWipeWarnsAfterRetentionErasedTheNote() {
+  @ParameterizedTest
+  @CsvSource({"1, -1, true", "1, 0, false", "1, 12, false", "12, -1, false"})
+  void erasedNoteWarnsOfAnEarlyWipeUnlessItsUserDeletedIt(
+      int wipeDay, int deletionDay, boolean expected) {
     leaveOneMember();
     authority.getAuthority().setSettings(new ProgramSettings(Micros.DAY / Micros.SECOND));
     authority.pushRoster(worker);
     long messageId = TestAttachments.sendReferral(worker, CLINIC);
     network.runSessions(worker, dayNurse);
-    wipeDevice(dayNurse);
-    network.runFor(11 * Micros.DAY);
-    assertThat(TestApp.getOutboxEntry(worker, messageId).deleted()).isTrue();
+    for (int day = 0; day <= 12; day++) {
+      if (day == wipeDay) {
+        wipeDevice(dayNurse);
+      }
+      if (day == deletionDay) {
+        worker.call(
+            services -> {
+              services.messages().deleteSentNote(messageId);
+              return true;
+            });
+      }
+      network.runFor(Micros.DAY);
+    }
+    worker.boot();
 
     network.runSessions(worker, dayNurse, worker);
 
-    assertThat(listWarnedIds()).as("the warning for the erased note").containsExactly(messageId);
+    OutboxEntry entry = TestApp.getOutboxEntry(worker, messageId);
+    boolean lossSuspected = worker.read(services -> services.messages().isLossSuspected(entry));
+    assertThat(entry.deleted()).isTrue();
+    assertThat(lossSuspected).isEqualTo(expected);
   }
 
   @Test

@@ -43,6 +43,7 @@ public final class FacilityOutbox {
   private static final byte[] CONFIRMED = {1};
   private static final byte[] SINGLE_MEMBER = {2};
   private static final byte[] SINGLE_MEMBER_LOST = {3};
+  private static final byte[] SINGLE_MEMBER_EXPIRED = {4};
 
   private final Transaction transaction;
   private final Membership membership;
@@ -116,7 +117,9 @@ public final class FacilityOutbox {
       return null;
     }
     byte[] row = replications.findRow(MessageTables.encodeKey(entry.index()));
-    if (Arrays.equals(row, SINGLE_MEMBER) || Arrays.equals(row, SINGLE_MEMBER_LOST)) {
+    if (Arrays.equals(row, SINGLE_MEMBER)
+        || Arrays.equals(row, SINGLE_MEMBER_LOST)
+        || Arrays.equals(row, SINGLE_MEMBER_EXPIRED)) {
       return Replication.SINGLE_MEMBER;
     } else if (row != null
         && !sentAttachments.lacksSecondReceipt(entry.messageId(), entry.isRecalled())) {
@@ -166,7 +169,7 @@ public final class FacilityOutbox {
     long maxAgeMicros = computeLossWindowMicros(Priority.ROUTINE.getDefaultTtlMicros());
     for (long index = log.getEntryCount(); index > 0; index--) {
       SentNote note = log.findByIndex(index);
-      if (note == null || note.submission().erased()) {
+      if (note == null) {
         continue;
       }
       long ageMicros = lossMicros - note.getSavedMicros();
@@ -176,7 +179,9 @@ public final class FacilityOutbox {
       } else if (note.header().stream().destination() == facility
           && note.getSavedMicros() <= latestStampMicros
           && ageMicros <= computeLossWindowMicros(ttlMicros)
-          && Arrays.equals(replications.findRow(note.encodeKey()), SINGLE_MEMBER)) {
+          && Arrays.equals(
+              replications.findRow(note.encodeKey()),
+              note.submission().erased() ? SINGLE_MEMBER_EXPIRED : SINGLE_MEMBER)) {
         transaction.put(MessageTables.REPLICATION, note.encodeKey(), SINGLE_MEMBER_LOST);
         log.markUnsettled(index);
       }
@@ -224,6 +229,17 @@ public final class FacilityOutbox {
     SentFragment form = copy.isFragment() ? sentAttachments.findSealedForm(copy.getHash()) : null;
     SentNote note = form == null ? log.findByHash(copy.getHash()) : log.findById(form.messageId());
     return note != null && note.marks().retractionId() == null;
+  }
+
+  /**
+   * Records whether retention, and not the user, deleted the {@code single_member} note with {@code
+   * index}. {@link #recordMemberLoss} warns of an erased note only if it is {@code expired}.
+   */
+  public void setExpired(long index, boolean expired) {
+    byte[] key = MessageTables.encodeKey(index);
+    if (Arrays.equals(replications.findRow(key), expired ? SINGLE_MEMBER : SINGLE_MEMBER_EXPIRED)) {
+      replications.putPacked(key, expired ? SINGLE_MEMBER_EXPIRED : SINGLE_MEMBER);
+    }
   }
 
   /** Packs the row of the erased note with {@code index}. */

@@ -6,7 +6,7 @@
 
 **Fix.** After a 405, an empty POST is the probe. A request whose Basic credentials get a Digest challenge is repeated with Digest.
 
-**Cost.** A server that rejects HEAD gets an empty POST. A transient failure of that other than 500 is retried as an outage.
+**Cost.** A server that rejects HEAD gets an empty POST.
 A Digest server that challenges no probe still gets Basic credentials once in each run: it looks like ODK Central, which never challenges.
 
 **Test.** `ForwarderFollowUpTest.headWithoutAChallengeBlocksNoForm`.

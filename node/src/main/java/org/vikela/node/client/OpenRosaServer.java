@@ -126,23 +126,25 @@ public final class OpenRosaServer implements RecordsSystem {
       }
       return true;
     } catch (IOException e) {
-      if (e instanceof ApiException answer
-          ? !answer.isTransient() || !answer.getRetryDelay().isZero()
-          : EntrySender.isOutage(e)) {
-        throw e;
-      }
+      rethrowUnlessRequestSpecific(e);
       return false;
     }
   }
 
-  /** A working server may answer every empty POST with 500. */
+  /** A working server, or its proxy, may fail every empty POST. */
   private void probeAfterRejectedHead() throws IOException {
     try {
       sendProbe("POST");
-    } catch (ApiException answer) {
-      if (answer.getStatus() != HttpStatus.SC_INTERNAL_SERVER_ERROR) {
-        throw answer;
-      }
+    } catch (IOException e) {
+      rethrowUnlessRequestSpecific(e);
+    }
+  }
+
+  private static void rethrowUnlessRequestSpecific(IOException failure) throws IOException {
+    if (failure instanceof ApiException answer
+        ? !answer.isTransient() || !answer.getRetryDelay().isZero()
+        : EntrySender.isOutage(failure)) {
+      throw failure;
     }
   }
 

@@ -236,6 +236,7 @@ class ForwarderFollowUpTest {
     "Basic, 405, 400, Basic",
     "Basic, 405, 500, Basic",
     "Digest, 405, 400, Basic Digest",
+    "Basic, 405, 502, Basic",
     "Digest, 204, 401, Basic Digest"
   })
   void headWithoutAChallengeBlocksNoForm(

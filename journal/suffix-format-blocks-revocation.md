@@ -8,6 +8,6 @@ It was a regression from [refusing cleared formats](cleared-format-revokes-in-tw
 **Fix.** Every occurrence of the number is tried. A formatted id that is enrolled, or has another name, no longer matches by its number,
 so A-024 does not block the revocation of B-024 either.
 
-**Cost.** If an export changes the prefix and every name, `--revoke-missing` revokes the former ids. The preview lists them.
+**Cost.** If an export changes a row's prefix and every word of its name, `--revoke-missing` revokes the former id. The preview lists them.
 
 **Test.** `FormattedIdTest.formattedWorkerDoesNotBlockARevocation`.

@@ -1,5 +1,6 @@
 package org.vikela.cli.device;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
@@ -42,7 +43,7 @@ final class FormattedId {
   /**
    * Returns a test for the ids that may be {@code known}, which the register lacks. Any id that
    * only contains the number, as {@code relay-2} contains 2, matches with {@code revokeMissing}. An
-   * enrolled id with another name never matches.
+   * enrolled id never matches if the names have no word in common.
    */
   static Predicate<FormattedId> createMatcher(Enrolment known, boolean revokeMissing) {
     String knownId = known.deviceId();
@@ -55,7 +56,7 @@ final class FormattedId {
               boolean namesDiffer =
                   !knownNameKey.isEmpty()
                       && !id.nameKey.isEmpty()
-                      && !knownNameKey.equals(id.nameKey);
+                      && Collections.disjoint(splitWords(knownNameKey), splitWords(id.nameKey));
               boolean equalsUnpadded = unpaddedId.equals(id.unpaddedText);
               boolean hasClearedFormat =
                   revokeMissing && isNumber(id.text) && id.isNumberOf(knownId);
@@ -121,6 +122,10 @@ final class FormattedId {
   /** Returns an empty key for the default name, which is the id. */
   private static String getNameKey(Enrolment device) {
     return device.name().equals(device.deviceId()) ? "" : Names.getComparisonKey(device.name());
+  }
+
+  private static List<String> splitWords(String nameKey) {
+    return List.of(nameKey.split(" ", -1));
   }
 
   /** Returns a test for the ids that a number format can make of {@code knownId}. */

@@ -193,6 +193,32 @@ class FormattedIdTest extends RegisterFixture {
     assertThat(readRoster().findMember(knownId).revoked()).isFalse();
   }
 
+  @Test
+  void changedPrefixWithACorrectedNameRevokesNoDevice() throws IOException {
+    assertThat(runProgram("enroll", "CHW-007", "--village", "Kisian", "--name", "Juma")).isZero();
+    String register = "device_id,name,village\n7,Juma Otieno,Kisian";
+    String file = TestWorkbooks.writeWorkbook(directory, register, "\"CHW\"000").toString();
+
+    assertThat(runProgram("sync", "--csv", file, "--apply", "--revoke-missing")).isEqualTo(2);
+
+    assertThat(readRoster().findMember("CHW-007").revoked()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(message = "revocation of an unnamed CHW-007")
+  void changedPrefixThatWasEnrolledRevokesNoDevice() throws IOException {
+    assertThat(runProgram("enroll", "CHW-007", "--village", "Kisian")).isZero();
+    String register = "device_id,village\n7,Kisian";
+    String file = TestWorkbooks.writeWorkbook(directory, register, "\"KE-\"000").toString();
+    runProgram("sync", "--csv", file, "--apply", "--directories");
+
+    runProgram("sync", "--csv", file, "--apply", "--revoke-missing");
+
+    assertThat(readRoster().findMember("CHW-007").revoked())
+        .as("revocation of an unnamed CHW-007")
+        .isFalse();
+  }
+
   @ParameterizedTest
   @CsvSource({"7, 007", "7, CHW-007", "CHW-7, 007", "CHW-7, CHW-007"})
   void paddedCsvIdDoesNotInviteARevokedWorker(String knownId, String newId) throws IOException {

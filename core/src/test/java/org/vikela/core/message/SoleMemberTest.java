@@ -184,7 +184,7 @@ class SoleMemberTest extends FacilityFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, -1, true", "1, 0, false", "1, 12, false", "12, -1, false"})
+  @CsvSource({"0, -1, true", "0, 0, false", "0, 12, false", "12, -1, false"})
   void erasedNoteWarnsOfAnEarlyWipeUnlessItsUserDeletedIt(
       int wipeDay, int deletionDay, boolean expected) {
     leaveOneMember();
@@ -213,6 +213,23 @@ class SoleMemberTest extends FacilityFixture {
     boolean lossSuspected = worker.read(services -> services.messages().isLossSuspected(entry));
     assertThat(entry.deleted()).isTrue();
     assertThat(lossSuspected).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void wipeDirectlyAfterDeliveryWarnsDaysLater(boolean rebooted) {
+    leaveOneMember();
+    long messageId = TestAttachments.sendReferral(worker, CLINIC);
+    network.runSessions(worker, dayNurse);
+    wipeDevice(dayNurse);
+    network.runFor(13 * Micros.DAY);
+    if (rebooted) {
+      worker.boot();
+    }
+
+    network.runSessions(worker, dayNurse, worker);
+
+    assertThat(listWarnedIds()).containsExactly(messageId);
   }
 
   @Test

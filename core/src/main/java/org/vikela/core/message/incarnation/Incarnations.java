@@ -140,6 +140,11 @@ public final class Incarnations {
     return latestStampMicros.getOrDefault(deviceIndex, Long.MIN_VALUE);
   }
 
+  /** Returns the most by which clock drift can overstate {@link #getFenceAgeSeconds}. */
+  public long getFenceDriftMicros(int deviceIndex) {
+    return getFenceAgeSeconds(deviceIndex) * Micros.SECOND / DRIFT_DIVISOR;
+  }
+
   public boolean hasLegacyRows() {
     return !legacyIndexes.isEmpty();
   }

@@ -143,7 +143,10 @@ public final class ResetNotices implements Topic {
       outbox
           .getFacilities()
           .recordMemberLoss(
-              facility.index(), lossMicros, incarnations.getLatestStampMicros(deviceIndex));
+              facility.index(),
+              lossMicros,
+              incarnations.getLatestStampMicros(deviceIndex)
+                  + incarnations.getFenceDriftMicros(deviceIndex));
     }
   }
 

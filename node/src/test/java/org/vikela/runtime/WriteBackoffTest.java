@@ -111,6 +111,19 @@ class WriteBackoffTest {
   }
 
   @Test
+  void freedSpaceEndsTheBackoffOfADraftThatHasShrunk() throws Exception {
+    failOneWrite();
+    freeBytes -= 8192;
+    isFull = true;
+    assertThat(sendDraft("PUT", 10)).isEqualTo(507);
+    isFull = false;
+
+    freeBytes += 4096;
+
+    assertThat(sendDraft("PUT", 10)).isEqualTo(200);
+  }
+
+  @Test
   void backoffIsAtMostFiveMinutes() throws Exception {
     for (int count = 0; count < 10; count++) {
       failOneWrite();

@@ -23,7 +23,9 @@ final class WriteBackoff {
     long retryMicros;
     int byteCount;
 
-    /** The maximum over all attempts, so that fluctuating free space causes few of them. */
+    /**
+     * The maximum since the write last shrank, so that fluctuating free space causes few of them.
+     */
     long freeBytes;
   }
 
@@ -41,8 +43,9 @@ final class WriteBackoff {
     if (previous != null) {
       boolean isSmaller = previous.byteCount - byteCount >= MIN_REDUCTION_BYTES;
       previous.byteCount = byteCount;
-      if (!isSmaller
-          && clockMicros.getAsLong() < previous.retryMicros
+      if (isSmaller) {
+        previous.freeBytes = 0;
+      } else if (clockMicros.getAsLong() < previous.retryMicros
           && freeBytes.getAsLong() <= previous.freeBytes) {
         throw new StoreFullException("the device's storage is full; nothing was saved");
       }

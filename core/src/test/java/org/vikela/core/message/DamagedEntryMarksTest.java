@@ -9,6 +9,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.identity.ProgramSettings;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.InboxMarks;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.Priority;
 import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
@@ -82,6 +84,19 @@ class DamagedEntryMarksTest extends FacilityFixture {
   }
 
   @Test
+  void replyToAGapLeavesItsNoteUnread() {
+    long messageId = damageReplicatedNote();
+    NoteRequest reply =
+        NoteRequest.of(worker.getDeviceId(), new byte[1], Priority.URGENT)
+            .withReferences(messageId, null);
+    dayNurse.call(services -> services.messages().send(reply));
+
+    network.runSessions(dayNurse, nightNurse, dayNurse);
+
+    assertUnmarkedOnBothMembers();
+  }
+
+  @Test
   void gapCanBeMarkedUnreadAgain() {
     damageReplicatedNote();
     inbox.markEntries(READ_AND_ANSWERED, 1);
@@ -144,10 +159,11 @@ class DamagedEntryMarksTest extends FacilityFixture {
     assertThat(TestApp.getMessage(newNurse, messageId).retractionId()).isEqualTo(retractionId);
   }
 
-  private void damageReplicatedNote() {
-    sendNote("referral");
+  private long damageReplicatedNote() {
+    long messageId = sendNote("referral");
     network.runSessions(worker, dayNurse, nightNurse);
     loseInboxContent(dayNurse);
+    return messageId;
   }
 
   private void assertUnmarkedOnBothMembers() {

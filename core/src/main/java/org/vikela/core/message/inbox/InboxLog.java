@@ -159,11 +159,11 @@ public final class InboxLog {
     return row == null ? Epochs.NONE : row.origin().epoch();
   }
 
-  /** Marks the note with {@code messageId} as read and answered, if the inbox has it. */
+  /** Marks the note with {@code messageId} as read and answered, if the inbox has it intact. */
   public void markAnswered(long messageId) {
     InboxRow row = rows.findByIdentity(MessageTables.encodeKey(messageId));
-    if (row != null) {
-      InboxRow latest = rows.findLatest(row);
+    InboxRow latest = row == null ? null : rows.findLatest(row);
+    if (latest != null && !contents.isLost(latest.entry())) {
       editor.mergeMarks(latest, latest.entry().marks().withReply());
     }
   }

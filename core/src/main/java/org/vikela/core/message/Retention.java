@@ -53,6 +53,8 @@ final class Retention {
     if (getPeriodMicros() > 0) {
       timer.scheduleAfter(
           Math.min(maxDelayMicros, Micros.SECOND + getPeriodMicros() / SWEEPS_PER_PERIOD));
+    } else if (kernel.getTransaction().get(MessageTables.RETENTION, ERASURE_DUE_KEY) != null) {
+      timer.scheduleAfter(maxDelayMicros);
     }
   }
 

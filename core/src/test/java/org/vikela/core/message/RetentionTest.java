@@ -154,6 +154,32 @@ class RetentionTest extends NoteFixture {
       deliverNotes(255);
     }
     inbox.markEntries(TestInbox.READ, LongStream.rangeClosed(1, 3 * 256).toArray());
+    AtomicInteger erasureCount = countErasures();
+
+    network.runFor(2 * Micros.DAY);
+
+    assertThat(inbox.listKinds()).hasSize(3 * 256).containsOnly(DELETED);
+    // The concurrent sweep of the outbox ends after the first step, with an erasure of its own.
+    assertThat(erasureCount).hasValueBetween(1, 2);
+  }
+
+  @Test
+  void interruptedSweepIsErasedAfterRetentionIsTurnedOff() {
+    setRetentionDays(1);
+    deliverNotes(600);
+    inbox.markEntries(TestInbox.READ, LongStream.rangeClosed(1, 600).toArray());
+    network.runUntil(() -> inbox.listKinds().get(300) == DELETED, 2 * Micros.DAY);
+    destination.boot();
+    assertThat(inbox.listKinds()).contains(MESSAGE);
+    AtomicInteger erasureCount = countErasures();
+
+    setRetentionDays(0);
+    network.runFor(2 * Micros.MINUTE);
+
+    assertThat(erasureCount).hasValue(1);
+  }
+
+  private AtomicInteger countErasures() {
     AtomicInteger erasureCount = new AtomicInteger();
     network.addObserver(
         new NetworkObserver() {
@@ -164,12 +190,7 @@ class RetentionTest extends NoteFixture {
             }
           }
         });
-
-    network.runFor(2 * Micros.DAY);
-
-    assertThat(inbox.listKinds()).hasSize(3 * 256).containsOnly(DELETED);
-    // The concurrent sweep of the outbox ends after the first step, with an erasure of its own.
-    assertThat(erasureCount).hasValueBetween(1, 2);
+    return erasureCount;
   }
 
   private long deliverNotes(int count) {

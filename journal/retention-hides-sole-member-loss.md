@@ -14,3 +14,4 @@ list, so only a request for its id shows the warning; waiting for news that may 
 earlier build erased gets no warning.
 
 **Test.** `SoleMemberTest.retentionSparesANoteOnlyWhileItsLossWouldWarn` and `erasedNoteWarnsOfAnEarlyWipeUnlessItsUserDeletedIt`.
+`warningOfAnErasedNoteIsListed` is expected to fail; listing a deleted note needs a new screen, and was not tried.

@@ -15,6 +15,7 @@ import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestInbox;
@@ -213,6 +214,14 @@ class SoleMemberTest extends FacilityFixture {
     boolean lossSuspected = worker.read(services -> services.messages().isLossSuspected(entry));
     assertThat(entry.deleted()).isTrue();
     assertThat(lossSuspected).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail(message = "listed warnings")
+  void warningOfAnErasedNoteIsListed() {
+    erasedNoteWarnsOfAnEarlyWipeUnlessItsUserDeletedIt(0, -1, true);
+
+    assertThat(listWarnedIds()).as("listed warnings").hasSize(1);
   }
 
   @ParameterizedTest

@@ -21,15 +21,10 @@ that, but `check` would then judge an incomplete run. A cluster that lags by mor
 two polls, so the launcher is then paused until the last poll.
 A write that is confirmed after wall second 180 fails the test; see [write-waits-for-lagging-device](write-waits-for-lagging-device.md).
 
-**The lost machine, again.** At a load of 90, a run had no `streams_resumed`. Its record shows the courier's clock at paced second
-11 when the load ended at wall second 68, and the replacement joining at about 48. Every note thus preceded the news of the reset,
-and rightly ended undeliverable or expired. If the courier's clock is not two contact cycles past the replacement's first answer when
-the load would end, the load now pauses until it is. At least 9 s of load follow that time. The tail is 60 s longer, to fit this.
-With the surviving machine on one core beside one or two busy loops, the old test failed in the same way and the new one passes.
-With eight loops both fail, as the load outlasts the scenario.
-
 **Reverted after an independent review.**
 
+- At a load of 90, a run of the lost machine had no `streams_resumed`: the load had ended before the courier's clock reached the
+  replacement. Pausing the load until then passed, but also let a product that cannot keep pace pass. The test thus needs a machine that is not overloaded.
 - `ReplayFaultIT` and `ViolationReportIT` must fit saving, a kill and a restart into 15 or 20 wall seconds. Killing the
   whole run instead stopped its clock, but no longer tested a live launcher's restart of one host, and failed 5 of 6 and
   1 of 12 runs on a bug in the product: [resumed-clock-hides-erased-notes](resumed-clock-hides-erased-notes.md).

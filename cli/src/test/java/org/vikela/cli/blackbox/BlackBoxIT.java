@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -29,12 +28,6 @@ class BlackBoxIT {
 
   /** What remains of the load of 28 s when a replacement on an idle machine first answers. */
   private static final long REPLACEMENT_LOAD_MILLIS = 15_000;
-
-  /**
-   * The part of that load, on the courier's clock, in which she learns of the replacement: two
-   * contact cycles. Her earlier notes are undeliverable, so only the rest can resume a stream.
-   */
-  private static final long RESET_DISCOVERY_MILLIS = 6_000;
 
   private static final List<String> REQUIRED_STATISTICS =
       List.of(
@@ -97,24 +90,12 @@ class BlackBoxIT {
                     recordMachine(lost, period, directory.resolve("lost"));
                     return recordMachine(replacement, period, directory.resolve("replacement"));
                   }));
-      waitForEvent(runs, recordFiles.get(1), Event.InboxRead.class::isInstance);
-      long answerMillis = System.currentTimeMillis();
-      long endMillis =
-          Math.max(period.getPlannedEndMillis(), answerMillis + REPLACEMENT_LOAD_MILLIS);
-      // A cluster that lags under the load catches up only without it, and then gets more.
-      period.setPauseStartMillis(endMillis);
-      waitForEvent(
-          runs,
-          recordFiles.get(2),
-          event ->
-              event instanceof Event.StatusRead status
-                  && status.call().device().equals("courier")
-                  && status.pacedMillis() >= answerMillis + RESET_DISCOVERY_MILLIS);
-      period.setMinEndMillis(
-          Math.max(
-              endMillis,
-              System.currentTimeMillis() + REPLACEMENT_LOAD_MILLIS - RESET_DISCOVERY_MILLIS));
-      period.setPauseStartMillis(Long.MAX_VALUE);
+      await()
+          .forever()
+          .pollInterval(Duration.ofSeconds(1))
+          .ignoreException(NoSuchFileException.class)
+          .until(() -> runs.stream().anyMatch(Future::isDone) || hasInboxRead(recordFiles.get(1)));
+      period.setMinEndMillis(System.currentTimeMillis() + REPLACEMENT_LOAD_MILLIS);
       for (Future<Path> run : runs) {
         run.get();
       }
@@ -125,24 +106,15 @@ class BlackBoxIT {
     assertPromisesHold(recordFiles, required, 2);
   }
 
-  /** Returns when an event in {@code recordFile} satisfies {@code filter}, or a run has ended. */
-  private static void waitForEvent(
-      List<Future<Path>> runs, Path recordFile, Predicate<Event> filter) {
-    await()
-        .forever()
-        .pollInterval(Duration.ofSeconds(1))
-        .ignoreException(NoSuchFileException.class)
-        .until(
-            () ->
-                runs.stream().anyMatch(Future::isDone)
-                    || EventLog.readEvents(recordFile).stream().anyMatch(filter));
+  private static boolean hasInboxRead(Path recordFile) throws IOException {
+    return EventLog.readEvents(recordFile).stream().anyMatch(Event.InboxRead.class::isInstance);
   }
 
   private static RunPlan createDeadEndPlan(int hostIndex) {
     String options =
         "--dead-end --urgent-copy-limit 2 --routine-copy-limit 2 --short-ttl-share 1 --titles 0"
             + " --load-s 28 --recovery-s 25 --fault-interval-ms 0 --snapshot-interval-ms 0"
-            + " --tail-s 150 --replayers 1 --hosts ../hosts --host-index "
+            + " --replayers 1 --hosts ../hosts --host-index "
             + hostIndex;
     return CommandLine.populateCommand(new RunPlan(), options.split(" "));
   }

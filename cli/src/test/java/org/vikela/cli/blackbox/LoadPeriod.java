@@ -14,7 +14,6 @@ final class LoadPeriod {
   private final CountDownLatch startingMachines;
   private final CompletableFuture<Long> startMillis = new CompletableFuture<>();
   private volatile long minEndMillis;
-  private volatile long pauseStartMillis = Long.MAX_VALUE;
 
   LoadPeriod(RunPlan plan, int machineCount) {
     this.plan = plan;
@@ -48,14 +47,5 @@ final class LoadPeriod {
   /** The load never ends before {@link RunPlan#loadSeconds}, whatever {@code timeMillis} is. */
   void setMinEndMillis(long timeMillis) {
     minEndMillis = timeMillis;
-  }
-
-  /** No new note is sent from {@code timeMillis} until another call sets a later time. */
-  void setPauseStartMillis(long timeMillis) {
-    pauseStartMillis = timeMillis;
-  }
-
-  boolean isPaused() {
-    return System.currentTimeMillis() >= pauseStartMillis;
   }
 }

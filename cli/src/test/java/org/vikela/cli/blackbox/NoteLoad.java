@@ -44,9 +44,6 @@ final class NoteLoad {
     for (int index = 0; context.isLoadRunning(); index++) {
       LoadContext.sleepUntil(
           firstMillis + TimeUnit.SECONDS.toMillis(index) / context.plan().notesPerSecond);
-      if (context.period().isPaused()) {
-        continue;
-      }
       NoteSent note = createNote(context.plan().hostIndex + "-" + firstMillis + "-" + index);
       context.log().appendEvent(note);
       startSend(note);

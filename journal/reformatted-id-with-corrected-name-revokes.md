@@ -5,7 +5,8 @@ A tester changed `"CHW-"000` to `"CHW"000`, and added a surname. `--revoke-missi
 
 **Cause.** Any difference between two names proved that they were two people.
 
-**Fix.** Only names with no word in common do.
+**Fix.** Only names whose words all start with other letters do. Comparing whole words still revoked Juma for Jumah, as
+another tester found, so the first three characters are compared.
 
 **Cost.** Relatives whose ids have one number can need `revoke` by name. So does a worker 2 while a `relay-2` is only invited;
 the error says so.

@@ -15,6 +15,9 @@ final class FormattedId {
   private static final Pattern NUMBER = Pattern.compile("\\d+");
   private static final Pattern LEADING_ZEROS = Pattern.compile("(?<!\\d)0+(?=\\d)");
 
+  /** Captures the first three characters of a word, which a corrected spelling usually keeps. */
+  private static final Pattern WORD_PREFIX = Pattern.compile("(?U)(\\w{1,3})\\w*");
+
   private final String text;
   private final String unpaddedText;
   private final String rawValue;
@@ -43,7 +46,7 @@ final class FormattedId {
   /**
    * Returns a test for the ids that may be {@code known}, which the register lacks. Any id that
    * only contains the number, as {@code relay-2} contains 2, matches with {@code revokeMissing}. An
-   * enrolled id never matches if the names have no word in common.
+   * enrolled id never matches if no words of the two names start alike.
    */
   static Predicate<FormattedId> createMatcher(Enrolment known, boolean revokeMissing) {
     String knownId = known.deviceId();
@@ -56,7 +59,8 @@ final class FormattedId {
               boolean namesDiffer =
                   !knownNameKey.isEmpty()
                       && !id.nameKey.isEmpty()
-                      && Collections.disjoint(splitWords(knownNameKey), splitWords(id.nameKey));
+                      && Collections.disjoint(
+                          listWordPrefixes(knownNameKey), listWordPrefixes(id.nameKey));
               boolean equalsUnpadded = unpaddedId.equals(id.unpaddedText);
               boolean hasClearedFormat =
                   revokeMissing && isNumber(id.text) && id.isNumberOf(knownId);
@@ -124,8 +128,8 @@ final class FormattedId {
     return device.name().equals(device.deviceId()) ? "" : Names.getComparisonKey(device.name());
   }
 
-  private static List<String> splitWords(String nameKey) {
-    return List.of(nameKey.split(" ", -1));
+  private static List<String> listWordPrefixes(String nameKey) {
+    return WORD_PREFIX.matcher(nameKey).results().map(match -> match.group(1)).toList();
   }
 
   /** Returns a test for the ids that a number format can make of {@code knownId}. */

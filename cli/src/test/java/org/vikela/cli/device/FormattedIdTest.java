@@ -193,10 +193,11 @@ class FormattedIdTest extends RegisterFixture {
     assertThat(readRoster().findMember(knownId).revoked()).isFalse();
   }
 
-  @Test
-  void changedPrefixWithACorrectedNameRevokesNoDevice() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"Juma Otieno", "Jumah", "Otieno-Juma"})
+  void changedPrefixWithACorrectedNameRevokesNoDevice(String name) throws IOException {
     assertThat(runProgram("enroll", "CHW-007", "--village", "Kisian", "--name", "Juma")).isZero();
-    String register = "device_id,name,village\n7,Juma Otieno,Kisian";
+    String register = "device_id,name,village\n7," + name + ",Kisian";
     String file = TestWorkbooks.writeWorkbook(directory, register, "\"CHW\"000").toString();
 
     assertThat(runProgram("sync", "--csv", file, "--apply", "--revoke-missing")).isEqualTo(2);

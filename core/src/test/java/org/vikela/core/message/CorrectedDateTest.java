@@ -239,6 +239,90 @@ class CorrectedDateTest extends FacilityFixture {
         .isNull();
   }
 
+  @Test
+  @ExpectedToFail(message = "the thief's retraction")
+  void forwardCorrectionExemptsNoLaterDeletedRetraction() {
+    long messageId = deliverReferralWithDateOffset(-2);
+    network.runSessions(dayNurse, nightNurse);
+    authority.revokeDevice(worker, nightNurse);
+    network.runFor(20 * Micros.SECOND);
+    deliverAndDeleteRetraction(messageId);
+    shiftDate(2);
+    dayNurse.boot();
+
+    spreadRevocation();
+
+    assertThat(TestApp.getMessage(nightNurse, messageId).retractionId())
+        .as("the thief's retraction")
+        .isNull();
+  }
+
+  @Test
+  @ExpectedToFail(message = "the genuine retraction")
+  void backwardCorrectionWithholdsNoEarlierDeletedRetraction() {
+    long messageId = deliverReferralWithDateOffset(2);
+    network.runSessions(dayNurse, nightNurse);
+    long retractionId = deliverAndDeleteRetraction(messageId);
+    shiftDate(-2);
+    dayNurse.boot();
+    network.runFor(20 * Micros.SECOND);
+    authority.revokeDevice(worker);
+
+    spreadRevocation();
+
+    assertColleagueHasRetraction(messageId, retractionId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, -50_000})
+  void outageWithholdsNoEarlierDeletedRetraction(int bootOffsetHours) {
+    long messageId = deliverReferralWithDateOffset(0);
+    network.runSessions(dayNurse, nightNurse);
+    long retractionId = deliverAndDeleteRetraction(messageId);
+    dayNurse.crash();
+    network.runFor(10 * Micros.MINUTE);
+    authority.revokeDevice(worker);
+    network.runFor(Micros.HOUR);
+    shiftDate(bootOffsetHours);
+    dayNurse.boot();
+    shiftDate(-bootOffsetHours);
+    network.runFor(Micros.MINUTE);
+
+    spreadRevocation();
+
+    assertColleagueHasRetraction(messageId, retractionId);
+  }
+
+  /** The member's readings equal those of a forward correction of her date. */
+  @Test
+  void pauseWithholdsNoEarlierDeletedRetraction() {
+    long messageId = deliverReferralWithDateOffset(0);
+    network.runSessions(dayNurse, nightNurse);
+    long retractionId = deliverAndDeleteRetraction(messageId);
+    dayNurse.setPaused(true);
+    network.runFor(10 * Micros.MINUTE);
+    authority.revokeDevice(worker);
+    network.runFor(Micros.HOUR);
+    dayNurse.resumeWithStoppedClock();
+
+    spreadRevocation();
+
+    assertColleagueHasRetraction(messageId, retractionId);
+  }
+
+  private long deliverAndDeleteRetraction(long referralId) {
+    long retractionId = TestApp.retractNote(worker, referralId, "");
+    network.runSessions(worker, dayNurse);
+    new TestInbox(dayNurse).deleteEntry(2);
+    return retractionId;
+  }
+
+  private void assertColleagueHasRetraction(long messageId, long retractionId) {
+    assertThat(TestApp.getMessage(nightNurse, messageId).retractionId())
+        .as("the genuine retraction")
+        .isEqualTo(retractionId);
+  }
+
   private void assertRetractionApplies(long messageId, long retractionId) {
     for (TestDevice member : List.of(dayNurse, nightNurse)) {
       assertThat(new TestInbox(member).listKinds()).containsExactly(MESSAGE, MESSAGE);

@@ -8,7 +8,7 @@ it also ends the title's other names.
 
 **Fix.** A covered entry still removes the earlier listings that it covers.
 
-**Cost.** None. If the two names are in different logs of 0.3.0, after a restore, and the earlier log arrives last, the old name
-is live until the device restarts.
+**Cost.** It [ended a name that 0.4.0 served](upgrade-ends-title-that-0.4.0-kept.md), and missed
+[a log that arrives late](old-handset-log-revives-renamed-title.md). Both have their own fixes.
 
 **Test.** `RenamedTitleTest`.

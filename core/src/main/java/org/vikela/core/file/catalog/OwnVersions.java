@@ -24,6 +24,9 @@ final class OwnVersions {
 
   private final Map<Key, Position> positions = new HashMap<>();
 
+  /** The highest incarnation that listed each version. It may only have changed the labels. */
+  private final Map<Key, Long> maxIncarnations = new HashMap<>();
+
   /** The entries' expiries by {@link Listing#getCatalogKey}. A withdrawal expires on arrival. */
   private final Map<Long, Long> expiriesMicros = new HashMap<>();
 
@@ -40,6 +43,7 @@ final class OwnVersions {
     expiriesMicros.put(listing.getCatalogKey(), expiryMicros);
     if (!listing.isRetracted()) {
       LogId log = listing.log();
+      maxIncarnations.merge(createKey(listing), log.incarnation(), Math::max);
       positions.merge(
           createKey(listing),
           new Position(log.incarnation(), log.isVersion1() ? sequence : NO_SEQUENCE),
@@ -49,9 +53,14 @@ final class OwnVersions {
 
   /** Returns whether {@code listing} was published after each other live one of {@code named}. */
   boolean isPublishedLast(Listing listing, List<Listing> named) {
+    Position position = getPosition(listing);
     return named.stream()
         .filter(other -> other.isLive() && !other.equals(listing))
-        .allMatch(other -> POSITION_ORDER.compare(getPosition(listing), getPosition(other)) > 0);
+        .allMatch(
+            other ->
+                POSITION_ORDER.compare(position, getPosition(other)) > 0
+                    && position.incarnation()
+                        >= Objects.requireNonNull(maxIncarnations.get(createKey(other))));
   }
 
   /** Returns the titles of those {@code named} listings that no other is known to follow. */

@@ -31,6 +31,9 @@ public final class Title {
   /** Every statement that has ended a listing, including those that later ones cover. */
   private final List<Listing> retractions = new ArrayList<>();
 
+  /** The latest version 1 entry of each log and name, in order, including the covered ones. */
+  private final List<Listing> version1Listings = new ArrayList<>();
+
   private boolean live;
   private boolean listingMissing;
 
@@ -113,6 +116,28 @@ public final class Title {
     return null;
   }
 
+  /**
+   * Returns the old name under which release 0.4.0 lists this title as live, although that release
+   * has retracted its new name. On loading, it skips each version 1 entry whose name has a later
+   * statement, so that the entry ends no earlier name.
+   */
+  public @Nullable Listing findRevivedListing(int publisherIndex, long ageMicros) {
+    if (live
+        || retractions.stream().allMatch(listing -> listing.signer().isVersion1())
+        || retractions.stream().anyMatch(Listing::statesRetractionCount)) {
+      return null;
+    }
+    Listing revived = null;
+    for (Listing listing : version1Listings) {
+      Listing current = findListing(publisherIndex, listing.name());
+      if (listing.getPublisherIndex() == publisherIndex
+          && (current == null || current.signer().isVersion1())) {
+        revived = listing.applyExpiry(ageMicros);
+      }
+    }
+    return revived != null && revived.isLive() && !isWithdrawnAfter(revived) ? revived : null;
+  }
+
   /** Adds {@code added} unless a later listing covers it, so logs may arrive in any order. */
   void addListing(Listing added) {
     if (!hasStatement(added.getStatementKey())) {
@@ -121,6 +146,12 @@ public final class Title {
       if (added.isRetracted()) {
         retractions.add(added);
       }
+    }
+    if (added.signer().isVersion1()) {
+      version1Listings.removeIf(
+          known -> known.signer().equals(added.signer()) && known.hasName(added.name()));
+      version1Listings.add(added);
+      version1Listings.sort(Listing.ORDER);
     }
     mergeListing(added.inheritRetractionCount(retractions));
     for (int index = 0; added.isRetracted() && index < retractions.size(); index++) {
@@ -134,7 +165,10 @@ public final class Title {
 
   private void mergeListing(Listing added) {
     List<Listing> updated = new ArrayList<>();
-    boolean covered = false;
+    boolean covered =
+        version1Listings.stream()
+            .anyMatch(
+                known -> Listing.ORDER.compare(known, added) > 0 && known.coversListing(added));
     for (Listing known : listings) {
       boolean later = Listing.ORDER.compare(known, added) > 0;
       covered |= later && known.coversListing(added);

@@ -109,6 +109,7 @@ public final class LocalFiles implements ContentWriter.Listener {
     catalog.getTitles().forEach(this::registerTitle);
     maintenance.loadKnowledge();
     new CopyRecovery(transaction, catalog, copies, writer).recoverCopies();
+    catalog.getTitles().forEach(publisher::restateRevivedListing);
     catalog.getTitles().forEach(this::onTitleChanged);
     catalog.setListener(this::onTitleChanged);
     // Another round fetches the pages that a new publisher's entry makes verifiable.

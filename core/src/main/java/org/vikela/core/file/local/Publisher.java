@@ -153,6 +153,24 @@ public final class Publisher {
     }
   }
 
+  /**
+   * Signs the old name under which release 0.4.0 served {@code title}, which would otherwise end
+   * with the upgrade. That release clears a copy's published flag when its title ends.
+   */
+  void restateRevivedListing(Title title) {
+    Copy copy = copies.findCopy(title);
+    Listing revived = title.findRevivedListing(ownIndex, kernel.getClock().getAgeMicros());
+    if (revived != null
+        && copy != null
+        && copy.isWhole()
+        && copy.isPublished()
+        && catalog.isPublishedLast(revived)
+        && catalog.getConfirmation().isConfirmed()
+        && editor.hasPublishingRight()) {
+      catalog.relabelListing(revived, revived.labels());
+    }
+  }
+
   /** Refuses ended content, except a return to a version that this handset replaced itself. */
   private void requireNotRetracted(Title title) {
     for (Listing stated : title.getListings()) {

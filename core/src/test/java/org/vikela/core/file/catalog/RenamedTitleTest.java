@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.file.content.ChunkHash;
@@ -33,6 +34,25 @@ class RenamedTitleTest {
 
     assertThat(title.getListings()).extracting(Listing::name).containsExactly("dosage.pdf");
     assertThat(title.isLive()).isFalse();
+  }
+
+  @Test
+  void oldNameStaysEndedIfTheReplacedHandsetsLogArrivesLast() {
+    Title title = new Title(0, DESCRIPTOR, DeviceSettings.DEFAULT.fileScale());
+    title.addListing(createVersion1Listing(2, "dosage.pdf"));
+    title.addListing(createListing(new LogId(0, 2, 1), "dosage.pdf", 1_001, 0));
+
+    title.addListing(createVersion1Listing(1, "draft.pdf"));
+
+    assertThat(title.getListings()).extracting(Listing::name).containsExactly("dosage.pdf");
+  }
+
+  private static Listing createVersion1Listing(long incarnation, String name) {
+    return createListing(
+        new LogId(0, incarnation, 0),
+        name,
+        TitleStatement.VERSION_1_REVISION,
+        PublishOptions.NO_EXPIRY);
   }
 
   private static Listing createListing(LogId log, String name, long revision, long ttlMicros) {

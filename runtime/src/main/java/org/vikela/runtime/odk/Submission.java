@@ -91,7 +91,7 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
       // Collect's retry must not undo a cancellation or retraction.
       requireSameDocument(messages, answer, latest, request);
       return latest;
-    } else if (!latest.isRecalled() && !hasFailed(messages, latest)) {
+    } else if (!latest.isRecalled() && !hasFailed(messages, latest, request)) {
       boolean lossSuspected = messages.isLossSuspected(latest);
       if (!lossSuspected
           && !isAddressedTo(services, answer, destination)
@@ -169,10 +169,15 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
         services.membership().findDestination(note.destination().enrolment().deviceId()));
   }
 
-  private boolean hasFailed(Messages messages, OutboxEntry note) {
+  private boolean hasFailed(Messages messages, OutboxEntry note, NoteRequest request) {
     List<AttachmentList.Item> attachments = listAttachments(messages, note);
+    boolean repeatsErasedNote =
+        note.deleted()
+            && messages.compareContent(note.messageId(), request.getContent())
+                == ContentMatch.EQUAL;
     boolean tooLateToAdd =
         note.age().minimumMicros() >= note.ttlMicros()
+            && !repeatsErasedNote
             && !selectNewFiles(note, attachments).isEmpty();
     boolean suppliesOmittedFile =
         attachments.stream()

@@ -356,8 +356,12 @@ public final class ProgramAuthority {
             && roster.findHandset(
                     previous.index(), previous.generation(), entry -> entry.enrolment().publisher())
                 != null;
+    boolean withdrawsFacilityMember =
+        previous != null
+            && member.withdrawsHandset(previous)
+            && !roster.listFacilities(member.index()).isEmpty();
     appendEntry(
-        (endsPublishing || member.revoked()) && wallClock != null
+        (endsPublishing || withdrawsFacilityMember || member.revoked()) && wallClock != null
             ? RosterEntry.signWithTime(
                 member,
                 keys,

@@ -123,7 +123,10 @@ public final class RosterEntry {
     return encoded;
   }
 
-  /** Returns the date of a revocation or a publisher's replacement, or {@link Long#MAX_VALUE}. */
+  /**
+   * Returns the date of a revocation, or of a publisher's or facility member's replacement, or
+   * {@link Long#MAX_VALUE}.
+   */
   public long getSigningWallMillis() {
     return getFields().getLong(SIGNING_TIME_TAG, Long.MAX_VALUE);
   }

@@ -242,6 +242,75 @@ class SoleMemberTest extends FacilityFixture {
   }
 
   @Test
+  void lateNewsOfAnEarlyReplacementWarns() {
+    long messageId = deliverToSoleMember();
+    authority.replaceHandset(dayNurse);
+    network.runFor(11 * Micros.DAY);
+
+    network.runSessions(worker, dayNurse, worker);
+
+    assertThat(listWarnedIds()).as("warned ids").containsExactly(messageId);
+  }
+
+  @Test
+  @ExpectedToFail(message = "warned ids")
+  void lateNewsOfAnEarlyRemovalWarns() {
+    long messageId = deliverToSoleMember();
+    addMember(newNurse);
+    removeMember(dayNurse, newNurse);
+    network.runFor(11 * Micros.DAY);
+
+    network.runSessions(worker, newNurse, worker);
+
+    assertThat(listWarnedIds()).as("warned ids").containsExactly(messageId);
+  }
+
+  @Test
+  void replacementAfterTheLossWindowGivesNoWarning() {
+    deliverToSoleMember();
+    network.runFor(7 * Micros.DAY);
+    authority.replaceHandset(dayNurse);
+    network.runFor(11 * Micros.DAY);
+
+    network.runSessions(worker, dayNurse, worker);
+
+    assertThat(listWarnedIds()).isEmpty();
+  }
+
+  @Test
+  void backdatedReplacementWarnsOfRecentNotesOnly() {
+    authority.setClockOffsets(-365 * Micros.DAY, 0);
+
+    laterNewsOfALostDiskWarnsOfRecentNotesOnly(true);
+  }
+
+  @Test
+  @ExpectedToFail(message = "warned ids")
+  void wipeBeforeADevicesMembershipGivesNoWarning() {
+    deliverToSoleMember();
+    wipeDevice(newNurse);
+    network.runFor(11 * Micros.DAY);
+    addMember(newNurse);
+
+    network.runSessions(worker, newNurse, worker);
+
+    assertThat(listWarnedIds()).as("warned ids").isEmpty();
+  }
+
+  @Test
+  void wipeOfALaterMemberWarnsWithoutNewsOfTheFirst() {
+    long messageId = deliverToSoleMember();
+    addMember(newNurse);
+    network.runSessions(newNurse, dayNurse);
+    wipeDevice(dayNurse);
+    wipeDevice(newNurse);
+
+    network.runSessions(worker, newNurse, worker);
+
+    assertThat(listWarnedIds()).containsExactly(messageId);
+  }
+
+  @Test
   void wipeDuringTheSendersOutageWarns() {
     leaveOneMember();
     long messageId = TestAttachments.sendReferral(worker, CLINIC);
@@ -350,6 +419,13 @@ class SoleMemberTest extends FacilityFixture {
     network.runSessions(dayNurse, newNurse, worker);
 
     assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
+  }
+
+  private long deliverToSoleMember() {
+    leaveOneMember();
+    long messageId = TestAttachments.sendReferral(worker, CLINIC);
+    network.runSessions(worker, dayNurse);
+    return messageId;
   }
 
   private void wipeMemberDuringAnOutage() {

@@ -188,6 +188,20 @@ public final class FacilityOutbox {
     }
   }
 
+  /** Raises {@code lossMicros} to the stamp of the last note that {@code facility} confirmed. */
+  public long clampLossMicros(int facility, long lossMicros) {
+    for (long index = log.getEntryCount(); index > 0; index--) {
+      SentNote note = log.findByIndex(index);
+      if (note != null
+          && (note.getSavedMicros() <= lossMicros
+              || (note.header().stream().destination() == facility
+                  && replications.findRow(note.encodeKey()) != null))) {
+        return Math.max(lossMicros, note.getSavedMicros());
+      }
+    }
+    return lossMicros;
+  }
+
   /** Returns the age up to which {@link #recordMemberLoss} warns of a note. */
   public static long computeLossWindowMicros(long ttlMicros) {
     long cappedMicros = Math.min(ttlMicros, Priority.ROUTINE.getDefaultTtlMicros());

@@ -8,6 +8,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.Roster;
+import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
@@ -231,8 +233,42 @@ public final class ResetNotices implements Topic {
     if (incarnations.mayHaveLostMemberSince(facility.index(), clock.getAgeMicros() - 1)) {
       outbox
           .getFacilities()
-          .recordMemberLoss(facility.index(), clock.getAgeMicros(), clock.getAgeMicros());
+          .recordMemberLoss(facility.index(), estimateLossMicros(facility), clock.getAgeMicros());
     }
+  }
+
+  /**
+   * Returns the age clock at the loss that caused the entry {@code facility}, or its present value
+   * if that has no date. The date may be wrong, so the last note with a receipt is a lower bound.
+   */
+  private long estimateLossMicros(Member facility) {
+    long nowMillis = clock.getReading().wallMillis();
+    long elapsedMillis = nowMillis - Math.min(nowMillis, findWithdrawalMillis(facility));
+    return outbox
+        .getFacilities()
+        .clampLossMicros(
+            facility.index(), clock.getAgeMicros() - elapsedMillis * Micros.MILLISECOND);
+  }
+
+  /**
+   * Returns the date of the revocation or replacement that caused the entry {@code facility}, or
+   * {@link Long#MAX_VALUE}.
+   */
+  private long findWithdrawalMillis(Member facility) {
+    Roster roster = membership.getRoster();
+    Member previous =
+        roster.listEntries(facility.index()).stream()
+            .map(RosterEntry::getMember)
+            .filter(entry -> entry.isFacility() && entry.version() < facility.version())
+            .findFirst()
+            .orElse(facility);
+    return Objects.requireNonNull(previous.facility()).memberIndexes().stream()
+        .flatMap(index -> roster.listEntries(index).stream())
+        .filter(entry -> entry.getMember().version() > previous.version())
+        .filter(entry -> entry.getMember().version() < facility.version())
+        .mapToLong(RosterEntry::getSigningWallMillis)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Offers again the copies of the notes that {@code facility} may have lost with a member. */

@@ -9,8 +9,8 @@ retracted the referral on a member who knew of the revocation, with nothing to a
 unless it was accepted. The sharing member decides, as only she has the
 arrival date; a test by the receiver would drop genuine retractions for lack of evidence.
 
-**Cost.** It can [withhold a genuine retraction](deletion-drops-genuine-retraction.md). A tombstone has no age stamp, so the test uses her date. If that was set back between a genuine retraction and
-the revocation, the deleted retraction may not reach her colleagues. A member who shares before she has the revocation
+**Cost.** It can [withhold a genuine retraction](deletion-drops-genuine-retraction.md). The test used only her date
+[at first](wrong-date-misjudges-deleted-retraction.md). A member who shares before she has the revocation
 still sends the id. Release 0.4.0 neither stores nor sends one. The retraction stays in force on the member who deleted it.
 
 **Test.** `CopiedEntryTest.laterRetractionThatAnUninformedColleagueDeletedDoesNotApply` and

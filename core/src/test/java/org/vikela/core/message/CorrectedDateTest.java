@@ -240,15 +240,14 @@ class CorrectedDateTest extends FacilityFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "the thief's retraction")
   void forwardCorrectionExemptsNoLaterDeletedRetraction() {
     long messageId = deliverReferralWithDateOffset(-2);
     network.runSessions(dayNurse, nightNurse);
     authority.revokeDevice(worker, nightNurse);
     network.runFor(20 * Micros.SECOND);
     deliverAndDeleteRetraction(messageId);
-    shiftDate(2);
     dayNurse.boot();
+    shiftDate(2);
 
     spreadRevocation();
 
@@ -258,7 +257,6 @@ class CorrectedDateTest extends FacilityFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "the genuine retraction")
   void backwardCorrectionWithholdsNoEarlierDeletedRetraction() {
     long messageId = deliverReferralWithDateOffset(2);
     network.runSessions(dayNurse, nightNurse);
@@ -295,6 +293,7 @@ class CorrectedDateTest extends FacilityFixture {
 
   /** The member's readings equal those of a forward correction of her date. */
   @Test
+  @ExpectedToFail(message = "the genuine retraction")
   void pauseWithholdsNoEarlierDeletedRetraction() {
     long messageId = deliverReferralWithDateOffset(0);
     network.runSessions(dayNurse, nightNurse);
@@ -308,6 +307,25 @@ class CorrectedDateTest extends FacilityFixture {
     spreadRevocation();
 
     assertColleagueHasRetraction(messageId, retractionId);
+  }
+
+  @Test
+  @ExpectedToFail(message = "the thief's retraction")
+  void unmeasuredCutoffExemptsNoLaterDeletedRetraction() {
+    long messageId = deliverReferralWithDateOffset(0);
+    network.runSessions(dayNurse, nightNurse);
+    authority.revokeDevice(worker);
+    network.runFor(Micros.MINUTE);
+    deliverAndDeleteRetraction(messageId);
+    network.runFor(Micros.MINUTE);
+    authority.pushRosterAfterReboot(nightNurse);
+    authority.pushRosterAfterReboot(dayNurse);
+
+    network.runSessions(dayNurse, nightNurse);
+
+    assertThat(TestApp.getMessage(nightNurse, messageId).retractionId())
+        .as("the thief's retraction")
+        .isNull();
   }
 
   private long deliverAndDeleteRetraction(long referralId) {

@@ -243,7 +243,7 @@ public final class InboxEditor {
   boolean isProvablyOlderThanCutoff(InboxRow row) {
     WithdrawalTimes.Cutoff cutoff = findCutoff(row);
     long stampMicros = row.origin().ageMicros();
-    // A tombstone, or an entry from release 0.3.0, has no stamp.
+    // An entry from release 0.3.0 has no stamp, and neither has a tombstone without a retracted id.
     if (cutoff == null || !cutoff.measured() || stampMicros == 0) {
       return false;
     }
@@ -377,6 +377,8 @@ public final class InboxEditor {
     }
     WithdrawalTimes.Cutoff cutoff =
         membership.findCutoff(stream.sender(), stream.senderIncarnation());
-    return cutoff != null && row.origin().wallMillis() > cutoff.wallMillis();
+    return cutoff != null
+        && !isProvablyOlderThanCutoff(row)
+        && (row.origin().wallMillis() > cutoff.wallMillis() || isYoungerThanCutoff(row));
   }
 }

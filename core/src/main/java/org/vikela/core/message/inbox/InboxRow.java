@@ -78,7 +78,7 @@ record InboxRow(
             .writeVarint(DEVICE_INCARNATION_TAG, origin.incarnation)
             .writeVarint(DEVICE_EPOCH_TAG, origin.epoch)
             .writeLong(WALL_TAG, origin.wallMillis)
-            .writeNonZero(AGE_TAG, entry.erased() ? 0 : origin.ageMicros)
+            .writeNonZero(AGE_TAG, keepsAgeStamp() ? origin.ageMicros : 0)
             .writeBoolean(OUT_OF_ORDER_TAG, origin.outOfOrder)
             .writeNonZero(ACCEPTED_FROM_TAG, origin.acceptedFromIndex)
             .writeNonZero(SUCCESSOR_TAG, successorIndex)
@@ -89,6 +89,12 @@ record InboxRow(
       fields.writeBytes(GAP_MARKS_TAG, gapMarks.encode().toByteArray());
     }
     return fields.toByteArray();
+  }
+
+  /** A retraction's tombstone needs its stamp for the comparison with a revocation's cutoff. */
+  private boolean keepsAgeStamp() {
+    InboxReplica.Note note = entry.note();
+    return !entry.erased() || (note != null && note.retractedId() != null);
   }
 
   /** Returns the marks that this device shows: the shared ones and {@code gapMarks}. */
@@ -110,7 +116,7 @@ record InboxRow(
         && (listedAsDamaged || (entry.marks().acceptCount() == 0 && !exempted));
   }
 
-  /** An erased row has no age stamp, so its result is the date's advance. */
+  /** An erased row may have no age stamp, so its result is the date's advance. */
   long estimateMicrosSinceArrival(DeviceClock clock) {
     return entry.erased()
         ? Math.max(0, clock.getReading().wallMillis() - origin.wallMillis) * Micros.MILLISECOND

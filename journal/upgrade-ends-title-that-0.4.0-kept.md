@@ -14,3 +14,4 @@ published again, if the title is still live under another name, its new name exp
 live version, or the publisher's catalog is unconfirmed after a restore. A phone that is upgraded before it gets the entry downloads the title again.
 
 **Test.** `Version1LogTest.upgradeKeepsATitleThatRelease040ServedUnderItsOldName`.
+`upgradeKeepsBothNamesThatRelease040Served` is expected to fail: that store is the same as after an intended renaming.

@@ -20,6 +20,7 @@ import org.vikela.core.platform.MemoryCounter;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.platform.Platform;
 import org.vikela.core.platform.Reading;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestProgram;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -48,6 +49,22 @@ class Version1LogTest {
         .filteredOn(Listing::isLive)
         .extracting(Listing::name)
         .containsExactly("adult.pdf");
+  }
+
+  /** The store is the same if the publisher meant the second name as a renaming. */
+  @Test
+  @ExpectedToFail(message = "live names")
+  void upgradeKeepsBothNamesThatRelease040Served() {
+    Title title = publishContent("child.pdf", "shared");
+    importVersion1Log(encodeEntry(title, "adult.pdf"), encodeEntry(title, "child.pdf"));
+
+    restartPublisher();
+
+    assertThat(findTitle(title).getListings())
+        .filteredOn(Listing::isLive)
+        .extracting(Listing::name)
+        .as("live names")
+        .contains("adult.pdf", "child.pdf");
   }
 
   @Test

@@ -14,9 +14,12 @@ faults; [the wipes](facility-wipes.md) measure those.
 | A device's state in MB, p50 | 2.30 to 2.31 | 2.32 | 2.31 |
 | Unmet requests, of 4,179 | 528 to 543 | 605 | 569 |
 
-At `228348f4` and `de32b48a`, every figure is as at `2bb24c43`.
+At `228348f4`, `de32b48a` and `266853ea`, every figure is as at `2bb24c43`.
 
 The rise in unmet requests is outside that range. One run of each commit points to two library fixes: 528 are unmet
 before `bb60b441`, which keeps last copies, 556 with it, and 605 six commits later at `cd5f6233`, which unblocks downloads
 and fetches substitutes. Which of their rules costs this was not traced. It is not the one that lets a download take another's space:
-without it, `2bb24c43` also leaves 569 unmet. A run does not report the use of caches.
+without it, `2bb24c43` also leaves 569 unmet.
+
+A run does not report the use of caches, so a temporary patch printed each device's `LibraryStatus` at its first step of day 21.
+Of 6,000 GB, `46df0419` used 5,640 GB for 172,005 whole copies, and `266853ea` used 5,626 GB for 172,986.

@@ -36,6 +36,14 @@ public interface Conversation {
   }
 
   /**
+   * Returns whether an urgent note has yet to cross this session, in either direction. Such a
+   * session keeps its link, and is dialed again at once if it is cut. It must be cheap.
+   */
+  default boolean hasUrgentWork() {
+    return false;
+  }
+
+  /**
    * Returns about how many bytes this end has to send, which decides whether Wi-Fi is worth its
    * join. Called in every step, so it must be cheap.
    */

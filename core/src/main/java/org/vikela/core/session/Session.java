@@ -43,6 +43,7 @@ public final class Session {
   private boolean flushNeeded = true;
   private boolean closing;
   private boolean attachmentsStarted;
+  private boolean progressMade;
 
   Session(Link link, Handshake.Result handshake, DeviceClock clock) {
     this.clock = clock;
@@ -185,6 +186,13 @@ public final class Session {
     attachmentsStarted = true;
   }
 
+  /**
+   * Records that this step stores data from the peer, so that a cut does not count as a failure.
+   */
+  public void recordProgress() {
+    progressMade = true;
+  }
+
   /** Closes the link after the messages sent so far. */
   public void close() {
     closing = true;
@@ -197,6 +205,14 @@ public final class Session {
 
   boolean hasStartedAttachments() {
     return attachmentsStarted;
+  }
+
+  boolean hasMadeProgress() {
+    return progressMade;
+  }
+
+  boolean hasUrgentWork() {
+    return anyConversation(Conversation::hasUrgentWork);
   }
 
   long getLinkId() {

@@ -35,6 +35,7 @@ paths:
                 author: {type: string, maxLength: 100, description: "Who wrote the note, if not the device's owner"}
                 in_reply_to: {type: string, description: The message_id of a note in this device's inbox or outbox}
                 resend_of: {type: string, description: "The message_id of a sent note that this one replaces, at most once. Its author, in_reply_to and attachments apply unless the request has its own"}
+                corrects: {type: string, description: "The message_id of a sent note that this one replaces, with its resends and other corrections. Those can then not be sent again. Not with resend_of, which inherits it"}
                 attachments:
                   type: array
                   maxItems: 32
@@ -1205,9 +1206,11 @@ components:
         cancellable: {type: boolean, description: Whether the note provably has not left this device}
         retraction_repeatable: {const: true, description: "Its retraction failed and is deleted, so it can be retracted again"}
         resent_as: {type: string, description: The message_id of the note that replaces it}
+        corrected_by: {type: string, description: The message_id of the latest correction that replaces it at its destination}
         in_reply_to: {type: string, description: The message_id of the note that this one answers}
         author: {type: string, description: "Who wrote the note, as stated on the sending device; not verified"}
         retracts: {type: string, description: The message_id of the same sender's note that this one retracts}
+        corrects: {type: string, description: "The message_id of the same sender's note that this one replaces, which may never have arrived"}
         retracted_by: {type: string, description: The message_id of the retraction of this note}
         attachments: {type: array, items: {$ref: "#/components/schemas/Attachment"}}
         attachments_pending: {type: boolean, description: "An attachment is on its way, possibly one that is not listed yet"}
@@ -1247,6 +1250,7 @@ components:
         in_reply_to: {type: string}
         author: {type: string, description: "Who wrote the note, as stated on the sending device; not verified"}
         retracts: {type: string, description: The message_id of the same sender's note that this one retracts}
+        corrects: {type: string, description: "The message_id of the same sender's note that this one replaces, which may never have arrived"}
         attachments: {type: array, items: {$ref: "#/components/schemas/Attachment"}}
         attachments_pending: {type: boolean}
         content_type: {type: string}
@@ -1311,6 +1315,7 @@ components:
         in_reply_to: {type: string, description: The message_id of the note that this one answers}
         author: {type: string, description: "Who wrote the note, as stated on the sending device; not verified"}
         retracts: {type: string, description: The message_id of the same sender's note that this one retracts}
+        corrects: {type: string, description: "The message_id of the same sender's note that this one replaces, which may never have arrived"}
         retracted_by: {type: string, description: The message_id of the retraction of this note}
         attachments: {type: array, items: {$ref: "#/components/schemas/Attachment"}}
         attachments_pending: {type: boolean, description: "An attachment is on its way, possibly one that is not listed yet"}

@@ -58,6 +58,7 @@ public final class Messages {
   private final AnsweredMarks answeredMarks;
   private final SentNoteEraser sentNoteEraser;
   private final CancellationRecord cancellations;
+  private final SentCorrections corrections;
   private final DeletionGuard deletionGuard;
 
   /** {@code hasReplyDraft} tests the id of a received note, which retention then spares. */
@@ -76,6 +77,7 @@ public final class Messages {
     sessions.register(Channel.MESSAGE, protocol);
     sessions.register(Channel.ATTACHMENT, protocol::openAttachmentChannel);
     outboxLog = relay.outbox().getLog();
+    corrections = new SentCorrections(kernel.getTransaction(), membership, outboxLog);
     outboxMeter = new OutboxMeter(kernel, membership, relay.buffer(), outboxLog);
     forecasts = new NoteForecasts(outboxLog, routing);
     handovers =
@@ -148,10 +150,16 @@ public final class Messages {
    */
   public OutboxEntry send(NoteRequest request, long extensionMicros) {
     long previousEntryCount = outboxLog.getEntryCount();
+    String key = request.idempotencyKey();
+    NoteRequest completed =
+        corrections.completeRequest(request, key == null ? null : findFirstAnswer(key));
     OutboxEntry entry =
         relay
             .outbox()
-            .send(request, extensionMicros, this::requireRootId, answeredMarks::isCorrespondent);
+            .send(completed, extensionMicros, this::requireRootId, answeredMarks::isCorrespondent);
+    if (entry.index() > previousEntryCount) {
+      corrections.addNote(entry.messageId(), completed.correctedIds());
+    }
     NoteContent content = outboxLog.findContent(entry.messageId());
     if (content != null && content.inReplyTo() != null) {
       if (!content.retraction() && entry.index() > previousEntryCount) {
@@ -201,6 +209,10 @@ public final class Messages {
   public NoteRecalls getRecalls() {
     return new NoteRecalls(
         relay.outbox(), relay.shared().replies(), answeredMarks, cancellations, this::send);
+  }
+
+  public SentCorrections getCorrections() {
+    return corrections;
   }
 
   public NoteAttachments getAttachments() {

@@ -112,6 +112,9 @@ public final class DeviceClient {
     if (note.resendOf() != null) {
       body.put("resend_of", MessageIds.format(note.resendOf()));
     }
+    if (!note.correctedIds().isEmpty()) {
+      body.put("corrects", MessageIds.format(note.correctedIds().get(0)));
+    }
     for (Attachment attachment : note.attachments()) {
       body.withArrayProperty("attachments")
           .addObject()

@@ -73,6 +73,12 @@ public final class SendCommand extends ClientCommand {
   private @Nullable String replacedId;
 
   @Option(
+      names = "--corrects",
+      paramLabel = "MESSAGE_ID",
+      description = "The sent note that this one replaces at its destination.")
+  private @Nullable String correctedId;
+
+  @Option(
       names = "--author",
       paramLabel = "NAME",
       description = "Who wrote it, if not the device's owner.")
@@ -122,6 +128,10 @@ public final class SendCommand extends ClientCommand {
                         ? null
                         : MessageIdArguments.parseId("--reply-to", answeredId),
                     originalId)
+                .withCorrectedIds(
+                    correctedId == null
+                        ? List.of()
+                        : List.of(MessageIdArguments.parseId("--corrects", correctedId)))
                 .withAuthor(author)
                 .withAttachments(readAttachments()));
     if (urgent && !isJson()) {

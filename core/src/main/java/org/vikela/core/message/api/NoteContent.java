@@ -18,6 +18,8 @@ import org.vikela.core.wire.ByteWriter;
  *     one
  * @param author who wrote the note, as stated on the sending device; empty for its owner
  * @param retraction whether the note retracts the one that it answers
+ * @param correctedIds the same sender's earlier notes that this one replaces: the one that the app
+ *     named, and then its other versions, of which the destination may have any subset
  */
 public record NoteContent(
     String contentType,
@@ -26,23 +28,32 @@ public record NoteContent(
     @Nullable Long rootId,
     List<AttachmentDescriptor> attachments,
     String author,
-    boolean retraction) {
+    boolean retraction,
+    List<Long> correctedIds) {
   public static final int MAX_AUTHOR_LENGTH = 100;
+  public static final int MAX_CORRECTED_IDS = 64;
 
   private static final Pattern SUBMISSION_TYPE =
       Pattern.compile("(?i)(text|application)/xml\\s*(;.*)?");
 
   public NoteContent(String contentType, byte[] body) {
-    this(contentType, body, null, null, Collections.emptyList(), "", false);
+    this(
+        contentType, body, null, null, Collections.emptyList(), "", false, Collections.emptyList());
   }
 
   public @Nullable Long getRetractedId() {
     return retraction ? inReplyTo : null;
   }
 
+  /** Returns the id of the note that the sender's app named as replaced by this one. */
+  public @Nullable Long getCorrectedId() {
+    return correctedIds.isEmpty() ? null : correctedIds.get(0);
+  }
+
   /** Returns this content as an ordinary reply. */
   public NoteContent toReply() {
-    return new NoteContent(contentType, body, inReplyTo, rootId, attachments, author, false);
+    return new NoteContent(
+        contentType, body, inReplyTo, rootId, attachments, author, false, correctedIds);
   }
 
   /** Returns whether {@code contentType} is that of an ODK submission. */
@@ -66,7 +77,7 @@ public record NoteContent(
                 .allMatch(earlierHashes::contains));
   }
 
-  /** Returns a hash of what the app supplied, which is stored. */
+  /** Returns a hash of what the app supplied, except {@code correctedIds}. It is stored. */
   public long computeDigest() {
     return computeDigest(new ByteWriter());
   }

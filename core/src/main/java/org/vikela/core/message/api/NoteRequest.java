@@ -18,6 +18,8 @@ import org.vikela.core.kernel.Micros;
  *     {@code attachments} apply unless the request has its own, and so does its {@code author}.
  * @param author see {@link NoteContent}
  * @param retraction set only by {@link org.vikela.core.message.NoteRecalls}
+ * @param correctedIds empty, or the id of the sent note that this one corrects. The device adds
+ *     that note's other versions.
  */
 public record NoteRequest(
     String destination,
@@ -30,7 +32,8 @@ public record NoteRequest(
     @Nullable Long resendOf,
     List<Attachment> attachments,
     String author,
-    boolean retraction) {
+    boolean retraction,
+    List<Long> correctedIds) {
   public static final int MAX_BODY_BYTES = 64 << 10;
   public static final long MAX_TTL_MICROS = 365 * Micros.DAY;
   public static final int MAX_CONTENT_TYPE_LENGTH = 2_560;
@@ -55,7 +58,8 @@ public record NoteRequest(
         null,
         Collections.emptyList(),
         "",
-        false);
+        false,
+        Collections.emptyList());
   }
 
   public NoteContent getContent() {
@@ -71,7 +75,8 @@ public record NoteRequest(
         rootId,
         attachments.stream().map(Attachment::getDescriptor).collect(Collectors.toList()),
         author,
-        retraction);
+        retraction,
+        correctedIds);
   }
 
   public NoteRequest withReferences(@Nullable Long nextInReplyTo, @Nullable Long nextResendOf) {
@@ -86,7 +91,8 @@ public record NoteRequest(
         nextResendOf,
         attachments,
         author,
-        retraction);
+        retraction,
+        correctedIds);
   }
 
   public NoteRequest withAttachments(List<Attachment> nextAttachments) {
@@ -101,7 +107,8 @@ public record NoteRequest(
         resendOf,
         nextAttachments,
         author,
-        retraction);
+        retraction,
+        correctedIds);
   }
 
   public NoteRequest withAuthor(String nextAuthor) {
@@ -116,7 +123,24 @@ public record NoteRequest(
         resendOf,
         attachments,
         nextAuthor,
-        retraction);
+        retraction,
+        correctedIds);
+  }
+
+  public NoteRequest withCorrectedIds(List<Long> nextCorrectedIds) {
+    return new NoteRequest(
+        destination,
+        body,
+        priority,
+        ttlMicros,
+        contentType,
+        idempotencyKey,
+        inReplyTo,
+        resendOf,
+        attachments,
+        author,
+        retraction,
+        nextCorrectedIds);
   }
 
   public NoteRequest toRetraction(long retractedId) {
@@ -131,7 +155,8 @@ public record NoteRequest(
         resendOf,
         attachments,
         author,
-        true);
+        true,
+        correctedIds);
   }
 
   /** Returns this request with a longer time to live, of at most {@link #MAX_TTL_MICROS}. */
@@ -148,7 +173,8 @@ public record NoteRequest(
         resendOf,
         attachments,
         author,
-        retraction);
+        retraction,
+        correctedIds);
   }
 
   /** Returns a request with the default time to live, no content type and no idempotency key. */

@@ -54,6 +54,7 @@ public record NoteEnvelope(
   private static final int FRAGMENT_TAG = 9;
   private static final int AUTHOR_TAG = 13;
   private static final int RETRACTION_TAG = 14;
+  private static final int CORRECTED_ID_TAG = 15;
 
   /** The end of the year 9999. */
   private static final long MAX_SENT_SECONDS = 253_402_300_799L;
@@ -109,6 +110,7 @@ public record NoteEnvelope(
       fields.writeBoolean(RETRACTION_TAG, content.retraction());
       fields.writeOptionalLong(IN_REPLY_TO_TAG, content.inReplyTo());
       fields.writeOptionalLong(ROOT_ID_TAG, content.rootId());
+      content.correctedIds().forEach(id -> fields.writeLong(CORRECTED_ID_TAG, id));
       content
           .attachments()
           .forEach(attachment -> fields.writeFields(ATTACHMENT_TAG, attachment.encode()));
@@ -128,7 +130,10 @@ public record NoteEnvelope(
             .map(AttachmentDescriptor::decode)
             .collect(Collectors.toList()),
         requireLength("author", fields.getString(AUTHOR_TAG, ""), NoteContent.MAX_AUTHOR_LENGTH),
-        fields.getBoolean(RETRACTION_TAG) && fields.hasField(IN_REPLY_TO_TAG));
+        fields.getBoolean(RETRACTION_TAG) && fields.hasField(IN_REPLY_TO_TAG),
+        fields.listLongs(CORRECTED_ID_TAG).stream()
+            .limit(NoteContent.MAX_CORRECTED_IDS)
+            .collect(Collectors.toList()));
   }
 
   private static String requireContentType(String contentType) {

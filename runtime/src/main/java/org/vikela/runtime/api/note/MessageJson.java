@@ -58,6 +58,10 @@ final class MessageJson {
     if (entry.resentAs() != null) {
       json.put("resent_as", MessageIds.format(entry.resentAs()));
     }
+    Long correctionId = messages.getCorrections().findCorrectionId(entry.messageId());
+    if (correctionId != null) {
+      json.put("corrected_by", MessageIds.format(correctionId));
+    }
     putWhereabouts(json, entry, messages);
     Replication replication = messages.findReplication(entry);
     if (replication != null) {
@@ -113,6 +117,9 @@ final class MessageJson {
     }
     if (content.getRetractedId() != null) {
       json.put("retracts", MessageIds.format(content.getRetractedId()));
+    }
+    if (content.getCorrectedId() != null) {
+      json.put("corrects", MessageIds.format(content.getCorrectedId()));
     }
     if (!content.author().isEmpty()) {
       json.put("author", content.author());

@@ -1,6 +1,7 @@
 package org.vikela.runtime.api.note;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -44,8 +45,10 @@ final class NoteParser {
             "author",
             "in_reply_to",
             "resend_of",
+            "corrects",
             "attachments");
     Priority priority = body.findEnum("priority", Priority.class).orElse(Priority.ROUTINE);
+    Long correctedId = parseMessageId(body, "corrects");
     return new NoteRequest(
         body.getText("destination"),
         body.getBase64("body_base64"),
@@ -59,7 +62,8 @@ final class NoteParser {
             .map(NoteParser::parseAttachment)
             .collect(Collectors.toList()),
         parseAuthor(body),
-        false);
+        false,
+        correctedId == null ? List.of() : List.of(correctedId));
   }
 
   static String parseAuthor(Fields body) {

@@ -20,6 +20,7 @@ import org.vikela.core.kernel.StaleStoreException;
 import org.vikela.core.kernel.Timers;
 import org.vikela.core.message.api.NoteEvent;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.migration.Format2Migration;
 import org.vikela.core.platform.AuditEvent;
 import org.vikela.core.platform.CounterRecord;
 import org.vikela.core.platform.DeviceOutput;
@@ -256,6 +257,7 @@ public final class Device {
   }
 
   private Features loadFeatures() {
+    Format2Migration.migrateStore(platform, identity, settings, clock);
     try {
       return loadFeatures(true);
     } catch (StoreFullException e) {
@@ -266,6 +268,7 @@ public final class Device {
 
   private Features loadFeatures(boolean evictsFiles) {
     Kernel kernel = new Kernel(platform, settings, clock, firstIncarnation, history);
+    Format2Migration.markFormat(kernel.getTransaction());
     kernel.submit(new RadioCommand.Reset());
     Features loaded = Features.load(kernel, identity, policies, commitBackoff);
     new DamageLog(kernel).recordLostRows();

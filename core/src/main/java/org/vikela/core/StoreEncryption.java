@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.vikela.core.file.FileInspector;
 import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.migration.MigrationTables;
 import org.vikela.core.platform.StoreDamage;
 
 /** Which parts of a row a host encrypts at rest. A new table has plain keys and secret values. */
@@ -31,7 +32,8 @@ public final class StoreEncryption {
    * such a table in no order.
    */
   public static boolean hasSecretKeys(int tableId) {
-    return tableId == MessageTables.IDEMPOTENCY_KEY.id()
+    return tableId == MigrationTables.STAGED_WRITE.id()
+        || tableId == MessageTables.IDEMPOTENCY_KEY.id()
         || tableId == MessageTables.SHOWN_REQUEST.id();
   }
 }

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.stream.Stream;
 import org.vikela.core.identity.StoredRosterLog;
 import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.migration.MigrationTables;
 
 /** Which values a host stores redundantly at any size, because nothing else can rebuild them. */
 public final class StoreRedundancy {
@@ -12,6 +13,7 @@ public final class StoreRedundancy {
 
   static {
     Stream.of(
+            MigrationTables.STAGED_WRITE,
             StoredRosterLog.ENTRIES,
             MessageTables.COPY,
             MessageTables.OUTBOX,

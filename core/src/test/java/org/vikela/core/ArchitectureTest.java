@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.platform.Store;
@@ -93,6 +94,8 @@ class ArchitectureTest {
     noClasses()
         .that()
         .doNotBelongToAnyOf(Kernel.class)
+        .and()
+        .resideOutsideOfPackage("org.vikela.core.migration")
         .should()
         .callMethod(Store.class, "commit", WriteBatch.class)
         .check(CORE);
@@ -115,7 +118,7 @@ class ArchitectureTest {
         .hasSizeGreaterThan(40)
         .map(Table::id)
         .doesNotHaveDuplicates()
-        .allMatch(id -> id >= 1 && id < 100);
+        .isSubsetOf(IntStream.of(Table.listCoreIds()).boxed().toList());
   }
 
   @Test

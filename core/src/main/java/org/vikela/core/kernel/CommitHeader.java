@@ -12,15 +12,13 @@ import org.vikela.core.wire.FieldWriter;
 import org.vikela.core.wire.MalformedDataException;
 
 /**
- * The row that every commit rewrites.
+ * The row that every commit rewrites. It starts with the format version, which is 1 in formats 1
+ * and 2; the rest is the same in every format, so the clocks resume before a migration.
  *
  * @param clocks null if the store is empty
  */
 record CommitHeader(
     long commitNumber, long incarnation, long epoch, DeviceClock.@Nullable Checkpoint clocks) {
-  /** The version of the row encodings of every table in this library. */
-  private static final int FORMAT_VERSION = 1;
-
   static final Table TABLE = new Table(1, "commit_header");
   private static final byte[] KEY = {0};
 
@@ -37,12 +35,12 @@ record CommitHeader(
   static CommitHeader decode(byte[] row) {
     ByteReader reader = new ByteReader(row);
     long version = reader.readVarint();
-    if (version != FORMAT_VERSION) {
+    if (version > Kernel.FORMAT_VERSION) {
       throw new MalformedDataException(
           "the store has format version "
               + version
               + ", but this release reads version "
-              + FORMAT_VERSION
+              + Kernel.FORMAT_VERSION
               + "; upgrade Vikela");
     }
     long commitNumber = reader.readVarint();
@@ -65,7 +63,7 @@ record CommitHeader(
 
   void save(Transaction transaction) {
     Objects.requireNonNull(clocks);
-    ByteWriter row = new ByteWriter().writeVarint(FORMAT_VERSION).writeVarint(commitNumber);
+    ByteWriter row = new ByteWriter().writeVarint(Kernel.FORMAT_VERSION).writeVarint(commitNumber);
     row.writeVarint(incarnation).writeVarint(clocks.ageMicros()).writeVarint(clocks.habitMicros());
     FieldWriter fields =
         new FieldWriter(row.writeLong(clocks.wallMillis())).writeVarint(EPOCH_TAG, epoch);

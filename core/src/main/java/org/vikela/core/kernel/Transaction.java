@@ -31,7 +31,7 @@ public final class Transaction {
   private boolean erasureRequired;
   private boolean reserveAllowed;
 
-  Transaction(Store store) {
+  public Transaction(Store store) {
     this.store = store;
     lostRows = new LostRows(store);
   }
@@ -136,7 +136,8 @@ public final class Transaction {
     return commitRequired;
   }
 
-  WriteBatch drainBatch() {
+  /** Returns the writes and starts again. Only the kernel and a migration call this. */
+  public WriteBatch drainBatch() {
     List<Runnable> writers = new ArrayList<>(deferredWriters);
     deferredWriters.clear();
     writers.forEach(Runnable::run);

@@ -12,6 +12,12 @@ public interface Store extends StoreReader {
   /** Returns about how many more bytes fit. Cheap enough to call at every step. */
   long getFreeBytes();
 
+  /**
+   * Durably marks the store's own files, so that earlier releases do not open them. The device
+   * calls this once its rows have a new format.
+   */
+  default void raiseFormatVersion() {}
+
   /** Tries an erasure again that a commit had no space for, and returns whether none is pending. */
   default boolean finishErasure() {
     return true;

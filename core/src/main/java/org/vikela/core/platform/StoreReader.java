@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 public interface StoreReader {
   byte @Nullable [] get(Table table, byte[] key);
 
-  /** Visits every key and value of {@code table} in unsigned lexicographic key order. */
+  /**
+   * Visits every key and value of {@code table} in unsigned lexicographic key order. The visitor
+   * may commit writes to other tables, and to the keys that it has been given, without an erasure.
+   */
   void scan(Table table, BiConsumer<byte[], byte[]> visitor);
 }

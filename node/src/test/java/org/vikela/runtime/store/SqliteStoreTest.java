@@ -207,16 +207,49 @@ class SqliteStoreTest {
   }
 
   @Test
+  void scanVisitsEachRowOnceWhileItsVisitorCommitsAndCheckpoints() {
+    try (SqliteStore store = SqliteStore.open(JdbcConnection.PORTS, directory)) {
+      putRange(store, 0, 200, new byte[300]);
+      store.checkpointLog();
+      putRange(store, 50, 150, new byte[301]);
+      putRange(store, 200, 300, new byte[302]);
+      store.commit(
+          new WriteBatch(
+              List.of(new WriteBatch.Write(TABLE, new byte[] {0, 0, 0, 20}, null)), List.of()));
+      List<Integer> expectedLengths = new ArrayList<>();
+      store.scan(TABLE, (key, value) -> expectedLengths.add(value.length));
+      List<Integer> lengths = new ArrayList<>();
+
+      store.scan(
+          TABLE,
+          (key, value) -> {
+            lengths.add(value.length);
+            store.commit(
+                new WriteBatch(
+                    List.of(
+                        new WriteBatch.Write(TABLE, key, null),
+                        new WriteBatch.Write(Table.ofId(101), key, value)),
+                    List.of()));
+            if (lengths.size() % 70 == 1) {
+              store.checkpointLog();
+            }
+          });
+
+      assertThat(lengths).hasSize(299).isEqualTo(expectedLengths);
+    }
+  }
+
+  @Test
   void refusesANewerFormat() throws IOException {
     SqliteStore.open(JdbcConnection.PORTS, directory).close();
     try (SqlConnection connection =
         JdbcConnection.PORTS.sql().openConnection(directory.resolve(Database.FILE_NAME))) {
       ByteWriter header = new ByteWriter();
-      new FieldWriter(header).writeVarint(1, 3);
+      new FieldWriter(header).writeVarint(1, 4);
       connection.executeStatement("UPDATE header SET value = ?", Checksums.appendChecksum(header));
     }
     assertThatThrownBy(() -> SqliteStore.open(JdbcConnection.PORTS, directory))
-        .hasMessageContaining("format version 3");
+        .hasMessageContaining("format version 4");
   }
 
   private static void putRange(Store store, int firstKey, int endKey, byte[] value) {

@@ -15,7 +15,6 @@ public final class StateTables {
   private static final int FIRST_CONTENT_TABLE_ID = 32;
   private static final int LAST_CONTENT_TABLE_ID = 34;
   private static final int TITLE_STATISTICS_TABLE_ID = 37;
-  private static final int LAST_DEVICE_TABLE_ID = 99;
 
   private StateTables() {}
 
@@ -29,12 +28,10 @@ public final class StateTables {
   /** Reads every table of a device but those of file content. */
   static List<TableSize> measureTables(StoreReader store) {
     List<TableSize> sizes = new ArrayList<>();
-    for (int tableId = 1; tableId <= LAST_DEVICE_TABLE_ID; tableId++) {
+    for (int tableId : Table.listCoreIds()) {
       LongSummaryStatistics rowBytes = new LongSummaryStatistics();
       if (tableId == CATALOG_TABLE_ID || !isFileData(tableId)) {
-        store.scan(
-            new Table(tableId, "table_" + tableId),
-            (key, value) -> rowBytes.accept(key.length + value.length));
+        store.scan(Table.ofId(tableId), (key, value) -> rowBytes.accept(key.length + value.length));
       }
       if (rowBytes.getCount() > 0) {
         sizes.add(new TableSize(tableId, rowBytes.getCount(), rowBytes.getSum()));

@@ -58,7 +58,7 @@ final class Database implements Closeable {
   private final SqlConnection.Driver driver;
   private final Path file;
   private SqlConnection connection;
-  private DatabaseHeader header = new DatabaseHeader(0, 0, 0, 0);
+  private DatabaseHeader header = new DatabaseHeader(DatabaseHeader.FORMAT_VERSION, 0, 0, 0, 0);
   private KeyFilter keys = new KeyFilter(0);
   private long reusableBytes;
 
@@ -92,6 +92,19 @@ final class Database implements Closeable {
               "CREATE TABLE blob (serial INTEGER PRIMARY KEY, key BLOB, value BLOB)");
           KeyTable.MIRROR.createTable(connection);
         });
+  }
+
+  void raiseFormatVersion() throws IOException {
+    runTransaction(
+        header.logSalt(),
+        () ->
+            header =
+                new DatabaseHeader(
+                    DatabaseHeader.FORMAT_VERSION,
+                    header.logSalt(),
+                    header.lastSerial(),
+                    header.rowCount(),
+                    header.digest()));
   }
 
   DatabaseHeader getHeader() {
@@ -160,7 +173,9 @@ final class Database implements Closeable {
     try {
       connection.executeStatement("BEGIN");
       work.run();
-      header = new DatabaseHeader(logSalt, header.lastSerial(), header.rowCount(), header.digest());
+      header =
+          new DatabaseHeader(
+              header.version(), logSalt, header.lastSerial(), header.rowCount(), header.digest());
       header.write(connection);
       measureReusableBytes();
       connection.executeStatement("COMMIT");
@@ -286,6 +301,7 @@ final class Database implements Closeable {
   private void countRow(Descriptor descriptor, int sign) {
     header =
         new DatabaseHeader(
+            header.version(),
             header.logSalt(),
             Math.max(header.lastSerial(), descriptor.position()),
             header.rowCount() + sign,

@@ -16,9 +16,12 @@ import org.vikela.runtime.store.port.SqlConnection;
  * @param lastSerial the serial number of the row that was written last
  * @param digest the sum of {@link KeyTable#computeDigest} over all rows
  */
-record DatabaseHeader(long logSalt, long lastSerial, long rowCount, long digest) {
-  /** Covers the schema, the commit log and the chunk files. */
-  static final int FORMAT_VERSION = 2;
+record DatabaseHeader(long version, long logSalt, long lastSerial, long rowCount, long digest) {
+  /**
+   * Format 2 has the same schema, commit log and chunk files, so it is read too. A database keeps
+   * that version until the device has converted its rows.
+   */
+  static final int FORMAT_VERSION = 3;
 
   private static final int VERSION_TAG = 1;
   private static final int SALT_TAG = 2;
@@ -33,7 +36,7 @@ record DatabaseHeader(long logSalt, long lastSerial, long rowCount, long digest)
     }
     byte[] row = rows.get(0)[0];
     FieldReader fields = new FieldReader(new ByteReader(row).readSlice(row.length - Integer.BYTES));
-    if (fields.getVarint(VERSION_TAG) != FORMAT_VERSION) {
+    if (fields.getVarint(VERSION_TAG) > FORMAT_VERSION) {
       throw new IllegalArgumentException(
           "the store has format version "
               + fields.getVarint(VERSION_TAG)
@@ -42,6 +45,7 @@ record DatabaseHeader(long logSalt, long lastSerial, long rowCount, long digest)
               + "; upgrade Vikela");
     }
     return new DatabaseHeader(
+        fields.getVarint(VERSION_TAG),
         fields.getLong(SALT_TAG),
         fields.getVarint(SERIAL_TAG),
         fields.getVarint(ROW_COUNT_TAG),
@@ -51,7 +55,7 @@ record DatabaseHeader(long logSalt, long lastSerial, long rowCount, long digest)
   void write(SqlConnection connection) throws IOException {
     ByteWriter row = new ByteWriter();
     new FieldWriter(row)
-        .writeVarint(VERSION_TAG, FORMAT_VERSION)
+        .writeVarint(VERSION_TAG, version)
         .writeLong(SALT_TAG, logSalt)
         .writeVarint(SERIAL_TAG, lastSerial)
         .writeVarint(ROW_COUNT_TAG, rowCount)

@@ -6,9 +6,10 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -96,21 +97,22 @@ final class Entries implements Closeable {
     return row == null ? null : readBlob(row);
   }
 
-  /** Visits a table's rows in key order, as {@link #findRow} returns them. */
+  /**
+   * Visits a table's rows in key order, as {@link #findRow} returns them. The visitor may cause a
+   * checkpoint, so each logged key is looked up when its turn comes.
+   */
   void scanRows(int tableId, RowVisitor visitor) throws IOException {
-    NavigableMap<StoreKey, Descriptor> unvisited = new TreeMap<>();
-    loggedRows.forEach(
-        (key, descriptor) -> {
-          if (key.tableId() == tableId && !descriptor.isDeleted()) {
-            unvisited.put(key, descriptor);
-          }
-        });
-    scanUnloggedRows(
+    NavigableSet<StoreKey> unvisited = new TreeSet<>();
+    loggedRows.keySet().stream().filter(key -> key.tableId() == tableId).forEach(unvisited::add);
+    Set<StoreKey> loggedKeys = new HashSet<>(unvisited);
+    database.scanRows(
         tableId,
         tableId + 1,
         row -> {
-          visitAndRemove(unvisited.headMap(row.key()), visitor);
-          visitor.visitRow(readBlob(row));
+          if (!loggedKeys.contains(row.key())) {
+            visitAndRemove(unvisited.headSet(row.key()), visitor);
+            visitor.visitRow(readBlob(row));
+          }
         });
     visitAndRemove(unvisited, visitor);
   }
@@ -274,12 +276,14 @@ final class Entries implements Closeable {
         });
   }
 
-  private void visitAndRemove(Map<StoreKey, Descriptor> rows, RowVisitor visitor)
-      throws IOException {
-    for (Map.Entry<StoreKey, Descriptor> entry : rows.entrySet()) {
-      visitor.visitRow(readLoggedRow(entry.getKey(), entry.getValue()));
+  private void visitAndRemove(Set<StoreKey> keys, RowVisitor visitor) throws IOException {
+    for (StoreKey key : keys) {
+      Row row = findRow(key);
+      if (row != null) {
+        visitor.visitRow(row);
+      }
     }
-    rows.clear();
+    keys.clear();
   }
 
   private Row readLoggedRow(StoreKey key, Descriptor descriptor) throws IOException {

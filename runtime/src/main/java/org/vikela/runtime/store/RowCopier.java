@@ -76,7 +76,7 @@ final class RowCopier implements TableMigration.RowWriter {
     if (key == null || value == null) {
       putDamage(StoreDamage.ofRow(storedKey));
     } else {
-      put(new Table(storedKey.tableId(), "copied"), key, value);
+      put(Table.ofId(storedKey.tableId()), key, value);
     }
   }
 

@@ -179,6 +179,11 @@ public final class SqliteStore implements Store, AutoCloseable {
   }
 
   @Override
+  public void raiseFormatVersion() {
+    runOperation(() -> space.claimReservedSpace(entries.getDatabase()::raiseFormatVersion));
+  }
+
+  @Override
   public long getFreeBytes() {
     return space.getFreeBytes(entries.getDatabase());
   }

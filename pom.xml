@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.vikela</groupId>
   <artifactId>vikela-parent</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0-SNAPSHOT</version>
   <packaging>pom</packaging>
   <name>Vikela</name>
   <description>An offline message and file network for handsets without cell coverage.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.vikela</groupId>
     <artifactId>vikela-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0-SNAPSHOT</version>
   </parent>
   <artifactId>vikela-benchmarks</artifactId>
   <description>Measures and writes docs/benchmarks.md. It is not part of the distribution.</description>

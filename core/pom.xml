@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.vikela</groupId>
     <artifactId>vikela-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0-SNAPSHOT</version>
   </parent>
   <artifactId>vikela-core</artifactId>
   <description>The device state machine that runs on a handset (Android API 26).</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.vikela</groupId>
     <artifactId>vikela-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0-SNAPSHOT</version>
   </parent>
   <artifactId>vikela-node</artifactId>
   <description>A device as a JVM process, its API client and the programme directory.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.vikela</groupId>
     <artifactId>vikela-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0-SNAPSHOT</version>
   </parent>
   <artifactId>vikela-plan</artifactId>
   <description>Reads a programme's spreadsheets, and plans its couriers, relays and uplinks.</description>

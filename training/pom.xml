@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.vikela</groupId>
     <artifactId>vikela-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0-SNAPSHOT</version>
   </parent>
   <artifactId>vikela-training</artifactId>
   <description>Fits the weights of the default router. It is not part of the distribution.</description>

@@ -1,5 +1,8 @@
 package org.vikela.core.identity;
 
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
 /** An open-addressing map without removal. An entry costs 16 to 32 bytes, a boxed one about 80. */
 final class LongIntMap {
   static final int ABSENT = -1;
@@ -27,6 +30,12 @@ final class LongIntMap {
     if (size * 4 > keys.length * 3) {
       doubleCapacity();
     }
+  }
+
+  LongStream listKeys() {
+    return IntStream.range(0, keys.length)
+        .filter(slot -> values[slot] != 0)
+        .mapToLong(slot -> keys[slot]);
   }
 
   private int findSlot(long key) {

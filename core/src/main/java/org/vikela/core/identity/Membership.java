@@ -1,13 +1,13 @@
 package org.vikela.core.identity;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Kernel;
@@ -36,6 +36,7 @@ public final class Membership {
   private final List<Runnable> settingsListeners = new ArrayList<>();
   private final List<Runnable> moveListeners = new ArrayList<>();
   private final FacilityKeyring keyring;
+  private final Standings standings;
   private Member self;
   private GroupCipher groupCipher;
 
@@ -52,6 +53,7 @@ public final class Membership {
     self = roster.findLatestEdit(self);
     keyring = new FacilityKeyring(roster, identity.keys(), self.index());
     recovery = new RosterRecovery(transaction);
+    standings = new Standings(kernel, roster, recovery, revokedHandsets);
     if (transaction.getLostRows().affectsAny(StoredRosterLog.ENTRIES, StoredRosterLog.STATE)) {
       recovery.startRecovery();
     }
@@ -90,6 +92,24 @@ public final class Membership {
     return listMembers().stream().filter(backup::isKeyNewerThanStored).collect(Collectors.toList());
   }
 
+  /** Returns the standing of the handset that had {@code incarnation}. */
+  public Standing getStanding(int index, long incarnation) {
+    return standings.getStanding(index, incarnation);
+  }
+
+  /**
+   * Calls {@code listener}, in the same transaction, with each device index whose handsets may have
+   * another {@link #getStanding standing}. A load causes no call, although it can change any.
+   */
+  public void addStandingListener(IntConsumer listener) {
+    standings.addListener(listener);
+  }
+
+  /** Returns the entry in force at {@code rosterVersion}, or else the earliest known one. */
+  public @Nullable Member findMemberAt(int index, int rosterVersion) {
+    return roster.findMemberAt(index, rosterVersion);
+  }
+
   /** Returns when the handset that had {@code incarnation} was withdrawn, if it was. */
   public WithdrawalTimes.@Nullable Cutoff findCutoff(int index, long incarnation) {
     RosterEntry withdrawal = roster.findFirstWithdrawal(index, Member.getGenerationOf(incarnation));
@@ -98,7 +118,7 @@ public final class Membership {
 
   /** Writes the fields that follow {@code entry} in a {@code message} to a peer. */
   public void writeSenderFields(RosterEntry entry, ByteWriter message) {
-    if (hasCutoff(entry.getMember())) {
+    if (WithdrawalTimes.hasCutoff(roster, entry.getMember())) {
       withdrawalTimes.writeFields(entry, message);
       withdrawalTimes.commitNewRows();
     }
@@ -106,7 +126,7 @@ public final class Membership {
 
   /** Saves the previous handset's cutoff at the first load, as no other device may have it. */
   public void recordOwnReplacement() {
-    if (mayWithdrawPublisher(self)) {
+    if (WithdrawalTimes.mayWithdrawPublisher(roster, self)) {
       findCutoff(self.index(), Member.getFirstIncarnationOf(self.getWithdrawnGeneration()));
       withdrawalTimes.commitNewRows();
     }
@@ -114,7 +134,8 @@ public final class Membership {
 
   /** Returns whether {@code entry} took effect before the time that {@code senderFields} state. */
   public boolean hasEarlierCutoff(RosterEntry entry, FieldReader senderFields) {
-    return isStoredWithdrawal(entry) && withdrawalTimes.hasEarlierCutoff(entry, senderFields);
+    return WithdrawalTimes.isStoredWithdrawal(roster, entry)
+        && withdrawalTimes.hasEarlierCutoff(entry, senderFields);
   }
 
   /** Returns 16 hexadecimal digits that tell this programme from any other. */
@@ -173,14 +194,7 @@ public final class Membership {
 
   /** Returns the latest entries of the devices and facilities that {@link #listMembers} omits. */
   public List<Member> listDetachedMembers() {
-    return log.listDetachedVersions()
-        .map(version -> log.getMember(version).index())
-        .filter(index -> index >= listMembers().size())
-        .distinct()
-        .sorted()
-        .mapToObj(this::findMember)
-        .filter(Objects::nonNull)
-        .collect(Collectors.toList());
+    return log.listDetachedMembers();
   }
 
   public PublicKeys getKeys(Member member) {
@@ -298,13 +312,14 @@ public final class Membership {
     int version = entry.getMember().version();
     if (!log.hasEntry(version)) {
       requireSignature(entry.isSignedBy(log.getProgramKeys()), "roster entry " + version);
-      recordArrival(entry, senderFields);
+      withdrawalTimes.recordFirstArrival(roster, entry, senderFields);
       saveEntry(entry);
     } else if (log.isNewForkedRevocation(entry)) {
       requireSignature(entry.isSignedBy(log.getProgramKeys()), "roster entry " + version);
-      recordArrival(entry, senderFields);
+      withdrawalTimes.recordFirstArrival(roster, entry, senderFields);
       saveForkedRevocation(entry);
-    } else if (isStoredWithdrawal(entry) && withdrawalTimes.recordArrival(entry, senderFields)) {
+    } else if (WithdrawalTimes.isStoredWithdrawal(roster, entry)
+        && withdrawalTimes.recordArrival(entry, senderFields)) {
       recordChange(entry);
     }
   }
@@ -354,7 +369,7 @@ public final class Membership {
     for (int version = getVersion() + 1; version <= lastVersion; version++) {
       if (!log.hasEntry(version)) {
         RosterEntry entry = newer.getEntry(version);
-        if (hasCutoff(entry.getMember())) {
+        if (WithdrawalTimes.hasCutoff(roster, entry.getMember())) {
           withdrawalTimes.recordImport(entry, uploadStamp);
         }
         saveEntry(entry);
@@ -364,7 +379,7 @@ public final class Membership {
     if (key != null) {
       acceptGroupKey(key);
     }
-    if (getVersion() == newer.getVersion() && !isProvedOutdated()) {
+    if (getVersion() == newer.getVersion() && !standings.isProvedOutdated()) {
       recovery.finishRecovery();
     }
     return lastVersion == newer.getVersion();
@@ -395,19 +410,17 @@ public final class Membership {
    * {@link #startRecovery} until a roster is imported, or received from another device than that.
    */
   public boolean isStandingKnown(int memberIndex) {
-    return !isProvedOutdated()
-        && recovery.isStandingKnown(memberIndex)
-        && !revokedHandsets.isRevocationForgotten(memberIndex);
+    return standings.isStandingKnown(memberIndex);
   }
 
   /** Returns whether a recovering peer may rely on this device's roster. */
   public boolean canWitness() {
-    return !isProvedOutdated() && recovery.canWitness();
+    return !standings.isProvedOutdated() && recovery.canWitness();
   }
 
   /** Records that this device has every entry of {@code peer}, which {@link #canWitness}. */
   public void recordWitness(Member peer) {
-    if (!recovery.canWitness() || !isProvedOutdated()) {
+    if (!recovery.canWitness() || !standings.isProvedOutdated()) {
       recovery.recordWitness(peer.index());
     }
   }
@@ -416,50 +429,23 @@ public final class Membership {
     return revokedHandsets;
   }
 
-  private boolean isProvedOutdated() {
-    return isRecovering() && revokedHandsets.isRevocationMissingSinceLoad();
-  }
-
-  private boolean hasCutoff(Member entry) {
-    return entry.isDeviceRevocation() || mayWithdrawPublisher(entry);
-  }
-
-  private boolean mayWithdrawPublisher(Member entry) {
-    int generation = entry.getWithdrawnGeneration();
-    return generation >= 0
-        && findPublisherEntry(entry.index(), Member.getFirstIncarnationOf(generation)) != null;
-  }
-
-  private boolean isStoredWithdrawal(RosterEntry entry) {
-    Member member = entry.getMember();
-    RosterEntry stored =
-        hasCutoff(member)
-            ? roster.findFirstWithdrawal(member.index(), member.getWithdrawnGeneration())
-            : null;
-    return stored != null && Arrays.equals(stored.getEncoded(), entry.getEncoded());
-  }
-
   private void recordChange(RosterEntry signed) {
     backup.recordEntry(signed);
     Member entry = signed.getMember();
-    if (mayWithdrawPublisher(entry)) {
+    if (WithdrawalTimes.mayWithdrawPublisher(roster, entry)) {
       cutoffListeners.forEach(listener -> listener.accept(entry));
     }
-    notifyRevocation(entry);
+    notifyRevocation(signed);
+    standings.notifyEntry(entry.index());
   }
 
-  private void notifyRevocation(Member entry) {
+  private void notifyRevocation(RosterEntry signed) {
+    standings.recordRevocations(signed);
+    Member entry = signed.getMember();
     Member handset =
         entry.revoked() ? findHandset(entry.index(), entry.getFirstIncarnation()) : null;
-    if (handset != null && handset.revoked()) {
-      revokedHandsets.addHandset(handset);
+    if (handset != null && handset.revoked() && !signed.listRevokedGenerations().isEmpty()) {
       revocationListeners.forEach(listener -> listener.accept(handset));
-    }
-  }
-
-  private void recordArrival(RosterEntry entry, FieldReader senderFields) {
-    if (hasCutoff(entry.getMember())) {
-      withdrawalTimes.recordArrival(entry, senderFields);
     }
   }
 

@@ -6,8 +6,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.platform.Reading;
 
@@ -192,29 +196,80 @@ public final class ProgramAuthority {
               + " replacements");
     }
     return signWithdrawal(
-        createMember(previous.index(), previous.generation() + 1, enrolment, null), keys);
+        createMember(previous.index(), previous.generation() + 1, enrolment, null),
+        keys,
+        HandsetStatement.EMPTY);
   }
 
-  /** Closes a facility, or excludes a device and rotates the keys of its facilities. */
+  /**
+   * Closes a facility. For a device, revokes its current handset and each replaced one that is not
+   * retired, and rotates the keys of its facilities.
+   */
   public Member revoke(String deviceId) {
     Member member = getMember(deviceId);
-    if (member.revoked()) {
+    if (!member.isFacility()) {
+      SortedSet<Integer> generations = listReplacedGenerations(member, Standing.REPLACED);
+      if (roster.getStanding(member.index(), member.generation()) != Standing.REVOKED) {
+        generations.add(member.generation());
+      }
+      return signHandsets(member, new HandsetStatement(generations, new TreeSet<>()));
+    } else if (member.revoked()) {
       return member;
     }
-    if (member.isFacility()) {
-      FacilityDraft draft = new FacilityDraft(roster, member);
-      draft.revokeFacility();
-      return signFacility(draft);
+    FacilityDraft draft = new FacilityDraft(roster, member);
+    draft.revokeFacility();
+    return signFacility(draft);
+  }
+
+  /** Revokes every replaced handset of a device, and leaves its current one as it is. */
+  public Member revokeReplacedHandsets(String deviceId) {
+    Member member = getDevice(deviceId);
+    SortedSet<Integer> generations = listReplacedGenerations(member, Standing.REPLACED);
+    generations.addAll(listReplacedGenerations(member, Standing.RETIRED));
+    return signHandsets(member, new HandsetStatement(generations, new TreeSet<>()));
+  }
+
+  /** As {@link #revoke}, but for a current handset that was returned. A revocation stays. */
+  public Member retire(String deviceId) {
+    Member member = getDevice(deviceId);
+    SortedSet<Integer> generations = new TreeSet<>();
+    if (!member.revoked()) {
+      generations.add(member.generation());
     }
-    Member revocation =
+    return signHandsets(member, new HandsetStatement(new TreeSet<>(), generations));
+  }
+
+  /** Retires the replaced handsets of a device that are not revoked. */
+  public Member retireReplacedHandsets(String deviceId) {
+    Member member = getDevice(deviceId);
+    return signHandsets(
+        member,
+        new HandsetStatement(new TreeSet<>(), listReplacedGenerations(member, Standing.REPLACED)));
+  }
+
+  private SortedSet<Integer> listReplacedGenerations(Member device, Standing standing) {
+    return IntStream.range(0, device.generation())
+        .filter(generation -> roster.getStanding(device.index(), generation) == standing)
+        .boxed()
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Repeats the entry of {@code device} with {@code handsets}, unless that names none. */
+  private Member signHandsets(Member device, HandsetStatement handsets) {
+    if (handsets.equals(HandsetStatement.EMPTY)) {
+      return device;
+    }
+    Member entry =
         new Member(
             getNextVersion(),
-            member.index(),
-            member.villageIndex(),
-            member.generation(),
-            true,
-            member.enrolment());
-    return signWithdrawal(revocation, roster.getLog().getKeys(member.version()));
+            device.index(),
+            device.villageIndex(),
+            device.generation(),
+            device.revoked()
+                || handsets.revokedGenerations().contains(device.generation())
+                || handsets.retiredGenerations().contains(device.generation()),
+            device.enrolment());
+    return signWithdrawal(entry, roster.getLog().getKeys(device.version()), handsets);
   }
 
   /** Returns an immutable copy of the roster. */
@@ -317,8 +372,16 @@ public final class ProgramAuthority {
     return draft.createFacility().equals(facility.facility()) ? facility : signFacility(draft);
   }
 
-  private Member signWithdrawal(Member device, PublicKeys keys) {
-    signEntry(device, keys);
+  private Member signWithdrawal(Member device, PublicKeys keys, HandsetStatement handsets) {
+    boolean excludesKey = excludesKey(device);
+    ClockStamp stamp =
+        wallClock == null
+            ? null
+            : new ClockStamp(wallClock.getAsLong(), bootId, monotonicClock.getAsLong());
+    appendEntry(RosterEntry.signWithdrawal(device, keys, handsets, stamp, programKeys));
+    if (!excludesKey) {
+      return device;
+    }
     for (Member facility : roster.listFacilities(device.index(), Facility::listAssignedIndexes)) {
       FacilityDraft draft = new FacilityDraft(roster, facility);
       draft.rotateKey();
@@ -349,26 +412,15 @@ public final class ProgramAuthority {
   }
 
   private Member signEntry(Member member, PublicKeys keys) {
-    Member previous = roster.findMember(member.index());
-    boolean endsPublishing =
-        previous != null
-            && member.withdrawsHandset(previous)
-            && roster.findHandset(
-                    previous.index(), previous.generation(), entry -> entry.enrolment().publisher())
-                != null;
-    boolean withdrawsFacilityMember =
-        previous != null
-            && member.withdrawsHandset(previous)
-            && !roster.listFacilities(member.index()).isEmpty();
-    appendEntry(
-        (endsPublishing || withdrawsFacilityMember || member.revoked()) && wallClock != null
-            ? RosterEntry.signWithTime(
-                member,
-                keys,
-                new ClockStamp(wallClock.getAsLong(), bootId, monotonicClock.getAsLong()),
-                programKeys)
-            : RosterEntry.sign(member, keys, programKeys));
+    appendEntry(RosterEntry.sign(member, keys, programKeys));
     return member;
+  }
+
+  /** Returns whether the next {@code entry} ends or replaces its device's current handset. */
+  private boolean excludesKey(Member entry) {
+    Member previous = roster.findMember(entry.index());
+    return previous != null
+        && (entry.generation() > previous.generation() || (entry.revoked() && !previous.revoked()));
   }
 
   private int getNextVersion() {
@@ -382,7 +434,7 @@ public final class ProgramAuthority {
   private void appendEntry(RosterEntry entry) {
     Member member = entry.getMember();
     Enrolment enrolment = member.enrolment();
-    Member previous = roster.findMember(member.index());
+    boolean excludesKey = excludesKey(member);
     entries.add(entry.getEncoded());
     roster.addMember(member);
     roster.addToVillage(member);
@@ -398,7 +450,7 @@ public final class ProgramAuthority {
     villages.putIfAbsent(
         Names.getComparisonKey(enrolment.village()),
         new Village(member.villageIndex(), enrolment.village()));
-    if (previous != null && member.withdrawsHandset(previous)) {
+    if (excludesKey) {
       lastWithdrawalVersion = member.version();
       withdrawalCount++;
     }

@@ -97,15 +97,10 @@ public final class RevokedHandsets {
     return isRevocationMissing(versionAtLoad, handset -> true);
   }
 
-  /**
-   * Returns whether the roster may lack a revocation that this device has ever learned. That of a
-   * handset whose enrolment is missing too counts only at its own {@code senderIndex}, because a
-   * programme that lost both cannot repeat it.
-   */
+  /** Returns whether the roster may lack a revocation at {@code senderIndex} that it once had. */
   public boolean isRevocationMissing(int senderIndex) {
     return isRevocationMissing(
-        kernel.getRevocationVersion(),
-        handset -> handset.index() == senderIndex || hasContiguousEntry(handset));
+        kernel.getRevocationVersion(), handset -> handset.index() == senderIndex);
   }
 
   private boolean isRevocationMissing(int latestVersion, Predicate<Handset> filter) {
@@ -115,12 +110,6 @@ public final class RevokedHandsets {
             || handsets.stream()
                 .anyMatch(
                     handset -> filter.test(handset) && getWithdrawalVersion(handset) > version));
-  }
-
-  private boolean hasContiguousEntry(Handset handset) {
-    return roster.findHandset(
-            handset.index(), handset.generation(), entry -> entry.version() <= roster.getVersion())
-        != null;
   }
 
   /**

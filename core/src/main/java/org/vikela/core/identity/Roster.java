@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.wire.ByteReader;
 
@@ -187,6 +188,63 @@ public final class Roster {
   /** Returns how many devices are in the village and not revoked. */
   public int getVillageSize(int villageIndex) {
     return Math.max(0, findValue(roster -> roster.villageSizes, villageIndex));
+  }
+
+  /** Returns what the entries of every branch state about one handset of a device. */
+  public Standing getStanding(int index, long generation) {
+    Member latest = findMember(index);
+    Member handset = findHandset(index, generation, entry -> true);
+    if (latest == null || handset == null) {
+      return Standing.UNVERIFIED;
+    } else if (!latest.withdrawsHandset(handset)) {
+      return Standing.ENROLLED;
+    }
+    Standing standing = Standing.REPLACED;
+    for (RosterEntry entry : listEntriesOfAllBranches(index)) {
+      if (entry.listRevokedGenerations().contains(handset.generation())) {
+        return Standing.REVOKED;
+      } else if (entry.listRetiredGenerations().contains(handset.generation())) {
+        standing = Standing.RETIRED;
+      }
+    }
+    return standing;
+  }
+
+  /** Returns the entries at {@code index}, and other branches' revocations of their handsets. */
+  List<RosterEntry> listEntriesOfAllBranches(int index) {
+    List<RosterEntry> entries = new ArrayList<>();
+    for (RosterEntry entry : listEntries(index)) {
+      entries.add(entry);
+      RosterEntry revocation = revocations.findEntry(entry.getMember());
+      if (revocation != null) {
+        entries.add(revocation);
+      }
+    }
+    return entries;
+  }
+
+  /**
+   * Returns the entry of a device or facility that was in force at {@code rosterVersion}, or else
+   * its earliest known one.
+   */
+  public @Nullable Member findMemberAt(int index, int rosterVersion) {
+    int version = findValue(roster -> roster.latestVersions, index);
+    if (version == LongIntMap.ABSENT || index == RosterEntry.SETTINGS_INDEX) {
+      return null;
+    }
+    while (version > rosterVersion && findPreviousVersion(version) != LongIntMap.ABSENT) {
+      version = findPreviousVersion(version);
+    }
+    return log.getMember(version);
+  }
+
+  /** Returns the index of every known device, including those after a missing entry. */
+  IntStream listDeviceIndexes() {
+    IntStream own = latestVersions.listKeys().mapToInt(key -> (int) key);
+    return (base == null ? own : IntStream.concat(base.listDeviceIndexes(), own))
+        .filter(index -> index != RosterEntry.SETTINGS_INDEX && findFacility(index) == null)
+        .sorted()
+        .distinct();
   }
 
   /** Returns the signed entry that states {@code member}; a revocation may be another branch's. */

@@ -39,7 +39,7 @@ final class RosterBackup {
   /** Encrypted, by {@link #getEntryId} or key generation. */
   private final Map<Long, byte[]> pendingRecords = new LinkedHashMap<>();
 
-  private final Set<Member> restoredRevocations = new LinkedHashSet<>();
+  private final Set<RosterEntry> restoredRevocations = new LinkedHashSet<>();
   private final Map<Integer, Long> storedKeyGenerations = new LinkedHashMap<>();
   private long availableBytes;
   private @Nullable GroupKey recordedKey;
@@ -67,7 +67,7 @@ final class RosterBackup {
           RosterEntry entry = RosterEntry.decode(record.getBytes(ENTRY_TAG));
           recordedVersions.put(getEntryId(entry), entry.getMember().version());
           if (restoreEntry(entry, record.getBoolean(FORKED_TAG))) {
-            markRestored(entry.getMember());
+            markRestored(entry);
           }
           if (record.hasField(CUTOFF_TAG)) {
             cutoffRecords.put(getEntryId(entry), record);
@@ -79,7 +79,7 @@ final class RosterBackup {
       int order = withdrawalTimes.compareWithBackup(entry, cutoff);
       if (order > 0) {
         withdrawalTimes.restoreCutoff(entry, cutoff);
-        markRestored(entry.getMember());
+        markRestored(entry);
       } else if (order < 0) {
         recordEntry(entry);
       }
@@ -111,7 +111,7 @@ final class RosterBackup {
   }
 
   /** Returns the revocations that the store lacked, or had with a later cutoff. */
-  Set<Member> getRestoredRevocations() {
+  Set<RosterEntry> getRestoredRevocations() {
     return restoredRevocations;
   }
 
@@ -172,8 +172,8 @@ final class RosterBackup {
     }
   }
 
-  private void markRestored(Member entry) {
-    if (entry.isDeviceRevocation()) {
+  private void markRestored(RosterEntry entry) {
+    if (!entry.listRevokedGenerations().isEmpty()) {
       restoredRevocations.add(entry);
     }
   }

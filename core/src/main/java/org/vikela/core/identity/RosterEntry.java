@@ -1,8 +1,11 @@
 package org.vikela.core.identity;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.platform.Reading;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -25,6 +28,7 @@ public final class RosterEntry {
   private static final int SIGNING_TIME_TAG = 4;
   private static final int SIGNING_BOOT_ID_TAG = 5;
   private static final int SIGNING_UPTIME_TAG = 6;
+  private static final int HANDSETS_TAG = 7;
 
   private final Member member;
   private final PublicKeys keys;
@@ -40,11 +44,18 @@ public final class RosterEntry {
     return signWithFields(member, keys, new FieldWriter(), programKeys);
   }
 
-  /** Signs a device's entry that states the authority's clocks. */
-  static RosterEntry signWithTime(
-      Member member, PublicKeys keys, ClockStamp stamp, PrivateKeys programKeys) {
-    FieldWriter fields = new FieldWriter().writeLong(SIGNING_TIME_TAG, stamp.wallMillis());
-    if (stamp.bootId() != Reading.UNKNOWN_BOOT_ID) {
+  /** Signs a device's entry that replaces, revokes or retires handsets. */
+  static RosterEntry signWithdrawal(
+      Member member,
+      PublicKeys keys,
+      HandsetStatement handsets,
+      @Nullable ClockStamp stamp,
+      PrivateKeys programKeys) {
+    FieldWriter fields = new FieldWriter().writeFields(HANDSETS_TAG, handsets.encode());
+    if (stamp != null) {
+      fields.writeLong(SIGNING_TIME_TAG, stamp.wallMillis());
+    }
+    if (stamp != null && stamp.bootId() != Reading.UNKNOWN_BOOT_ID) {
       fields.writeLong(SIGNING_BOOT_ID_TAG, stamp.bootId());
       fields.writeLong(SIGNING_UPTIME_TAG, stamp.monotonicMicros());
     }
@@ -131,6 +142,25 @@ public final class RosterEntry {
     return getFields().getLong(SIGNING_TIME_TAG, Long.MAX_VALUE);
   }
 
+  /** Returns the generations that this entry revokes. One of release 0.5.0 names only its own. */
+  Set<Integer> listRevokedGenerations() {
+    if (getFields().hasField(HANDSETS_TAG) || !member.isDeviceRevocation()) {
+      return getHandsets().revokedGenerations();
+    }
+    return Collections.singleton(member.generation());
+  }
+
+  Set<Integer> listRetiredGenerations() {
+    return getHandsets().retiredGenerations();
+  }
+
+  private HandsetStatement getHandsets() {
+    FieldReader fields = getFields();
+    return fields.hasField(HANDSETS_TAG)
+        ? HandsetStatement.decode(fields.getFields(HANDSETS_TAG))
+        : HandsetStatement.EMPTY;
+  }
+
   ClockStamp getSigningStamp() {
     FieldReader fields = getFields();
     return new ClockStamp(
@@ -143,6 +173,8 @@ public final class RosterEntry {
   boolean isSameChange(RosterEntry other) {
     return member.equals(other.member)
         && Arrays.equals(keys.signingKey(), other.keys.signingKey())
+        && listRevokedGenerations().equals(other.listRevokedGenerations())
+        && listRetiredGenerations().equals(other.listRetiredGenerations())
         && (member.index() != SETTINGS_INDEX || getSettings().equals(other.getSettings()));
   }
 

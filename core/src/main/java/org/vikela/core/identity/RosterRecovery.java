@@ -17,6 +17,7 @@ final class RosterRecovery {
   private final Transaction transaction;
   private boolean recovering;
   private long witnessIndex;
+  private Runnable listener = () -> {};
 
   RosterRecovery(Transaction transaction) {
     this.transaction = transaction;
@@ -24,6 +25,11 @@ final class RosterRecovery {
     recovering = row != null;
     witnessIndex =
         row == null ? NO_WITNESS : new FieldReader(row).getVarint(WITNESS_TAG, NO_WITNESS);
+  }
+
+  /** Sets what is called after each change of the state. */
+  void setListener(Runnable listener) {
+    this.listener = listener;
   }
 
   boolean canWitness() {
@@ -42,6 +48,7 @@ final class RosterRecovery {
     recovering = true;
     witnessIndex = NO_WITNESS;
     transaction.put(StoredRosterLog.STATE, ROW, new FieldWriter().toByteArray());
+    listener.run();
   }
 
   void recordWitness(int peerIndex) {
@@ -49,6 +56,7 @@ final class RosterRecovery {
       witnessIndex = peerIndex;
       byte[] row = new FieldWriter().writeVarint(WITNESS_TAG, peerIndex).toByteArray();
       transaction.put(StoredRosterLog.STATE, ROW, row);
+      listener.run();
     } else if (witnessIndex != peerIndex) {
       finishRecovery();
     }
@@ -58,6 +66,7 @@ final class RosterRecovery {
     if (recovering) {
       recovering = false;
       transaction.delete(StoredRosterLog.STATE, ROW);
+      listener.run();
     }
   }
 }

@@ -4,9 +4,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.RequestRejectedException;
@@ -183,6 +186,18 @@ public final class StoredRosterLog implements RosterLog {
         : storedVersions.stream()
             .map(offset -> offset + baseVersion)
             .filter(stored -> stored > version);
+  }
+
+  /** Returns the latest entries of the devices and facilities that follow a missing index. */
+  List<Member> listDetachedMembers() {
+    return listDetachedVersions()
+        .map(detached -> getMember(detached).index())
+        .filter(index -> index >= roster.getMembers().size())
+        .distinct()
+        .sorted()
+        .mapToObj(roster::findMember)
+        .filter(Objects::nonNull)
+        .collect(Collectors.toList());
   }
 
   /** Returns whether the log has a different entry at the version of {@code entry}. */

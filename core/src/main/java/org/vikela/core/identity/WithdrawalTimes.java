@@ -82,6 +82,31 @@ public final class WithdrawalTimes {
     clock = kernel.getClock();
   }
 
+  static boolean hasCutoff(Roster roster, Member entry) {
+    return entry.isDeviceRevocation() || mayWithdrawPublisher(roster, entry);
+  }
+
+  static boolean mayWithdrawPublisher(Roster roster, Member entry) {
+    int generation = entry.getWithdrawnGeneration();
+    return roster.findHandset(entry.index(), generation, other -> other.enrolment().publisher())
+        != null;
+  }
+
+  static boolean isStoredWithdrawal(Roster roster, RosterEntry entry) {
+    Member member = entry.getMember();
+    RosterEntry stored =
+        hasCutoff(roster, member)
+            ? roster.findFirstWithdrawal(member.index(), member.getWithdrawnGeneration())
+            : null;
+    return stored != null && Arrays.equals(stored.getEncoded(), entry.getEncoded());
+  }
+
+  void recordFirstArrival(Roster roster, RosterEntry entry, FieldReader senderFields) {
+    if (hasCutoff(roster, entry.getMember())) {
+      recordArrival(entry, senderFields);
+    }
+  }
+
   Cutoff getCutoff(RosterEntry withdrawal) {
     if (!hasRow(withdrawal)) {
       saveMissingRow(withdrawal);

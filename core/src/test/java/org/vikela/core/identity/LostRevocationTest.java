@@ -141,7 +141,6 @@ class LostRevocationTest {
   }
 
   @Test
-  @ExpectedToFail(message = "the note after the revoked handset's session")
   void lostEnrolmentThatItsHandsetSuppliesQuarantinesNoOtherSender() {
     TestDevice newcomer = original.enrollDevice(DeviceSettings.DEFAULT);
     newcomer.boot();
@@ -171,7 +170,6 @@ class LostRevocationTest {
   }
 
   @Test
-  @ExpectedToFail(message = "the replaced handset is listed")
   void lostRevocationAppliesToTheReplacedHandset() {
     original.enrollReplacement(stolen);
     restored.enrollReplacement(stolen);

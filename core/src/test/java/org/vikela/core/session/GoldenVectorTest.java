@@ -13,7 +13,9 @@ import org.vikela.core.discovery.AdvertCodec;
 import org.vikela.core.identity.Hashes;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.ProgramAuthority;
+import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.identity.RosterLog;
+import org.vikela.core.identity.Standing;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.platform.MemoryCounter;
@@ -28,8 +30,8 @@ import org.vikela.core.wire.ByteWriter;
 
 /**
  * Fixes the bytes of the session layer. Released devices expect them: a change that alters a vector
- * needs a new protocol version, with the old one kept. The exception is a new channel or hello
- * field, which alters the response and the confirmation.
+ * needs a new protocol version, with the old one kept. The exception is a new channel or tagged
+ * field, which earlier releases skip.
  */
 class GoldenVectorTest {
   private final TestProgram program =
@@ -52,6 +54,16 @@ class GoldenVectorTest {
     assertMatches("roster_entry", log.getEntry(4).getEncoded());
     assertMatches("group_key", log.findGroupKey().getEncoded());
     assertMatches("roster_file_sha256", Hashes.computeSha256(authority.encodeRoster()));
+  }
+
+  @Test
+  void revocationOfAnEarlierReleaseRevokesItsOwnHandset() {
+    byte[] encoded = HexFormat.of().parseHex(vectors.getProperty("roster_entry_0_5_0"));
+    Membership membership = new Membership(program.getIdentity(1), createKernel());
+
+    membership.acceptEntry(RosterEntry.decode(encoded));
+
+    assertThat(membership.getStanding(2, 1)).isEqualTo(Standing.REVOKED);
   }
 
   @Test

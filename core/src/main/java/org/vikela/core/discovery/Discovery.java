@@ -11,7 +11,6 @@ import org.vikela.core.kernel.Policies;
 import org.vikela.core.kernel.Timers;
 import org.vikela.core.platform.AdvertInterval;
 import org.vikela.core.platform.ScanMode;
-import org.vikela.core.platform.TableMigration;
 import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.FieldWriter;
 
@@ -86,11 +85,6 @@ public final class Discovery {
           throw new IllegalArgumentException(
               "listening must be one of " + POLICY_NAMES + ", got '" + name + "'");
     };
-  }
-
-  /** Drops what a format 1 store had learned about contacts. */
-  public static TableMigration createMigration() {
-    return TableMigration.dropTables(ContactKnowledge.TABLE);
   }
 
   public Neighborhood getNeighborhood() {

@@ -13,7 +13,6 @@ import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.Reading;
 import org.vikela.core.platform.ReceiptObserver;
 import org.vikela.core.platform.StoreReader;
-import org.vikela.core.platform.TableMigration;
 import org.vikela.core.platform.WriteBatch;
 import org.vikela.core.wire.ByteReader;
 
@@ -123,11 +122,6 @@ public final class Kernel {
     if (counter < commitNumber) {
       platform.counter().write(commitNumber);
     }
-  }
-
-  public static TableMigration createMigration() {
-    return TableMigration.copyDecodableRows(
-        CommitHeader.TABLE, (key, row) -> CommitHeader.decode(row));
   }
 
   /** Returns a clock whose age resumes from the last commit in {@code store}. */

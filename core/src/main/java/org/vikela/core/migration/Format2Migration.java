@@ -28,7 +28,7 @@ import org.vikela.core.platform.WriteBatch;
  * deleted note, or at the end if a converter requires an erasure.
  */
 public final class Format2Migration {
-  private static final Table COMMIT_HEADER = new Table(1, "commit_header");
+  private static final Table COMMIT_HEADER = Format1Tables.COMMIT_HEADER;
   private static final byte[] KEY = {0};
 
   /** A store gives its own damage records random ids. */

@@ -22,7 +22,6 @@ import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.kernel.Timers;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.platform.Table;
-import org.vikela.core.platform.TableMigration;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.FieldReader;
@@ -216,10 +215,6 @@ public final class Requests {
   private void auditOpening(FileId id, Request request) {
     transaction.audit(
         new FileEvent.RequestOpened(id, Math.max(0, getDueMicros(request) - clock.getAgeMicros())));
-  }
-
-  public static TableMigration createMigration() {
-    return TableMigration.copyDecodableRows(TABLE, (key, row) -> decodeRequest(row));
   }
 
   private void loadRequest(byte[] key, byte[] row) {

@@ -14,7 +14,6 @@ import org.vikela.core.identity.Hashes;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.platform.Table;
-import org.vikela.core.platform.TableMigration;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
@@ -55,10 +54,6 @@ public final class Upload {
                 : options.sizeBytes(),
             kernel.getSettings().fileScale());
     saveMarker();
-  }
-
-  public static TableMigration createMigration() {
-    return TableMigration.copyDecodableRows(MARKERS, (key, row) -> new ByteReader(row).readInt());
   }
 
   /** Deletes the chunks of the uploads that a restart interrupted. */

@@ -22,7 +22,6 @@ import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.message.note.StreamId;
 import org.vikela.core.platform.StoreReader;
-import org.vikela.core.platform.TableMigration;
 
 /**
  * The device's own and relayed copies. Each has at least one token. A sealed note is written once
@@ -253,10 +252,6 @@ public final class CopyBuffer {
   private SealedNote decodeNote(Copy copy) {
     return SealedNote.decode(
         Objects.requireNonNull(transaction.get(MessageTables.SEALED_NOTE, encodeKey(copy))));
-  }
-
-  public static TableMigration createMigration() {
-    return TableMigration.copyDecodableRows(MessageTables.COPY, Copy::new);
   }
 
   /** Stores {@code copy}, whose id must be absent, with a positive {@code tokenCount}. */

@@ -12,7 +12,6 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.note.IdIndex;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.Table;
-import org.vikela.core.platform.TableMigration;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
@@ -51,10 +50,6 @@ public final class RumorLog {
     kernel.getTransaction().getCommitted().scan(table, this::loadRow);
     firstSerial = storedEndSerial - rumors.size();
     rumors.forEach(rumor -> rumor.serial += (int) firstSerial);
-  }
-
-  public static TableMigration createMigration(Table table) {
-    return TableMigration.copyDecodableRows(table, (key, row) -> decodeRow(row));
   }
 
   /** Returns a view of the rumors learned in the last {@code windowMicros}, oldest first. */

@@ -1,4 +1,4 @@
-package org.vikela.core.file.storage;
+package org.vikela.core.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,12 +9,13 @@ import org.junit.jupiter.api.Test;
 import org.vikela.core.file.content.BitSets;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.platform.MemoryStore;
-import org.vikela.core.platform.Table;
 import org.vikela.core.platform.WriteBatch;
 import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldReader;
 
-class CopyMigrationTest {
-  private static final Table BLOCKS = new Table(34, "file_block");
+class Format1FileCopiesTest {
+  private static final int STORAGE_ID_TAG = 2;
+  private static final int CHUNKS_TAG = 3;
   private static final long STORAGE_ID = 5;
 
   @Test
@@ -26,21 +27,25 @@ class CopyMigrationTest {
     ByteWriter row = new ByteWriter().writeByte(8).writeVarint(STORAGE_ID);
     BitSets.writeRuns(row, blocks);
     List<WriteBatch.Write> writes = new ArrayList<>();
-    writes.add(new WriteBatch.Write(CopyRow.TABLE, new byte[FileId.BYTES], row.toByteArray()));
+    writes.add(
+        new WriteBatch.Write(Format1Tables.FILE_COPY, new byte[FileId.BYTES], row.toByteArray()));
     for (int blockIndex : List.of(32, 33, 70)) {
       writes.add(
           new WriteBatch.Write(
-              BLOCKS, new ContentRows.Key(STORAGE_ID, blockIndex).encode(), new byte[1]));
+              Format1Tables.FILE_BLOCK,
+              Format1FileCopies.encodeBlockKey(STORAGE_ID, blockIndex),
+              new byte[1]));
     }
     MemoryStore source = new MemoryStore();
     source.commit(new WriteBatch(writes, List.of()));
-    List<CopyRow> converted = new ArrayList<>();
+    List<FieldReader> converted = new ArrayList<>();
 
-    new CopyMigration()
-        .convertRows(source, (table, key, value) -> converted.add(CopyRow.decode(value)));
+    new Format1FileCopies()
+        .convertRows(source, (table, key, value) -> converted.add(new FieldReader(value)));
 
     assertThat(converted).hasSize(1);
-    assertThat(converted.get(0).storageId()).isEqualTo(STORAGE_ID);
-    assertThat(converted.get(0).chunks().stream()).containsExactly(0, 3);
+    assertThat(converted.get(0).getVarint(STORAGE_ID_TAG)).isEqualTo(STORAGE_ID);
+    assertThat(BitSets.readRuns(converted.get(0).getSection(CHUNKS_TAG), 4).stream())
+        .containsExactly(0, 3);
   }
 }

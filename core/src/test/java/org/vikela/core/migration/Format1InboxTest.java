@@ -1,4 +1,4 @@
-package org.vikela.core.message.inbox;
+package org.vikela.core.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,8 +11,9 @@ import org.vikela.core.message.note.StreamId;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.platform.WriteBatch;
 import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldReader;
 
-class InboxMigrationTest {
+class Format1InboxTest {
   private static final int URGENT = 0;
   private static final int ROUTINE = 1;
 
@@ -41,12 +42,15 @@ class InboxMigrationTest {
     source.commit(new WriteBatch(List.of(rows), List.of()));
     List<Boolean> readMarks = new ArrayList<>();
 
-    new InboxMigration()
+    new Format1Inbox()
         .convertRows(
             source,
             (table, key, row) -> {
-              if (table.equals(MessageTables.INBOX)) {
-                readMarks.add(InboxReplica.decode(row).marks().toMarks().read());
+              if (table.equals(Format1Tables.INBOX)) {
+                readMarks.add(
+                    new FieldReader(row)
+                        .getFields(Format1Inbox.MARKS_TAG)
+                        .getBoolean(Format1Inbox.READ_VERSION_TAG));
               }
             });
 
@@ -58,6 +62,6 @@ class InboxMigrationTest {
     row.writeVarint(index).writeVarint(index).writeLong(TimeUnit.HOURS.toMillis(hour));
     row.writeLong(index).writeByte(priorityCode).writeVarint(0);
     return new WriteBatch.Write(
-        MessageTables.INBOX, MessageTables.encodeKey(index), row.toByteArray());
+        Format1Tables.INBOX, MessageTables.encodeKey(index), row.toByteArray());
   }
 }

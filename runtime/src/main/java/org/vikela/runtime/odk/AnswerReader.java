@@ -28,6 +28,8 @@ public final class AnswerReader {
   private final FormCatalog catalog;
   private final ArchivedForms archive;
   private final Map<List<String>, FormCatalog.Match> formsByIdAndVersion = new HashMap<>();
+  private final Map<String, Optional<FileInfo.Withdrawal>> withdrawalsByContentKey =
+      new HashMap<>();
 
   public AnswerReader(DeviceAccess device) {
     this.device = device;
@@ -45,7 +47,11 @@ public final class AnswerReader {
 
   /** Returns nothing unless {@code content} is a submission of a form that was withdrawn. */
   public Optional<FileInfo.Withdrawal> findWithdrawal(NoteContent content) {
-    return parseSubmission(content).flatMap(catalog::findWithdrawal);
+    return parseSubmission(content)
+        .flatMap(
+            root ->
+                withdrawalsByContentKey.computeIfAbsent(
+                    FormCatalog.computeContentKey(root), key -> catalog.findWithdrawal(root)));
   }
 
   /**

@@ -18,7 +18,6 @@ import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.AttachmentList;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.NoteContent;
-import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.QueueStatistics;
 import org.vikela.runtime.driver.DeviceAccess;
 import org.vikela.runtime.http.Json;
@@ -38,8 +37,6 @@ final class Archive {
    * part.
    */
   private static final int NOTES_PER_ZIP = 10_000;
-
-  private static final int BATCH_SIZE = LogListing.MAX_BATCH_BYTES / NoteRequest.MAX_BODY_BYTES;
 
   private static final String COMMON_FIELDS =
       "author,retracts,retracted_by,form_withdrawal/publisher,form_withdrawal/reason";
@@ -148,23 +145,33 @@ final class Archive {
 
   private void visitNotes(long afterIndex, long endIndex, IOConsumer<ArchivedNote> visitor)
       throws IOException {
-    for (long index = afterIndex; index < endIndex; index += BATCH_SIZE) {
-      for (ArchivedNote note : readBatch(index, (int) Math.min(BATCH_SIZE, endIndex - index))) {
+    for (long index = afterIndex; index < endIndex; ) {
+      RowBatch<ArchivedNote> batch = readBatch(index, endIndex);
+      for (ArchivedNote note : batch.rows()) {
         visitor.accept(note);
       }
+      index = batch.nextPosition();
     }
   }
 
-  private List<ArchivedNote> readBatch(long afterIndex, int count) {
-    List<ArchivedNote> notes =
+  private RowBatch<ArchivedNote> readBatch(long afterIndex, long endIndex) {
+    RowBatch<ArchivedNote> batch =
         device.query(
             services ->
-                reader
-                    .readBatch(services.messages(), afterIndex, count)
-                    .collect(Collectors.toList()));
+                RowBatch.readRows(
+                    afterIndex,
+                    endIndex,
+                    Long.MAX_VALUE,
+                    index ->
+                        reader
+                            .readBatch(services.messages(), index, 1)
+                            .collect(Collectors.toList()),
+                    ArchivedNote::json));
     AnswerReader answers = new AnswerReader(device);
-    notes.forEach(note -> AnswerHandlers.putFormWithdrawal(note.json(), note.content(), answers));
-    return notes;
+    batch
+        .rows()
+        .forEach(note -> AnswerHandlers.putFormWithdrawal(note.json(), note.content(), answers));
+    return batch;
   }
 
   private static ZipOutputStream openZip(OutputStream output) {

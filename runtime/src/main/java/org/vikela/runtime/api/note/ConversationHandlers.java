@@ -3,6 +3,7 @@ package org.vikela.runtime.api.note;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import org.vikela.core.message.Messages;
 import org.vikela.core.message.api.InboxEntry;
@@ -12,7 +13,7 @@ import org.vikela.runtime.http.Request;
 import org.vikela.runtime.http.Response;
 import org.vikela.runtime.http.Status;
 
-/** Streams a conversation, with one device call for each of its notes. */
+/** Streams a conversation, which is first put in order and then read in batches. */
 final class ConversationHandlers {
   private ConversationHandlers() {}
 
@@ -31,26 +32,65 @@ final class ConversationHandlers {
 
   private static void writeBody(
       JsonGenerator json, Request request, long messageId, int positionCount) throws IOException {
+    List<ConversationOrder.RowEncoder> encoders = listEncoders(request, messageId, positionCount);
     json.writeArrayFieldStart("entries");
-    MemberReplyWriter writer = new MemberReplyWriter(json, request);
-    for (int position = 0; position < positionCount; position++) {
-      Optional<ObjectNode> entry = readEntry(request, messageId, position);
-      if (entry.isPresent()) {
-        writer.writeEntry(entry.get());
+    for (long position = 0; position < encoders.size(); ) {
+      long start = position;
+      RowBatch<ObjectNode> batch =
+          request
+              .getDevice()
+              .query(
+                  services ->
+                      RowBatch.readRows(
+                          start,
+                          encoders.size(),
+                          Long.MAX_VALUE,
+                          index ->
+                              encoders
+                                  .get((int) index)
+                                  .encodeRow(services.messages())
+                                  .map(List::of)
+                                  .orElse(List.of()),
+                          row -> row));
+      for (ObjectNode row : batch.rows()) {
+        json.writeTree(row);
       }
+      position = batch.nextPosition();
     }
-    writer.writeRemainingReplies();
     json.writeEndArray();
   }
 
-  private static Optional<ObjectNode> readEntry(Request request, long messageId, int position) {
-    return request
-        .getDevice()
-        .query(
-            services ->
-                Optional.ofNullable(
-                        services.messages().getConversations().findNote(messageId, position))
-                    .flatMap(note -> encodeNote(note, services.messages(), request)));
+  /**
+   * Returns an encoder for each note and each other member's reply, in the order of the response.
+   */
+  private static List<ConversationOrder.RowEncoder> listEncoders(
+      Request request, long messageId, int positionCount) {
+    ConversationOrder order = new ConversationOrder(request);
+    for (long position = 0; position < positionCount; ) {
+      long start = position;
+      RowBatch<ConversationOrder.Note> batch =
+          request
+              .getDevice()
+              .query(
+                  services ->
+                      RowBatch.readRows(
+                          start,
+                          positionCount,
+                          Long.MAX_VALUE,
+                          index ->
+                              ConversationOrder.readNote(
+                                  services.messages(),
+                                  messages ->
+                                      Optional.ofNullable(
+                                              messages
+                                                  .getConversations()
+                                                  .findNote(messageId, (int) index))
+                                          .flatMap(note -> encodeNote(note, messages, request))),
+                          ConversationOrder.Note::json));
+      batch.rows().forEach(order::addNote);
+      position = batch.nextPosition();
+    }
+    return order.listEncoders();
   }
 
   private static Optional<ObjectNode> encodeNote(NoteRef note, Messages messages, Request request) {

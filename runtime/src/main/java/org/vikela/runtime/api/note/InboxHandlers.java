@@ -11,7 +11,6 @@ import org.vikela.core.message.ReceivedNotes;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.InboxMarks;
 import org.vikela.core.message.api.MessageIds;
-import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.QueueStatistics;
 import org.vikela.core.message.api.WaitingNotes;
 import org.vikela.runtime.driver.DeviceAccess;
@@ -24,9 +23,6 @@ import org.vikela.runtime.http.Status;
 
 /** Reading, marking and deleting inbox entries. */
 final class InboxHandlers {
-  private static final int INBOX_BATCH_SIZE =
-      LogListing.MAX_BATCH_BYTES / NoteRequest.MAX_BODY_BYTES;
-
   private InboxHandlers() {}
 
   static Response readInbox(Request request) throws IOException {
@@ -40,8 +36,7 @@ final class InboxHandlers {
                             && epoch == messages.findInboxEpoch(afterIndex))
                 .orElse(true);
     LogListing.BatchReader reader = new InboxReader(request);
-    return new LogListing(
-            "entries", INBOX_BATCH_SIZE, QueueStatistics::inboxCount, positionTest, reader)
+    return new LogListing("entries", QueueStatistics::inboxCount, positionTest, reader)
         .createResponse(request);
   }
 

@@ -1,11 +1,15 @@
 package org.vikela.runtime.api.note;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Enrolment;
@@ -86,17 +90,37 @@ final class InboxSearch {
     long startNanos = System.nanoTime();
     do {
       InboxFilter.Batch batch = readBatch(position, text.isEmpty() ? remaining : Long.MAX_VALUE);
+      List<InboxEntry> matches = new ArrayList<>();
       for (InboxEntry entry : batch.entries()) {
         if (text.matchesEntry(entry)) {
           if (remaining-- == 0) {
+            writeMatches(json, matches);
             return entry.index() + 1;
           }
-          json.writeTree(InboxJson.encodeEntry(entry, request));
+          matches.add(entry);
         }
       }
+      writeMatches(json, matches);
       position = batch.nextBeforeIndex();
     } while (position > 0 && System.nanoTime() - startNanos < MAX_PAGE_NANOS);
     return position > 0 ? position : null;
+  }
+
+  private void writeMatches(JsonGenerator json, List<InboxEntry> matches) throws IOException {
+    if (matches.isEmpty()) {
+      return;
+    }
+    List<ObjectNode> encoded =
+        request
+            .getDevice()
+            .query(
+                services ->
+                    matches.stream()
+                        .map(entry -> InboxJson.encodeEntry(entry, services.messages(), request))
+                        .collect(Collectors.toList()));
+    for (ObjectNode entry : encoded) {
+      json.writeTree(entry);
+    }
   }
 
   /** Reads one entry more than {@code count}, which shows whether there is a next page. */

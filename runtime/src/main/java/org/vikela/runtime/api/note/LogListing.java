@@ -24,7 +24,6 @@ import org.vikela.runtime.http.Response;
  */
 record LogListing(
     String arrayName,
-    int batchSize,
     ToLongFunction<QueueStatistics> lastIndex,
     PositionTest positionTest,
     BatchReader reader) {
@@ -40,10 +39,7 @@ record LogListing(
   interface BatchReader {
     List<ObjectNode> readBatch(Messages messages, long afterIndex, int count);
 
-    /**
-     * Returns {@code entry} with any fields that are too large to hold for a whole batch, or
-     * nothing if it has left the listing since its batch was read.
-     */
+    /** Returns {@code entry} as it is to be written, or nothing. Runs outside a device call. */
     default Optional<ObjectNode> completeEntry(ObjectNode entry) {
       return Optional.of(entry);
     }
@@ -86,25 +82,32 @@ record LogListing(
     json.writeArrayFieldStart(arrayName);
     long remaining = limit;
     for (long index = head.afterIndex(); index < head.lastIndex() && remaining > 0; ) {
-      int count = (int) Math.min(batchSize, Math.min(remaining, head.lastIndex() - index));
-      for (ObjectNode entry : readBatch(device, head, index, count)) {
+      RowBatch<ObjectNode> batch = readBatch(device, head, index, remaining);
+      for (ObjectNode entry : batch.rows()) {
         Optional<ObjectNode> completed = reader.completeEntry(entry);
         if (completed.isPresent()) {
           json.writeTree(completed.get());
           remaining--;
         }
       }
-      index += count;
+      index = batch.nextPosition();
     }
     json.writeEndArray();
   }
 
-  private List<ObjectNode> readBatch(DeviceAccess device, Head head, long afterIndex, int count) {
-    Optional<List<ObjectNode>> batch =
+  private RowBatch<ObjectNode> readBatch(
+      DeviceAccess device, Head head, long afterIndex, long maxRowCount) {
+    Optional<RowBatch<ObjectNode>> batch =
         device.query(
             services ->
                 services.status().getIncarnation() == head.incarnation()
-                    ? Optional.of(reader.readBatch(services.messages(), afterIndex, count))
+                    ? Optional.of(
+                        RowBatch.readRows(
+                            afterIndex,
+                            head.lastIndex(),
+                            maxRowCount,
+                            index -> reader.readBatch(services.messages(), index, 1),
+                            row -> row))
                     : Optional.empty());
     return batch.orElseThrow(
         () -> new DeviceUnavailableException("the device was reset during the response"));

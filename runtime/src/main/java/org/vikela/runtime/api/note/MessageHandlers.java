@@ -16,8 +16,6 @@ import org.vikela.runtime.http.Status;
 
 /** Sending and the outbox. */
 final class MessageHandlers {
-  private static final int OUTBOX_BATCH_SIZE = 256;
-
   private MessageHandlers() {}
 
   static Response sendMessage(Request request) throws IOException {
@@ -75,11 +73,7 @@ final class MessageHandlers {
             query.findEnum("state", OutboxState.class).orElse(null),
             query.getFlag("overdue"));
     return new LogListing(
-            "messages",
-            OUTBOX_BATCH_SIZE,
-            QueueStatistics::outboxCount,
-            (messages, afterIndex) -> true,
-            reader)
+            "messages", QueueStatistics::outboxCount, (messages, afterIndex) -> true, reader)
         .createResponse(request);
   }
 

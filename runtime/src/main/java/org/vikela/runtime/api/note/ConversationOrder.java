@@ -1,8 +1,6 @@
 package org.vikela.runtime.api.note;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,20 +19,39 @@ import org.vikela.runtime.http.Request;
  * Inserts other members' replies into a conversation: after the note that each answers, before any
  * note that answers it, and otherwise by their senders' clocks.
  */
-final class MemberReplyWriter {
-  private record PendingReply(long messageId, long sentWallMillis) {}
+final class ConversationOrder {
+  /** Reads one row of the response within a device call, unless it has been deleted. */
+  interface RowEncoder {
+    Optional<ObjectNode> encodeRow(Messages messages);
+  }
 
-  private final JsonGenerator json;
+  record PendingReply(long messageId, long sentWallMillis) {}
+
+  /** An inbox or outbox entry, and the other members' replies to it. */
+  record Note(RowEncoder encoder, ObjectNode json, List<PendingReply> replies) {}
+
   private final Request request;
   private final List<PendingReply> pending = new ArrayList<>();
+  private final List<RowEncoder> encoders = new ArrayList<>();
 
-  MemberReplyWriter(JsonGenerator json, Request request) {
-    this.json = json;
+  ConversationOrder(Request request) {
     this.request = request;
   }
 
-  /** Writes the replies that precede an inbox or outbox {@code entry}, and then that. */
-  void writeEntry(ObjectNode entry) throws IOException {
+  /** Returns the note of {@code encoder}, or none. Call it within a device call. */
+  static List<Note> readNote(Messages messages, RowEncoder encoder) {
+    ObjectNode json = encoder.encodeRow(messages).orElse(null);
+    if (json == null) {
+      return List.of();
+    }
+    Long messageId = MessageIds.parse(json.path("message_id").asText());
+    return List.of(
+        new Note(encoder, json, messageId == null ? List.of() : listReplies(messages, messageId)));
+  }
+
+  /** Appends the replies that precede {@code note}, and then that. */
+  void addNote(Note note) {
+    ObjectNode entry = note.json();
     String time = entry.path(entry.has("saved_at") ? "saved_at" : "sent_at").asText();
     long sentMillis = time.isEmpty() ? 0 : Instant.parse(time).toEpochMilli();
     Long answeredId = MessageIds.parse(entry.path("in_reply_to").asText());
@@ -44,34 +61,25 @@ final class MemberReplyWriter {
         && !Objects.equals(answeredId, pending.get(count - 1).messageId)) {
       count--;
     }
-    writeReplies(count);
-    json.writeTree(entry);
-    Long messageId = MessageIds.parse(entry.path("message_id").asText());
-    if (messageId != null) {
-      List<PendingReply> replies =
-          request.getDevice().query(services -> listReplies(services.messages(), messageId));
-      pending.addAll(replies);
-      pending.sort(Comparator.comparingLong(PendingReply::sentWallMillis));
-    }
+    addReplies(count);
+    encoders.add(note.encoder());
+    pending.addAll(note.replies());
+    pending.sort(Comparator.comparingLong(PendingReply::sentWallMillis));
   }
 
-  void writeRemainingReplies() throws IOException {
-    writeReplies(pending.size());
+  /** Appends the remaining replies, and returns all rows in order. */
+  List<RowEncoder> listEncoders() {
+    addReplies(pending.size());
+    return encoders;
   }
 
-  private void writeReplies(int count) throws IOException {
+  private void addReplies(int count) {
     for (int index = 0; index < count; index++) {
       long messageId = pending.remove(0).messageId;
-      Optional<ObjectNode> encoded =
-          request
-              .getDevice()
-              .query(
-                  services ->
-                      Optional.ofNullable(services.messages().findMemberReply(messageId))
-                          .map(reply -> encodeReply(reply, services.messages())));
-      if (encoded.isPresent()) {
-        json.writeTree(encoded.get());
-      }
+      encoders.add(
+          messages ->
+              Optional.ofNullable(messages.findMemberReply(messageId))
+                  .map(reply -> encodeReply(reply, messages)));
     }
   }
 

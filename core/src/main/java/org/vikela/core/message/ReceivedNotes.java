@@ -3,6 +3,7 @@ package org.vikela.core.message;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.message.api.InboxChanges;
 import org.vikela.core.message.api.InboxCounts;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.InboxFilter;
@@ -27,12 +28,32 @@ public final class ReceivedNotes {
     return log.getView().getEntry(index);
   }
 
+  /** Returns the latest entry of the note with {@code messageId}, unless it is deleted. */
+  public @Nullable InboxEntry findEntry(long messageId) {
+    return log.findEntryById(messageId);
+  }
+
   /**
    * Returns an entry for a client whose cursor passes it. If it is damaged, a repair appends the
    * note again.
    */
   public InboxEntry recordDamagedListing(long index) {
     return log.getEditor().recordDamagedListing(index);
+  }
+
+  /**
+   * Returns the notes and gaps whose status, marks or attachments changed after {@code cursor}. A
+   * call reads at most {@code limit} of them.
+   *
+   * @param cursor {@link InboxChanges#START_CURSOR}, or the {@code nextCursor} of an earlier batch
+   */
+  public InboxChanges listChanges(String cursor, int limit) {
+    return log.listChanges(cursor, limit);
+  }
+
+  /** Returns, in constant time, a number that grows with each change of {@link #listChanges}. */
+  public long getChangeCount() {
+    return log.getChangeCount();
   }
 
   /** Returns the counts in constant time. */
@@ -90,6 +111,22 @@ public final class ReceivedNotes {
    */
   public InboxEntry acceptEntry(long index) {
     return log.getEditor().acceptEntry(index);
+  }
+
+  /**
+   * Rejects a disputed retraction, so that its note is valid again, and returns the retraction's
+   * entry. It stays quarantined, and can still be accepted.
+   */
+  public InboxEntry rejectEntry(long index) {
+    return log.getEditor().decideDispute(index, false);
+  }
+
+  /**
+   * Accepts or rejects the disputed retractions of the note at {@code index}, also those that are
+   * deleted, and returns that note's entry.
+   */
+  public InboxEntry decideDispute(long index, boolean accepted) {
+    return log.getEditor().decideDispute(index, accepted);
   }
 
   /** As {@link #acceptEntry}, but rejects a quarantined entry. */

@@ -86,6 +86,13 @@ public record InboxEntry(
    *     sender forgot in a restore
    * @param repeatIndexes the repeats that were messages before this note was, and so are unmarked
    * @param retractionId the note by which its sender has retracted it
+   * @param disputedRetractionId a retraction of it by a revoked handset, which no person has
+   *     accepted or rejected; null if {@code retractionId} is set. The note must be shown with a
+   *     warning, and not be forwarded.
+   * @param rejectedRetractionId a retraction of it that a person has rejected; null if either of
+   *     those is set
+   * @param correctionId the latest note by which its sender has replaced it
+   * @param rejected whether this note is a retraction that a person has rejected
    */
   public record Message(
       long messageId,
@@ -97,5 +104,9 @@ public record InboxEntry(
       @Nullable Long repeatedMessageId,
       List<Long> repeatIndexes,
       @Nullable Long retractionId,
+      @Nullable Long disputedRetractionId,
+      @Nullable Long rejectedRetractionId,
+      @Nullable Long correctionId,
+      boolean rejected,
       NoteContent content) {}
 }

@@ -3,6 +3,7 @@ package org.vikela.core.message.attachment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Transaction;
@@ -18,12 +19,17 @@ import org.vikela.core.wire.FieldReader;
 final class AttachmentStore {
   private final Transaction transaction;
   private final TieredTable sets;
+  private BiConsumer<Integer, Long> changeListener = (sender, messageId) -> {};
 
   AttachmentStore(Transaction transaction) {
     this.transaction = transaction;
     sets =
         TieredTable.forIndex(
             transaction, MessageTables.ATTACHMENT_SET, MessageTables.PACKED_ATTACHMENT_SET);
+  }
+
+  void setChangeListener(BiConsumer<Integer, Long> listener) {
+    changeListener = listener;
   }
 
   @Nullable AttachmentSet findSet(int sender, long messageId) {
@@ -59,6 +65,7 @@ final class AttachmentStore {
     if (set.erased) {
       sets.packRow(set.getKey());
     }
+    changeListener.accept(set.sender, set.messageId);
   }
 
   /** Makes the sweep delete {@code set} unless its note arrives. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Membership;
@@ -40,6 +41,13 @@ public final class Attachments {
 
   AttachmentStore getStore() {
     return store;
+  }
+
+  /**
+   * Passes the sender and the id of each note whose stored attachments change to {@code listener}.
+   */
+  public void setChangeListener(BiConsumer<Integer, Long> listener) {
+    store.setChangeListener(listener);
   }
 
   public SentAttachments getSent() {

@@ -68,7 +68,13 @@ public final class ChangeLog {
     }
   }
 
+  /** Appends a change, and requests a session with the members of the facility of {@code feed}. */
   public void appendChange(Feed feed, byte[] key) {
+    appendLocalChange(feed, key);
+    requestSync(feed.facility());
+  }
+
+  public void appendLocalChange(Feed feed, byte[] key) {
     long number = getChangeCount(feed) + 1;
     List<Change> page = readPage(feed, number);
     ByteWriter row = new ByteWriter();
@@ -82,7 +88,6 @@ public final class ChangeLog {
       pages.packRow(encodeKey(feed, getPage(number - 1)));
     }
     saveCount(feed, number);
-    requestSync(feed.facility());
   }
 
   /** Requests a session with each member of {@code facility} that is in range. */

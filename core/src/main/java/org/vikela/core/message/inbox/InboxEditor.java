@@ -108,6 +108,19 @@ public final class InboxEditor {
     return view.createEntry(latest);
   }
 
+  /** A retraction here either applies or is quarantined, so only a repeated acceptance succeeds. */
+  public InboxEntry decideDispute(long index, boolean accepted) {
+    if (accepted && contents.findRetractionId(rows.requireRow(index).entry()) != null) {
+      return view.getEntry(index);
+    }
+    throw new RequestRejectedException(
+        RequestRejectedException.Reason.CONFLICT,
+        "inbox entry "
+            + rows.requireRow(index).index()
+            + " has no disputed retraction to "
+            + (accepted ? "accept" : "reject"));
+  }
+
   /** As {@link #acceptEntry}, but rejects a quarantined entry. */
   public InboxEntry retryEntry(long index) {
     if (rows.findLatest(rows.requireRow(index)).entry().isQuarantined()) {
@@ -283,6 +296,20 @@ public final class InboxEditor {
         contents.recordRetraction(row.entry());
       }
     }
+  }
+
+  /** Returns false if the handset is not revoked, or its revocation has no date. */
+  boolean hasArrivedBeforeRevocation(InboxRow row) {
+    StreamId stream = row.source().stream();
+    Member handset = membership.findHandset(stream.sender(), stream.senderIncarnation());
+    if (handset == null || !handset.revoked()) {
+      return false;
+    }
+    long revokedMillis = membership.getRoster().getSignedEntry(handset).getSigningWallMillis();
+    return isProvablyOlderThanCutoff(row)
+        || (revokedMillis != Long.MAX_VALUE
+            && row.origin().wallMillis() < revokedMillis
+            && !isYoungerThanCutoff(row));
   }
 
   void addDeletionListener(Consumer<InboxEntry> listener) {

@@ -3,12 +3,10 @@ package org.vikela.core.message.inbox;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Age;
 import org.vikela.core.kernel.DeviceClock;
@@ -17,6 +15,7 @@ import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.FacilityEvent;
+import org.vikela.core.message.api.InboxChanges;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.NoteEvent;
@@ -39,6 +38,7 @@ import org.vikela.core.wire.ByteWriter;
 public final class InboxLog {
   private final Kernel kernel;
   private final Membership membership;
+  private final ChangeFeed feed;
   private final InboxRows rows;
   private final InboxContents contents;
   private final RestoredNotes restored;
@@ -53,6 +53,7 @@ public final class InboxLog {
     this.kernel = kernel;
     this.membership = membership;
     Transaction transaction = kernel.getTransaction();
+    feed = new ChangeFeed(kernel, changeLog, membership.getSelf().index());
     rows =
         new InboxRows(
             transaction,
@@ -130,6 +131,29 @@ public final class InboxLog {
     return new InboxRetention(kernel, rows, editor, forwarders, attachmentAge, isNoteSpared);
   }
 
+  public long getChangeCount() {
+    return feed.getChangeCount();
+  }
+
+  public InboxChanges listChanges(String cursor, int limit) {
+    return feed.listChanges(
+        cursor,
+        limit,
+        rows.getCount(),
+        index -> {
+          InboxRow row = rows.findRow(index);
+          return row == null ? null : view.createEntry(rows.findLatest(row));
+        });
+  }
+
+  /** Lists the note of {@code sender} with {@code messageId} as changed, if the inbox has it. */
+  public void recordNoteChange(int sender, long messageId) {
+    InboxRow row = rows.findByIdentity(MessageTables.encodeKey(messageId));
+    if (row != null && row.source().stream().sender() == sender) {
+      feed.appendChange(row.index());
+    }
+  }
+
   public long getEntryCount() {
     return rows.getCount();
   }
@@ -196,7 +220,9 @@ public final class InboxLog {
       return null;
     }
     InboxReplica entry =
-        hasArrivedBeforeRevocation(row) ? row.entry().withArrivalBeforeRevocation() : row.entry();
+        editor.hasArrivedBeforeRevocation(row)
+            ? row.entry().withArrivalBeforeRevocation()
+            : row.entry();
     if (editor.isTombstoneAfterRevocation(row)) {
       // No colleague could quarantine or accept a deleted retraction, so it is omitted.
       entry = entry.toTombstone();
@@ -211,20 +237,6 @@ public final class InboxLog {
     return row == null || note == null
         ? 0
         : note.delay().estimateMicros() + row.estimateMicrosSinceArrival(kernel.getClock());
-  }
-
-  /** Returns false if the handset is not revoked, or its revocation has no date. */
-  private boolean hasArrivedBeforeRevocation(InboxRow row) {
-    StreamId stream = row.source().stream();
-    Member handset = membership.findHandset(stream.sender(), stream.senderIncarnation());
-    if (handset == null || !handset.revoked()) {
-      return false;
-    }
-    long revokedMillis = membership.getRoster().getSignedEntry(handset).getSigningWallMillis();
-    return editor.isProvablyOlderThanCutoff(row)
-        || (revokedMillis != Long.MAX_VALUE
-            && row.origin().wallMillis() < revokedMillis
-            && !editor.isYoungerThanCutoff(row));
   }
 
   /** Returns the receipt and envelope of {@code note}, unless they are erased or damaged. */
@@ -359,20 +371,6 @@ public final class InboxLog {
         FacilityEvent.RangeAppended.Kind.ELSEWHERE);
   }
 
-  /**
-   * Returns the highest sequence of {@code stream} that has an entry, or 0. Reads the whole log.
-   */
-  long findLastSequence(StreamId stream) {
-    AtomicLong lastSequence = new AtomicLong();
-    scanRows(
-        row -> {
-          if (row.source().stream().equals(stream)) {
-            lastSequence.accumulateAndGet(row.lastSequence(), Math::max);
-          }
-        });
-    return lastSequence.get();
-  }
-
   /** Visits every entry that damage has left. */
   void scanRows(Consumer<InboxRow> visitor) {
     rows.scanRows(visitor);
@@ -381,6 +379,10 @@ public final class InboxLog {
   private void appendNote(InboxReplica entry, boolean recovered, boolean copied) {
     InboxRow row = appendRow(entry, recovered);
     contents.recordRetraction(entry);
+    Long retractedId = contents.findRetractedId(entry);
+    if (retractedId != null) {
+      recordNoteChange(entry.source().stream().sender(), retractedId);
+    }
     if (entry.isNote()) {
       contents.recordRequest(entry, row.index(), isShared(row), rows);
       NoteEnvelope envelope = contents.findEnvelope(entry.encodeContentKey());
@@ -438,6 +440,7 @@ public final class InboxLog {
   }
 
   private void recordChange(ChangeLog changeLog, InboxRow row) {
+    feed.appendChange(row.index());
     if (isShared(row) && !row.entry().isElsewhere()) {
       changeLog.appendChange(
           new Feed(row.source().stream().destination(), SharedItems.ENTRY_CODE),

@@ -1,6 +1,7 @@
 package org.vikela.core.message.inbox;
 
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.vikela.core.kernel.LostRows;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.message.note.StreamId;
 import org.vikela.core.message.note.TieredTable;
 import org.vikela.core.platform.TableMigration;
 import org.vikela.core.wire.ByteReader;
@@ -106,6 +108,20 @@ final class InboxRows {
       latest = next;
     }
     return latest;
+  }
+
+  /**
+   * Returns the highest sequence of {@code stream} that has an entry, or 0. Reads the whole log.
+   */
+  long findLastSequence(StreamId stream) {
+    AtomicLong lastSequence = new AtomicLong();
+    scanRows(
+        row -> {
+          if (row.source().stream().equals(stream)) {
+            lastSequence.accumulateAndGet(row.lastSequence(), Math::max);
+          }
+        });
+    return lastSequence.get();
   }
 
   /** Visits every row that damage has left. */

@@ -226,6 +226,10 @@ public final class InboxView {
             : request.messageId(),
         request != null && original ? listRepeatIndexes(row.entry(), request) : List.of(),
         contents.findRetractionId(row.entry()),
+        null,
+        null,
+        null,
+        false,
         retractsForeignNote(row, content) ? content.toReply() : content);
   }
 

@@ -222,7 +222,7 @@ final class StreamAppender {
         .anyMatch(held -> held.header().sequence() < oldest.firstSequence())) {
       return;
     }
-    long firstMissing = log.findLastSequence(stream) + 1;
+    long firstMissing = log.getRows().findLastSequence(stream) + 1;
     if (firstMissing < oldest.firstSequence()
         && (firstMissing > 1 || kernel.getIncarnation() == 1 || isForFacility(stream))) {
       cancelled.visitUncancelledRuns(

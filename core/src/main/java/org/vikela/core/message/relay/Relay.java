@@ -71,6 +71,7 @@ public record Relay(
             inboxLog::hasNote,
             entries::isNoteDeletedOnlyLocally,
             changeLog::requestSync);
+    attachments.setChangeListener(inboxLog::recordNoteChange);
     inboxLog.addAppendListener(note -> linkAttachments(note, fragments));
     inboxLog.addDeletionListener(entry -> eraseNoteData(entry, selfIndex, outbox, attachments));
     CompletionReceipts completions =

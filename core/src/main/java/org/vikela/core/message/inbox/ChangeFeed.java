@@ -1,0 +1,130 @@
+package org.vikela.core.message.inbox;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.RequestRejectedException;
+import org.vikela.core.message.api.InboxChanges;
+import org.vikela.core.message.api.InboxEntry;
+import org.vikela.core.message.facility.ChangeLog;
+import org.vikela.core.message.facility.Feed;
+import org.vikela.core.wire.ByteReader;
+
+/**
+ * The changes of the inbox, for programs on this device. A new reader first scans the positions,
+ * and then follows the log of changes from where it ended when the scan began.
+ */
+final class ChangeFeed {
+  private static final int ITEM_CODE = 0;
+  private static final Pattern CURSOR_FORMAT =
+      Pattern.compile("(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})");
+
+  /**
+   * A reader's position.
+   *
+   * @param number the last change that the reader has, which {@code epoch} wrote
+   * @param scanIndex the next position to scan, or 0 once the scan has ended
+   */
+  private record Cursor(long incarnation, long epoch, long number, long scanIndex) {
+    static Cursor parse(String text) {
+      Matcher matcher = CURSOR_FORMAT.matcher(text);
+      if (!matcher.matches()) {
+        throw new RequestRejectedException(
+            RequestRejectedException.Reason.INVALID,
+            "the cursor must be empty or come from an earlier batch of changes");
+      }
+      return new Cursor(
+          Long.parseLong(matcher.group(1)),
+          Long.parseLong(matcher.group(2)),
+          Long.parseLong(matcher.group(3)),
+          Long.parseLong(matcher.group(4)));
+    }
+
+    String format() {
+      return incarnation + "-" + epoch + "-" + number + "-" + scanIndex;
+    }
+  }
+
+  private final Kernel kernel;
+  private final ChangeLog log;
+  private final Feed feed;
+
+  ChangeFeed(Kernel kernel, ChangeLog log, int selfIndex) {
+    this.kernel = kernel;
+    this.log = log;
+    feed = new Feed(selfIndex, ITEM_CODE);
+  }
+
+  long getChangeCount() {
+    return log.getChangeCount(feed);
+  }
+
+  /** Records a change of the note or gap at position {@code index}. */
+  void appendChange(long index) {
+    log.appendLocalChange(feed, SharedEntries.encodeKey(index));
+  }
+
+  /**
+   * Reads at most {@code limit} positions or changes.
+   *
+   * @param latestEntryFinder returns the latest entry of the note or gap at a position, unless
+   *     damage has destroyed it
+   */
+  InboxChanges listChanges(
+      String after,
+      int limit,
+      long entryCount,
+      LongFunction<@Nullable InboxEntry> latestEntryFinder) {
+    Cursor cursor =
+        after.equals(InboxChanges.START_CURSOR)
+            ? createCursor(getChangeCount(), 1)
+            : Cursor.parse(after);
+    boolean restarted = !isInHistory(cursor, limit);
+    if (restarted) {
+      cursor = createCursor(getChangeCount(), 1);
+    }
+    Map<Long, InboxEntry> entries = new LinkedHashMap<>();
+    long number = cursor.number;
+    long scanIndex = cursor.scanIndex > entryCount ? 0 : cursor.scanIndex;
+    for (int count = 0; count < limit && (scanIndex != 0 || number < getChangeCount()); count++) {
+      long index =
+          scanIndex != 0
+              ? scanIndex
+              : new ByteReader(log.getChange(feed, ++number).key()).readVarint();
+      InboxEntry entry = entries.containsKey(index) ? null : latestEntryFinder.apply(index);
+      if (entry != null && (scanIndex == 0 || entry.index() == index)) {
+        entries.putIfAbsent(entry.index(), entry);
+      }
+      scanIndex = scanIndex == 0 || scanIndex == entryCount ? 0 : scanIndex + 1;
+    }
+    List<InboxEntry> batch = new ArrayList<>(entries.values());
+    return new InboxChanges(
+        batch,
+        createCursor(number, scanIndex).format(),
+        restarted,
+        scanIndex != 0 || number < getChangeCount());
+  }
+
+  /** Returns whether this store wrote {@code cursor}, and has the next {@code limit} changes. */
+  private boolean isInHistory(Cursor cursor, int limit) {
+    long lastNumber = Math.min(getChangeCount(), cursor.number + limit);
+    for (long number = cursor.number + 1; number <= lastNumber; number++) {
+      if (log.getChange(feed, number).isLost()) {
+        return false;
+      }
+    }
+    return cursor.number <= getChangeCount()
+        && cursor.equals(createCursor(cursor.number, cursor.scanIndex));
+  }
+
+  private Cursor createCursor(long number, long scanIndex) {
+    return new Cursor(
+        kernel.getIncarnation(), log.getChange(feed, number).epoch(), number, scanIndex);
+  }
+}

@@ -1,0 +1,99 @@
+package org.vikela.core.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.vikela.core.kernel.RequestRejectedException;
+import org.vikela.core.message.api.InboxChanges;
+import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestInbox;
+
+class ChangeFeedTest extends NoteFixture {
+  private final TestInbox inbox = new TestInbox(destination);
+  private String cursor = InboxChanges.START_CURSOR;
+  private boolean restarted;
+  private long firstId;
+
+  @BeforeEach
+  void deliverThreeNotes() {
+    firstId = sendNote("first");
+    sendNote("second");
+    sendNote("third");
+    network.runSessions(sender, destination);
+  }
+
+  @Test
+  void newReaderGetsEachNoteOnceAndThenOnlyChanges() {
+    inbox.markEntries(TestInbox.READ, 1);
+    assertThat(readChangedIndexes()).containsExactly(1L, 2L, 3L);
+    assertThat(readChangedIndexes()).isEmpty();
+
+    inbox.markEntries(TestInbox.READ, 3);
+    inbox.markEntries(TestInbox.FORWARDED, 3);
+    destination.boot();
+    inbox.deleteEntry(2);
+
+    assertThat(readChangedIndexes()).containsExactly(3L, 2L);
+    assertThat(restarted).isFalse();
+  }
+
+  @Test
+  void retractionChangesItsNote() {
+    readChangedIndexes();
+    TestApp.retractNote(sender, firstId, "wrong clinic");
+    network.runSessions(sender, destination);
+
+    assertThat(readChangedIndexes()).containsExactlyInAnyOrder(1L, 4L);
+  }
+
+  @Test
+  void restoreRestartsTheReader() {
+    MemoryStore backup = destination.getStore().takeSnapshot();
+    readChangedIndexes();
+    inbox.markEntries(TestInbox.READ, 1);
+    readChangedIndexes();
+    restoreAndBoot(destination, backup);
+    inbox.markEntries(TestInbox.READ, 2);
+
+    assertThat(readChangedIndexes()).containsExactly(1L, 2L, 3L);
+    assertThat(restarted).isTrue();
+  }
+
+  @Test
+  void damagedLogRestartsTheReader() {
+    readChangedIndexes();
+    inbox.markEntries(TestInbox.READ, 1);
+    List<byte[]> keys = new ArrayList<>();
+    destination.getStore().scan(MessageTables.FACILITY_CHANGE, (key, row) -> keys.add(key));
+    destination.getStore().loseRow(MessageTables.FACILITY_CHANGE, keys.get(keys.size() - 1));
+    destination.boot();
+
+    assertThat(readChangedIndexes()).containsExactly(1L, 2L, 3L);
+    assertThat(restarted).isTrue();
+  }
+
+  @Test
+  void malformedCursorIsRejected() {
+    cursor = "17";
+
+    assertThatThrownBy(this::readChangedIndexes).isInstanceOf(RequestRejectedException.class);
+  }
+
+  private List<Long> readChangedIndexes() {
+    List<Long> indexes = new ArrayList<>();
+    InboxChanges batch;
+    do {
+      batch = destination.read(services -> services.messages().getInbox().listChanges(cursor, 2));
+      batch.entries().forEach(entry -> indexes.add(entry.index()));
+      cursor = batch.nextCursor();
+      restarted |= batch.restarted();
+    } while (batch.hasMore());
+    return indexes;
+  }
+}

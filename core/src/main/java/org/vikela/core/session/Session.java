@@ -75,6 +75,12 @@ public final class Session {
     }
   }
 
+  /** Gives the roster's backlog this step's batch, and returns whether it sent one. */
+  public boolean sendRosterBatch() {
+    Conversation sync = conversations.get(Channel.ROSTER);
+    return sync != null && sync.sendBulk();
+  }
+
   /** Sends the roster entries that follow a missing one, before any later message. */
   public void sendDetachedRosterEntries() {
     if (conversations.get(Channel.ROSTER) instanceof RosterSync sync) {

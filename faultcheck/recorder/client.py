@@ -6,9 +6,7 @@ from .event_log import summarize_content
 from .node import NO_ANSWER, wait_until
 
 # A change of these fields alone is not recorded.
-VOLATILE_FIELDS = dict.fromkeys(
-    "age_s min_age_s arrival_probability_24h arrived_probability likely_arrival_in_s".split()
-)
+VOLATILE_FIELDS = dict.fromkeys(["age_s", "min_age_s", "recent_receipt_delays_s"])
 
 
 class Client:

@@ -26,6 +26,5 @@ module org.vikela.core {
   exports org.vikela.core.discovery;
   exports org.vikela.core.routing;
   exports org.vikela.core.routing.estimate;
-  exports org.vikela.core.routing.forecast;
   exports org.vikela.core.session;
 }

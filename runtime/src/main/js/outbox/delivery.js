@@ -1,4 +1,4 @@
-// Words the state of a sent note. Chances are given in tenths, because they are no more exact.
+// Words the state of a sent note.
 import { describeRetraction } from '../note/retraction.js';
 import { callApi } from '../platform/api.js';
 import { formatDuration } from '../text/format.js';
@@ -6,12 +6,7 @@ import { translate } from '../text/translate.js';
 import { describeLocationBadge } from './whereabouts.js';
 
 const DAY_S = 86400;
-const UNLIKELY_BELOW = 0.5;
-const PROBABLY_ARRIVED_FROM = 0.7;
 const STATE_TONES = { saved: 'warning', delivered: 'success', cancelled: 'neutral' };
-
-const formatChance = (probability) =>
-  translate('forecast.chance', { count: Math.min(9, Math.max(1, Math.round(10 * probability))) });
 
 export const hasFailed = ({ state }) => state === 'expired_unconfirmed' || state === 'undeliverable';
 
@@ -39,21 +34,20 @@ export function listDeliveryBadges(note) {
 export const describeState = (note) =>
   translate(`delivery.reason.${note.reason}`) || translate(`delivery.explanation.${note.state}`);
 
-/** Returns when a note without a receipt is expected to arrive. */
-export function describeArrival(note) {
-  if (note.state !== 'saved' || note.retracted_by || note.arrival_probability_24h === undefined) {
+/** Returns how long the last receipts from the destination of a note without a receipt took. */
+export function describeReceiptDelays(note) {
+  const delays = note.retracted_by ? [] : note.recent_receipt_delays_s ?? [];
+  return delays.length === 0 ? '' : translate('delivery.receiptDelays', {
+    delays: delays.map((delay) => (delay === null ? translate('delivery.noReceipt') : formatDuration(delay))).join(', '),
+  });
+}
+
+/** Warns of an urgent note without a receipt, unless most of the last receipts came within a day. */
+function describeRouteWarning({ priority, destination_name: name, recent_receipt_delays_s: delays }) {
+  if (priority !== 'urgent' || !delays || 2 * delays.filter((delay) => delay !== null && delay <= DAY_S).length > delays.length) {
     return '';
   }
-  if (note.likely_arrival_in_s === null) {
-    return translate('forecast.distant');
-  }
-  if (note.likely_arrival_in_s <= 0) {
-    return translate('forecast.arrived', { chance: formatChance(note.arrived_probability) });
-  }
-  return translate(note.age_s < DAY_S ? 'forecast.firstDay' : 'forecast.later', {
-    duration: formatDuration(note.likely_arrival_in_s),
-    chance: formatChance(note.arrival_probability_24h),
-  });
+  return translate(delays.length === 0 ? 'warning.unprovenRoute' : 'warning.slowRoute', { name });
 }
 
 /** Returns the warning of a note that the user should follow up by other means, if it is one. */
@@ -62,10 +56,10 @@ export function describeWarning(note) {
     return '';
   }
   if (note.overdue) {
-    return translate(note.arrived_probability >= PROBABLY_ARRIVED_FROM ? 'warning.receiptOverdue' : 'warning.overdue');
+    return translate('warning.overdue');
   }
   if (note.loss_suspected) {
     return translate(note.replication === 'single_member' ? 'warning.lost' : 'warning.oneCopy', { name: note.destination_name });
   }
-  return note.priority === 'urgent' && note.arrival_probability_24h < UNLIKELY_BELOW ? translate('warning.unlikely') : '';
+  return describeRouteWarning(note);
 }

@@ -7,7 +7,7 @@ import { createRow } from '../ui/controls.js';
 import { createElement, showText } from '../ui/dom.js';
 import { PagedList } from '../ui/paged-list.js';
 import {
-  describeArrival, describeState, describeWarning, hasFailed, isUnhandled, listDeliveryBadges, listOverdueNotes,
+  describeReceiptDelays, describeState, describeWarning, hasFailed, isUnhandled, listDeliveryBadges, listOverdueNotes,
 } from './delivery.js';
 import { createHandoverButton } from './handover.js';
 import { OutboxReader } from './outbox-reader.js';
@@ -22,7 +22,7 @@ function describeNote(note, roster) {
     village: roster.byId.get(note.destination)?.village,
     time: formatShortTime(note.saved_at),
     badges: listDeliveryBadges(note),
-    hint: hasFailed(note) ? describeState(note) : joinParts(describeTakers(note), !warning && describeArrival(note)),
+    hint: hasFailed(note) ? describeState(note) : joinParts(describeTakers(note), !warning && describeReceiptDelays(note)),
     warning,
   });
 }

@@ -9,13 +9,13 @@ import { formatTime, joinParts } from '../text/format.js';
 import { translate } from '../text/translate.js';
 import { createActionButton } from '../ui/action.js';
 import { createGroup, createHint, createLink, createNotice, createRow } from '../ui/controls.js';
-import { describeArrival, describeState, describeWarning, hasFailed, listDeliveryBadges } from './delivery.js';
+import { describeReceiptDelays, describeState, describeWarning, hasFailed, listDeliveryBadges } from './delivery.js';
 import { createHandoverButton } from './handover.js';
 import { createRecallButton, isRecalled } from './recall.js';
 import { createResendButtons } from './resend.js';
 import { createTakerList } from './whereabouts.js';
 
-const CHANGING_FIELDS = ['age_s', 'min_age_s', 'arrival_probability_24h', 'arrived_probability', 'likely_arrival_in_s'];
+const CHANGING_FIELDS = ['age_s', 'min_age_s'];
 
 /** Replaces the figures that change each second by their wording, so that the card is seldom rendered anew. */
 export function prepareSentNote(note, roster, status) {
@@ -27,7 +27,6 @@ export function prepareSentNote(note, roster, status) {
       && !status.revoked && isAddressable(roster, note.destination),
     resendable: (hasFailed(note) || isRecalled(note) || Boolean(note.loss_suspected))
       && !note.resent_as && !status.revoked && !note.deleted && 'body_base64' in note,
-    arrival: describeArrival(note),
     warning: !note.resent_as && !note.deleted && describeWarning(note),
   };
   CHANGING_FIELDS.forEach((name) => delete prepared[name]);
@@ -56,7 +55,7 @@ export function createSentParts(note) {
       ...(note.warning ? createWarning(note) : []),
       ...(deleted ? [createNotice('neutral', translate('absence.title.deleted'))] : createContent(note)),
       createTakerList(note),
-      createHint(note.arrival),
+      createHint(describeReceiptDelays(note)),
       note.state === 'saved' && !isRecalled(note)
         && createGroup(note.priority === 'urgent' && createHandoverButton(), createExportButton(note)),
       createHint(translate(`delivery.replication.${note.replication}`)),

@@ -1215,9 +1215,7 @@ components:
         attachments: {type: array, items: {$ref: "#/components/schemas/Attachment"}}
         attachments_pending: {type: boolean, description: "An attachment is on its way, possibly one that is not listed yet"}
         direction: {enum: [out], description: In a conversation only}
-        arrival_probability_24h: {type: number, description: "That it is shown within 24 h of sending. Forecasts are given until the outcome is known; in lists, for urgent notes only; never in the answer to a POST, which a repeat must match"}
-        arrived_probability: {type: number, description: That it has been shown already}
-        likely_arrival_in_s: {type: [integer, "null"], description: "The median; negative if past, null if beyond 3 days of age or the lifetime"}
+        recent_receipt_delays_s: {type: array, items: {type: [integer, "null"]}, description: "In state saved: how long each of this device's last five notes to that destination with an outcome waited for its receipt, the last first; null if it expired without one"}
         index: {type: integer}
         destination: {type: string}
         destination_name: {type: string}

@@ -93,8 +93,6 @@ class RunAnalysisTest {
             Map.entry("urgent_24h_share", 0.5),
             Map.entry("urgent_24h_oracle_share", 0.75),
             Map.entry("avoidable_late_share", 0.25),
-            Map.entry("forecast_calibration_error", 0.3),
-            Map.entry("forecast_brier_score", 0.09),
             Map.entry("urgent_72h_ratio", 1.0),
             Map.entry("worst_village_72h_share", 0.75),
             Map.entry("contact_capture_ratio", 0.75),
@@ -241,9 +239,6 @@ class RunAnalysisTest {
             List.of(
                 "host_count",
                 "late_cause_counts",
-                "forecast_bins",
-                "forecast_calibration_error",
-                "forecast_brier_score",
                 "urgent_to_other_village",
                 "peak_copies_mean",
                 "peak_copies_max",
@@ -308,7 +303,7 @@ class RunAnalysisTest {
         createTokenChange(4, 3, TokenCause.CREATED));
     history.records.add(
         new NoteSubmitted(
-            SENDER, toMicros(200), 3, DESTINATION, true, toMicros(40), BODY_DIGEST, 4, "", 700));
+            SENDER, toMicros(200), 3, DESTINATION, true, toMicros(40), BODY_DIGEST, 4, ""));
     history.showNote(4, 210.01, 3);
     return List.of(
         timely,

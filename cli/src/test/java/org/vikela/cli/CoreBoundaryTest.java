@@ -17,7 +17,7 @@ class CoreBoundaryTest {
           "message.(Conversations|NoteAttachments)",
           "file.(Alerts|FileLibrary|FileInspector|SeenTitles|TitleExporter|TitleImporter)",
           "message.(Handovers|NoteExporter|NoteImporter|NoteRecalls)",
-          "routing.(Routing|Trips|forecast.Forecast)",
+          "routing.(Routing|Trips)",
           "kernel.(Age|DamageLog|DamagedItem|DeviceSettings|Epochs|Micros|Parameter|Policies)",
           "kernel.RequestRejectedException",
           "discovery.(ListeningMode|ListeningStatus)",

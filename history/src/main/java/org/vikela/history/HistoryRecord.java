@@ -33,7 +33,11 @@ public sealed interface HistoryRecord {
     }
   }
 
-  /** The workload submitted a row of {@code notes.csv}. A refused note has no message id. */
+  /**
+   * The workload submitted a row of {@code notes.csv}. A refused note has no message id.
+   *
+   * @param reserved ignored; it keeps the positional encoding of release 0.5.0 readable
+   */
   record NoteSubmitted(
       int device,
       long timeMicros,
@@ -44,11 +48,8 @@ public sealed interface HistoryRecord {
       int bodyDigest,
       long messageId,
       String refusal,
-      int forecastPermille)
+      int reserved)
       implements DeviceRecord {
-    /** The {@code forecastPermille} of a note whose arrival within 24 h was not forecast. */
-    public static final int NO_FORECAST = -1;
-
     public NoteSubmitted(
         int device,
         long timeMicros,
@@ -69,7 +70,7 @@ public sealed interface HistoryRecord {
           bodyDigest,
           messageId,
           refusal,
-          NO_FORECAST);
+          0);
     }
   }
 

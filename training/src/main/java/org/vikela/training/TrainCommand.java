@@ -34,7 +34,7 @@ import picocli.CommandLine.Spec;
     name = "training/run",
     mixinStandardHelpOptions = true,
     sortOptions = false,
-    description = "Fit the default router's two networks, and test them on unseen scenarios.")
+    description = "Fit the default router's network, and test it on unseen scenarios.")
 public final class TrainCommand implements Callable<Integer> {
   /** The scenarios of one round. A venue has far fewer meetings than the others. */
   private static final List<Family> MIX =
@@ -98,11 +98,9 @@ public final class TrainCommand implements Callable<Integer> {
     Files.createDirectories(outputDirectory);
     PrintWriter output = spec.commandLine().getOut();
     RouterTrainer trainer = new RouterTrainer();
-    trainer.trainNetworks(roundCount, this::listSources, output::println);
+    trainer.trainNetwork(roundCount, this::listSources, output::println);
     Network scores = trainer.getScoreNetwork();
     Files.writeString(outputDirectory.resolve("score-network.txt"), scores.formatText());
-    Files.writeString(
-        outputDirectory.resolve("forecast-network.txt"), trainer.getForecastNetwork().formatText());
     output.println("Urgent notes that arrive within 24 h and 72 h, over flooding, in any order:");
     List<Supplier<String>> tests = new ArrayList<>();
     for (Family family : Family.values()) {
@@ -159,7 +157,7 @@ public final class TrainCommand implements Callable<Integer> {
   private static String testNetwork(String name, Stream<Scenario> scenarios, Network network) {
     DeliveryCounts counts =
         scenarios
-            .map(scenario -> new MeetingLog(scenario, 0, List.of(), new SplittableRandom(1)))
+            .map(scenario -> new MeetingLog(scenario, 0, new SplittableRandom(1)))
             .map(log -> DeliveryCounts.routeUrgentNotes(log, network))
             .reduce(DeliveryCounts.NONE, DeliveryCounts::addCounts);
     return String.format(

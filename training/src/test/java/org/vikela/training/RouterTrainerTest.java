@@ -26,12 +26,11 @@ import org.vikela.training.rollout.MeetingLog;
 class RouterTrainerTest {
   @Test
   void trainingImprovesOnEvenSplitsAndShippedWeightsDoToo() {
-    MeetingLog unseen =
-        new MeetingLog(generateScenario(100), 0, List.of(), new SplittableRandom(1));
+    MeetingLog unseen = new MeetingLog(generateScenario(100), 0, new SplittableRandom(1));
     RouterTrainer untrained = new RouterTrainer();
-    untrained.trainNetworks(1, round -> List.of(), line -> {});
+    untrained.trainNetwork(1, round -> List.of(), line -> {});
     RouterTrainer trained = new RouterTrainer();
-    trained.trainNetworks(3, round -> List.of(() -> generateScenario(101 + round)), line -> {});
+    trained.trainNetwork(3, round -> List.of(() -> generateScenario(101 + round)), line -> {});
     Network reloaded = Network.parseText(new Scanner(trained.getScoreNetwork().formatText()));
     Network shipped = Network.loadResource("score-network.txt", CarrierInputs.MEETING_COUNT);
 

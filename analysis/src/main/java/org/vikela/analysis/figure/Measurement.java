@@ -4,11 +4,9 @@ import static org.vikela.history.HistoryRecord.NEVER;
 
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.ForkJoinTask;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.vikela.analysis.check.CheckedHistory;
 import org.vikela.analysis.load.RunHistory;
@@ -133,15 +131,6 @@ public final class Measurement {
   }
 
   private void addUrgentNotes(Tally tally) {
-    Map<Integer, Integer> forecasts =
-        checked.getHistory().getDevices().parallelStream()
-            .flatMap(device -> device.streamRecords(HistoryRecord.NoteSubmitted.class))
-            .filter(row -> row.forecastPermille() != HistoryRecord.NoteSubmitted.NO_FORECAST)
-            .collect(
-                Collectors.toMap(
-                    HistoryRecord.NoteSubmitted::rowIndex,
-                    HistoryRecord.NoteSubmitted::forecastPermille,
-                    Math::max));
     for (int index = 0; index < oracleArrivals.length; index++) {
       Note note = scenario.notes().get(index);
       if (note.urgent() && scenario.header().isScored(note.timeMicros(), note.expiryMicros())) {
@@ -153,10 +142,6 @@ public final class Measurement {
             scenario.devices().get(checked.getHistory().listRecipients(note.destination()).get(0)),
             shownInTime,
             oracleArrivals[index] <= deadlineMicros);
-        Integer forecast = forecasts.get(note.rowIndex());
-        if (forecast != null) {
-          UrgentFigures.addForecast(tally, forecast, shownInTime);
-        }
       }
     }
   }

@@ -11,8 +11,10 @@ public enum Metric {
   RECEIPT_WAIT,
   UNSCORED_NOTES,
 
-  FORECAST_PERMILLE,
-  FORECAST_SQUARED_ERROR,
+  // Stored tallies name a metric by its ordinal, and those of release 0.5.0 contain these two.
+  RESERVED_1,
+  RESERVED_2,
+
   SAVED_NOTES,
   OUTSIDE_NOTES,
   REFUSED_NOTES,

@@ -53,8 +53,6 @@ public final class Digest {
 
   private static final String FIGURES_TEMPLATE =
       """
-      Forecast       calibration error {forecast_calibration_error:percent}; Brier score \
-      {forecast_brier_score:ratio}, {forecast_brier_ratio:ratio} of the base rate's
       Copies         per note: peak {peak_copies_mean:number} (max {peak_copies_max:count}), \
       {copies_made_per_note:number} made; {refused_note_count:count} notes refused
       Capture        {contact_capture_ratio:percent}; under 30 s \

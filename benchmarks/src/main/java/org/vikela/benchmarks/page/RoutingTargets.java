@@ -12,7 +12,7 @@ import static org.vikela.benchmarks.page.Target.Rule.MEAN_AT_MOST;
 import java.util.List;
 import java.util.stream.DoubleStream;
 
-/** The targets of the router and the arrival forecast. */
+/** The targets of the router. */
 final class RoutingTargets extends TargetSection {
   static final String BASELINE = "focus";
   static final String LATE_SHARE = "avoidable_late_share";
@@ -79,18 +79,6 @@ final class RoutingTargets extends TargetSection {
         EACH_AT_MOST,
         24,
         18);
-    add(
-        "Their arrival forecast: calibration error, points",
-        getFamilyMeans("forecast_calibration_error").toPercent(),
-        EACH_AT_MOST,
-        5,
-        3);
-    add(
-        "Its squared error / a constant forecast's",
-        getFamilyMeans("forecast_brier_ratio"),
-        EACH_AT_MOST,
-        0.8,
-        0.5);
   }
 
   private void addLateRatio(String scenario, double required) {

@@ -167,7 +167,7 @@ class NodeIT {
   }
 
   @Test
-  void tripIsDeclaredAndForecastIsPrinted() throws Exception {
+  void tripIsDeclaredAndUnprovenRouteIsReported() throws Exception {
     runCommand(0, "program enroll program nurse --village Maseno");
     String nurse = " -d program/devices/nurse";
     startNode(nurse);
@@ -176,7 +176,7 @@ class NodeIT {
     assertThat(runCommand(2, "trip Atlantis" + nurse)).contains("not in the roster");
     assertThat(runCommand(0, "trip Maseno --cancel" + nurse)).contains("No trip");
     assertThat(runCommand(0, "send --urgent --to clinic help" + nurse))
-        .contains("likely to arrive within 24 h");
+        .contains("no recent receipt from clinic; MAY TAKE DAYS");
   }
 
   @Test

@@ -25,6 +25,7 @@ import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxSummary;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.api.QueueStatistics;
+import org.vikela.core.message.api.ReceiptDelay;
 import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.api.WaitingNotes;
 import org.vikela.core.message.buffer.CopyBuffer;
@@ -34,7 +35,6 @@ import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.outbox.OutboxLog;
 import org.vikela.core.message.relay.Relay;
 import org.vikela.core.routing.Routing;
-import org.vikela.core.routing.forecast.Forecast;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Sessions;
 
@@ -49,7 +49,7 @@ public final class Messages {
   private final Membership membership;
   private final Relay relay;
   private final OutboxLog outboxLog;
-  private final NoteForecasts forecasts;
+  private final ReceiptDelays receiptDelays;
   private final Handovers handovers;
   private final NoteExporter exporter;
   private final NoteImporter importer;
@@ -79,7 +79,7 @@ public final class Messages {
     outboxLog = relay.outbox().getLog();
     corrections = new SentCorrections(kernel.getTransaction(), membership, outboxLog);
     outboxMeter = new OutboxMeter(kernel, membership, relay.buffer(), outboxLog);
-    forecasts = new NoteForecasts(outboxLog, routing);
+    receiptDelays = new ReceiptDelays(kernel.getTransaction(), outboxLog);
     handovers =
         new Handovers(
             membership, relay.ownCopies(), relay.buffer().getTakers(), protocol.getHandovers());
@@ -304,9 +304,11 @@ public final class Messages {
         : findOutboxEntry(Objects.requireNonNullElse(reply.rootId(), answeredId));
   }
 
-  /** Returns when the note of {@code entry} is likely to be shown, unless its outcome is known. */
-  public @Nullable Forecast forecastArrival(OutboxEntry entry) {
-    return forecasts.forecastArrival(entry);
+  /**
+   * Returns the outcomes of the last five notes to {@code destination} with one, the last first.
+   */
+  public List<ReceiptDelay> listReceiptDelays(Member destination) {
+    return receiptDelays.listDelays(destination.index());
   }
 
   /** Returns the content of a sent note, unless it was lost or deleted. */

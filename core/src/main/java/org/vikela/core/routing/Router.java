@@ -1,12 +1,9 @@
 package org.vikela.core.routing;
 
-import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.routing.estimate.Situation;
-import org.vikela.core.routing.forecast.Forecast;
-import org.vikela.core.routing.forecast.PendingNote;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
@@ -37,9 +34,4 @@ public interface Router {
 
   /** Reports that a note from {@code sender} has reached this device as its destination. */
   default void onNoteReceived(int sender) {}
-
-  /** Forecasts one of this device's own notes. A router that cannot returns null. */
-  default @Nullable Forecast forecastArrival(PendingNote note, Situation situation) {
-    return null;
-  }
 }

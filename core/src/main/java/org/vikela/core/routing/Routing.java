@@ -3,15 +3,10 @@ package org.vikela.core.routing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
-import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Parameter;
-import org.vikela.core.platform.TableMigration;
 import org.vikela.core.routing.estimate.Situation;
-import org.vikela.core.routing.forecast.Forecast;
-import org.vikela.core.routing.forecast.PendingNote;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Conversation;
 import org.vikela.core.session.Session;
@@ -43,17 +38,12 @@ public final class Routing {
 
   public static final Router.Factory DEFAULT_ROUTER = ScoredRouter::new;
 
-  /** What release 0.3.0 learned is learned again. */
-  public static final TableMigration MIGRATION =
-      TableMigration.dropTables(ScoredRouter.PEERS, ScoredRouter.SENDERS);
-
   private static final PeerRoute FALLBACK_ROUTE = new PlainSplit();
   private static final int ADVERT_CODE = 1;
   private static final int NAME = 1;
   private static final int CONTENT = 2;
 
   private final Router router;
-  private final Membership membership;
   private final Sessions sessions;
   private final Trips trips;
   private final SenderReserve reserve;
@@ -61,7 +51,6 @@ public final class Routing {
   private final boolean priorityInherited;
 
   public Routing(Kernel kernel, Membership membership, Sessions sessions, Router.Factory factory) {
-    this.membership = membership;
     this.sessions = sessions;
     router = factory.createRouter(kernel, membership);
     trips = new Trips(kernel, membership);
@@ -93,18 +82,6 @@ public final class Routing {
   /** Reports that a note from {@code sender} has reached this device as its destination. */
   public void onNoteReceived(int sender) {
     router.onNoteReceived(sender);
-  }
-
-  /** Forecasts one of this device's own notes, unless its router cannot. */
-  public @Nullable Forecast forecastArrival(PendingNote note) {
-    Forecast forecast = router.forecastArrival(note, describeSituation());
-    List<Integer> recipients = membership.listRecipients(note.destination());
-    boolean audible =
-        sessions.getNeighborhood().listNearby().stream()
-            .anyMatch(neighbor -> recipients.contains(neighbor.getMemberIndex()));
-    return forecast != null && audible
-        ? forecast.expectArrivalBy(note.ageMicros() + Micros.MINUTE)
-        : forecast;
   }
 
   private Situation describeSituation() {

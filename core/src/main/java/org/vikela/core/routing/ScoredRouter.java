@@ -1,9 +1,7 @@
 package org.vikela.core.routing;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.DeviceClock;
@@ -16,9 +14,6 @@ import org.vikela.core.routing.estimate.Advert;
 import org.vikela.core.routing.estimate.CarrierEstimator;
 import org.vikela.core.routing.estimate.SenderSketch;
 import org.vikela.core.routing.estimate.Situation;
-import org.vikela.core.routing.forecast.Forecast;
-import org.vikela.core.routing.forecast.Forecaster;
-import org.vikela.core.routing.forecast.PendingNote;
 import org.vikela.core.routing.score.CarrierInputs;
 import org.vikela.core.routing.score.Network;
 import org.vikela.core.routing.score.TokenSplit;
@@ -27,8 +22,8 @@ import org.vikela.core.wire.FieldReader;
 
 /** The default router: a network scores both ends from what each has learned and sees now. */
 final class ScoredRouter implements Router {
-  static final Table PEERS = new Table(55, "peer_history");
-  static final Table SENDERS = new Table(56, "foreign_senders");
+  private static final Table PEERS = new Table(55, "peer_history");
+  private static final Table SENDERS = new Table(56, "foreign_senders");
 
   private static final byte[] SENDERS_KEY = {0};
 
@@ -37,14 +32,12 @@ final class ScoredRouter implements Router {
   private final Membership membership;
 
   private final CarrierEstimator estimator;
-  private final Forecaster forecaster;
   private SenderSketch senders;
 
   ScoredRouter(Kernel kernel, Membership membership) {
     this.membership = membership;
     clock = kernel.getClock();
     transaction = kernel.getTransaction();
-    forecaster = new Forecaster(transaction);
     estimator =
         new CarrierEstimator(
             Address.of(membership.getSelf()),
@@ -85,13 +78,6 @@ final class ScoredRouter implements Router {
     }
   }
 
-  @Override
-  public Forecast forecastArrival(PendingNote note, Situation situation) {
-    Advert own = createAdvert(CarrierEstimator.NO_PEER, situation);
-    return forecaster.forecastArrival(
-        note, own, findAddress(note.destination()), clock.getHabitMicros());
-  }
-
   private Advert createAdvert(int peerIndex, Situation situation) {
     estimator.setFacilities(
         membership.listFacilities(membership.getSelf().index()).stream()
@@ -119,7 +105,6 @@ final class ScoredRouter implements Router {
     private final Advert own;
     private final Advert peer;
     private final Map<Integer, TokenSplit> splits = new HashMap<>();
-    private final Set<Integer> ownDestinations = new HashSet<>();
 
     Route(Advert own, Advert peer) {
       this.own = own;
@@ -135,13 +120,7 @@ final class ScoredRouter implements Router {
 
     @Override
     public int chooseTokenCount(RoutedNote note, int peerTokenCount) {
-      int count = countTokensToGive(note, peerTokenCount);
-      if (count > 0
-          && note.getSender() == membership.getSelf().index()
-          && ownDestinations.add(note.getDestination())) {
-        forecaster.recordCopy(findAddress(note.getDestination()), peer, clock.getHabitMicros());
-      }
-      return count;
+      return countTokensToGive(note, peerTokenCount);
     }
 
     private int countTokensToGive(RoutedNote note, int peerTokenCount) {

@@ -68,17 +68,44 @@ class OutboxScreenTest {
     browser.clickElement("#send");
 
     browser.waitForText(
-        "#conversation", "To Maseno Clinic", "Saved", "Urgent", "unlikely to arrive within a day");
+        "#conversation",
+        "To Maseno Clinic",
+        "Saved",
+        "Urgent",
+        "No receipt has come from Maseno Clinic");
     JsonNode note = amina.client().getJson("/v1/messages").at("/messages/0");
-    assertThat(note.required("arrival_probability_24h").asDouble()).isBetween(0.0, 0.5);
+    assertThat(note.required("recent_receipt_delays_s")).isEmpty();
     assertThat(note.required("overdue").asBoolean()).isFalse();
-    browser.saveScreenshot("forecast");
+    browser.saveScreenshot("unproven-route");
 
     program.startNode("clinic", amina);
     amina.waitForValue("/v1/messages", "/messages/0/state", "delivered");
     browser.clickElement("#tab-outbox");
     browser.reloadPage();
     browser.waitForText("#outbox-list li", "Delivered", REFERRAL);
+  }
+
+  @Test
+  void urgentNoteShowsRecentReceiptsAndWarnsOnceMostWereNotTimely() throws Exception {
+    TestNode amina = program.startNode("amina");
+    TestNode clinic = program.startNode("clinic", amina);
+    amina.sendNote("clinic", "We have no malaria tests left.");
+    amina.waitForValue("/v1/messages", "/messages/0/state", "delivered");
+    clinic.stopNode();
+    amina.sendNote(createUrgentNote("clinic", REFERRAL));
+    browser.openApp(amina, "outbox");
+    browser.clickElement(".note-row");
+
+    browser.waitForText("#conversation", "Your last receipts from them took: a minute.");
+    browser.waitForCount("#conversation .dismiss", 0);
+
+    amina.sendExpiringNote("juma", "Please bring gloves.");
+    amina.sendNote(createUrgentNote("juma", REFERRAL));
+    browser.clickElement("#close-note");
+    browser.waitForText("#outbox-list li", "Juma", "Urgent");
+    browser.clickElement(".note-row");
+    browser.waitForText("#conversation", "took: no receipt.", "may take more than a day");
+    browser.saveScreenshot("receipt-delays");
   }
 
   @Test

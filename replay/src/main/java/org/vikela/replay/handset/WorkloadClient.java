@@ -5,7 +5,6 @@ import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.vikela.core.Services;
 import org.vikela.core.file.model.Alert;
 import org.vikela.core.file.model.Audience;
@@ -21,10 +20,8 @@ import org.vikela.core.message.api.NoteEvent;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.platform.StoreFullException;
-import org.vikela.core.routing.forecast.Forecast;
 import org.vikela.history.HistoryRecord;
 import org.vikela.scenario.FileRequest;
-import org.vikela.scenario.Micros;
 import org.vikela.scenario.Note;
 import org.vikela.scenario.PlannedTrip;
 import org.vikela.scenario.Publication;
@@ -53,11 +50,10 @@ final class WorkloadClient {
           sequence,
           services -> {
             OutboxEntry entry = services.messages().send(request);
-            Forecast forecast = note.urgent() ? services.messages().forecastArrival(entry) : null;
-            return describeNote(note, bodyDigest, entry.messageId(), ACCEPTED, forecast);
+            return describeNote(note, bodyDigest, entry.messageId(), ACCEPTED);
           });
     } catch (RequestRejectedException | StoreFullException e) {
-      store.stageCompletion(sequence, describeNote(note, bodyDigest, 0, describeRefusal(e), null));
+      store.stageCompletion(sequence, describeNote(note, bodyDigest, 0, describeRefusal(e)));
     }
   }
 
@@ -202,7 +198,7 @@ final class WorkloadClient {
   }
 
   private static HistoryRecord describeNote(
-      Note note, int bodyDigest, long messageId, String refusal, @Nullable Forecast forecast) {
+      Note note, int bodyDigest, long messageId, String refusal) {
     return new HistoryRecord.NoteSubmitted(
         note.sender(),
         note.timeMicros(),
@@ -212,10 +208,7 @@ final class WorkloadClient {
         note.ttlMicros(),
         bodyDigest,
         messageId,
-        refusal,
-        forecast == null
-            ? HistoryRecord.NoteSubmitted.NO_FORECAST
-            : (int) Math.round(1_000 * forecast.computeProbability(Micros.PER_DAY)));
+        refusal);
   }
 
   private static String describeRefusal(RuntimeException refusal) {

@@ -44,11 +44,7 @@ public final class MeetingLog {
 
   private static final double FALSE_TRIP_SHARE = 0.15;
 
-  /** A time at which the sender of {@code note} asks for a forecast. */
-  public record Query(Note note, long timeMicros) {}
-
   private final Scenario scenario;
-  private final Map<Query, Advert> queryAdverts = new HashMap<>();
   private final List<Address> addresses = new ArrayList<>();
   private final Map<String, Integer> villageIndexes = new HashMap<>();
   private final List<SessionSchedule.Session> sessions;
@@ -57,8 +53,7 @@ public final class MeetingLog {
   private final Advert[] adverts;
 
   /** Runs the estimators, with {@code declaredShare} of the scenario's trips declared. */
-  public MeetingLog(
-      Scenario scenario, double declaredShare, List<Query> queries, SplittableRandom random) {
+  public MeetingLog(Scenario scenario, double declaredShare, SplittableRandom random) {
     this.scenario = scenario;
     for (DeviceSpec device : scenario.devices()) {
       villageIndexes.putIfAbsent(device.village(), villageIndexes.size());
@@ -81,7 +76,7 @@ public final class MeetingLog {
       laterSlots[devices[slot]] = slot;
     }
     adverts = new Advert[devices.length];
-    runEstimators(declareTrips(declaredShare, random), queries);
+    runEstimators(declareTrips(declaredShare, random));
   }
 
   public Scenario getScenario() {
@@ -102,10 +97,6 @@ public final class MeetingLog {
 
   Advert getAdvert(int slot) {
     return adverts[slot];
-  }
-
-  Advert getAdvert(Query query) {
-    return Objects.requireNonNull(queryAdverts.get(query));
   }
 
   /** Returns the same device's next slot, or one beyond the last meeting. */
@@ -157,7 +148,7 @@ public final class MeetingLog {
     return declared.stream().collect(Collectors.groupingBy(PlannedTrip::device));
   }
 
-  private void runEstimators(Map<Integer, List<PlannedTrip>> trips, List<Query> queries) {
+  private void runEstimators(Map<Integer, List<PlannedTrip>> trips) {
     List<Carrier> carriers =
         addresses.stream()
             .map(address -> new Carrier(address, trips.getOrDefault(address.device(), List.of())))
@@ -171,20 +162,8 @@ public final class MeetingLog {
     scenario.notes().stream()
         .sorted(Comparator.comparingLong(Note::timeMicros))
         .forEachOrdered(note -> carriers.get(note.destination()).expectedNotes.add(note));
-    int meeting = 0;
-    for (Query query :
-        queries.stream().sorted(Comparator.comparingLong(Query::timeMicros)).toList()) {
-      while (meeting < sessions.size() && getTimeMicros(meeting) < query.timeMicros) {
-        runMeeting(meeting++, carriers);
-      }
-      queryAdverts.put(
-          query,
-          carriers
-              .get(query.note.sender())
-              .createAdvert(query.timeMicros, CarrierEstimator.NO_PEER, 0));
-    }
-    while (meeting < sessions.size()) {
-      runMeeting(meeting++, carriers);
+    for (int meeting = 0; meeting < sessions.size(); meeting++) {
+      runMeeting(meeting, carriers);
     }
   }
 

@@ -2,10 +2,8 @@ package org.vikela.training.rollout;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.scenario.Note;
 
@@ -25,7 +23,6 @@ final class Rollout {
 
   private final BitSet reachedMeetings = new BitSet();
   private final IntList splitMeetings = new IntArrayList();
-  private final List<Integer> senderTakers = new ArrayList<>();
   private int sender;
 
   private int nextMeeting;
@@ -45,7 +42,6 @@ final class Rollout {
     reachedMeetings.clear();
     splitMeetings.clear();
     sender = note.sender();
-    senderTakers.clear();
 
     nextMeeting = window.getFirstMeeting();
     endMeeting = log.findMeeting(note.timeMicros() + DestinationWindow.HORIZON_MICROS);
@@ -78,21 +74,9 @@ final class Rollout {
     return DestinationWindow.NEVER;
   }
 
-  void runUntilHorizon() {
-    int arrival = 0;
-    while (arrival != DestinationWindow.NEVER) {
-      arrival = runUntilDelivery();
-    }
-  }
-
   /** Returns the meetings so far in which tokens could move, in order. */
   IntList getSplitMeetings() {
     return splitMeetings;
-  }
-
-  /** Returns the slots so far that took tokens from the sender itself. */
-  List<Integer> listSenderTakers() {
-    return List.copyOf(senderTakers);
   }
 
   int getEndMeeting() {
@@ -119,9 +103,6 @@ final class Rollout {
                   .countTokensToGive(getTokenCount(slot), getTokenCount(slot ^ 1), true));
       tokenCounts[slot - firstSlot] -= count;
       tokenCounts[(slot ^ 1) - firstSlot] += count;
-    }
-    if (count > 0 && log.getDevice(slot) == sender) {
-      senderTakers.add(slot ^ 1);
     }
     return count > 0;
   }

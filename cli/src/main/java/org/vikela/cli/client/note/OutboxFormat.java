@@ -1,6 +1,7 @@
 package org.vikela.cli.client.note;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.stream.Collectors;
@@ -9,6 +10,8 @@ import org.vikela.node.client.DeviceClient;
 
 /** Describes sent notes for a person at a terminal. */
 final class OutboxFormat {
+  private static final long DAY_SECONDS = Duration.ofDays(1).toSeconds();
+
   private OutboxFormat() {}
 
   static String formatState(JsonNode note) {
@@ -16,7 +19,7 @@ final class OutboxFormat {
         + (note.has("reason") ? " (" + note.path("reason").asText() + ")" : "")
         + formatReplication(note)
         + (note.path("overdue").asBoolean() ? ", OVERDUE: escalate by other means" : "")
-        + (note.has("arrival_probability_24h") ? "; " + formatForecast(note) : "");
+        + (isUrgentAndPending(note) ? "; " + formatReceiptDelays(note) : "");
   }
 
   private static String formatReplication(JsonNode note) {
@@ -34,18 +37,30 @@ final class OutboxFormat {
     };
   }
 
-  static String formatForecast(JsonNode note) {
-    long dayPercent = Math.round(100 * note.path("arrival_probability_24h").asDouble());
-    JsonNode wait = note.path("likely_arrival_in_s");
-    if (note.path("overdue").asBoolean() || (wait.isNumber() && wait.asLong() <= 0)) {
-      return Math.round(100 * note.path("arrived_probability").asDouble())
-          + "% likely to have arrived";
-    }
-    boolean unlikely = dayPercent < 50 && note.path("priority").asText().equals("urgent");
-    return dayPercent
-        + "% likely to arrive within 24 h"
-        + (wait.isNumber() ? ", expected in " + Terminal.formatSeconds(wait) : "")
-        + (unlikely ? "; UNLIKELY: escalate by other means" : "");
+  static boolean isUrgentAndPending(JsonNode note) {
+    return note.path("priority").asText().equals("urgent")
+        && note.has("recent_receipt_delays_s")
+        && !note.has("retracted_by");
+  }
+
+  /** Lists the recent receipts' delays, with a warning unless most were within a day. */
+  static String formatReceiptDelays(JsonNode note) {
+    JsonNode delays = note.path("recent_receipt_delays_s");
+    long timelyCount =
+        delays
+            .valueStream()
+            .filter(delay -> !delay.isNull() && delay.asLong() <= DAY_SECONDS)
+            .count();
+    String history =
+        delays.isEmpty()
+            ? "no recent receipt from " + note.path("destination").asText()
+            : delays
+                .valueStream()
+                .map(delay -> delay.isNull() ? "none" : Terminal.formatSeconds(delay))
+                .collect(Collectors.joining(", ", "recent receipt delays: ", ""));
+    return 2 * timelyCount > delays.size() || note.path("overdue").asBoolean()
+        ? history
+        : history + "; MAY TAKE DAYS: escalate by other means";
   }
 
   static String formatWithContent(DeviceClient client, JsonNode note) {

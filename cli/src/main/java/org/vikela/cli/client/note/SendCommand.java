@@ -135,7 +135,7 @@ public final class SendCommand extends ClientCommand {
                 .withAuthor(author)
                 .withAttachments(readAttachments()));
     if (urgent && !isJson()) {
-      printForecast(client, note);
+      printReceiptDelays(client, note);
     }
     if (wait) {
       printNotice(formatNote(note) + "; waiting for the receipt");
@@ -168,15 +168,15 @@ public final class SendCommand extends ClientCommand {
     return original.path("body_base64").binaryValue();
   }
 
-  private void printForecast(DeviceClient client, JsonNode saved) {
+  private void printReceiptDelays(DeviceClient client, JsonNode saved) {
     try {
       JsonNode note = client.getJson("/v1/messages/" + saved.path("message_id").asText());
-      if (note.has("arrival_probability_24h")) {
-        printNotice("Forecast: " + OutboxFormat.formatForecast(note));
+      if (OutboxFormat.isUrgentAndPending(note)) {
+        printNotice("No receipt yet; " + OutboxFormat.formatReceiptDelays(note));
       }
     } catch (IOException e) {
       // The note is saved, so the command must not fail.
-      printNotice("No forecast: " + e.getMessage());
+      printNotice("Cannot read the note's state: " + e.getMessage());
     }
   }
 

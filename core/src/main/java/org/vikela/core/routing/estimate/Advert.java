@@ -137,17 +137,6 @@ public record Advert(
     return routes.devices().getCost(row, Costs.REACH) + (row < 0 ? landmarkCost : 0);
   }
 
-  /** Returns {@code measure} for {@code destination}, from 0 to 1, or else for its village. */
-  public float computeRouteValue(Address destination, int measure) {
-    boolean local =
-        destination.village() == address.village() && !routes.isBusy(destination.device());
-    int cost =
-        local
-            ? routes.devices().getCost(routes.devices().findRow(destination.device()), measure)
-            : currentCosts.getCost(findLandmark(destination), measure);
-    return Costs.decodeCost((byte) cost);
-  }
-
   /** Returns the share of the peers of the last hours that live in {@code village}. */
   public float computeVillageShare(int village) {
 

@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * never decrease.
  */
 public final class CarrierEstimator {
-  /** Stands for the peer of an advert that is not made for a meeting. */
-  public static final int NO_PEER = -1;
-
   static final int MAX_PEER_COUNT = 256;
 
   /** Among this many neighbors, whom a device dials is chance and says nothing about habits. */

@@ -16,7 +16,7 @@ public final class CarrierInputs {
   private static final int TRIP_COUNT = 6;
 
   /** The inputs that describe one carrier. */
-  public static final int CARRIER_COUNT =
+  private static final int CARRIER_COUNT =
       LOCATION_COUNT + SIGNALS.length + ROUTE_COUNT + TRIP_COUNT;
 
   /** The first of the other carrier's inputs, which say where the two are, are inputs too. */
@@ -40,9 +40,9 @@ public final class CarrierInputs {
     landmarkRow = advert.findLandmark(destination);
   }
 
-  /** Returns {@code length} values, of which the first {@link #CARRIER_COUNT} are set. */
-  public static float[] describeCarrier(Advert advert, Address destination, int length) {
-    CarrierInputs inputs = new CarrierInputs(advert, destination, new float[length]);
+  /** Returns a meeting's inputs, of which the first {@link #CARRIER_COUNT} are set. */
+  private static float[] describeCarrier(Advert advert, Address destination) {
+    CarrierInputs inputs = new CarrierInputs(advert, destination, new float[MEETING_COUNT]);
     inputs.addLocation();
     for (Signal signal : SIGNALS) {
       inputs.addValue(advert.getSignal(signal));
@@ -57,10 +57,7 @@ public final class CarrierInputs {
 
   /** Returns the {@link #MEETING_COUNT} inputs of {@code first}, and those of {@code second}. */
   public static float[][] describeMeeting(Advert first, Advert second, Address destination) {
-    float[][] inputs = {
-      describeCarrier(first, destination, MEETING_COUNT),
-      describeCarrier(second, destination, MEETING_COUNT)
-    };
+    float[][] inputs = {describeCarrier(first, destination), describeCarrier(second, destination)};
     // A random partner says nothing, and scores that depended on it would pass tokens in circles.
     if (first.isInCrowd() || second.isInCrowd()) {
       return inputs;

@@ -13,6 +13,7 @@ import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.MalformedDataException;
 
 class CarrierEstimatorTest {
+  private static final int NO_PEER = -1;
   private static final int HOUR = 60;
   private static final int DAY = 24 * HOUR;
   private static final Address WORKER = new Address(0, 0);
@@ -75,7 +76,7 @@ class CarrierEstimatorTest {
     CarrierEstimator restarted = new CarrierEstimator(WORKER, (peer, row) -> {});
     workerRows.values().forEach(row -> restarted.loadRow(row, 7 * DAY));
 
-    assertThat(restarted.createAdvert(7 * DAY, CarrierEstimator.NO_PEER, new Situation(0, null)))
+    assertThat(restarted.createAdvert(7 * DAY, NO_PEER, new Situation(0, null)))
         .usingRecursiveComparison()
         .isEqualTo(createAdvert(WORKER, 7 * DAY));
     assertThat(createAdvert(WORKER, 7 * DAY).getRouteCost(CLINIC)).isLessThan(Costs.MAX_COST);
@@ -144,7 +145,7 @@ class CarrierEstimatorTest {
 
   private Advert createAdvert(Address device, int minutes) {
     return getEstimator(device)
-        .createAdvert(readClock(device, minutes), CarrierEstimator.NO_PEER, new Situation(0, null));
+        .createAdvert(readClock(device, minutes), NO_PEER, new Situation(0, null));
   }
 
   private int readClock(Address device, int minutes) {

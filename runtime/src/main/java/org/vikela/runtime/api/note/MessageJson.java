@@ -3,17 +3,16 @@ package org.vikela.runtime.api.note;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
-import java.util.OptionalLong;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.Messages;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
+import org.vikela.core.message.api.ReceiptDelay;
 import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.api.UndeliverableReason;
 import org.vikela.core.message.api.Whereabouts;
-import org.vikela.core.routing.forecast.Forecast;
 import org.vikela.runtime.api.common.RosterJson;
 import org.vikela.runtime.http.Json;
 import org.vikela.runtime.http.Request;
@@ -63,6 +62,12 @@ final class MessageJson {
       json.put("corrected_by", MessageIds.format(correctionId));
     }
     putWhereabouts(json, entry, messages);
+    if (entry.state() == OutboxState.SAVED) {
+      ArrayNode delays = json.putArray("recent_receipt_delays_s");
+      for (ReceiptDelay delay : messages.listReceiptDelays(entry.destination())) {
+        delays.add(delay.delayMicros() == null ? null : delay.delayMicros() / Micros.SECOND);
+      }
+    }
     Replication replication = messages.findReplication(entry);
     if (replication != null) {
       json.put("replication", Json.formatEnum(replication));
@@ -72,26 +77,12 @@ final class MessageJson {
     return reason == null ? json : json.put("reason", Json.formatEnum(reason));
   }
 
-  /** Returns the entry with its forecast, if it has one. */
   static ObjectNode encodeWithForecast(OutboxEntry entry, Messages messages) {
-    ObjectNode json = encodeOutboxEntry(entry, messages);
-    Forecast forecast = messages.forecastArrival(entry);
-    if (forecast == null) {
-      return json;
-    }
-    long ageMicros = entry.age().estimateMicros();
-    OptionalLong median = forecast.findMedianMicros();
-    return json.put(
-            "arrival_probability_24h", roundProbability(forecast.computeProbability(Micros.DAY)))
-        .put("arrived_probability", roundProbability(forecast.computeProbability(ageMicros)))
-        .put(
-            "likely_arrival_in_s",
-            median.isPresent() ? (median.getAsLong() - ageMicros) / Micros.SECOND : null);
+    return encodeOutboxEntry(entry, messages);
   }
 
   static ObjectNode encodeWithContent(OutboxEntry entry, Messages messages, Request request) {
-    return putSentContent(
-        encodeWithForecast(entry, messages), entry.messageId(), messages, request);
+    return putSentContent(encodeOutboxEntry(entry, messages), entry.messageId(), messages, request);
   }
 
   /** Adds the body and attachments of the sent note with {@code messageId}, if they are stored. */
@@ -102,10 +93,6 @@ final class MessageJson {
       putContent(json, note.content());
     }
     return AttachmentHandlers.putAttachments(json, note.attachments(), request);
-  }
-
-  private static double roundProbability(double probability) {
-    return Math.rint(100 * probability) / 100;
   }
 
   static void putContent(ObjectNode json, NoteContent content) {

@@ -373,7 +373,6 @@ class AnswersTest {
   }
 
   @Test
-  @ExpectedToFail(message = "answers after a return to a lost version")
   void returnToTheVersionOfALostFormWithoutAContentKeyRelabelsNothing() throws Exception {
     TestNode office = program.startPublisher("office");
     publishWithoutContentKey(office, "referral.xml", FORM);

@@ -8,6 +8,7 @@ import java.io.File;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
+import java.util.HexFormat;
 import java.util.List;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.vikela.core.testing.ExpectedToFail;
+import org.vikela.core.file.model.FileId;
 import org.vikela.node.testing.Reply;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
@@ -91,7 +92,6 @@ class FormVersionsTest {
   }
 
   @Test
-  @ExpectedToFail(message = "manifest after the withdrawal")
   void formKeepsTheMediaThatWereCorrectedUnderItsWithdrawnName() throws Exception {
     TestNode clinic = program.startNode("clinic");
     String formPath = publishFormWithTwoNames(clinic);
@@ -134,7 +134,7 @@ class FormVersionsTest {
     String formPath = publishFormWithTwoNames(clinic);
     String correctionPath = clinic.publishFile("a-media/itemsets.csv", new byte[20]);
 
-    clinic.client().deleteResource(formPath + "?name=a.xml");
+    withdrawNameOnly(clinic, formPath, "a.xml");
     if (correctionWithdrawn) {
       clinic.client().deleteResource(correctionPath);
     }
@@ -164,7 +164,7 @@ class FormVersionsTest {
     String formPath = publishFormWithTwoNames(clinic);
     clinic.publishFile("a-media/itemsets.csv", new byte[20]);
     String mediaPath = clinic.publishFile("b-media/itemsets.csv", new byte[10]);
-    clinic.client().deleteResource(formPath + "?name=a.xml");
+    withdrawNameOnly(clinic, formPath, "a.xml");
 
     for (String expectedName : List.of("Referral (conflicting versions)", "Referral")) {
       clinic
@@ -187,7 +187,7 @@ class FormVersionsTest {
 
     for (String stem : List.of("a", "b")) {
       clinic.publishFile(stem + "-media/itemsets.csv", stem.getBytes(UTF_8));
-      clinic.client().deleteResource(formPath + "?name=" + stem + ".xml");
+      withdrawNameOnly(clinic, formPath, stem + ".xml");
     }
 
     assertThat(listForms(clinic)).contains("Referral (conflicting versions)");
@@ -470,6 +470,13 @@ class FormVersionsTest {
 
   private static byte[] createForm(String title, Object version, String body) {
     return FORM.formatted(title, version, body).getBytes(UTF_8);
+  }
+
+  /** Withdraws a name as release 0.5.0 did, without publishing its media under the other names. */
+  private static void withdrawNameOnly(TestNode node, String formPath, String name) {
+    FileId id =
+        FileId.fromBytes(HexFormat.of().parseHex(formPath.substring("/v1/files/".length())));
+    node.node().getEndpoint().device().run(services -> services.files().withdrawFile(id, name, ""));
   }
 
   private static String listForms(TestNode node) throws Exception {

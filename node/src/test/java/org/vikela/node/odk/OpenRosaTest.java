@@ -206,7 +206,7 @@ class OpenRosaTest {
     }
     assertRefused(
         FORM_PART.replace("<data", "<!DOCTYPE data [<!ENTITY a 'b'>]><data") + END, 400, "DOCTYPE");
-    assertRefused(FORM_PART.replace("Zoë", "A".repeat(65_537)) + END, 413, "xml_submission_file");
+    assertRefused(FORM_PART.replace("Zoë", "A".repeat(65_537)) + END, 413, "NOT SENT");
     assertRefused(FORM_PART + createPart("a".repeat(300), "image/jpeg", "A") + END, 400, "name");
     assertThat(amina.getOutboxCount()).isZero();
   }

@@ -76,7 +76,15 @@ public record FileContent(DeviceAccess device, FileId id, FileInfo.Listing listi
     writeRange(output, 0, listing.contentBytes());
   }
 
-  private void writeRange(OutputStream output, long start, long end) throws IOException {
+  /** Returns some bytes from {@code offset}, and none at the end of the content. */
+  public byte[] readFrom(long offset) {
+    return offset < listing.contentBytes()
+        ? readBytes(offset, listing.contentBytes())
+        : new byte[0];
+  }
+
+  /** Writes the bytes from {@code start}, up to but not including {@code end}. */
+  public void writeRange(OutputStream output, long start, long end) throws IOException {
     for (long offset = start; offset < end; ) {
       byte[] bytes = readBytes(offset, end);
       output.write(bytes);

@@ -5,21 +5,49 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.vikela.runtime.odk.FormLabels.Control;
+import org.vikela.runtime.odk.FormLabels.Itemset;
 import org.w3c.dom.Element;
 
 /**
  * Labels the answers below {@code root}, the root element of a submission, in one {@code language}.
+ * {@code fileLabels} returns the labels, by value, of choices from a media file.
  */
-record AnswerFormatter(Element root, FormLabels labels, String language) {
+record AnswerFormatter(
+    Element root,
+    FormLabels labels,
+    String language,
+    Function<Itemset, Map<String, String>> fileLabels) {
   private static final Pattern PLAIN_PATH =
       Pattern.compile("(current\\(\\))?[\\p{L}\\p{M}\\p{N}_./:-]+");
 
   /** Stands for an output whose expression is not a path. */
   private static final String UNEVALUATED_OUTPUT = "[…]";
+
+  /** The usual names of XLSForm's metadata questions. */
+  private static final Set<String> METADATA_NAMES =
+      Set.of(
+          "start",
+          "end",
+          "starttime",
+          "endtime",
+          "start_time",
+          "end_time",
+          "today",
+          "deviceid",
+          "device_id",
+          "subscriberid",
+          "simserial",
+          "simid",
+          "phonenumber",
+          "devicephonenum",
+          "username",
+          "email");
 
   /** Lists the answered questions in the submission's order, without its metadata. */
   List<Answers.Item> listItems() {
@@ -46,7 +74,7 @@ record AnswerFormatter(Element root, FormLabels labels, String language) {
         Optional<String> label = findLabel(section, parent, parentPath);
         if (label.isPresent()) {
           if (!openSections.contains(section)) {
-            headings.add(new Answers.Item(label.get(), null, null, depth + sections.size()));
+            headings.add(Answers.Item.createHeading(label.get(), depth + sections.size()));
           }
           sections.add(section);
         }
@@ -81,7 +109,8 @@ record AnswerFormatter(Element root, FormLabels labels, String language) {
                 title,
                 insertOutputs(formatValue(control, rawValue), element, path),
                 rawValue,
-                depth));
+                depth,
+                !label.isPresent() && METADATA_NAMES.contains(element.getLocalName())));
       }
     } else if (!path.equals("/meta")) {
       // A form's group with no label only arranges its questions on the screen.
@@ -89,7 +118,7 @@ record AnswerFormatter(Element root, FormLabels labels, String language) {
           label.isPresent() || repeatNumber > 0 || !labels.controlsByPath.containsKey(path);
       List<Answers.Item> members = listItems(element, path, hasHeading ? depth + 1 : depth);
       if (hasHeading && !members.isEmpty()) {
-        items.add(new Answers.Item(title, null, null, depth));
+        items.add(Answers.Item.createHeading(title, depth));
       }
       items.addAll(members);
     }
@@ -126,8 +155,18 @@ record AnswerFormatter(Element root, FormLabels labels, String language) {
 
   private String formatValue(Control control, String rawValue) {
     return (control.multiple ? Stream.of(rawValue.split("\\s+")) : Stream.of(rawValue))
-        .map(value -> labels.findChoiceText(control, value, language).orElse(value))
+        .map(
+            value ->
+                labels
+                    .findChoiceText(control, value, language)
+                    .orElseGet(() -> formatFileChoice(control, value)))
         .collect(Collectors.joining(", "));
+  }
+
+  private String formatFileChoice(Control control, String value) {
+    return control.itemset != null && FileChoices.isUuid(value)
+        ? fileLabels.apply(control.itemset).getOrDefault(value, value)
+        : value;
   }
 
   /** Replaces the references in a {@code text} of the question {@code context} by their answers. */

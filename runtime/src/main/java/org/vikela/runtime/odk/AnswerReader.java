@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.model.FileInfo;
@@ -22,11 +24,16 @@ public final class AnswerReader {
   private static final ParsedFileCache<FormLabels> LABELS = new ParsedFileCache<>();
   private static final Answers.Item ENCRYPTION_NOTICE =
       new Answers.Item(
-          "Encrypted form", "Only the holder of the form's private key can read it.", null, 0);
+          "Encrypted form",
+          "Only the holder of the form's private key can read it.",
+          null,
+          0,
+          false);
 
   private final DeviceAccess device;
   private final FormCatalog catalog;
   private final ArchivedForms archive;
+  private final FileChoices fileChoices;
   private final Map<List<String>, FormCatalog.Match> formsByIdAndVersion = new HashMap<>();
   private final Map<String, Optional<FileInfo.Withdrawal>> withdrawalsByContentKey =
       new HashMap<>();
@@ -35,6 +42,7 @@ public final class AnswerReader {
     this.device = device;
     catalog = new FormCatalog(device);
     archive = new ArchivedForms(device);
+    fileChoices = new FileChoices(device, file -> catalog.updateRetention(file, true));
   }
 
   /**
@@ -55,10 +63,18 @@ public final class AnswerReader {
   }
 
   /**
-   * Returns the submitted values, concatenated, or nothing unless {@code content} is a submission.
+   * Returns the submitted values without instance ids, or nothing unless {@code content} is a
+   * submission.
    */
   public static Optional<String> readRawValues(NoteContent content) {
-    return parseSubmission(content).map(Element::getTextContent);
+    return parseSubmission(content)
+        .map(
+            root ->
+                Xml.listDescendants(root, "*").stream()
+                    .filter(element -> !Xml.listChildren(element).findAny().isPresent())
+                    .filter(element -> !isInstanceId(root, element))
+                    .map(Element::getTextContent)
+                    .collect(Collectors.joining(" ")));
   }
 
   /** Returns the content key of the form of {@code document}, if that is a submission. */
@@ -69,11 +85,28 @@ public final class AnswerReader {
 
   /** Returns every text that a form on the device may show in place of a choice's value. */
   public Stream<String> listChoiceTexts() {
+    return listForms().flatMap(form -> getLabels(form).listChoiceTexts());
+  }
+
+  /** Returns the value and label of every choice that a form takes from a media file. */
+  public Stream<Map.Entry<String, String>> listFileChoices() {
+    return listForms().flatMap(this::listFileChoices);
+  }
+
+  private Stream<Map.Entry<String, String>> listFileChoices(NamedFile form) {
+    FormLabels labels = getLabels(form);
+    return labels.controlsByPath.values().stream()
+        .map(control -> control.itemset)
+        .filter(Objects::nonNull)
+        .distinct()
+        .flatMap(itemset -> fileChoices.getLabels(form, labels, itemset).entrySet().stream());
+  }
+
+  private Stream<NamedFile> listForms() {
     List<NamedFile> files = NamedFile.listFiles(device);
     return Stream.concat(
-            catalog.listVersions(files).stream().map(FormCatalog.Form::file),
-            new FormVersions(archive, files).listArchivedForms())
-        .flatMap(form -> getLabels(form).listChoiceTexts());
+        catalog.listVersions(files).stream().map(FormCatalog.Form::file),
+        new FormVersions(archive, files).listArchivedForms());
   }
 
   private Answers readAnswers(Element root, @Nullable String language) {
@@ -88,9 +121,18 @@ public final class AnswerReader {
         match.title(),
         form.isPresent(),
         new ArrayList<>(labels.textsByLanguage.keySet()),
+        Xml.findText(root, "meta", "instanceName").orElse(""),
+        Submission.findDeprecatedId(root).isPresent(),
         Submission.isEncrypted(root)
             ? List.of(ENCRYPTION_NOTICE)
-            : new AnswerFormatter(root, labels, labels.selectLanguage(language)).listItems());
+            : new AnswerFormatter(
+                    root,
+                    labels,
+                    labels.selectLanguage(language),
+                    itemset ->
+                        form.map(file -> fileChoices.getLabels(file, labels, itemset))
+                            .orElse(Map.of()))
+                .listItems());
   }
 
   private FormCatalog.Match resolveLabelSource(String formId, String version) {
@@ -131,6 +173,12 @@ public final class AnswerReader {
                             && !child.getTextContent().trim().isEmpty())
             && Xml.listAttributeNames(root).allMatch(Set.of("id", "version")::contains)
             && !descendants.stream().flatMap(Xml::listAttributeNames).findAny().isPresent());
+  }
+
+  private static boolean isInstanceId(Element root, Element element) {
+    return Set.of("instanceID", "deprecatedID").contains(element.getLocalName())
+        && element.getParentNode().getLocalName().equals("meta")
+        && root.equals(element.getParentNode().getParentNode());
   }
 
   private static Optional<Element> parseSubmission(NoteContent content) {

@@ -34,7 +34,7 @@ import org.w3c.dom.Element;
 /** The XForms among a device's files. Content never changes, so each is parsed and hashed once. */
 final class FormCatalog {
   /** Orders the numbers in versions by value, and so dates of one format by time. */
-  private static final Comparator<String> VERSION_ORDER =
+  static final Comparator<String> VERSION_ORDER =
       Comparator.comparing(version -> new SearchText().createSortKey(version));
 
   /**
@@ -318,7 +318,7 @@ final class FormCatalog {
         .anyMatch(version -> requiredIds.contains(version.info().id()));
   }
 
-  private void updateRetention(FileInfo file, boolean used) {
+  void updateRetention(FileInfo file, boolean used) {
     DeviceAccess writer = device.applyBackoff("form retention " + file.id(), 0);
     try {
       if (!used && file.kept()) {

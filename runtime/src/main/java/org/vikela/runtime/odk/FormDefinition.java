@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param version empty if the form has none
  * @param mediaNames the files that the form refers to by a constant name
  * @param mediaPrefixes the constant starts of the media names that the form computes
+ * @param entityListNames the lists whose entities the form creates or updates on the handset
  * @param hasPriorityField whether a submission can be marked as urgent
  * @param defect why submissions of the form cannot travel as notes, or null if they can
  */
@@ -18,6 +19,7 @@ record FormDefinition(
     String version,
     Set<String> mediaNames,
     Set<String> mediaPrefixes,
+    Set<String> entityListNames,
     boolean hasPriorityField,
     @Nullable String defect) {
   boolean mayUseMedia(String name) {

@@ -48,6 +48,9 @@ final class FormLabels {
   /** An item alternates between field names and values, as a form can have tens of thousands. */
   final Map<String, List<List<String>>> itemsByInstance = new HashMap<>();
 
+  /** The media names of the secondary instances that are CSV files. */
+  final Map<String, String> fileNamesByInstance = new HashMap<>();
+
   String defaultLanguage = "";
 
   /**

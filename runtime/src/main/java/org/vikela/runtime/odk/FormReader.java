@@ -3,7 +3,10 @@ package org.vikela.runtime.odk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -19,6 +22,7 @@ import org.xml.sax.helpers.DefaultHandler;
 /** Reads a {@link FormDefinition} in one pass. A large form's tree would not fit a small heap. */
 final class FormReader extends DefaultHandler {
   private static final String MODEL_PATH = "/head/model";
+  private static final String ITEXT_PATH = MODEL_PATH + "/itext/";
   private static final String INSTANCE_PATH = MODEL_PATH + "/instance";
 
   /** The path that stands for the root of the primary instance, whatever its name. */
@@ -37,12 +41,23 @@ final class FormReader extends DefaultHandler {
   private static final Pattern CSV_FUNCTION =
       Pattern.compile("\\b(?:pulldata|search)\\(\\s*['\"]([^'\"]+?)(?:\\.csv)?['\"]");
 
+  private static final Pattern INTEGER = Pattern.compile("-?[0-9]+");
+  private static final Pattern TEXT_REFERENCE = Pattern.compile("itext\\(\\s*['\"](.*?)['\"]");
+
+  /** The first version of the entities specification under which a client applies them offline. */
+  private static final String OFFLINE_ENTITIES_VERSION = "2024.1.0";
+
   private final Deque<String> paths = new ArrayDeque<>();
   private final StringBuilder text = new StringBuilder();
   private final List<String> instanceIds = new ArrayList<>();
   private final Set<String> mediaNames = new TreeSet<>();
   private final Set<String> mediaPrefixes = new TreeSet<>();
   private final Set<String> csvNames = new TreeSet<>();
+  private final Set<String> entityListNames = new TreeSet<>();
+  private final Map<String, Set<String>> imagesByTextId = new HashMap<>();
+  private String textId = "";
+  private boolean inSearchQuestion;
+  private boolean hasOfflineEntities;
   private boolean inLeaf;
   private boolean hasModel;
   private boolean hasInstanceId;
@@ -85,6 +100,8 @@ final class FormReader extends DefaultHandler {
         path.equals(MODEL_PATH + "/submission") && !getAttribute(attributes, "action").isEmpty();
     hasInstanceId |= path.equals(DATA_PATH + "/meta/instanceID");
     hasPriorityField |= path.startsWith(DATA_PATH) && localName.equals(Submission.PRIORITY_FIELD);
+    readEntities(path, attributes);
+    readSearchQuestion(localName, attributes);
     addMediaName(getAttribute(attributes, "src"));
     if (localName.equals("input") && attributes.getValue("", "query") != null) {
       // The choices of XLSForm's select_one_external, whose file the form does not name.
@@ -117,12 +134,48 @@ final class FormReader extends DefaultHandler {
 
   @Override
   public void endElement(String uri, String localName, String name) {
-    if (paths.pop().equals("/head/title")) {
-      title = text.toString().trim();
+    String path = paths.pop();
+    String content = text.toString().trim();
+    if (path.equals("/head/title")) {
+      title = content;
+    } else if (inLeaf && path.startsWith(ITEXT_PATH) && content.startsWith("jr://images/")) {
+      imagesByTextId.computeIfAbsent(textId, id -> new HashSet<>()).add(content);
+    } else if (inSearchQuestion
+        && path.endsWith("/item/value")
+        && !INTEGER.matcher(content).matches()) {
+      // Such an item stands for the rows of a CSV file, and its image is the name of a column.
+      if (imagesByTextId.remove(textId) != null) {
+        mediaPrefixes.add("");
+      }
     } else if (inLeaf) {
       addMediaName(text.toString());
     }
     inLeaf = false;
+  }
+
+  private void readEntities(String path, Attributes attributes) {
+    for (int index = 0; path.equals(MODEL_PATH) && index < attributes.getLength(); index++) {
+      hasOfflineEntities |=
+          attributes.getLocalName(index).equals("entities-version")
+              && attributes.getValue(index).compareTo(OFFLINE_ENTITIES_VERSION) >= 0;
+    }
+    if (hasOfflineEntities && path.startsWith(DATA_PATH) && path.endsWith("/meta/entity")) {
+      entityListNames.add(getAttribute(attributes, "dataset"));
+    }
+  }
+
+  /** Tracks the text that is being defined, or that the label of the open item refers to. */
+  private void readSearchQuestion(String localName, Attributes attributes) {
+    switch (localName) {
+      case "text" -> textId = getAttribute(attributes, "id");
+      case "select", "select1" ->
+          inSearchQuestion = CSV_FUNCTION.matcher(getAttribute(attributes, "appearance")).find();
+      case "label" -> {
+        Matcher reference = TEXT_REFERENCE.matcher(getAttribute(attributes, "ref"));
+        textId = reference.find() ? reference.group(1) : "";
+      }
+      default -> {}
+    }
   }
 
   private void addMediaName(String value) {
@@ -133,6 +186,7 @@ final class FormReader extends DefaultHandler {
   }
 
   private FormDefinition createDefinition() {
+    imagesByTextId.values().forEach(images -> images.forEach(this::addMediaName));
     csvNames.stream()
         .filter(name -> !instanceIds.contains(name))
         .forEach(name -> mediaNames.add(name + ".csv"));
@@ -142,6 +196,7 @@ final class FormReader extends DefaultHandler {
         version,
         mediaNames,
         mediaPrefixes,
+        entityListNames,
         hasPriorityField,
         findDefect());
   }

@@ -73,11 +73,23 @@ public final class FormValidator {
       if (replaces != null && replacesForm(device, name, replaces)) {
         throw createRefusal(name, "it replaces a form, so its name must end in .xml");
       }
-      return new Result(body, List.of(), "", 0);
+      boolean mayBeList = FormNames.isInMediaDirectory(name) && EntityLists.isCsvName(name);
+      return new Result(mayBeList ? validateList(device, name, body) : body, List.of(), "", 0);
     }
     byte[] document = Streams.readBytes(body, FormNames.MAX_FORM_BYTES + 1);
     InputStream content = new SequenceInputStream(new ByteArrayInputStream(document), body);
     return validateDocument(device, name, replaces, document, content);
+  }
+
+  /** Returns a stream with all bytes of {@code body}. */
+  private static InputStream validateList(DeviceAccess device, String name, InputStream body)
+      throws IOException {
+    byte[] prefix = Streams.readBytes(body, EntityLists.MAX_HEADER_BYTES);
+    Optional<String> defect = EntityLists.findUploadDefect(device, name, prefix);
+    if (defect.isPresent()) {
+      throw HttpException.createBadRequest(defect.get());
+    }
+    return new SequenceInputStream(new ByteArrayInputStream(prefix), body);
   }
 
   /** A parsed form takes several times its size on the heap, so only one is parsed at a time. */
@@ -94,7 +106,10 @@ public final class FormValidator {
       }
       return new Result(content, List.of(), "", 0);
     }
-    String defect = parsed.get().defect();
+    String defect =
+        parsed.get().defect() == null
+            ? EntityLists.findUnusableList(device, parsed.get()).orElse(null)
+            : parsed.get().defect();
     if (defect != null) {
       throw createRefusal(name, defect);
     }
@@ -139,6 +154,16 @@ public final class FormValidator {
               + "' with its id and version '"
               + version
               + "'; give it a new version");
+    }
+    if (listPredecessors(device, name, replaces)
+        .anyMatch(
+            file ->
+                !file.info().id().equals(id) && versions.mayRepeatEarlierVersion(file, version))) {
+      throw createRefusal(
+          name,
+          "its version '"
+              + version
+              + "' is lower than that of the form that it replaces, and may have been used before; give it a higher version");
     }
     listPredecessors(device, name, replaces)
         .map(file -> file.info().id())

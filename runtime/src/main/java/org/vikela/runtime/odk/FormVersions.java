@@ -1,5 +1,6 @@
 package org.vikela.runtime.odk;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -12,7 +13,8 @@ import org.xml.sax.SAXException;
  * so those of its files are computed from their content.
  */
 record FormVersions(ArchivedForms archive, List<NamedFile> files) {
-  private static final ParsedFileCache<String> CONTENT_KEYS = new ParsedFileCache<>();
+  private static final ParsedFileCache<Optional<FormDefinition>> DEFINITIONS =
+      new ParsedFileCache<>();
 
   /** Returns an empty key if {@code file} is no form, and nothing if this device cannot tell. */
   Optional<String> findContentKey(NamedFile file) {
@@ -21,7 +23,10 @@ record FormVersions(ArchivedForms archive, List<NamedFile> files) {
     } else if (!file.isWhole() && !archive.hasForm(file)) {
       return Optional.empty();
     }
-    return Optional.of(CONTENT_KEYS.getOrParse(file.info().id(), () -> parseContentKey(file)));
+    return Optional.of(
+        findDefinition(file)
+            .map(form -> FormNames.computeContentKey(form.formId(), form.version()))
+            .orElse(""));
   }
 
   /**
@@ -48,7 +53,45 @@ record FormVersions(ArchivedForms archive, List<NamedFile> files) {
   /** Returns whether another file has had, or may have had, the id and version of {@code form}. */
   boolean isAmbiguous(NamedFile form) {
     return findContentKey(form).flatMap(key -> findOtherContent(key, form.info().id())).isPresent()
-        || listUnknownVersions(form).findAny().isPresent();
+        || listUnknownVersions(form).findAny().isPresent()
+        || listPredecessors(form)
+            .anyMatch(
+                predecessor ->
+                    findVersion(form)
+                        .filter(version -> mayRepeatEarlierVersion(predecessor, version))
+                        .isPresent());
+  }
+
+  /**
+   * Returns whether a successor of {@code form} with {@code version} may repeat the version of a
+   * file that {@code form} has replaced, directly or not. Versions are taken to have risen.
+   */
+  boolean mayRepeatEarlierVersion(NamedFile form, String version) {
+    List<NamedFile> lineage = new ArrayList<>(List.of(form));
+    for (int index = 0; index < lineage.size(); index++) {
+      listPredecessors(lineage.get(index))
+          .filter(file -> !lineage.contains(file))
+          .forEach(lineage::add);
+    }
+    return lineage.stream().anyMatch(file -> !findContentKey(file).isPresent())
+        && findVersion(form)
+            .filter(latest -> FormCatalog.VERSION_ORDER.compare(version, latest) < 0)
+            .isPresent();
+  }
+
+  private Stream<NamedFile> listPredecessors(NamedFile form) {
+    return files.stream().filter(file -> form.info().id().equals(file.listing().replacedBy()));
+  }
+
+  private Optional<String> findVersion(NamedFile file) {
+    return findDefinition(file).map(FormDefinition::version);
+  }
+
+  /** Returns nothing if {@code file} is no form, or if this device lacks its content. */
+  private Optional<FormDefinition> findDefinition(NamedFile file) {
+    return file.mayBeForm() && (file.isWhole() || archive.hasForm(file))
+        ? DEFINITIONS.getOrParse(file.info().id(), () -> parseDefinition(file))
+        : Optional.empty();
   }
 
   /**
@@ -88,13 +131,11 @@ record FormVersions(ArchivedForms archive, List<NamedFile> files) {
     return findContentKey(file).filter(contentKey::equals).isPresent();
   }
 
-  private String parseContentKey(NamedFile file) {
+  private Optional<FormDefinition> parseDefinition(NamedFile file) {
     try {
-      return FormReader.parseForm(archive.readContent(file))
-          .map(form -> FormNames.computeContentKey(form.formId(), form.version()))
-          .orElse("");
+      return FormReader.parseForm(archive.readContent(file));
     } catch (SAXException notXml) {
-      return "";
+      return Optional.empty();
     }
   }
 }

@@ -29,6 +29,7 @@ final class LabelReader extends DefaultHandler {
           "secret");
   private static final Set<String> TEXT_NAMES = Set.of("label", "hint", "value");
   private static final Set<String> LINE_BREAK_NAMES = Set.of("br", "p", "div", "li");
+  private static final String CSV_ROOT = "jr://file-csv/";
   private static final Pattern ITEXT_CALL =
       Pattern.compile("itext\\(\\s*['\"]?(.*?)['\"]?\\s*\\)\\s*$");
   private static final Pattern INSTANCE_CALL = Pattern.compile("instance\\(\\s*['\"](.*?)['\"]");
@@ -85,6 +86,9 @@ final class LabelReader extends DefaultHandler {
       }
     } else if (localName.equals("bind") && !element.getAttribute("id").isEmpty()) {
       referencesByBind.put(element.getAttribute("id"), element.getAttribute("nodeset"));
+    } else if (localName.equals("instance") && element.getAttribute("src").startsWith(CSV_ROOT)) {
+      labels.fileNamesByInstance.put(
+          element.getAttribute("id"), element.getAttribute("src").substring(CSV_ROOT.length()));
     }
     if (localName.equals("output")) {
       text.append(FormLabels.OUTPUT_DELIMITER)

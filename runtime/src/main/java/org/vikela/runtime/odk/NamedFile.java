@@ -111,6 +111,18 @@ record NamedFile(FileInfo info, FileInfo.Listing listing) {
     return document.toByteArray();
   }
 
+  /** Reads at most {@code maxBytes} from the start of this whole file. */
+  byte[] readPrefix(DeviceAccess device, int maxBytes) {
+    ByteArrayOutputStream prefix = new ByteArrayOutputStream();
+    try {
+      FileContent.fromFile(device, info)
+          .writeRange(prefix, 0, Math.min(maxBytes, listing.contentBytes()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return prefix.toByteArray();
+  }
+
   void copyContent(DeviceAccess device, OutputStream output) {
     try {
       FileContent.fromFile(device, info).writeTo(output);

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.vikela.core.file.model.FileInfo;
+import org.vikela.core.message.Messages;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.runtime.content.FileContent;
@@ -102,6 +103,9 @@ public final class OpenRosaRoutes {
         .forEach(
             (name, file) -> {
               Element element = Xml.appendElement(root, "mediaFile");
+              if (EntityLists.isCsvName(name) && EntityLists.isEntityList(device, file)) {
+                element.setAttribute("type", "entityList");
+              }
               Xml.appendText(element, "filename", name);
               appendDownload(element, request, file);
             });
@@ -154,11 +158,14 @@ public final class OpenRosaRoutes {
     return createEnvelope(
         Status.CREATED,
         "submit_success",
-        describeOutcome(note) + describeWithdrawal(submission.parseRoot()));
+        device.query(services -> describeOutcome(note, services.messages()))
+            + describeWithdrawal(submission.parseRoot()));
   }
 
-  private static String describeOutcome(OutboxEntry note) {
-    if (note.isRecalled()) {
+  private static String describeOutcome(OutboxEntry note, Messages messages) {
+    if (messages.getCorrections().findCorrectionId(note.messageId()) != null) {
+      return "This form was replaced by its correction. The Vikela outbox shows when that is delivered.";
+    } else if (note.isRecalled()) {
       return "NOT SENT: this form was cancelled or retracted in Vikela. To send it, open it in the Vikela outbox.";
     }
     return "Saved on this device for "

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
@@ -58,6 +59,11 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
         : Objects.toString(root.getNamespaceURI(), "");
   }
 
+  /** Returns the instance id of the submission that {@code root} is an edit of. */
+  static Optional<String> findDeprecatedId(Element root) {
+    return Xml.findText(root, "meta", "deprecatedID");
+  }
+
   static boolean isEncrypted(Element root) {
     return root.getAttribute("encrypted").equals("yes");
   }
@@ -86,7 +92,12 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
         attemptCount == 0 ? null : messages.findFirstAnswer(createKey(attemptCount - 1));
     OutboxEntry latest = answer == null ? null : findLatestResend(messages, answer.messageId());
     if (answer == null || latest == null) {
-      return messages.send(request);
+      return messages.send(request.withCorrectedIds(listCorrectedIds(messages)));
+    } else if (messages.getCorrections().findCorrectionId(latest.messageId()) != null
+        && hasFailed(messages, latest, request)) {
+      // Collect's retry must not send the old answers after their correction.
+      requireSameDocument(messages, answer, latest, request);
+      return latest;
     } else if (latest.isRecalled() && isAddressedTo(services, latest, destination)) {
       // Collect's retry must not undo a cancellation or retraction.
       requireSameDocument(messages, answer, latest, request);
@@ -117,6 +128,17 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
             request
                 .withAttachments(listResentFiles(messages, latest))
                 .withReferences(null, latest.messageId()));
+  }
+
+  /** Returns the note of the form that this one is an edit of, if this device sent that. */
+  private List<Long> listCorrectedIds(Messages messages) {
+    return findDeprecatedId(parseRoot())
+        .map(
+            originalId ->
+                messages.findFirstAnswer(createPartKey(originalId, SubmissionParts.FORM_PART_NAME)))
+        .map(answer -> findLatestResend(messages, answer.messageId()))
+        .map(original -> List.of(original.messageId()))
+        .orElse(List.of());
   }
 
   /**
@@ -264,7 +286,7 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
   /** Returns whether release 0.3.0 saved {@code file} as a note that has not failed. */
   private boolean hasFileNote(Messages messages, OutboxEntry form, Attachment file) {
     AttachmentDescriptor descriptor = file.getDescriptor();
-    OutboxEntry answer = messages.findFirstAnswer(createPartKey(descriptor.name()));
+    OutboxEntry answer = messages.findFirstAnswer(createPartKey(instanceId, descriptor.name()));
     OutboxEntry note = answer == null ? null : messages.findOutboxEntry(answer.messageId());
     if (note == null
         || descriptor.isOmitted()
@@ -334,11 +356,11 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
 
   /** Stored notes of release 0.3.0 have the same keys. */
   private String createKey(int attemptIndex) {
-    String key = createPartKey(SubmissionParts.FORM_PART_NAME);
+    String key = createPartKey(instanceId, SubmissionParts.FORM_PART_NAME);
     return attemptIndex == 0 ? key : key + ":" + attemptIndex;
   }
 
-  private String createPartKey(String partName) {
+  private static String createPartKey(String instanceId, String partName) {
     ByteWriter identity = new ByteWriter().writeString(instanceId).writeString(partName);
     return "odk:" + Hex.toHexString(Hashes.computeSha256(identity.toByteArray()));
   }

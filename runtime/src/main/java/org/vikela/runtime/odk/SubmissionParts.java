@@ -120,11 +120,8 @@ final class SubmissionParts {
         isForm ? NoteRequest.MAX_BODY_BYTES : Math.min(Attachment.MAX_BYTES, remainingBytes);
     byte[] content = Streams.readBytes(input, maxBytes);
     long sizeBytes = content.length + IOUtils.consume(input);
-    if (isForm && sizeBytes > maxBytes) {
-      throw new HttpException(
-          Status.CONTENT_TOO_LARGE,
-          name + " has " + sizeBytes + " bytes, over the limit of " + maxBytes);
-    } else if (isForm) {
+    if (isForm) {
+      SubmissionLimits.requireDocumentSize(sizeBytes);
       document = content;
     } else if (name.equals(INCOMPLETE_PART_NAME)) {
       incomplete = true;

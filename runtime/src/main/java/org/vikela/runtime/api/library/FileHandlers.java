@@ -2,8 +2,11 @@ package org.vikela.runtime.api.library;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import org.apache.commons.io.function.IOFunction;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.FileLibrary;
 import org.vikela.core.file.model.Audience;
@@ -21,6 +24,7 @@ import org.vikela.runtime.http.Request;
 import org.vikela.runtime.http.Response;
 import org.vikela.runtime.http.Status;
 import org.vikela.runtime.http.Streams;
+import org.vikela.runtime.odk.FormAliases;
 import org.vikela.runtime.odk.FormNames;
 import org.vikela.runtime.odk.FormValidator;
 
@@ -43,20 +47,31 @@ final class FileHandlers {
     FormValidator.Result upload =
         FormValidator.validateUpload(
             device, name, replaces, request.exchange().openBufferedBody(heapBytes));
-    PublishOptions options = parseOptions(request, replaces, upload);
+    FileInfo file =
+        publishContent(
+            device,
+            parseOptions(request, replaces, upload),
+            offset -> Streams.readBytes(upload.content(), UPLOAD_BUFFER_BYTES));
+    return Response.fromJson(Status.CREATED, encodeFile(request, file))
+        .setHeader("Location", request.target().basePath() + "/v1/files/" + file.id());
+  }
+
+  /** {@code reader} returns the next bytes from an offset, and none at the end. */
+  private static FileInfo publishContent(
+      DeviceAccess device, PublishOptions options, IOFunction<Long, byte[]> reader)
+      throws IOException {
     long uploadId = device.call(services -> services.files().beginPublish(options));
     try {
-      while (true) {
-        byte[] bytes = Streams.readBytes(upload.content(), UPLOAD_BUFFER_BYTES);
+      for (long offset = 0; ; ) {
+        byte[] bytes = reader.apply(offset);
         if (bytes.length == 0) {
           break;
         }
         device.run(services -> services.files().appendPublish(uploadId, bytes));
+        offset += bytes.length;
       }
-      FileInfo file =
-          device.call(services -> services.files().finishPublish(uploadId, device.getLagMicros()));
-      return Response.fromJson(Status.CREATED, encodeFile(request, file))
-          .setHeader("Location", request.target().basePath() + "/v1/files/" + file.id());
+      return device.call(
+          services -> services.files().finishPublish(uploadId, device.getLagMicros()));
     } catch (IOException | RuntimeException e) {
       try {
         device.run(services -> services.files().abortPublish(uploadId));
@@ -104,12 +119,21 @@ final class FileHandlers {
         });
   }
 
-  static Response withdrawFile(Request request) {
+  static Response withdrawFile(Request request) throws IOException {
     FileId id = getFileId(request);
     Fields query = request.parseQuery();
     String name = query.findText("name").orElse(null);
     String reason = query.findText("reason").orElse("");
-    FormValidator.publishContentKey(request.getDevice(), id);
+    DeviceAccess device = request.getDevice();
+    FormValidator.publishContentKey(device, id);
+    for (Map.Entry<String, FileInfo> media :
+        FormAliases.listCorrections(device, id, Objects.toString(name, "")).entrySet()) {
+      publishContent(
+          device,
+          new PublishOptions(
+              media.getKey(), PublishOptions.NO_EXPIRY, PublishOptions.UNKNOWN_SIZE, null),
+          FileContent.fromFile(device, media.getValue())::readFrom);
+    }
     return changeFile(request, files -> files.withdrawFile(id, name, reason));
   }
 

@@ -65,6 +65,12 @@ final class AnswerHandlers {
             .put("form_title", answers.formTitle())
             .put("form_available", answers.formAvailable())
             .put("version_matches", answers.formAvailable());
+    if (!answers.instanceName().isEmpty()) {
+      json.put("instance_name", answers.instanceName());
+    }
+    if (answers.correction()) {
+      json.put("is_correction", true);
+    }
     putFormWithdrawal(json, note.content(), reader);
     answers.languages().forEach(json.putArray("languages")::add);
     ArrayNode array = json.putArray("answers");
@@ -72,6 +78,9 @@ final class AnswerHandlers {
       ObjectNode answer = array.addObject().put("label", item.label()).put("depth", item.depth());
       if (item.value() != null) {
         answer.put("value", item.value()).put("raw_value", item.rawValue());
+      }
+      if (item.metadata()) {
+        answer.put("metadata", true);
       }
       if (attachmentNames.contains(item.rawValue())) {
         answer.put("attachment", item.rawValue());

@@ -40,7 +40,10 @@ final class NoteTexts {
   }
 
   private static String formatTitle(Answers answers) {
-    return answers.formTitle() + (answers.formAvailable() ? "" : " (raw values)");
+    return answers.formTitle()
+        + (answers.instanceName().isEmpty() ? "" : ": " + answers.instanceName())
+        + (answers.correction() ? " (CORRECTED form)" : "")
+        + (answers.formAvailable() ? "" : " (raw values)");
   }
 
   private static String formatItem(Answers.Item item) {

@@ -2,21 +2,18 @@ package org.vikela.runtime.api.common;
 
 import java.text.Normalizer;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.vikela.core.identity.Names;
-import org.vikela.runtime.http.HttpException;
 
-/** Folds text for a search that ignores case, accents and typography. Not thread-safe. */
+/**
+ * Folds text for comparing and sorting, which ignore case, accents and typography. Not thread-safe.
+ */
 public final class SearchText {
   private static final Pattern MARKS = Pattern.compile("[\\p{Mn}']");
   private static final Pattern NUMBER = Pattern.compile("0*([0-9]+)");
   private static final int ASCII_LIMIT = 0x80;
-  private static final int MAX_QUERY_LENGTH = 256;
 
   /** Letters that Unicode does not decompose, as they are typed on a plain keyboard. */
   private static final Map<String, String> PLAIN_LETTERS =
@@ -25,17 +22,6 @@ public final class SearchText {
           "ng", "ɲ", "ny");
 
   private final Map<Integer, String> foldedCodePoints = new HashMap<>();
-
-  /** Returns the folded words of the parameter {@code q}, or refuses a long one with 400. */
-  public List<String> parseQuery(String query) {
-    if (query.length() > MAX_QUERY_LENGTH) {
-      throw HttpException.createBadRequest(
-          "q has " + query.length() + " characters, over the limit of " + MAX_QUERY_LENGTH);
-    }
-    return Stream.of(foldText(query).split("\\s+"))
-        .filter(word -> !word.isEmpty())
-        .collect(Collectors.toList());
-  }
 
   /** Folds {@code text} and prefixes each number with its length, so that 2 precedes 10. */
   public String createSortKey(String text) {

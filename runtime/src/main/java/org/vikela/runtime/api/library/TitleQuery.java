@@ -17,10 +17,13 @@ import org.vikela.core.file.model.PortableNames;
 import org.vikela.runtime.api.common.SearchText;
 import org.vikela.runtime.http.Fields;
 import org.vikela.runtime.http.Request;
+import org.vikela.runtime.search.SearchTerm;
+import org.vikela.runtime.search.Tokenizer;
 
 /** Filters and orders one snapshot of the catalog by a request's query. Not thread-safe. */
 final class TitleQuery {
   private final SearchText searchText = new SearchText();
+  private final Tokenizer tokenizer = new Tokenizer();
   private final Fields query;
   private final List<FileInfo> catalog;
   private final Predicate<FileInfo> isNew;
@@ -67,7 +70,7 @@ final class TitleQuery {
   }
 
   private Predicate<FileInfo> createFilter() {
-    List<String> words = searchText.parseQuery(query.findText("q").orElse(""));
+    List<SearchTerm> terms = SearchTerm.parseQuery(query.findText("q").orElse(""), tokenizer);
     Optional<FileId> id =
         query.findText("sha256").map(text -> FileHandlers.parseFileId("sha256", text));
     return createFlagFilter("new", isNew)
@@ -76,7 +79,7 @@ final class TitleQuery {
         .and(createTextFilter("course", FileInfo.Listing::course))
         .and(createTextFilter("language", FileInfo.Listing::language))
         .and(file -> id.map(file.id()::equals).orElse(true))
-        .and(file -> words.isEmpty() || words.stream().allMatch(foldSearchedText(file)::contains));
+        .and(file -> terms.isEmpty() || hasTerms(file, terms));
   }
 
   private Predicate<FileInfo> createFlagFilter(String name, Predicate<FileInfo> flag) {
@@ -92,8 +95,9 @@ final class TitleQuery {
             || expected.get().equals(searchText.createSortKey(getText(file, field)));
   }
 
-  private String foldSearchedText(FileInfo file) {
-    return searchText.foldText(getName(file) + " " + getCourse(file));
+  private boolean hasTerms(FileInfo file, List<SearchTerm> terms) {
+    String tokens = tokenizer.tokenizeText(getName(file) + " " + getCourse(file));
+    return terms.stream().allMatch(term -> term.isFoundIn(tokens));
   }
 
   /** A name from a published directory starts with its course, and sorts like one that does not. */

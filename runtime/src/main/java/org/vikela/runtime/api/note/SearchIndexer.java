@@ -7,11 +7,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.InboxFilter;
-import org.vikela.runtime.api.common.SearchText;
 import org.vikela.runtime.driver.ChangeSignal;
 import org.vikela.runtime.driver.DaemonThreads;
 import org.vikela.runtime.driver.DeviceAccess;
 import org.vikela.runtime.driver.DeviceUnavailableException;
+import org.vikela.runtime.search.Tokenizer;
 
 /** Computes the search digests of each full page of the inbox, on a thread of its own. */
 public final class SearchIndexer implements AutoCloseable {
@@ -77,7 +77,7 @@ public final class SearchIndexer implements AutoCloseable {
   }
 
   private void indexPage(long pageIndex) {
-    SearchText searchText = new SearchText();
+    Tokenizer tokenizer = new Tokenizer();
     List<byte[]> digests = new ArrayList<>();
     for (int offset = 0; offset < InboxFilter.DIGESTS_PER_PAGE; offset++) {
       long afterIndex = pageIndex * InboxFilter.DIGESTS_PER_PAGE + offset;
@@ -85,7 +85,7 @@ public final class SearchIndexer implements AutoCloseable {
           device.query(services -> services.messages().readInbox(afterIndex, 1)).stream()
               .findFirst()
               .map(InboxEntry::message)
-              .map(message -> TextDigest.computeDigest(message, searchText))
+              .map(message -> TextDigest.computeDigest(message, tokenizer))
               .orElse(new byte[0]));
     }
     device.run(services -> services.messages().getInbox().saveDigests(pageIndex, digests));

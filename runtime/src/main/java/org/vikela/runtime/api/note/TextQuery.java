@@ -4,70 +4,108 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Member;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.NoteContent;
-import org.vikela.runtime.api.common.SearchText;
 import org.vikela.runtime.odk.AnswerReader;
 import org.vikela.runtime.odk.Answers;
+import org.vikela.runtime.search.SearchTerm;
+import org.vikela.runtime.search.Tokenizer;
 
-/** Matches the inbox entries that contain every word of a query. Not thread-safe. */
+/** Matches the inbox entries that contain every term of a query. Not thread-safe. */
 final class TextQuery {
   private static final int REPLACEMENT_CHARACTER = 0xfffd;
 
-  private final SearchText searchText = new SearchText();
-  private final List<String> words;
+  /** Testing more values against each digest would cost more than it saves. */
+  private static final int MAX_CHOICE_VALUES = 256;
+
+  private final Tokenizer tokenizer = new Tokenizer();
   private final AnswerReader answers;
+  private final List<Condition> conditions;
+  private final Map<Enrolment, List<Condition>> conditionsBySender = new HashMap<>();
 
-  /** The words that no form's choice contains. */
-  private final List<String> literalWords;
+  /** A term, with what a note that has it must contain before its form's labels are applied. */
+  private static final class Condition {
+    final SearchTerm term;
 
-  private final Map<Integer, Trigrams> trigramsBySender = new HashMap<>();
+    /** The digest has all hashes of one of these. */
+    final List<int[]> hashSets = new ArrayList<>();
 
-  /** What the digest of a matching note from one sender must contain. */
-  private record Trigrams(int[] ofText, int[] ofSubmission) {}
+    /** The values of the choices from media files whose labels have the term. */
+    final Set<String> choiceValues = new HashSet<>();
+
+    /** Whether a label may supply the term for a value that is not in {@link #choiceValues}. */
+    boolean inLabel;
+
+    Condition(SearchTerm term) {
+      this.term = term;
+      term.listSubstrings().map(TextDigest::hashSubstring).forEach(hashSets::add);
+      term.findSpellingKey().map(TextDigest::hashKey).ifPresent(hashSets::add);
+      if (MessageIds.parse(term.getJoinedTokens()) != null) {
+        hashSets.add(TextDigest.hashKey(term.getJoinedTokens()));
+      }
+    }
+
+    boolean mayHold(byte[] digest) {
+      for (int[] hashes : hashSets) {
+        if (TextDigest.mayContain(digest, hashes)) {
+          return true;
+        }
+      }
+      return inLabel && TextDigest.isSubmission(digest);
+    }
+  }
 
   TextQuery(String query, AnswerReader answers) {
     this.answers = answers;
-    words = searchText.parseQuery(query);
-    literalWords = new ArrayList<>(words);
-    // A comma may be the separator of choices, which neither the form nor the submission has.
-    literalWords.removeIf(word -> word.endsWith(","));
-    if (!words.isEmpty()) {
-      answers.listChoiceTexts().forEach(text -> removeFound(literalWords, text));
+    conditions =
+        SearchTerm.parseQuery(query, tokenizer).stream()
+            .map(Condition::new)
+            .collect(Collectors.toList());
+    if (!conditions.isEmpty()) {
+      answers
+          .listChoiceTexts()
+          .flatMap(this::selectFound)
+          .forEach(condition -> condition.inLabel = true);
+      answers.listFileChoices().forEach(this::addFileChoice);
     }
   }
 
   boolean isEmpty() {
-    return words.isEmpty();
+    return conditions.isEmpty();
   }
 
   /** Returns false only if no note of {@code sender} with this {@link TextDigest} can match. */
   boolean mayMatch(Member sender, byte[] digest) {
-    Trigrams trigrams =
-        trigramsBySender.computeIfAbsent(
-            sender.index(),
-            index ->
-                new Trigrams(
-                    hashMissingWords(words, sender), hashMissingWords(literalWords, sender)));
-    return TextDigest.mayContain(
-        digest, TextDigest.isSubmission(digest) ? trigrams.ofSubmission : trigrams.ofText);
+    for (Condition condition : listUnmetConditions(sender)) {
+      if (!condition.mayHold(digest)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   boolean matchesEntry(InboxEntry entry) {
     if (isEmpty()) {
       return true;
     }
-    List<String> missing = listMissingWords(words, entry.sender());
+    List<Condition> missing = new ArrayList<>(listUnmetConditions(entry.sender()));
     InboxEntry.Message message = entry.message();
-    if (message != null) {
-      missing.removeIf(word -> Objects.equals(MessageIds.parse(word), message.messageId()));
+    if (message != null && !missing.isEmpty()) {
+      missing.removeIf(
+          condition ->
+              Objects.equals(
+                  MessageIds.parse(condition.term.getJoinedTokens()), message.messageId()));
       message
           .content()
           .attachments()
@@ -78,24 +116,45 @@ final class TextQuery {
     return missing.isEmpty();
   }
 
-  private int[] hashMissingWords(List<String> expectedWords, Member sender) {
-    return TextDigest.hashTrigrams(String.join(" ", listMissingWords(expectedWords, sender)));
+  private void addFileChoice(Map.Entry<String, String> choice) {
+    selectFound(choice.getValue())
+        .forEach(
+            condition -> {
+              if (condition.choiceValues.size() == MAX_CHOICE_VALUES) {
+                condition.inLabel = true;
+              } else if (condition.choiceValues.add(choice.getKey())) {
+                condition.hashSets.add(
+                    TextDigest.hashSubstring(tokenizer.tokenizeText(choice.getKey())));
+              }
+            });
   }
 
-  /** Returns the {@code expectedWords} that the id, name and village of {@code sender} lack. */
-  private List<String> listMissingWords(List<String> expectedWords, Member sender) {
-    Enrolment names = sender.enrolment();
-    List<String> missing = new ArrayList<>(expectedWords);
-    removeFound(missing, String.join(" ", names.deviceId(), names.name(), names.village()));
-    return missing;
+  private Stream<Condition> selectFound(String text) {
+    String tokens = tokenizer.tokenizeText(text);
+    return conditions.stream().filter(condition -> condition.term.isFoundIn(tokens));
   }
 
-  private void removeFound(List<String> missing, String text) {
-    missing.removeIf(searchText.foldText(text)::contains);
+  /** Returns the conditions that the id, name and village of {@code sender} do not meet. */
+  private List<Condition> listUnmetConditions(Member sender) {
+    return conditionsBySender.computeIfAbsent(
+        sender.enrolment(),
+        names -> {
+          List<Condition> missing = new ArrayList<>(conditions);
+          Stream.of(names.deviceId(), names.name(), names.village())
+              .forEach(text -> removeFound(missing, text));
+          return missing;
+        });
   }
 
-  /** A submission is searched by its answers in any language, and not by its markup. */
-  private void searchBody(List<String> missing, NoteContent content) {
+  private void removeFound(List<Condition> missing, String text) {
+    if (!missing.isEmpty() && !text.isEmpty()) {
+      String tokens = tokenizer.tokenizeText(text);
+      missing.removeIf(condition -> condition.term.isFoundIn(tokens));
+    }
+  }
+
+  /** A submission is searched by its name and its answers in any language, not by its markup. */
+  private void searchBody(List<Condition> missing, NoteContent content) {
     String body = new String(content.body(), UTF_8);
     if (NoteContent.isSubmissionType(content.contentType()) && !mayHaveAnswers(missing, body)) {
       return;
@@ -105,6 +164,7 @@ final class TextQuery {
       removeFound(missing, body);
       return;
     }
+    removeFound(missing, submission.get().instanceName());
     searchAnswers(missing, submission.get());
     for (String language : submission.get().languages()) {
       if (!missing.isEmpty()) {
@@ -113,20 +173,31 @@ final class TextQuery {
     }
   }
 
-  private void searchAnswers(List<String> missing, Answers submission) {
-    submission.items().stream()
-        .filter(item -> item.value() != null)
-        .forEach(item -> removeFound(missing, item.value() + " " + item.rawValue()));
+  /** Each of an answer's choices is searched by itself, as the digest cannot have them joined. */
+  private void searchAnswers(List<Condition> missing, Answers submission) {
+    for (Answers.Item item : submission.items()) {
+      String value = item.value();
+      String rawValue = item.rawValue();
+      if (value != null) {
+        removeFound(missing, Objects.toString(rawValue, ""));
+        if (!value.equals(rawValue)) {
+          Stream.of(value.split(", ", -1)).forEach(label -> removeFound(missing, label));
+        }
+      }
+    }
   }
 
   /** Rules most submissions out without parsing their {@code document}, which costs far more. */
-  private boolean mayHaveAnswers(List<String> missing, String document) {
-
+  private boolean mayHaveAnswers(List<Condition> missing, String document) {
     // A character reference or another encoding can hide a word.
     if (document.indexOf('&') >= 0 || document.indexOf(REPLACEMENT_CHARACTER) >= 0) {
       return true;
     }
-    String folded = searchText.foldText(document);
-    return missing.stream().filter(literalWords::contains).allMatch(folded::contains);
+    List<Condition> literal = new ArrayList<>(missing);
+    literal.removeIf(
+        condition ->
+            condition.inLabel || condition.choiceValues.stream().anyMatch(document::contains));
+    removeFound(literal, document);
+    return literal.isEmpty();
   }
 }

@@ -8,60 +8,17 @@ import java.io.File;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
-import java.util.HexFormat;
 import java.util.List;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.vikela.core.file.model.FileId;
 import org.vikela.node.testing.Reply;
 import org.vikela.node.testing.TestNode;
-import org.vikela.node.testing.TestProgram;
-import org.vikela.runtime.http.Json;
 
 /** Which version of a form is listed while several exist. */
-class FormVersionsTest {
-  private static final String FORM =
-      """
-      <h:html xmlns="http://www.w3.org/2002/xforms" xmlns:h="http://www.w3.org/1999/xhtml">
-        <h:head><h:title>%s</h:title><model>
-          <instance><data id="referral" version="%s"><village/><meta><instanceID/></meta></data></instance>
-        </model></h:head>
-        <h:body>%s</h:body>
-      </h:html>""";
-  private static final String EXTERNAL_SELECT =
-      "<input ref='/data/village' query=\"instance('villages')/root/item[name != '']\"><label>Village</label></input>";
-
-  @RegisterExtension final TestProgram program = new TestProgram();
-
-  @ParameterizedTest
-  @ValueSource(strings = {"a", "b"})
-  void formWithTwoNamesGetsTheMediaThatWereCorrectedUnderEither(String stem) throws Exception {
-    TestNode clinic = program.startNode("clinic");
-    String formPath = publishFormWithTwoNames(clinic);
-
-    String mediaPath = clinic.publishFile(stem + "-media/itemsets.csv", new byte[20]);
-
-    assertListedWithMedia(clinic, formPath, mediaPath);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"a, 10", "a, 30", "b, 30"})
-  void withdrawnCorrectionUnlistsAFormWithTwoNamesUntilTheNextOne(String stem, int sizeBytes)
-      throws Exception {
-    TestNode clinic = program.startNode("clinic");
-    publishFormWithTwoNames(clinic);
-
-    clinic.client().deleteResource(clinic.publishFile("a-media/itemsets.csv", new byte[20]));
-
-    assertThat(listForms(clinic)).doesNotContain("Referral");
-    clinic.publishFile(stem + "-media/itemsets.csv", new byte[sizeBytes]);
-    assertThat(listForms(clinic)).contains("<name>Referral</name>");
-  }
-
+class FormVersionsTest extends FormListFixture {
   @ParameterizedTest
   @ValueSource(strings = {"social-media/referral", "social-media/forms/referral"})
   void formInADirectoryWithTheMediaSuffixIsListed(String stem) throws Exception {
@@ -89,127 +46,6 @@ class FormVersionsTest {
         program.startNode("clinic").callApi("POST", "/v1/files?name=a-media/list.xml", choices);
 
     assertThat(reply.getStatus()).isEqualTo(201);
-  }
-
-  @Test
-  void formKeepsTheMediaThatWereCorrectedUnderItsWithdrawnName() throws Exception {
-    TestNode clinic = program.startNode("clinic");
-    String formPath = publishFormWithTwoNames(clinic);
-    String correctionPath = clinic.publishFile("a-media/itemsets.csv", new byte[20]);
-
-    clinic.client().deleteResource(formPath + "?name=a.xml");
-
-    assertThat(getManifest(clinic, formPath))
-        .as("manifest after the withdrawal")
-        .contains(clinic.callApi("GET", correctionPath).getField("sha256"));
-    assertListedWithMedia(clinic, formPath, correctionPath);
-    TestNode amina = program.startNode("amina", clinic);
-    await().until(() -> listForms(amina).contains("Referral"));
-    assertListedWithMedia(amina, formPath, correctionPath);
-    assertListedWithMedia(
-        clinic, formPath, clinic.publishFile("b-media/itemsets.csv", new byte[30]));
-  }
-
-  @Test
-  void rollbackUnderTheRemainingNameOverridesTheCorrectionOfAWithdrawnName() throws Exception {
-    TestNode clinic = program.startNode("clinic");
-    String formPath = publishFormWithTwoNames(clinic);
-    String correctionPath = clinic.publishFile("a-media/itemsets.csv", new byte[20]);
-    clinic.publishFile("b-media/itemsets.csv", new byte[20]);
-    clinic.client().deleteResource(formPath + "?name=a.xml");
-
-    String originalPath = clinic.publishFile("b-media/itemsets.csv", new byte[10]);
-
-    assertThat(listForms(clinic)).as("list after the rollback").contains("<name>Referral</name>");
-    assertListedWithMedia(clinic, formPath, originalPath);
-    clinic.client().deleteResource(correctionPath + "?name=a-media/itemsets.csv");
-    assertListedWithMedia(clinic, formPath, originalPath);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"false, b, 20", "true, b, 30", "true, a, 10"})
-  void formIsFlaggedIfOnlyItsWithdrawnNameHasTheCorrectedMedia(
-      boolean correctionWithdrawn, String stem, int sizeBytes) throws Exception {
-    TestNode clinic = program.startNode("clinic");
-    String formPath = publishFormWithTwoNames(clinic);
-    String correctionPath = clinic.publishFile("a-media/itemsets.csv", new byte[20]);
-
-    withdrawNameOnly(clinic, formPath, "a.xml");
-    if (correctionWithdrawn) {
-      clinic.client().deleteResource(correctionPath);
-    }
-
-    assertThat(listForms(clinic)).contains("Referral (conflicting versions)");
-    assertListedWithMedia(
-        clinic, formPath, clinic.publishFile(stem + "-media/itemsets.csv", new byte[sizeBytes]));
-  }
-
-  @Test
-  void republicationUnderTheRemainingNameClearsTheFlag() throws Exception {
-    TestNode clinic = program.startNode("clinic");
-    String formPath = publishFormWithTwoNames(clinic);
-    clinic.client().deleteResource(clinic.publishFile("a-media/itemsets.csv", new byte[20]));
-    clinic.client().deleteResource(formPath + "?name=a.xml");
-
-    clinic.publishFile("b-media/itemsets.csv", new byte[10]);
-
-    assertThat(listForms(clinic))
-        .as("list after the republication")
-        .contains("<name>Referral</name>");
-  }
-
-  @Test
-  void earlierRenewalAndRelabellingLeaveTheFlagUnchanged() throws Exception {
-    TestNode clinic = program.startNode("clinic");
-    String formPath = publishFormWithTwoNames(clinic);
-    clinic.publishFile("a-media/itemsets.csv", new byte[20]);
-    String mediaPath = clinic.publishFile("b-media/itemsets.csv", new byte[10]);
-    withdrawNameOnly(clinic, formPath, "a.xml");
-
-    for (String expectedName : List.of("Referral (conflicting versions)", "Referral")) {
-      clinic
-          .client()
-          .patchJson(
-              mediaPath,
-              Json.createObject().put("name", "b-media/itemsets.csv").put("course", expectedName));
-      assertThat(listForms(clinic)).contains("<name>" + expectedName + "</name>");
-      clinic.publishFile("b-media/itemsets.csv", new byte[10]);
-    }
-  }
-
-  @Test
-  void formKeepsItsOwnMediaAndIsFlaggedIfItsWithdrawnNamesHaveDifferentCorrections()
-      throws Exception {
-    TestNode clinic = program.startNode("clinic");
-    String formPath = publishFormWithTwoNames(clinic);
-    String ownMediaPath = clinic.publishFile("c-media/itemsets.csv", new byte[10]);
-    clinic.publishFile("c.xml", createForm("Referral", 1, EXTERNAL_SELECT));
-
-    for (String stem : List.of("a", "b")) {
-      clinic.publishFile(stem + "-media/itemsets.csv", stem.getBytes(UTF_8));
-      withdrawNameOnly(clinic, formPath, stem + ".xml");
-    }
-
-    assertThat(listForms(clinic)).contains("Referral (conflicting versions)");
-    assertThat(getManifest(clinic, formPath))
-        .contains(clinic.callApi("GET", ownMediaPath).getField("sha256"));
-  }
-
-  @Test
-  void formTakesNoMediaFromAnotherFormThatReusesItsWithdrawnName() throws Exception {
-    TestNode clinic = program.startNode("clinic");
-    String formPath = publishFormWithTwoNames(clinic);
-    clinic.client().deleteResource(formPath + "?name=a.xml");
-
-    String otherMediaPath = clinic.publishFile("a-media/itemsets.csv", new byte[20]);
-    clinic.publishFile(
-        "a.xml",
-        FORM.replace("referral", "survey").formatted("Survey", 1, EXTERNAL_SELECT).getBytes(UTF_8));
-
-    assertThat(listForms(clinic)).contains("Referral (conflicting versions)", "Survey");
-    assertThat(getManifest(clinic, formPath))
-        .contains("itemsets.csv")
-        .doesNotContain(clinic.callApi("GET", otherMediaPath).getField("sha256"));
   }
 
   @Test
@@ -466,39 +302,5 @@ class FormVersionsTest {
             "Content-Type",
             "multipart/form-data; boundary=boundary")
         .getText();
-  }
-
-  private static byte[] createForm(String title, Object version, String body) {
-    return FORM.formatted(title, version, body).getBytes(UTF_8);
-  }
-
-  /** Withdraws a name as release 0.5.0 did, without publishing its media under the other names. */
-  private static void withdrawNameOnly(TestNode node, String formPath, String name) {
-    FileId id =
-        FileId.fromBytes(HexFormat.of().parseHex(formPath.substring("/v1/files/".length())));
-    node.node().getEndpoint().device().run(services -> services.files().withdrawFile(id, name, ""));
-  }
-
-  private static String listForms(TestNode node) throws Exception {
-    return Reply.sendGet(node.node().getOdkUrl() + "/formList").getText();
-  }
-
-  private static String getManifest(TestNode node, String formPath) throws Exception {
-    String manifestPath = formPath.replace("/v1/files", "/forms") + "/manifest";
-    return Reply.sendGet(node.node().getOdkUrl() + manifestPath).getText();
-  }
-
-  private static void assertListedWithMedia(TestNode node, String formPath, String mediaPath)
-      throws Exception {
-    assertThat(listForms(node)).contains("<name>Referral</name>");
-    assertThat(getManifest(node, formPath))
-        .contains(node.callApi("GET", mediaPath).getField("sha256"));
-  }
-
-  private static String publishFormWithTwoNames(TestNode clinic) throws Exception {
-    clinic.publishFile("a-media/itemsets.csv", new byte[10]);
-    clinic.publishFile("b-media/itemsets.csv", new byte[10]);
-    clinic.publishFile("a.xml", createForm("Referral", 1, EXTERNAL_SELECT));
-    return clinic.publishFile("b.xml", createForm("Referral", 1, EXTERNAL_SELECT));
   }
 }

@@ -30,8 +30,16 @@ async function loadConversation(address) {
   const conversation = opened.message_id && await callIfPresent(`conversations/${opened.message_id}`);
   // A member's note to her own facility is in her inbox and her outbox, but has one direction here.
   const notes = (conversation?.entries ?? []).map((note) => (note.message_id === opened.message_id ? opened : note));
-  return notes.includes(opened) ? Array.from(new Set(notes)) : [opened];
+  if (!notes.includes(opened)) {
+    // A conversation omits a deleted note, and keeps its replies.
+    const replyPosition = notes.findIndex((note) => note.in_reply_to === opened.message_id);
+    notes.splice(replyPosition < 0 ? notes.length : replyPosition, 0, opened);
+  }
+  return Array.from(new Set(notes));
 }
+
+const isOwnReply = (reply, note) => note.direction === 'in' && reply.direction === 'out' && !isDeleted(reply)
+  && reply.in_reply_to === note.message_id;
 
 /** Adds to each note what its card needs from the roster, its form and the note that it replies to. */
 async function prepareNotes(notes, roster, status) {
@@ -41,6 +49,7 @@ async function prepareNotes(notes, roster, status) {
     ...(note.direction === 'out' ? prepareSentNote(note, roster, status) : note),
     facilityName: note.direction === 'in' && note.destination !== status.device_id && note.destination_name,
     form: forms[position],
+    ownReplyIds: notes.filter((other) => isOwnReply(other, note)).map((reply) => reply.message_id),
     retracted_by: findRetractionId(note, notes),
     summary: summaries.get(note.message_id),
     quote: note.in_reply_to && (summaries.get(note.in_reply_to) || translate('note.unknownOriginal')),

@@ -7,16 +7,27 @@ import { askConfirmation } from '../ui/dialog.js';
 import { showConfirmation } from '../ui/toast.js';
 import { getChangePath } from './note-data.js';
 
-/** Creates the button that erases `note`, after the user has confirmed `explanation`. */
+const CONFLICT = 409;
+
+/** Resolves with false if the reply must stay, because it is still on its way. */
+function deleteReply(messageId) {
+  return callApi(`messages/${messageId}`, { method: 'DELETE' })
+    .then(() => true, (error) => (error.status === CONFLICT ? false : Promise.reject(error)));
+}
+
+/** Creates the button that erases `note` and the user's replies to it, after she has confirmed `explanation`. */
 export function createDeleteButton(note, explanation) {
+  const count = note.ownReplyIds.length;
+  const fullExplanation = count > 0 ? `${explanation} ${translate('delete.replies', { count })}` : explanation;
   return createActionButton('button.plain.delete', translate('delete.action'), async () => {
-    if (await askConfirmation(translate('delete.question'), explanation, translate('delete.action'))) {
+    if (await askConfirmation(translate('delete.question'), fullExplanation, translate('delete.action'))) {
       // The id proves that the user saw the note, and not the gap that stood for it before a repair.
       const precondition = note.direction === 'in' ? `&message_id=${note.message_id}` : '';
       await callApi(getChangePath(note) + precondition, { method: 'DELETE' });
       await discardDraft(resolveDraftName(getReplyDraftName(note)));
       await dismissErasedReply(note.message_id);
-      showConfirmation(translate('delete.done'));
+      const erased = await Promise.all(note.ownReplyIds.map(deleteReply));
+      showConfirmation(translate(erased.every(Boolean) ? 'delete.done' : 'delete.replyKept'));
     }
   });
 }

@@ -12,6 +12,7 @@ import { hideUnanswered } from '../ui/toast.js';
 import { setAttended } from '../ui/visibility.js';
 import { createSignInScreen, createUnlockScreen } from './access-screens.js';
 import { clearBanners, refreshBanners, renderHeader } from './banners.js';
+import { createRevokedScreen } from './revoked-screen.js';
 import { showAccessScreen, showRoute } from './router.js';
 
 const POLL_INTERVAL_MS = 2000;
@@ -68,6 +69,11 @@ const requestPoll = coalesceCalls(async () => {
     await callPinApi('pin', { timeoutMs: POLL_TIMEOUT_MS }); // Another client may have set or changed the PIN.
     const previousEpoch = status?.epoch;
     status = await callApi('status', { timeoutMs: POLL_TIMEOUT_MS });
+    if (status.notes_locked) {
+      showConnected();
+      denyAccess('revoked', createRevokedScreen);
+      return;
+    }
     accessScreenKey = '';
     if (status.epoch !== previousEpoch) {
       hideUnanswered(); // The device may have restarted between two polls.

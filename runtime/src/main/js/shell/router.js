@@ -48,7 +48,7 @@ export function showRoute(status) {
   notePane.refreshScreen(status);
 }
 
-/** Removes all notes from the page, and shows a screen that asks for the token or the PIN. */
+/** Removes all notes from the page, and shows a screen that asks for the token or the PIN, or states a revocation. */
 export function showAccessScreen(key, createScreen) {
   closeDialog();
   document.body.className = 'no-access';

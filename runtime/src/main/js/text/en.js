@@ -59,6 +59,8 @@ export const CATALOG = {
 
     'banner.unanswered': 'Vikela is not answering on this phone. Saved notes are safe.',
     'banner.revoked': 'This phone has been removed from the programme.',
+    'revoked.explanation': 'Its notes are locked, and none is erased. Take the phone to your coordinator, who can recover them.',
+    'revoked.failedCount': { one: '{count} note from this phone may not have arrived. Tell your coordinator.', other: '{count} notes from this phone may not have arrived. Tell your coordinator.' },
     'banner.clone': 'A copy of this phone’s data is running on another phone. Ask your coordinator to replace one.',
     'banner.battery': 'The battery is too low to use the radio. Notes wait until the next charge.',
     'banner.damage': 'This phone’s storage was damaged or reset. See what was lost.',
@@ -287,6 +289,8 @@ export const CATALOG = {
     'delete.facility': 'The note from {name} and its photos are erased from every phone of {facility}. This cannot be undone.',
     'delete.sent': 'Your note to {name} and its photos are erased from this phone, but not from theirs. This cannot be undone.',
     'delete.done': 'The note is deleted.',
+    'delete.replies': { one: 'Your reply to it is erased from this phone too, unless it is still on its way.', other: 'Your {count} replies to it are erased from this phone too, except any that is still on its way.' },
+    'delete.replyKept': 'The note is deleted. A reply that is still on its way stays among your sent notes.',
     'retention.heading': 'Patient notes',
     'retention.none': 'Notes stay on this phone until you delete them.',
     'retention.period': 'Your programme deletes notes after {duration}. Those that are unread, '

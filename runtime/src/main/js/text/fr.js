@@ -59,6 +59,8 @@ export const CATALOG = {
 
     'banner.unanswered': 'Vikela ne répond pas sur ce téléphone. Les messages enregistrés ne sont pas perdus.',
     'banner.revoked': 'Ce téléphone a été retiré du programme.',
+    'revoked.explanation': 'Ses messages sont verrouillés, et aucun n’est effacé. Apportez le téléphone à votre coordinateur, qui peut les récupérer.',
+    'revoked.failedCount': { one: '{count} message de ce téléphone n’est peut-être pas arrivé. Prévenez votre coordinateur.', other: '{count} messages de ce téléphone ne sont peut-être pas arrivés. Prévenez votre coordinateur.' },
     'banner.clone': 'Une copie des données de ce téléphone fonctionne sur un autre. Demandez à votre coordinateur de remplacer l’un des deux.',
     'banner.battery': 'La batterie est trop faible pour les échanges. Les messages attendent la prochaine recharge.',
     'banner.damage': 'La mémoire de ce téléphone a été endommagée ou réinitialisée. Voyez ce qui a été perdu.',
@@ -290,6 +292,8 @@ export const CATALOG = {
     'delete.facility': 'Le message de {name} et ses photos seront effacés de tous les téléphones de {facility}. C’est définitif.',
     'delete.sent': 'Votre message pour {name} et ses photos seront effacés de ce téléphone, mais pas du sien. C’est définitif.',
     'delete.done': 'Le message est supprimé.',
+    'delete.replies': { one: 'Votre réponse sera aussi effacée de ce téléphone, sauf si elle est encore en route.', other: 'Vos {count} réponses seront aussi effacées de ce téléphone, sauf celles qui sont encore en route.' },
+    'delete.replyKept': 'Le message est supprimé. Une réponse encore en route reste dans vos messages envoyés.',
     'retention.heading': 'Messages sur les patients',
     'retention.none': 'Les messages restent sur ce téléphone jusqu’à ce que vous les supprimiez.',
     'retention.period': 'Votre programme supprime les messages après {duration}. Ceux qui sont non lus, '

@@ -59,6 +59,8 @@ export const CATALOG = {
 
     'banner.unanswered': 'Vikela haijibu kwenye simu hii. Jumbe zilizohifadhiwa ziko salama.',
     'banner.revoked': 'Simu hii imeondolewa kwenye mpango.',
+    'revoked.explanation': 'Jumbe zake zimefungwa, na hakuna uliofutwa. Peleka simu kwa mratibu wako, ambaye anaweza kuzirejesha.',
+    'revoked.failedCount': { one: 'Huenda ujumbe {count} kutoka simu hii haukufika. Mweleze mratibu wako.', other: 'Huenda jumbe {count} kutoka simu hii hazikufika. Mweleze mratibu wako.' },
     'banner.clone': 'Nakala ya data ya simu hii inatumika kwenye simu nyingine. Mwombe mratibu wako abadilishe mojawapo.',
     'banner.battery': 'Betri haitoshi kwa mawasiliano. Jumbe zinasubiri hadi uchaji tena.',
     'banner.damage': 'Hifadhi ya simu hii iliharibika au iliwekwa upya. Angalia kilichopotea.',
@@ -287,6 +289,8 @@ export const CATALOG = {
     'delete.facility': 'Ujumbe kutoka kwa {name} na picha zake vitafutwa kwenye kila simu ya {facility}. Huwezi kuvirudisha.',
     'delete.sent': 'Ujumbe wako kwa {name} na picha zake vitafutwa kwenye simu hii, lakini si kwenye simu yake. Huwezi kuvirudisha.',
     'delete.done': 'Ujumbe umefutwa.',
+    'delete.replies': { one: 'Jibu lako pia litafutwa kwenye simu hii, isipokuwa kama bado liko njiani.', other: 'Majibu yako {count} pia yatafutwa kwenye simu hii, isipokuwa yale ambayo bado yako njiani.' },
+    'delete.replyKept': 'Ujumbe umefutwa. Jibu ambalo bado liko njiani linabaki kwenye jumbe ulizotuma.',
     'retention.heading': 'Jumbe kuhusu wagonjwa',
     'retention.none': 'Jumbe hubaki kwenye simu hii hadi uzifute.',
     'retention.period': 'Mpango wako hufuta jumbe baada ya muda wa {duration}. Zile ambazo hazijasomwa, '

@@ -345,6 +345,7 @@ paths:
       summary: Stream a zip of all received and sent notes, as CSV, as JSON and as files. It is not encrypted.
       parameters:
         - {name: key, in: query, description: "From archive_path, in place of the token", schema: {type: string}}
+        - {name: permit, in: query, description: "The programme's signature that vikela inbox --export --program-key sends to a revoked handset", schema: {type: string}}
       responses:
         "200":
           description: The archive
@@ -1450,6 +1451,7 @@ components:
         epoch: {type: integer, description: Random for each start}
         headquarters: {type: string, description: The id of the device that collects fleet reports}
         clone_detected: {type: boolean, description: Another copy of this data directory ran in the last week}
+        notes_locked: {type: boolean, description: "The handset knows that it is revoked. Calls on notes and drafts get 403 with the code notes_locked, and sent notes are listed without content"}
         roster_version: {type: integer}
         roster_current: {type: boolean, description: False after a wipe or restore until a push or two peers have supplied the roster}
         protocol_errors:

@@ -206,6 +206,10 @@ public final class Messages {
     }
   }
 
+  public NoteLock getLock() {
+    return new NoteLock(membership);
+  }
+
   public NoteRecalls getRecalls() {
     return new NoteRecalls(
         relay.outbox(), relay.shared().replies(), answeredMarks, cancellations, this::send);

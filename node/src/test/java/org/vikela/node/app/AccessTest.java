@@ -98,4 +98,20 @@ class AccessTest {
       otherSite.stop(0);
     }
   }
+
+  @Test
+  void revokedPhoneShowsOnlyHowManyOfItsNotesFailed() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    program.startNode("amina", clinic).deliverNote("clinic", Samples.REFERRAL);
+    clinic.sendNote("juma", "Bring her card.");
+    browser.openApp(clinic, "inbox");
+    browser.clickElement("#inbox-list a");
+    browser.waitForText("#conversation", Samples.REFERRAL);
+
+    program.changeRoster(authority -> authority.revoke("clinic"), clinic);
+
+    browser.waitForText("#revoked-screen", "removed from the programme", "1 note from this phone");
+    browser.waitForCondition("body", "!/Girl, 3|her card/.test(element.textContent)");
+    browser.saveScreenshot("revoked");
+  }
 }

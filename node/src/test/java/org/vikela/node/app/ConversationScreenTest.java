@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.vikela.node.app.Samples.REFERRAL;
+import static org.vikela.node.app.Samples.createUrgentNote;
 
 import java.net.http.HttpRequest;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.WriteBatch;
 import org.vikela.node.testing.Reply;
@@ -193,6 +195,31 @@ class ConversationScreenTest {
     browser.openApp(amina, "outbox");
     browser.clickElement("#outbox-list a");
     deleteOpenNote();
+  }
+
+  @Test
+  void deletingAReferralErasesItsDeliveredReplyAndNamesTheOneOnItsWay() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    TestNode amina = program.startNode("amina", clinic);
+    Long referralId = MessageIds.parse(amina.sendNote("clinic", REFERRAL));
+    clinic.waitForValue("/v1/inbox/1", "/kind", "message");
+    String deliveredPath =
+        "/v1/messages/"
+            + clinic.sendNote(createUrgentNote("amina", ANSWER).withReferences(referralId, null));
+    clinic.waitForState(deliveredPath, "delivered");
+    amina.stopNode();
+    clinic.sendNote(createUrgentNote("amina", "Bring her card.").withReferences(referralId, null));
+    browser.openApp(clinic, "inbox");
+    browser.clickElement("#inbox-list a");
+
+    browser.clickElement(".in .delete");
+    browser.waitForText("dialog", "Your 2 replies");
+    browser.clickElement("#dialog-confirm");
+
+    clinic.waitForValue(deliveredPath, "/deleted", "true");
+    browser.waitForText("#toast", "A reply that is still on its way stays");
+    browser.waitUntilTextIsAbsent("#conversation", ANSWER, REFERRAL);
+    browser.saveScreenshot("deleted-with-reply");
   }
 
   private static void submitReferral(TestNode sender, byte[] photo) throws Exception {

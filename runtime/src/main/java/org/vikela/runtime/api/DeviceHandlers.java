@@ -36,6 +36,7 @@ final class DeviceHandlers {
     ObjectNode json =
         RosterJson.encodeMember(self)
             .put("revoked", latest.revoked() || latest.generation() > self.generation())
+            .put("notes_locked", services.messages().getLock().isLocked())
             .put("program_id", membership.getProgramId())
             .put("headquarters", services.fleet().getHeadquarters().enrolment().deviceId())
             .put("incarnation", status.getIncarnation())

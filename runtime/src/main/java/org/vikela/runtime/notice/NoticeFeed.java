@@ -51,10 +51,10 @@ public final class NoticeFeed {
     try {
       if (overdueCheckDue) {
         nextOverdueCheckMicros = nowMicros + OVERDUE_CHECK_MICROS;
-        queryMessages(device, messages -> collectOverdue(messages, notices));
+        queryUnlocked(device, messages -> collectOverdue(messages, notices));
       }
       if (committed || overdueCheckDue) {
-        queryMessages(device, messages -> collectArrivals(messages, notices));
+        queryUnlocked(device, messages -> collectArrivals(messages, notices));
       }
     } finally {
       // The cursor has passed these notices even if a later read found damage.
@@ -150,10 +150,12 @@ public final class NoticeFeed {
             entry.sender().enrolment().name()));
   }
 
-  private static void queryMessages(DeviceAccess device, Consumer<Messages> action) {
+  private static void queryUnlocked(DeviceAccess device, Consumer<Messages> action) {
     device.query(
         services -> {
-          action.accept(services.messages());
+          if (!services.messages().getLock().isLocked()) {
+            action.accept(services.messages());
+          }
           return true;
         });
   }

@@ -2,16 +2,13 @@ package org.vikela.cli.client.note;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.vikela.cli.client.ClientCommand;
-import org.vikela.cli.client.Downloads;
-import org.vikela.cli.client.Terminal;
 import org.vikela.node.client.DeviceClient;
 import org.vikela.runtime.http.Json;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Option;
 
 /** The options of {@code inbox} that change entries or export them. One may be given. */
@@ -65,11 +62,8 @@ final class InboxActions {
       description = "As --delete, also for damaged entries that a copy has repaired.")
   private List<Long> deletedRepairedIndexes = new ArrayList<>();
 
-  @Option(
-      names = "--export",
-      paramLabel = "FILE",
-      description = "Write all received and sent notes to a new zip file, which is not encrypted.")
-  private @Nullable Path archiveFile;
+  @ArgGroup(exclusive = false)
+  private @Nullable InboxExportOptions export;
 
   @Option(
       names = "--forget-forwarders",
@@ -90,18 +84,8 @@ final class InboxActions {
       deleteEntry(
           command, client, index, messageId.isTextual() ? "?message_id=" + messageId.asText() : "");
     }
-    if (archiveFile != null) {
-      Downloads.downloadNewFile(client, "/v1/archive", "--export", archiveFile);
-      command.printResult(
-          Json.createObject()
-              .put("path", archiveFile.toString())
-              .put("size_bytes", Files.size(archiveFile)),
-          result ->
-              "Wrote "
-                  + archiveFile
-                  + " ("
-                  + Terminal.formatBytes(result.path("size_bytes"))
-                  + ").");
+    if (export != null) {
+      export.exportArchive(command, client);
     }
     if (forgetForwarders) {
       client.deleteResource("/v1/forwarders");

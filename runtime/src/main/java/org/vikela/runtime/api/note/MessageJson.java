@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.Messages;
+import org.vikela.core.message.api.AttachmentList;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.OutboxEntry;
@@ -88,6 +89,9 @@ final class MessageJson {
   /** Adds the body and attachments of the sent note with {@code messageId}, if they are stored. */
   static ObjectNode putSentContent(
       ObjectNode json, long messageId, Messages messages, Request request) {
+    if (messages.getLock().isLocked()) {
+      return AttachmentHandlers.putAttachments(json, AttachmentList.EMPTY, request);
+    }
     StoredNote note = StoredNote.readSent(messageId, messages);
     if (note.content() != null) {
       putContent(json, note.content());

@@ -1,15 +1,22 @@
 package org.vikela.runtime.api.note;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.vikela.runtime.http.Route;
 
 /** The routes of this package. */
 public final class NoteRoutes {
-  public static final List<Route> ROUTES =
+  /** A revoked handset refuses a new note itself, and lists its sent ones without content. */
+  private static final List<Route> OUTBOX_STATE_ROUTES =
       List.of(
           new Route("POST", "/v1/messages", MessageHandlers::sendMessage),
           new Route("GET", "/v1/messages", MessageHandlers::listOutbox),
-          new Route("GET", "/v1/messages/{message_id}", MessageHandlers::getMessage),
+          new Route("GET", "/v1/messages/{message_id}", MessageHandlers::getMessage));
+
+  private static final List<Route> CONTENT_ROUTES =
+      List.of(
           new Route("PATCH", "/v1/messages/{message_id}", MessageHandlers::markMessage),
           new Route("GET", "/v1/messages/{message_id}/answers", AnswerHandlers::getSentAnswers),
           new Route("POST", "/v1/messages/{message_id}/cancel", RecallHandlers::cancelMessage),
@@ -50,6 +57,12 @@ public final class NoteRoutes {
               NoteFileHandlers::mayReadContent,
               NoteFileHandlers::getContent),
           new Route("POST", "/v1/inbox/import", NoteFileHandlers::importFile));
+
+  public static final List<Route> ROUTES =
+      Stream.concat(
+              OUTBOX_STATE_ROUTES.stream(), CONTENT_ROUTES.stream().map(LockedRoutes::applyLock))
+          .collect(
+              Collectors.collectingAndThen(Collectors.toList(), Collections::unmodifiableList));
 
   private NoteRoutes() {}
 }

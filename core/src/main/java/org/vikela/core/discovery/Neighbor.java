@@ -19,6 +19,7 @@ public final class Neighbor {
   private long firstSeenMicros = Long.MAX_VALUE;
   private long seenMicros;
   private long seenReceiveMicros;
+  private boolean behindUplink;
   private boolean inSession;
   private boolean hadSession;
 
@@ -71,6 +72,11 @@ public final class Neighbor {
     return invitationCount;
   }
 
+  /** Returns whether the latest advert came over an uplink. */
+  public boolean isBehindUplink() {
+    return behindUplink;
+  }
+
   public boolean isInSession() {
     return inSession;
   }
@@ -99,7 +105,8 @@ public final class Neighbor {
     invitationCount = heardHints.invitationCount();
   }
 
-  void setHeardMicros(long nowMicros) {
+  void recordAdvert(long nowMicros, boolean uplink) {
+    behindUplink = uplink;
     heardMicros = nowMicros;
   }
 

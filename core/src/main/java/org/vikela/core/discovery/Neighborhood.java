@@ -149,7 +149,7 @@ public final class Neighborhood {
       }
       neighbor.setAdvert(advert, AdvertHints.decode(content.hints()));
     }
-    neighbor.setHeardMicros(clock.getMonotonicMicros());
+    neighbor.recordAdvert(clock.getMonotonicMicros(), advert.uplink());
     recordSighting(neighbor, neighbors.size() > previousCount);
     notifyListeners(advertListeners, neighbor);
     return rosterDiffers;

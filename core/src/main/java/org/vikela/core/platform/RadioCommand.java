@@ -30,7 +30,8 @@ public sealed interface RadioCommand {
    * Dials an address. Ends in {@code LinkOpened} or {@code ConnectFailed}. It fails at once while
    * another dial is pending, if this device has no free link, or if the address was not heard
    * within {@link RadioProfile.Link#addressTtlMicros}. Two devices that dial each other get one
-   * link, and one {@code LinkOpened} each, which ends both dials.
+   * link, and one {@code LinkOpened} each, which ends both dials. A dial over an uplink needs no
+   * free link, and is independent of other dials.
    */
   record Connect(int address) implements RadioCommand {}
 

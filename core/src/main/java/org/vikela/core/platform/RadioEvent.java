@@ -11,10 +11,17 @@ public sealed interface RadioEvent {
    * An advert, reported up to about a second after it was heard. The driver may omit a payload that
    * it reported for the same address within {@link #REPEAT_FILTER_MICROS}. That filter is software:
    * an omitted advert still costs its CPU wake.
+   *
+   * @param uplink whether a dial of {@code address} opens a link over an uplink
    */
-  record AdvertHeard(int address, byte[] payload) implements RadioEvent {
+  record AdvertHeard(int address, byte[] payload, boolean uplink) implements RadioEvent {
     /** Shorter than the gap between two low-power windows, so each of them reports all it hears. */
     public static final long REPEAT_FILTER_MICROS = 9_000_000;
+
+    /** Creates the event of an advert within one site. */
+    public AdvertHeard(int address, byte[] payload) {
+      this(address, payload, false);
+    }
   }
 
   /**
@@ -22,7 +29,8 @@ public sealed interface RadioEvent {
    * never reused.
    *
    * @param uplink whether it joins two sites, so that its bytes are paid for and its round trip is
-   *     long
+   *     long. Each uplink carries one link, which {@link RadioProfile.Link#maxLinks} does not
+   *     count.
    */
   record LinkOpened(long linkId, int address, boolean initiator, boolean uplink)
       implements RadioEvent {
@@ -37,6 +45,14 @@ public sealed interface RadioEvent {
 
   /** Whole frames, in order, on any bearer. A frame that a cut interrupted is never reported. */
   record FramesReceived(long linkId, List<byte[]> frames) implements RadioEvent {}
+
+  /**
+   * Bytes of a frame have crossed the link, in either direction, and it has had no other event for
+   * {@link #INTERVAL_MICROS}. Without this, a device takes a long frame for silence.
+   */
+  record LinkProgressed(long linkId) implements RadioEvent {
+    public static final long INTERVAL_MICROS = 5_000_000;
+  }
 
   /** The frames of a {@code Send} have left the radio; that does not say that they arrived. */
   record SendCompleted(long linkId) implements RadioEvent {}

@@ -50,7 +50,7 @@ final class Connection {
 
   /** Reads {@code frames}, and calls {@code onAuthenticated} if they complete the handshake. */
   void onFrames(List<byte[]> frames, Consumer<Session> onAuthenticated) {
-    inactivityTimer.scheduleAfter(INACTIVITY_TIMEOUT_MICROS);
+    onProgress();
     try {
       for (int index = 0; index < frames.size() && !aborted; index++) {
         if (session != null) {
@@ -70,8 +70,13 @@ final class Connection {
     }
   }
 
-  void onSendCompleted() {
+  /** Restarts the inactivity timeout, which measures a lack of bytes and not a frame's duration. */
+  void onProgress() {
     inactivityTimer.scheduleAfter(INACTIVITY_TIMEOUT_MICROS);
+  }
+
+  void onSendCompleted() {
+    onProgress();
     if (session != null) {
       session.onSendCompleted();
     }

@@ -21,8 +21,9 @@ import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.platform.RadioProfile;
 
 /**
- * Decides which neighbor to dial, one at a time. An urgent request, and the first session of a
- * contact outside a crowd, are dialed at once. All other sessions wait for the {@link DialPacer}.
+ * Decides which neighbor to dial: one at a time on the radio, and any number over uplinks, each of
+ * which has a link of its own. An urgent request, and the first session of a contact outside a
+ * crowd, are dialed at once. All other sessions wait for the {@link DialPacer}.
  *
  * <p>Among paced dials, those with data for the neighbor or a waiting app go first. Other news, a
  * new contact in a crowd and up to an hour without a session follow. A failed dial is repeated at
@@ -45,7 +46,8 @@ final class Dialer {
     private @Nullable PeerState peer;
     private long chargedMicros;
     private long linkStartMicros;
-    private boolean inSession;
+    private @Nullable Session session;
+    private boolean uplink;
     private boolean settled;
     private boolean directOnly;
     private Bearer bearer = Bearer.BASE;
@@ -53,6 +55,10 @@ final class Dialer {
     Attempt(int address, long startMicros) {
       this.address = address;
       this.startMicros = startMicros;
+    }
+
+    boolean occupiesLink() {
+      return bearer == Bearer.BASE && !uplink;
     }
   }
 
@@ -74,8 +80,13 @@ final class Dialer {
 
   private final Map<Long, Attempt> attemptsByLink = new LinkedHashMap<>();
 
+  private final Map<Integer, Attempt> uplinkDialsByAddress = new LinkedHashMap<>();
+
+  /** The dial on the radio. */
   private @Nullable Attempt pendingDial;
+
   private boolean selectionNeeded;
+  private boolean uplinkHeard;
 
   /** Until then, a peer that this device cannot hear may be in range. */
   private long invitingUntilMicros = Long.MIN_VALUE;
@@ -111,10 +122,14 @@ final class Dialer {
                         && peer.getRetryMicros() <= nowMicros);
   }
 
-  /** Returns whether both ends would count a cut of the link as progress. */
-  boolean hasMadeProgress(long linkId) {
-    return getNowMicros() - getAttempt(linkId).linkStartMicros
-        > PeerState.PROGRESS_MICROS + Micros.SECOND;
+  /**
+   * Returns whether {@code linkId} counts towards the link limit, and has had its time slice as
+   * both ends measure it.
+   */
+  boolean isPreemptible(long linkId) {
+    Attempt attempt = getAttempt(linkId);
+    return attempt.occupiesLink()
+        && getNowMicros() - attempt.linkStartMicros > PeerState.TIME_SLICE_MICROS + Micros.SECOND;
   }
 
   /** Returns whether this device dialed {@code linkId} in a crowd without waiting for its turn. */
@@ -128,7 +143,7 @@ final class Dialer {
 
   /** Returns the number of links that are open or being dialed. */
   int getLinkCount() {
-    return attemptsByLink.size() + (pendingDial != null ? 1 : 0);
+    return attemptsByLink.size() + uplinkDialsByAddress.size() + (pendingDial != null ? 1 : 0);
   }
 
   /** Requires that {@code member} is a neighbor. */
@@ -179,6 +194,7 @@ final class Dialer {
       attempt = new Attempt(opened.address(), getNowMicros());
     }
     attempt.linkStartMicros = getNowMicros();
+    attempt.uplink = opened.uplink();
     attemptsByLink.put(opened.linkId(), attempt);
   }
 
@@ -192,8 +208,9 @@ final class Dialer {
     }
   }
 
-  void onSessionOpened(long linkId, Member member) {
-    Attempt attempt = getAttempt(linkId);
+  void onSessionOpened(Session session) {
+    Attempt attempt = getAttempt(session.getLinkId());
+    Member member = session.getPeer();
     discovery.getNeighborhood().recordSessionStart(member);
     PeerState peer = getPeer(member);
     if (attempt.peer != null && !attempt.peer.equals(peer)) {
@@ -201,7 +218,7 @@ final class Dialer {
       attempt.peer.recordFailure(getNowMicros());
     }
     attempt.peer = peer;
-    attempt.inSession = true;
+    attempt.session = session;
     peer.recordSessionStart();
     metPeers.removeIf(met -> !met.getNeighbor().isPresent());
     metPeers.add(peer);
@@ -236,7 +253,8 @@ final class Dialer {
     if (peer == null) {
       return;
     }
-    if (!attempt.inSession) {
+    Session session = attempt.session;
+    if (session == null) {
       peer.recordFailure(getNowMicros());
       return;
     }
@@ -247,7 +265,11 @@ final class Dialer {
         peer.addRequest(Reopening.PREFERRED);
       }
     } else {
-      peer.recordCutSession(getNowMicros(), getNowMicros() - attempt.linkStartMicros, isCrowded());
+      peer.recordCutSession(
+          session, getNowMicros(), getNowMicros() - attempt.linkStartMicros, isCrowded());
+      if (peer.getPriority() == Reopening.URGENT) {
+        urgentPeers.add(peer);
+      }
     }
     if (!peer.getNeighbor().isHeard()) {
       invitingUntilMicros = getNowMicros() + 2 * PeerState.MAX_RESYNC_MICROS;
@@ -258,11 +280,11 @@ final class Dialer {
   }
 
   /**
-   * Starts the next dial, if one is due. With {@code pacedDialAllowed}, takes time linear in the
-   * number of neighbors.
+   * Starts the dials that are due. With {@code pacedDialAllowed}, takes time linear in the number
+   * of neighbors.
    */
   void flush(boolean pacedDialAllowed) {
-    if (selectionNeeded && pendingDial == null) {
+    while (selectionNeeded && (pendingDial == null || uplinkHeard)) {
       selectionNeeded = false;
       dialNextPeer(pacedDialAllowed);
     }
@@ -279,14 +301,15 @@ final class Dialer {
   private void dialNextPeer(boolean pacedDialAllowed) {
     long nowMicros = getNowMicros();
     boolean crowded = isCrowded();
-    int freeLinkCount = countFreeLinks();
+    int freeLinkCount = pendingDial == null ? countFreeLinks() : 0;
     long unpacedMicros =
-        freeLinkCount > 0 && discovery.hasSpareEnergy(EnergyUse.URGENT_NOTES)
+        (freeLinkCount > 0 || uplinkHeard) && discovery.hasSpareEnergy(EnergyUse.URGENT_NOTES)
             ? nowMicros
             : Long.MAX_VALUE;
-    // The last link is kept for urgent dials, in both directions.
     long pacedMicros =
-        pacedDialAllowed && freeLinkCount > 1 ? pacer.getNextDialMicros() : Long.MAX_VALUE;
+        pacedDialAllowed && (freeLinkCount > 1 || uplinkHeard)
+            ? pacer.getNextDialMicros()
+            : Long.MAX_VALUE;
     long wakeMicros = Long.MAX_VALUE;
     PeerState best = null;
     urgentPeers.removeIf(
@@ -296,7 +319,7 @@ final class Dialer {
     Collection<PeerState> peers = pacedDialAllowed ? peersByIndex.values() : urgentPeers;
     peers.removeIf(peer -> !peer.getNeighbor().isPresent());
     for (PeerState peer : peers) {
-      if (!peer.isDue(nowMicros)) {
+      if (!peer.isDue(nowMicros) || !hasLinkFor(peer, isPaced(peer, crowded), freeLinkCount)) {
         continue;
       }
       long retryMicros =
@@ -321,11 +344,19 @@ final class Dialer {
     }
     timer.scheduleAt(best == null ? wakeMicros : Long.MAX_VALUE);
     boolean paced = best == null || isPaced(best, crowded);
-    if (paced && pacedMicros <= nowMicros && unresolved.hasDueAddress()) {
+    if (paced
+        && pacedMicros <= nowMicros
+        && freeLinkCount > 1
+        && unresolved.hasDueAddress(uplinkDialsByAddress.keySet())) {
       startDial(unresolved.takeDueAddress(nowMicros), null, true);
     } else if (best != null) {
       startDial(best.getNeighbor().getAddress(), best, paced);
     }
+  }
+
+  /** The radio's last link is kept for urgent dials, in both directions. */
+  private static boolean hasLinkFor(PeerState peer, boolean paced, int freeLinkCount) {
+    return peer.getNeighbor().isBehindUplink() || freeLinkCount > (paced ? 1 : 0);
   }
 
   private static boolean isPaced(PeerState peer, boolean crowded) {
@@ -337,7 +368,12 @@ final class Dialer {
     attempt.peer = peer;
     attempt.directOnly = !paced && isCrowded();
     attempt.chargedMicros = paced ? pacer.chargeEstimate() : 0;
-    pendingDial = attempt;
+    if (peer != null && peer.getNeighbor().isBehindUplink()) {
+      uplinkDialsByAddress.put(address, attempt);
+    } else {
+      pendingDial = attempt;
+    }
+    selectionNeeded = true;
     kernel.submit(new RadioCommand.Connect(attempt.address));
   }
 
@@ -362,12 +398,12 @@ final class Dialer {
   }
 
   private @Nullable Attempt takePendingDial(int address) {
-    Attempt attempt = pendingDial;
-    if (attempt == null || attempt.address != address) {
-      return null;
+    Attempt attempt = uplinkDialsByAddress.remove(address);
+    if (attempt == null && pendingDial != null && pendingDial.address == address) {
+      attempt = pendingDial;
+      pendingDial = null;
     }
-    pendingDial = null;
-    selectionNeeded = true;
+    selectionNeeded |= attempt != null;
     return attempt;
   }
 
@@ -377,6 +413,7 @@ final class Dialer {
   }
 
   private void onAdvertHeard(Neighbor neighbor) {
+    uplinkHeard |= neighbor.isBehindUplink();
     if (neighbor.hasHadSession()) {
       getPeer(neighbor.getMember()).checkInvitation();
     }
@@ -388,14 +425,17 @@ final class Dialer {
         timeMicros, limits.addressTtlMicros() - ADDRESS_MARGIN_MICROS, isCrowded());
   }
 
+  /** Returns whether {@code address} has a link, or is being dialed. */
   private boolean isLinked(int address) {
-    return attemptsByLink.values().stream().anyMatch(attempt -> attempt.address == address);
+    return uplinkDialsByAddress.containsKey(address)
+        || (pendingDial != null && pendingDial.address == address)
+        || attemptsByLink.values().stream().anyMatch(attempt -> attempt.address == address);
   }
 
   int countFreeLinks() {
     int count = limits.maxLinks();
     for (Attempt attempt : attemptsByLink.values()) {
-      count -= attempt.bearer == Bearer.BASE ? 1 : 0;
+      count -= attempt.occupiesLink() ? 1 : 0;
     }
     return count;
   }

@@ -23,6 +23,9 @@ final class DiscoveryExchange implements Conversation {
   /** Sent by an end that has not heard the other, which must then dial at the next invitation. */
   private static final int INVITATION_COUNT_CODE = 2;
 
+  /** The sender closes the session because it has no free link. It has no content. */
+  private static final int PREEMPTION_CODE = 3;
+
   private final Discovery discovery;
   private final Session session;
   private final PeerState peer;
@@ -49,6 +52,8 @@ final class DiscoveryExchange implements Conversation {
     int code = message.readByte();
     if (code == INVITATION_COUNT_CODE) {
       peer.setServedInvitationCount((byte) message.readByte());
+    } else if (code == PREEMPTION_CODE) {
+      peer.recordPreemption();
     } else if (code == REPORT_CODE) {
       if (reportReceived) {
         throw new MalformedDataException("a session carries at most one discovery report");
@@ -68,6 +73,11 @@ final class DiscoveryExchange implements Conversation {
       sendInvitationCount();
     }
     return outdated;
+  }
+
+  void announcePreemption() {
+    peer.recordPreemption();
+    session.send(Channel.DISCOVERY, new ByteWriter().writeByte(PREEMPTION_CODE));
   }
 
   private void sendInvitationCount() {

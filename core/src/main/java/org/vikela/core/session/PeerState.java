@@ -24,8 +24,11 @@ final class PeerState {
    */
   private static final long RETRY_WINDOW_MICROS = 20 * Micros.SECOND;
 
-  /** A session that lasted this long before it was cut ends a series of failures. */
-  static final long PROGRESS_MICROS = 10 * Micros.SECOND;
+  /**
+   * A link that lasts this long works, and has had its turn. It is also how long a preempted peer
+   * leaves the link to others.
+   */
+  static final long TIME_SLICE_MICROS = 10 * Micros.SECOND;
 
   private final Neighbor neighbor;
   private final long contactStartMicros;
@@ -40,6 +43,7 @@ final class PeerState {
 
   private boolean searchAllowed;
   private boolean sessionCompleted;
+  private boolean preempted;
   private long resyncMicros = Long.MIN_VALUE;
   private int failureCount;
   private long backoffMicros;
@@ -125,6 +129,12 @@ final class PeerState {
     servedRequest = getPriority();
     request = null;
     searchAllowed = false;
+    preempted = false;
+  }
+
+  /** Records that either end is closing the open session to free its link. */
+  void recordPreemption() {
+    preempted = true;
   }
 
   void recordCompletedSession(long nowMicros) {
@@ -137,16 +147,26 @@ final class PeerState {
     clearFailures();
   }
 
-  /** In a crowd, what remains after the first seconds is not urgent, and waits for its turn. */
-  void recordCutSession(long nowMicros, long durationMicros, boolean crowded) {
-    if (durationMicros >= PROGRESS_MICROS) {
+  /**
+   * Requests the session again. A cut after progress or a whole time slice ends a series of
+   * failures. What remains after preemption, or after a slice in a crowd, waits for its turn unless
+   * it is urgent.
+   */
+  void recordCutSession(Session session, long nowMicros, long durationMicros, boolean crowded) {
+    boolean sliceUsed = durationMicros >= TIME_SLICE_MICROS;
+    if (sliceUsed || session.hasMadeProgress()) {
       clearFailures();
-      if (crowded && servedRequest == Reopening.URGENT) {
-        servedRequest = Reopening.PREFERRED;
-      }
+    }
+    if (session.hasUrgentWork()) {
+      servedRequest = Reopening.URGENT;
+    } else if (servedRequest == Reopening.URGENT && (preempted || (crowded && sliceUsed))) {
+      servedRequest = Reopening.PREFERRED;
     }
     raiseRequest(servedRequest);
     recordFailure(nowMicros);
+    if (preempted && request != Reopening.URGENT) {
+      retryMicros = nowMicros + TIME_SLICE_MICROS;
+    }
   }
 
   void recordFailure(long nowMicros) {

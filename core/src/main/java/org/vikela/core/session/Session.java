@@ -45,6 +45,14 @@ public final class Session {
   private boolean attachmentsStarted;
   private boolean progressMade;
 
+  /**
+   * The sent count of the first payload; once that is acknowledged, of the next message. A peer
+   * acknowledges a body that is only in its memory, so only the second proves progress.
+   */
+  private long progressCount = Long.MAX_VALUE;
+
+  private boolean payloadAcknowledged;
+
   Session(Link link, Handshake.Result handshake, DeviceClock clock) {
     this.clock = clock;
     this.handshake = handshake;
@@ -162,6 +170,9 @@ public final class Session {
     }
     packer.add(message);
     sentCount++;
+    if (message.payloadBytes() > 0) {
+      progressCount = Math.min(progressCount, sentCount);
+    }
     flushNeeded = true;
   }
 
@@ -213,6 +224,15 @@ public final class Session {
     return attachmentsStarted;
   }
 
+  /** Closes the session to free its link, and tells the peer to leave that link to others. */
+  void preempt() {
+    if (conversations.get(Channel.DISCOVERY) instanceof DiscoveryExchange exchange) {
+      exchange.announcePreemption();
+    }
+    close();
+  }
+
+  /** Returns whether either end is known to have stored data from the other. */
   boolean hasMadeProgress() {
     return progressMade;
   }
@@ -252,6 +272,11 @@ public final class Session {
     ByteReader reader = handshake.keys().inbound().decryptToView(frame);
     long status = reader.readVarint();
     acknowledgedCount = Math.min(sentCount, status >>> 1);
+    if (acknowledgedCount >= progressCount) {
+      progressMade |= payloadAcknowledged;
+      payloadAcknowledged = true;
+      progressCount = sentCount + 1;
+    }
     peerIdle = (status & 1) != 0;
     flushNeeded = true;
     while (reader.hasRemaining() && !closing) {

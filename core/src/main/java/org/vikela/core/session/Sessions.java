@@ -113,16 +113,25 @@ public final class Sessions {
   }
 
   /**
-   * If every link is in use in a crowd, closes the oldest session that has had time for its urgent
-   * notes and has no Wi-Fi group, so that an urgent dial in either direction can succeed.
+   * If every link is in use, closes the oldest that has had its time slice, has no urgent work and
+   * is not moving to Wi-Fi, so that an urgent dial in either direction can succeed.
    */
-  private void keepLinkFree(WifiGroup group) {
-    if (dialer.isCrowded() && dialer.countFreeLinks() <= 0) {
-      sessionsByPeer.values().stream()
-          .filter(session -> dialer.hasMadeProgress(session.getLinkId()))
-          .filter(session -> !group.isUsedBy(session))
-          .findFirst()
-          .ifPresent(Session::close);
+  private void keepLinkFree() {
+    if (dialer.countFreeLinks() > 0) {
+      return;
+    }
+    for (Connection connection : connections.values()) {
+      Session session = connection.getSession();
+      if (!dialer.isPreemptible(connection.getLink().getId())) {
+        continue;
+      }
+      if (session == null) {
+        connection.abort();
+        return;
+      } else if (!session.hasUrgentWork() && (wifiGroup == null || !wifiGroup.isUsedBy(session))) {
+        session.preempt();
+        return;
+      }
     }
   }
 
@@ -161,6 +170,8 @@ public final class Sessions {
           connection -> connection.onFrames(received.frames(), this::openSession));
     } else if (event instanceof RadioEvent.SendCompleted completed) {
       withConnection(completed.linkId(), Connection::onSendCompleted);
+    } else if (event instanceof RadioEvent.LinkProgressed progressed) {
+      withConnection(progressed.linkId(), Connection::onProgress);
     } else if (event instanceof RadioEvent.LinkOpened opened) {
       dialer.onLinkOpened(opened);
       connections.put(opened.linkId(), new Connection(kernel, membership, errorLog, opened));
@@ -185,8 +196,8 @@ public final class Sessions {
   public void flush() {
     if (wifiGroup != null) {
       wifiGroup.offerGroup();
-      keepLinkFree(wifiGroup);
     }
+    keepLinkFree();
     // Flushing or closing one session can give another something to send.
     boolean flushNeeded = !connections.isEmpty();
     while (flushNeeded) {
@@ -238,7 +249,7 @@ public final class Sessions {
       withConnection(previous.getLinkId(), this::flushConnection);
     }
     sessionsByPeer.put(session.getPeer().index(), session);
-    dialer.onSessionOpened(session.getLinkId(), session.getPeer());
+    dialer.onSessionOpened(session);
     Neighbor neighbor = dialer.getPeer(session.getPeer()).getNeighbor();
     if (session.isUplink()) {
       uplinkNeighbors.add(neighbor);

@@ -3,6 +3,7 @@ package org.vikela.core.session;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Micros;
 
@@ -28,8 +29,8 @@ final class UnresolvedAddresses {
     }
   }
 
-  boolean hasDueAddress() {
-    return dueAddress != null;
+  boolean hasDueAddress(Set<Integer> dialedAddresses) {
+    return dueAddress != null && !dialedAddresses.contains(dueAddress);
   }
 
   /** Returns the address to dial now, and doubles the time before its next dial. */

@@ -81,7 +81,9 @@ public final class TestAdverts {
         && network.getRadio().isReachable(sender, receiver)) {
       receiver.deliverEvent(
           new RadioEvent.AdvertHeard(
-              sender.getIndex(), filter.filterFrame(sender, advert.payload())));
+              sender.getIndex(),
+              filter.filterFrame(sender, advert.payload()),
+              network.getRadio().isUplink(sender, receiver)));
     }
   }
 }

@@ -19,6 +19,7 @@ final class TestLink {
   private final List<TestDevice> ends;
   private final TestNetwork network;
   private final EventQueue queue;
+  private final boolean uplink;
   private final long[] busyUntilMicros = new long[2];
   private final boolean[] open = {true, true};
   private Bearer bearer = Bearer.BASE;
@@ -29,13 +30,18 @@ final class TestLink {
     this.network = network;
     ends = List.of(initiator, responder);
     queue = network.getQueue();
-    boolean uplink = network.getRadio().isUplink(initiator, responder);
+    uplink = network.getRadio().isUplink(initiator, responder);
     scheduleEvent(1, 0, new RadioEvent.LinkOpened(id, initiator.getIndex(), false, uplink));
     scheduleEvent(0, 0, new RadioEvent.LinkOpened(id, responder.getIndex(), true, uplink));
   }
 
   boolean hasEnd(TestDevice device) {
     return ends.contains(device);
+  }
+
+  /** Returns whether the link counts towards the link limit of {@code device}. */
+  boolean occupiesLinkOf(TestDevice device) {
+    return hasEnd(device) && open[ends.indexOf(device)] && bearer == Bearer.BASE && !uplink;
   }
 
   TestDevice getOtherEnd(TestDevice device) {
@@ -62,6 +68,7 @@ final class TestLink {
       network.notifyObservers(observer -> observer.onFrameSent(sender, ends.get(1 - side), frame));
       byte[] bytes = network.getRadio().getFrameFilter().filterFrame(sender, frame.bytes());
       long airMicros = 1 + frame.getAirBytes() * Micros.SECOND / getBytesPerSecond();
+      scheduleProgress(getBacklogMicros(side), airMicros);
       busyUntilMicros[side] = queue.getNowMicros() + getBacklogMicros(side) + airMicros;
       queue.scheduleAfter(
           getBacklogMicros(side) + TestRadio.LATENCY_MICROS, () -> deliverFrame(1 - side, bytes));
@@ -88,6 +95,14 @@ final class TestLink {
       open[side] = false;
     }
     queue.scheduleAfter(0, () -> network.getRadio().removeLink(id));
+  }
+
+  private void scheduleProgress(long delayMicros, long airMicros) {
+    long intervalMicros = RadioEvent.LinkProgressed.INTERVAL_MICROS;
+    for (long micros = intervalMicros; micros < airMicros; micros += intervalMicros) {
+      scheduleEvent(0, delayMicros + micros, new RadioEvent.LinkProgressed(id));
+      scheduleEvent(1, delayMicros + micros, new RadioEvent.LinkProgressed(id));
+    }
   }
 
   private long getBytesPerSecond() {

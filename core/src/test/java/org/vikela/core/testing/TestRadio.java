@@ -13,7 +13,9 @@ import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.platform.RadioProfile;
 import org.vikela.core.platform.ScanMode;
 
-/** Range, dials and links. No dial fails by chance, and a device has any number of links. */
+/**
+ * Range, dials and links. No dial fails by chance, and by default a device has any number of links.
+ */
 public final class TestRadio {
   static final long LATENCY_MICROS = RadioProfile.ANDROID.link().latencyMicros();
 
@@ -27,6 +29,7 @@ public final class TestRadio {
   private final TestGroups groups;
   private FrameFilter frameFilter = (sender, frame) -> frame;
   private long baseBytesPerSecond = TestLink.WIFI_BYTES_PER_SECOND;
+  private int maxLinks = Integer.MAX_VALUE;
   private long nextId;
   private int framesUntilCut = -1;
 
@@ -112,6 +115,11 @@ public final class TestRadio {
     baseBytesPerSecond = bytesPerSecond;
   }
 
+  /** Makes a dial fail if either end has {@code linkCount} links on its base bearer. */
+  public void setMaxLinks(int linkCount) {
+    maxLinks = linkCount;
+  }
+
   public void setFrameFilter(FrameFilter frameFilter) {
     this.frameFilter = frameFilter;
   }
@@ -166,11 +174,17 @@ public final class TestRadio {
 
   private void finishSetup(TestDevice initiator, int address) {
     TestDevice responder = network.getDevice(address);
-    if (isReachable(initiator, responder) && !isLinked(initiator, responder)) {
+    if (isReachable(initiator, responder)
+        && !isLinked(initiator, responder)
+        && (isUplink(initiator, responder) || (hasFreeLink(initiator) && hasFreeLink(responder)))) {
       openLink(initiator, responder);
     } else {
       initiator.deliverEvent(new RadioEvent.ConnectFailed(address));
     }
+  }
+
+  private boolean hasFreeLink(TestDevice device) {
+    return links.values().stream().filter(link -> link.occupiesLinkOf(device)).count() < maxLinks;
   }
 
   boolean isReachable(TestDevice first, TestDevice second) {

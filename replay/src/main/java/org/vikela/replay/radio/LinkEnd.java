@@ -33,6 +33,7 @@ final class LinkEnd {
   private List<byte[]> undeliveredFrames = new ArrayList<>();
   private long deliveryDeadlineMicros;
   private long lastReportMicros;
+  private boolean progressCheckScheduled;
 
   /** Once the peer is unreachable: the end of the queued frames, and of the link. */
   private long busyUntilMicros;
@@ -124,6 +125,7 @@ final class LinkEnd {
         deliveryDeadlineMicros = context.getNowMicros() + MAX_BATCH_DELAY_MICROS;
       }
       flow.enqueueBatch(batch);
+      scheduleProgressCheck();
     }
     updateLoads();
   }
@@ -224,6 +226,30 @@ final class LinkEnd {
     if (!initiator) {
       updateBearer();
     }
+  }
+
+  private void scheduleProgressCheck() {
+    if (!progressCheckScheduled) {
+      progressCheckScheduled = true;
+      radio.scheduleAction(
+          context.getNowMicros() + RadioEvent.LinkProgressed.INTERVAL_MICROS, this::reportProgress);
+    }
+  }
+
+  /** Tells both ends of a frame that has been on the air for long. */
+  private void reportProgress() {
+    progressCheckScheduled = false;
+    LinkEnd receiver = peer;
+    if (receiver == null || flow.isIdle()) {
+      return;
+    }
+    long silentSinceMicros = deliveryDeadlineMicros - MAX_BATCH_DELAY_MICROS;
+    if (context.getNowMicros() - silentSinceMicros >= RadioEvent.LinkProgressed.INTERVAL_MICROS) {
+      reportEvent(context.getNowMicros(), new RadioEvent.LinkProgressed(linkId));
+      receiver.reportEvent(
+          context.getArrivalMicros(), new RadioEvent.LinkProgressed(receiver.linkId));
+    }
+    scheduleProgressCheck();
   }
 
   private long computeRate(Bearer next) {

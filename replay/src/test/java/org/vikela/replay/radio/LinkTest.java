@@ -20,6 +20,7 @@ import org.vikela.core.platform.RadioEvent.ConnectFailed;
 import org.vikela.core.platform.RadioEvent.FramesReceived;
 import org.vikela.core.platform.RadioEvent.LinkClosed;
 import org.vikela.core.platform.RadioEvent.LinkOpened;
+import org.vikela.core.platform.RadioEvent.LinkProgressed;
 import org.vikela.core.platform.RadioEvent.SendCompleted;
 import org.vikela.core.platform.ScanMode;
 import org.vikela.history.HistoryRecord;
@@ -50,6 +51,17 @@ class LinkTest {
         .containsExactly(
             new HistoryRecord.SessionEnded(
                 0, 1, 6_000_000, 50_000_000, 0, 40_000, 800_000, 10_800_800, false));
+  }
+
+  @Test
+  void bothEndsHearOfALongFrameWhileItIsOnTheAir() {
+    run.setValue("radio.ble_bytes_per_s", 1_000);
+    run.addCommand(10, 0, new Send(FIRST_LINK, createFrames(1, 17_000), false));
+
+    run.runScenario();
+
+    assertThat(run.listEventSeconds(0, LinkProgressed.class)).containsExactly(15.0, 20.0, 25.0);
+    assertThat(run.listEventSeconds(1, LinkProgressed.class)).containsExactly(15.02, 20.02, 25.02);
   }
 
   @ParameterizedTest

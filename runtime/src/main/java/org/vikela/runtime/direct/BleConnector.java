@@ -47,7 +47,7 @@ final class BleConnector {
   void dialAddress(int address, byte[] ownPayload) {
     BleAdapter.Peer peer = peers.findPeer(address);
     ResourceScope scope = new ResourceScope();
-    if (peer != null && links.hasFreeLink() && links.addDial(address, scope)) {
+    if (peer != null && links.hasFreeLink() && links.addDial(address, scope, false)) {
       DaemonThreads.startThread("link-reader", () -> runCaller(address, peer, ownPayload, scope));
     } else {
       events.queueEvent(new RadioEvent.ConnectFailed(address));

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.platform.Bearer;
@@ -168,9 +169,10 @@ final class MultipathStream implements ByteStream {
   private void runReader(Path path) {
     DataInputStream input = new DataInputStream(new BufferedInputStream(path.connection().input()));
     try {
-      long pathOffset = 0;
+      AtomicLong pathOffset = new AtomicLong();
       while (true) {
-        pathOffset = handleSegment(Segment.readFrom(input), pathOffset);
+        Segment.readSegment(
+            input, segment -> pathOffset.set(handleSegment(segment, pathOffset.get())));
       }
     } catch (IOException e) {
       removePath(path);

@@ -3,8 +3,11 @@ package org.vikela.runtime.direct;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.apache.commons.io.function.IOConsumer;
 
 /** A unit of a {@link MultipathStream}: a type byte, a 16-bit length and the content. */
 record Segment(int type, byte[] content) {
@@ -25,7 +28,7 @@ record Segment(int type, byte[] content) {
   /** A {@link GroupOffer}, or no content if the request is refused. */
   static final int GROUP_OFFER = 5;
 
-  /** Small enough to cross the slowest GATT connection well within a link's timeout. */
+  /** Bounds what an acknowledgement or a group offer waits for. */
   static final int MAX_DATA_BYTES = 2 << 10;
 
   Segment(int type) {
@@ -36,10 +39,26 @@ record Segment(int type, byte[] content) {
     return new Segment(type, ByteBuffer.allocate(Long.BYTES).putLong(offset).array());
   }
 
-  static Segment readFrom(DataInputStream input) throws IOException {
-    Segment segment = new Segment(input.readUnsignedByte(), new byte[input.readUnsignedShort()]);
-    input.readFully(segment.content());
-    return segment;
+  /**
+   * Passes the next segment to {@code handler}: {@link #DATA} in parts as they arrive, so that no
+   * timeout depends on a segment's duration.
+   */
+  static void readSegment(DataInputStream input, IOConsumer<Segment> handler) throws IOException {
+    int type = input.readUnsignedByte();
+    byte[] content = new byte[input.readUnsignedShort()];
+    if (type != DATA) {
+      input.readFully(content);
+      handler.accept(new Segment(type, content));
+      return;
+    }
+    for (int offset = 0; offset < content.length; ) {
+      int byteCount = input.read(content, offset, content.length - offset);
+      if (byteCount < 0) {
+        throw new EOFException("the path closed within a segment");
+      }
+      handler.accept(new Segment(DATA, Arrays.copyOfRange(content, offset, offset + byteCount)));
+      offset += byteCount;
+    }
   }
 
   long decodeOffset() throws IOException {

@@ -32,15 +32,20 @@ final class Connector implements AutoCloseable {
   private static final int CALLBACK_FLAG = 1;
   private static final int UPLINK_FLAG = 2;
 
-  static final int MAX_INCOMING_CONNECTIONS = 128;
+  /** A link, and one that is closing or lost a crossing dial. */
+  private static final int CONNECTIONS_PER_PEER = 2;
 
   private final ServerSocket serverSocket;
   private final RadioContext context;
   private final LinkTable links;
 
-  private final Semaphore incomingPermits = new Semaphore(MAX_INCOMING_CONNECTIONS);
+  private final Semaphore incomingPermits;
 
-  Connector(ServerSocket serverSocket, RadioContext context, LinkTable links) {
+  /** Each of up to {@code maxUplinks} has a control connection and a link of its own. */
+  Connector(ServerSocket serverSocket, RadioContext context, LinkTable links, int maxUplinks) {
+    incomingPermits =
+        new Semaphore(
+            maxUplinks + CONNECTIONS_PER_PEER * (maxUplinks + context.profile().link().maxLinks()));
     this.serverSocket = serverSocket;
     this.context = context;
     this.links = links;
@@ -54,7 +59,7 @@ final class Connector implements AutoCloseable {
   /** Dials {@code address} by {@code route}, which is null if it was never heard. */
   void dialAddress(int address, @Nullable DialRoute route) {
     Socket socket = new Socket();
-    if (links.addDial(address, socket)) {
+    if (links.addDial(address, socket, route != null && route.isUplink())) {
       DaemonThreads.startThread("link-reader", () -> runDial(address, route, socket));
     }
   }
@@ -71,7 +76,6 @@ final class Connector implements AutoCloseable {
   }
 
   private void runDial(int address, @Nullable DialRoute route, Socket socket) {
-    DialRoute failedRoute = null;
     long timeoutMicros = 0;
     try (socket) {
       if (route != null) {
@@ -80,15 +84,11 @@ final class Connector implements AutoCloseable {
     } catch (IOException e) {
       LOG.debug("Connecting to address {} failed: {}", address, e.getMessage());
       if (route != null && links.isDialPending(address, socket)) {
-        failedRoute = route;
         timeoutMicros = route.requestCallback();
       }
     }
     try {
       if (links.expireDial(address, socket, timeoutMicros)) {
-        if (failedRoute != null) {
-          failedRoute.reportUnreachable();
-        }
         context.listener().accept(List.of(new RadioEvent.ConnectFailed(address)));
       }
     } catch (InterruptedException e) {
@@ -137,8 +137,12 @@ final class Connector implements AutoCloseable {
     int address = preamble.readInt();
     int flags = preamble.readUnsignedByte();
     boolean callback = (flags & CALLBACK_FLAG) != 0;
-    FrameLink link =
-        addLink(address, new SocketStream(socket, (flags & UPLINK_FLAG) != 0), callback);
+    boolean uplink = (flags & UPLINK_FLAG) != 0;
+    if (uplink && uplinks.findRoute(address) == null) {
+      // Only an accepted uplink is exempt from the link limit.
+      return;
+    }
+    FrameLink link = addLink(address, new SocketStream(socket, uplink), callback);
     try {
       if (link != null) {
         socket.getOutputStream().write(ACCEPTED);

@@ -12,7 +12,4 @@ interface DialRoute {
   long requestCallback();
 
   boolean isUplink();
-
-  /** Reports that neither a connection nor a callback succeeded. */
-  default void reportUnreachable() {}
 }

@@ -60,8 +60,8 @@ public final class LanRadio implements Radio, AutoCloseable {
                 profile.link().lossTimeoutMicros(),
                 energy,
                 context.listener()));
-    connector = new Connector(tcp, context, links);
-    uplinks = new Uplinks(settings, context, connector::callBack);
+    connector = new Connector(tcp, context, links, Uplinks.MAX_UPLINKS + settings.uplinks().size());
+    uplinks = new Uplinks(settings, context, links, connector::callBack);
     this.router = router;
     port = tcp.getLocalPort();
   }

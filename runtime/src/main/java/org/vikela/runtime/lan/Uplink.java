@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.vikela.runtime.driver.DaemonThreads;
+import org.vikela.runtime.radio.LinkTable;
 
 /**
  * One end of the control connection between two sites. It carries {@link Datagram}s, each after its
@@ -33,6 +34,7 @@ final class Uplink implements DialRoute {
   private final Socket socket;
   private final boolean client;
   private final RadioContext context;
+  private final LinkTable links;
 
   /** The latest unsent datagram of each kind, so a stalled connection queues nothing. */
   private final Map<Integer, byte[]> unsentByKind = new TreeMap<>();
@@ -42,7 +44,8 @@ final class Uplink implements DialRoute {
   private long deadlineMicros;
   private volatile @Nullable Datagram peerAdvert;
 
-  Uplink(Socket socket, boolean client, RadioContext context) {
+  Uplink(Socket socket, boolean client, RadioContext context, LinkTable links) {
+    this.links = links;
     this.socket = socket;
     this.client = client;
     this.context = context;
@@ -81,15 +84,6 @@ final class Uplink implements DialRoute {
   @Override
   public boolean isUplink() {
     return true;
-  }
-
-  /**
-   * Ends the connection, so that the device dials its other neighbors instead of a site that is cut
-   * off.
-   */
-  @Override
-  public void reportUnreachable() {
-    closeConnection();
   }
 
   synchronized void queueDatagram(int kind, byte[] payload) {
@@ -176,11 +170,20 @@ final class Uplink implements DialRoute {
         }
         return KEEPALIVE;
       } else if (waitMicros <= 0) {
-        break;
+        waitMicros = TimeUnit.MILLISECONDS.toMicros(TIMEOUT_MILLIS) - getLinkIdleMicros();
+        if (waitMicros <= 0) {
+          break;
+        }
       }
       TimeUnit.MICROSECONDS.timedWait(this, waitMicros);
     }
     throw new IOException("the uplink is closed or silent");
+  }
+
+  /** A keepalive may be queued behind the link's frames, whose progress is as good as an answer. */
+  private long getLinkIdleMicros() {
+    Datagram advert = peerAdvert;
+    return advert == null ? Long.MAX_VALUE : links.getIdleMicros(advert.address());
   }
 
   private synchronized void setDeadline(int delayMillis) {

@@ -19,6 +19,7 @@ import org.vikela.core.platform.AdvertInterval;
 import org.vikela.core.platform.RadioCommand.SetAdvert;
 import org.vikela.core.platform.RadioEvent;
 import org.vikela.runtime.driver.DaemonThreads;
+import org.vikela.runtime.radio.LinkTable;
 
 /**
  * A radio's {@link Uplink}s. It keeps the configured ones connected, and repeats each peer's latest
@@ -30,14 +31,15 @@ final class Uplinks implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(Uplinks.class);
 
-  /** Leaves half of the incoming connections to links. */
-  private static final int MAX_UPLINKS = Connector.MAX_INCOMING_CONNECTIONS / 2;
+  /** Bounds the threads of a node, which has four for each busy uplink. */
+  static final int MAX_UPLINKS = 64;
 
   private static final long ADVERT_INTERVAL_SECONDS = 5;
   private static final long MAX_RETRY_SECONDS = 30;
 
   private final LanSettings settings;
   private final RadioContext context;
+  private final LinkTable links;
   private final ObjIntConsumer<DialRoute> callbackHandler;
   private final CountDownLatch closed = new CountDownLatch(1);
 
@@ -50,7 +52,12 @@ final class Uplinks implements AutoCloseable {
   private byte[] ownAdvert = {};
 
   /** {@code callbackHandler} gets the route and radio address of each callback request. */
-  Uplinks(LanSettings settings, RadioContext context, ObjIntConsumer<DialRoute> callbackHandler) {
+  Uplinks(
+      LanSettings settings,
+      RadioContext context,
+      LinkTable links,
+      ObjIntConsumer<DialRoute> callbackHandler) {
+    this.links = links;
     this.settings = settings;
     this.context = context;
     this.callbackHandler = callbackHandler;
@@ -82,7 +89,7 @@ final class Uplinks implements AutoCloseable {
   /** Serves an accepted control connection until it ends. */
   void serveClient(Socket socket) throws IOException {
     if (connections.size() < MAX_UPLINKS) {
-      runUplink(new Uplink(socket, false, context));
+      runUplink(new Uplink(socket, false, context, links));
     } else {
       LOG.warn("Refused an uplink from {}: this node has {}", socket.getInetAddress(), MAX_UPLINKS);
     }
@@ -102,7 +109,7 @@ final class Uplinks implements AutoCloseable {
         try (Socket socket = connectToServer(server)) {
           socket.setTcpNoDelay(true);
           socket.getOutputStream().write(ByteBuffer.allocate(Integer.BYTES).putInt(MAGIC).array());
-          uplink = new Uplink(socket, true, context);
+          uplink = new Uplink(socket, true, context, links);
           runUplink(uplink);
         } catch (IOException e) {
           boolean outageStarted =
@@ -180,7 +187,7 @@ final class Uplinks implements AutoCloseable {
     for (Uplink uplink : uplinks) {
       Datagram advert = uplink.findPeerAdvert();
       if (advert != null && advert.payload().length > 0) {
-        events.add(new RadioEvent.AdvertHeard(advert.address(), advert.payload()));
+        events.add(new RadioEvent.AdvertHeard(advert.address(), advert.payload(), true));
       }
     }
     if (!events.isEmpty() && !context.energy().isExhausted()) {

@@ -132,6 +132,8 @@ public final class CombinedTransport implements Transport {
           combineLinkId(transportIndex, received.linkId()), received.frames());
     } else if (event instanceof RadioEvent.SendCompleted completed) {
       return new RadioEvent.SendCompleted(combineLinkId(transportIndex, completed.linkId()));
+    } else if (event instanceof RadioEvent.LinkProgressed progressed) {
+      return new RadioEvent.LinkProgressed(combineLinkId(transportIndex, progressed.linkId()));
     } else if (event instanceof RadioEvent.LinkClosed closed) {
       return new RadioEvent.LinkClosed(combineLinkId(transportIndex, closed.linkId()));
     } else if (event instanceof RadioEvent.BearerChanged changed) {

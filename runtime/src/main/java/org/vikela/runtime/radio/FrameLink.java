@@ -54,6 +54,14 @@ public final class FrameLink {
   /** When the device closed the link; it expects no further event for it. */
   private volatile long releasedMicros = Long.MAX_VALUE;
 
+  /** When frame bytes last arrived or were acknowledged. */
+  private volatile long progressMicros = Uptime.getMicros();
+
+  // Only the reader uses these.
+  private long acknowledgedBytes;
+  private long acknowledgedMicros;
+  private long reportMicros;
+
   FrameLink(long id, int address, ByteStream stream, LinkContext context) {
     this.id = id;
     this.address = address;
@@ -70,8 +78,13 @@ public final class FrameLink {
     return address;
   }
 
-  Bearer getBearer() {
-    return stream.getBearer();
+  /** Returns whether the link counts towards {@link LinkContext#maxLinks}. */
+  boolean occupiesLink() {
+    return stream.getBearer() == Bearer.BASE && !stream.isUplink();
+  }
+
+  long getProgressMicros() {
+    return progressMicros;
   }
 
   /**
@@ -84,8 +97,7 @@ public final class FrameLink {
       DataInputStream input =
           new DataInputStream(
               new BufferedInputStream(stream.openInput(timeoutMicros), BUFFER_BYTES));
-      while (Uptime.getMicros() - timeoutMicros < releasedMicros
-          && !context.energy().isExhausted()) {
+      while (!hasStalledSinceRelease() && !context.energy().isExhausted()) {
         readArrivedRecords(input);
       }
     } catch (IOException e) {
@@ -104,7 +116,7 @@ public final class FrameLink {
       byteCount += frame.bytes().length;
     }
     window.addSend(byteCount, reportCompletion, Uptime.getMicros());
-    context.energy().chargeTransfer(byteCount, getBearer());
+    context.energy().chargeTransfer(byteCount, stream.getBearer());
     notifyAll();
   }
 
@@ -128,11 +140,8 @@ public final class FrameLink {
     int byteCount = 0;
     try {
       do {
-        int completedCount = window.acknowledgeBytes(input.readLong(), Uptime.getMicros());
-        for (int index = 0; index < completedCount; index++) {
-          events.add(new RadioEvent.SendCompleted(id));
-        }
-        byte[] frame = readFrame(input);
+        acknowledgeBytes(input.readLong(), events);
+        byte[] frame = readFrame(input, events);
         byteCount += HEADER_BYTES + frame.length;
         if (frame.length > 0) {
           frames.add(frame);
@@ -140,11 +149,40 @@ public final class FrameLink {
       } while (byteCount < Frame.MAX_UNICAST_BYTES && hasWholeRecord(input));
     } finally {
       if (!frames.isEmpty()) {
-        context.energy().chargeTransfer(byteCount, getBearer());
+        context.energy().chargeTransfer(byteCount, stream.getBearer());
         events.add(new RadioEvent.FramesReceived(id, frames));
       }
       reportEvents(events);
     }
+  }
+
+  private void acknowledgeBytes(long totalBytes, List<RadioEvent> events) {
+    int completedCount = window.acknowledgeBytes(totalBytes, Uptime.getMicros());
+    for (int index = 0; index < completedCount; index++) {
+      events.add(new RadioEvent.SendCompleted(id));
+    }
+    if (window.getAcknowledgedBytes() > acknowledgedBytes) {
+      acknowledgedBytes = window.getAcknowledgedBytes();
+      acknowledgedMicros = Uptime.getMicros();
+      recordProgress(events);
+    }
+  }
+
+  /** Reports progress, with the waiting {@code events}, if the last report is old. */
+  private void recordProgress(List<RadioEvent> events) {
+    progressMicros = Uptime.getMicros();
+    if (progressMicros - reportMicros >= RadioEvent.LinkProgressed.INTERVAL_MICROS) {
+      if (events.isEmpty()) {
+        events.add(new RadioEvent.LinkProgressed(id));
+      }
+      reportEvents(new ArrayList<>(events));
+      events.clear();
+    }
+  }
+
+  /** A released link stays open for as long as the peer keeps receiving its queued frames. */
+  private boolean hasStalledSinceRelease() {
+    return Uptime.getMicros() - timeoutMicros >= Math.max(releasedMicros, acknowledgedMicros);
   }
 
   private static boolean hasWholeRecord(DataInputStream input) throws IOException {
@@ -159,7 +197,7 @@ public final class FrameLink {
     return length <= availableBytes - HEADER_BYTES;
   }
 
-  private byte[] readFrame(DataInputStream input) throws IOException {
+  private byte[] readFrame(DataInputStream input, List<RadioEvent> events) throws IOException {
     int length = input.readInt();
     if (length < 0 || length > Frame.MAX_UNICAST_BYTES) {
       throw new IOException("invalid frame length " + length);
@@ -167,11 +205,14 @@ public final class FrameLink {
     byte[] frame = new byte[length];
     for (int offset = 0; offset < length; ) {
       int byteCount = input.read(frame, offset, length - offset);
-      if (byteCount < 0) {
+      if (byteCount < 0 || hasStalledSinceRelease()) {
         throw new EOFException("the link closed within a frame");
       }
       offset += byteCount;
       addReceivedBytes(byteCount, offset == length);
+      if (offset < length) {
+        recordProgress(events);
+      }
     }
     return frame;
   }
@@ -179,6 +220,7 @@ public final class FrameLink {
   private synchronized void addReceivedBytes(int byteCount, boolean frameComplete) {
     receivedBytes += byteCount;
     long nowMicros = Uptime.getMicros();
+    progressMicros = nowMicros;
     if (frameComplete || nowMicros >= nextAcknowledgementMicros) {
       nextAcknowledgementMicros = nowMicros + MIN_ACKNOWLEDGEMENT_INTERVAL_MICROS;
       notifyAll();
@@ -237,6 +279,7 @@ public final class FrameLink {
 
   private void reportEvents(List<RadioEvent> events) {
     if (!isReleased() && !events.isEmpty()) {
+      reportMicros = Uptime.getMicros();
       context.listener().accept(events);
     }
   }

@@ -7,7 +7,7 @@ import org.vikela.core.platform.RadioEvent;
 /**
  * What the links of one radio share.
  *
- * @param maxLinks the limit on the base bearer
+ * @param maxLinks the limit on the base bearer; links over uplinks do not count
  * @param timeoutMicros a link closes after this long without a byte from its peer
  * @param listener gets events on a radio thread that holds no lock, and may block it
  */

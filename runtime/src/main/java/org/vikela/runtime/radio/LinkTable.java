@@ -6,14 +6,15 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.platform.Bearer;
 import org.vikela.core.platform.RadioCommand;
 
 /** The open links and pending dials, at most one of each for an address. Thread-safe. */
 public final class LinkTable implements AutoCloseable {
+  private record Dial(Closeable connection, boolean uplink) {}
+
   private final LinkContext context;
   private final Map<Long, FrameLink> linksById = new HashMap<>();
-  private final Map<Integer, Closeable> dialsByAddress = new HashMap<>();
+  private final Map<Integer, Dial> dialsByAddress = new HashMap<>();
   private long lastLinkId;
   private boolean closed;
 
@@ -21,13 +22,18 @@ public final class LinkTable implements AutoCloseable {
     this.context = context;
   }
 
-  /** Registers a dial with {@code connection}, unless {@code address} is being dialled. */
-  public synchronized boolean addDial(int address, Closeable connection) {
-    return dialsByAddress.putIfAbsent(address, connection) == null;
+  /**
+   * Registers a dial with {@code connection}, unless {@code address} is being dialled. A dial that
+   * is not over an {@code uplink} reserves a link, so that no caller takes the one that was freed
+   * for it.
+   */
+  public synchronized boolean addDial(int address, Closeable connection, boolean uplink) {
+    return dialsByAddress.putIfAbsent(address, new Dial(connection, uplink)) == null;
   }
 
   public synchronized boolean isDialPending(int address, Closeable connection) {
-    return connection.equals(dialsByAddress.get(address));
+    Dial dial = dialsByAddress.get(address);
+    return dial != null && dial.connection().equals(connection);
   }
 
   /** Waits for a link to end the dial, then removes it. Returns whether it was still pending. */
@@ -42,7 +48,7 @@ public final class LinkTable implements AutoCloseable {
 
   /** Removes the dial, and returns whether it was still pending. */
   public synchronized boolean removeDial(int address, Closeable connection) {
-    return dialsByAddress.remove(address, connection);
+    return isDialPending(address, connection) && dialsByAddress.remove(address) != null;
   }
 
   /**
@@ -57,17 +63,17 @@ public final class LinkTable implements AutoCloseable {
       ByteStream stream,
       boolean initiator,
       boolean ownDialWins) {
-    Closeable dial = dialsByAddress.get(address);
+    Dial dial = dialsByAddress.get(address);
     boolean superseded = initiator ? dial == null : dial != null && ownDialWins;
     if (closed
         || superseded
-        || !hasFreeLink()
+        || (!stream.isUplink() && countFreeLinks() <= (dial == null ? countReservedLinks() : 0))
         || linksById.values().stream().anyMatch(link -> link.getAddress() == address)
         || context.energy().isExhausted()) {
       return null;
     }
-    if (dial != null && !dial.equals(connection)) {
-      IOUtils.closeQuietly(dial);
+    if (dial != null && !dial.connection().equals(connection)) {
+      IOUtils.closeQuietly(dial.connection());
     }
     dialsByAddress.remove(address);
     notifyAll();
@@ -78,8 +84,19 @@ public final class LinkTable implements AutoCloseable {
   }
 
   public synchronized boolean hasFreeLink() {
-    return linksById.values().stream().filter(link -> link.getBearer() == Bearer.BASE).count()
-        < context.maxLinks();
+    return countFreeLinks() > 0;
+  }
+
+  /**
+   * Returns how long the link with {@code address} has moved no frame byte, or {@code
+   * Long.MAX_VALUE} if there is none.
+   */
+  public synchronized long getIdleMicros(int address) {
+    return linksById.values().stream()
+        .filter(link -> link.getAddress() == address)
+        .mapToLong(link -> Uptime.getMicros() - link.getProgressMicros())
+        .findAny()
+        .orElse(Long.MAX_VALUE);
   }
 
   public synchronized void sendFrames(RadioCommand.Send send) {
@@ -105,7 +122,7 @@ public final class LinkTable implements AutoCloseable {
   public synchronized void abortAll() {
     linksById.values().forEach(FrameLink::abortLink);
     linksById.clear();
-    dialsByAddress.values().forEach(IOUtils::closeQuietly);
+    dialsByAddress.values().forEach(dial -> IOUtils.closeQuietly(dial.connection()));
     dialsByAddress.clear();
     notifyAll();
   }
@@ -114,5 +131,13 @@ public final class LinkTable implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     abortAll();
+  }
+
+  private long countFreeLinks() {
+    return context.maxLinks() - linksById.values().stream().filter(FrameLink::occupiesLink).count();
+  }
+
+  private long countReservedLinks() {
+    return dialsByAddress.values().stream().filter(dial -> !dial.uplink()).count();
   }
 }

@@ -27,6 +27,11 @@ final class SendWindow {
     queuedBytes += byteCount;
   }
 
+  /** Returns how many of the queued bytes the peer has acknowledged. */
+  synchronized long getAcknowledgedBytes() {
+    return Math.min(acknowledgedBytes, queuedBytes);
+  }
+
   /** Records that the peer has {@code totalBytes}, and returns how many sends that completes. */
   synchronized int acknowledgeBytes(long totalBytes, long nowMicros) {
     acknowledgedBytes = totalBytes;

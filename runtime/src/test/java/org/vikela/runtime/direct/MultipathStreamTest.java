@@ -87,6 +87,16 @@ class MultipathStreamTest {
   }
 
   @Test
+  void bytesOfAnIncompleteSegmentAreReadable() throws IOException {
+    List<Connection> base = openConnectedPair();
+    InputStream input = startStream(base.get(0)).openInput(10 * Micros.SECOND);
+
+    base.get(1).output().write(new byte[] {Segment.DATA, 0, 100, 7});
+
+    assertThat(input.read()).isEqualTo(7);
+  }
+
+  @Test
   void readTimesOutOnASilentPath() throws IOException {
     InputStream input = startStream(openConnectedPair().get(0)).openInput(1_000);
 

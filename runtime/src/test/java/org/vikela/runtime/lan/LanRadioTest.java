@@ -12,9 +12,12 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.platform.AdvertInterval;
 import org.vikela.core.platform.Frame;
 import org.vikela.core.platform.RadioCommand;
@@ -77,13 +82,7 @@ class LanRadioTest {
   @Test
   void uplinkCarriesChangedAdvertsAndTheServersDial() throws Exception {
     second.radio.close();
-    second =
-        new Peer(
-            new LanSettings(
-                FREE_PORT,
-                List.of(),
-                List.of(first.getSocketAddress()),
-                InetAddress::getAllByName));
+    second = startSite();
     first.takeEvent(RadioEvent.AdvertHeard.class);
 
     second.executeCommand(new RadioCommand.SetAdvert(new byte[] {8}, AdvertInterval.MILLIS_100));
@@ -98,6 +97,75 @@ class LanRadioTest {
         .matches(opened -> opened.initiator() && opened.uplink());
     assertThat(second.takeEvent(RadioEvent.LinkOpened.class))
         .matches(opened -> !opened.initiator() && opened.uplink());
+  }
+
+  @Test
+  void everyAcceptedUplinkHasALinkAtOnce() throws Exception {
+    first.setScan(ScanMode.OFF);
+    List<Peer> sites = new ArrayList<>();
+    try {
+      while (sites.size() < Uplinks.MAX_UPLINKS) {
+        sites.add(startSite());
+      }
+      Set<Integer> addresses = new HashSet<>();
+      while (addresses.size() < sites.size()) {
+        addresses.add(first.takeEvent(RadioEvent.AdvertHeard.class).address());
+      }
+
+      addresses.forEach(address -> first.executeCommand(new RadioCommand.Connect(address)));
+
+      for (Peer site : sites) {
+        assertThat(site.takeEvent(RadioEvent.LinkOpened.class).uplink()).isTrue();
+      }
+      assertThat(first.events).noneMatch(RadioEvent.ConnectFailed.class::isInstance);
+    } finally {
+      sites.forEach(site -> site.radio.close());
+    }
+  }
+
+  /** The peer acknowledges one byte at a time, for longer than the link's timeout. */
+  @Test
+  void closedLinkStaysOpenWhileItsQueueDrains() throws Exception {
+    try (Socket socket = openRawLink()) {
+      long linkId = first.takeEvent(RadioEvent.LinkOpened.class).linkId();
+      first.executeCommand(
+          new RadioCommand.Send(linkId, List.of(new Frame(new byte[1_000], 0, 0)), false));
+      first.executeCommand(new RadioCommand.Close(linkId));
+      AtomicInteger acknowledgedBytes = new AtomicInteger();
+      long timeoutMicros = RadioProfile.LAN.link().lossTimeoutMicros();
+
+      await()
+          .during(timeoutMicros + 2_000_000, TimeUnit.MICROSECONDS)
+          .atMost(1, TimeUnit.MINUTES)
+          .until(() -> acknowledgeBytes(socket, acknowledgedBytes.incrementAndGet()));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void bytesOfALongFrameAreReportedAsProgress(boolean incoming) throws Exception {
+    try (Socket socket = openRawLink()) {
+      long linkId = first.takeEvent(RadioEvent.LinkOpened.class).linkId();
+      if (incoming) {
+        socket.getOutputStream().write(ByteBuffer.allocate(12).putLong(0).putInt(9_000).array());
+      } else {
+        first.executeCommand(
+            new RadioCommand.Send(linkId, List.of(new Frame(new byte[9_000], 0, 0)), false));
+      }
+      AtomicInteger byteCount = new AtomicInteger();
+
+      await()
+          .atMost(30, TimeUnit.SECONDS)
+          .until(
+              () -> {
+                if (incoming) {
+                  socket.getOutputStream().write(0);
+                } else {
+                  acknowledgeBytes(socket, byteCount.incrementAndGet());
+                }
+                return first.events.contains(new RadioEvent.LinkProgressed(linkId));
+              });
+    }
   }
 
   @Test
@@ -192,6 +260,19 @@ class LanRadioTest {
     socket.getOutputStream().write(preamble.putInt(firstAddress).putInt(1).array());
     assertThat(socket.getInputStream().read()).isEqualTo(1);
     return socket;
+  }
+
+  /** Returns true, or throws if the radio has closed {@code socket}. */
+  private static boolean acknowledgeBytes(Socket socket, long byteCount) throws IOException {
+    socket.getOutputStream().write(ByteBuffer.allocate(12).putLong(byteCount).array());
+    return true;
+  }
+
+  /** Starts a radio with an uplink to the first. */
+  private Peer startSite() throws IOException {
+    return new Peer(
+        new LanSettings(
+            FREE_PORT, List.of(), List.of(first.getSocketAddress()), InetAddress::getAllByName));
   }
 
   private static byte[] createRandomBytes(int length) {

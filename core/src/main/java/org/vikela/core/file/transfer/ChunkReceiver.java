@@ -145,6 +145,9 @@ final class ChunkReceiver {
         writer.storePiece(
             download.title(), piece, byteCount -> space.allocateBytes(download, byteCount));
     pending.corrupt |= result == ContentWriter.Result.CORRUPT;
+    if (result == ContentWriter.Result.STORED) {
+      channel.getSession().recordProgress();
+    }
     if (result == ContentWriter.Result.STORED && copies.isWhole(download.title())) {
       completedCount++;
     } else if (result == ContentWriter.Result.IGNORED

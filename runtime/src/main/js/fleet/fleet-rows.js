@@ -32,7 +32,15 @@ const describeAge = (row) => describeDuration(row.heard_age_uncertain ? 'fleet.h
 
 const describeCount = (key, count) => count > 0 && translate(key, { count });
 
+const describeFailures = (count) => describeCount('fleet.urgentFailed', count);
+
+/** Failed urgent notes override the state "reporting". */
+const describeOutcome = (row) => (row.state === 'reporting' && row.urgent_failed_count > 0
+  ? { tone: 'danger', badge: translate('fleet.failing') }
+  : describeState(row));
+
 const describeBacklog = (row) => joinParts(
+  describeFailures(row.urgent_failed_count),
   describeCount('fleet.pending', row.pending_count),
   describeCount('fleet.urgent', row.urgent_pending_count),
   describeDuration('fleet.oldest', row.oldest_pending_s));
@@ -49,17 +57,19 @@ export function describeFleet({ villages, devices }) {
     counts[device.state] = (counts[device.state] ?? 0) + 1;
   });
   const cutOffCount = villages.filter((village) => village.state === 'cut_off').length;
-  const problems = joinParts(describeCount('fleet.cutOffCount', cutOffCount), describeProblems(counts));
-  const backlog = describeCount('fleet.urgentPending', villages.reduce((count, village) => count + village.urgent_pending_count, 0));
+  const sumField = (name) => villages.reduce((count, village) => count + village[name], 0);
+  const problems = joinParts(
+    describeFailures(sumField('urgent_failed_count')), describeCount('fleet.cutOffCount', cutOffCount), describeProblems(counts));
+  const backlog = describeCount('fleet.urgentPending', sumField('urgent_pending_count'));
   return [(problems && 'warning') || (backlog ? 'neutral' : 'success'), joinParts(problems || translate('fleet.healthy'), backlog)];
 }
 
 export function describeVillage(village) {
   const { silent } = village.state_counts;
-  const hasSilentDevices = village.state === 'reporting' && silent > 0;
+  const hasSilentDevices = village.state === 'reporting' && silent > 0 && village.urgent_failed_count === 0;
   return {
     title: village.village,
-    ...(hasSilentDevices ? { tone: 'warning', badge: describeCount('fleet.silentCount', silent) } : describeState(village)),
+    ...(hasSilentDevices ? { tone: 'warning', badge: describeCount('fleet.silentCount', silent) } : describeOutcome(village)),
     advice: translate(`fleet.advice.village.${village.state}`),
     lines: [
       joinParts(describeCount('fleet.deviceCount', village.device_count), describeAge(village)),
@@ -75,7 +85,7 @@ export function describeDevice(device) {
   const power = device.battery_percent === undefined ? translate('fleet.mains') : translate('fleet.battery', { count: device.battery_percent });
   return {
     title: device.name,
-    ...describeState(device),
+    ...describeOutcome(device),
     advice: translate(`fleet.advice.device.${device.state}`),
     lines: [
       joinParts(device.device_id, device.village),

@@ -262,7 +262,7 @@ paths:
       operationId: searchInbox
       summary: List the entries that match every filter, newest first. Deleted and replaced entries are left out.
       parameters:
-        - {name: q, in: query, description: "Words that must all occur in the text, ODK answers, attachment names, sender or village, in any case and with any accents; or a message_id", schema: {type: string, maxLength: 256}}
+        - {name: q, in: query, description: "Words that must all occur in the text, ODK answers, attachment names, sender or village, in any order, script, usual spelling or form of a phone number; or a message_id", schema: {type: string, maxLength: 256}}
         - {name: unread, in: query, schema: {type: boolean}}
         - {name: priority, in: query, schema: {enum: [urgent, routine]}}
         - {name: answered, in: query, schema: {type: boolean}}
@@ -1030,7 +1030,7 @@ components:
     DeviceEpoch: {name: device_epoch, in: query, description: Answer 404 unless the entry has this device_epoch, schema: {type: integer, minimum: 0}}
     Limit: {name: limit, in: query, description: "Default: no limit", schema: {type: integer, minimum: 1}}
     Wait: {name: wait_s, in: query, description: Long poll for up to 300 seconds, schema: {type: number, minimum: 0}}
-    TitleSearch: {name: q, in: query, description: "Words of the name or course, ignoring case, accents and apostrophes", schema: {type: string, maxLength: 256}}
+    TitleSearch: {name: q, in: query, description: "Words of the name or course, matched as in an inbox search", schema: {type: string, maxLength: 256}}
     TitleCourse: {name: course, in: query, schema: {type: string}}
     TitleLanguage: {name: language, in: query, schema: {type: string}}
     TitleNew: {name: new, in: query, schema: {type: boolean}}
@@ -1061,6 +1061,8 @@ components:
                 properties:
                   publisher: {type: string}
                   reason: {type: string}
+              instance_name: {type: string, description: "The submission's meta/instanceName"}
+              is_correction: {const: true, description: "It is an edit of an earlier submission, even if the note has no `corrects`"}
               version_matches: {type: boolean, description: Equals form_available}
               languages: {type: array, items: {type: string}}
               answers:
@@ -1073,6 +1075,7 @@ components:
                     depth: {type: integer, description: The number of headings above it}
                     value: {type: string, description: "The answer, with the labels of its choices. A heading has none"}
                     raw_value: {type: [string, "null"], description: The answer as it was submitted}
+                    metadata: {const: true, description: "The client filled it in, as it does start, end and deviceid"}
                     attachment: {type: string, description: The name of the attachment that is the answer}
     Object:
       description: The draft; after a change, an empty object
@@ -1383,7 +1386,8 @@ components:
         receipt_delay_s: {type: integer, description: The median over its devices}
         pending_count: {type: integer}
         urgent_pending_count: {type: integer}
-        oldest_pending_s: {type: integer}
+        urgent_failed_count: {type: integer, description: "Urgent notes that expired or were undeliverable in about the last 30 days, and were not sent again"}
+        oldest_pending_s: {type: integer, description: The age that the oldest reported note has now}
     FleetDevice:
       type: object
       description: Values are as of the latest report.
@@ -1399,7 +1403,8 @@ components:
         battery_percent: {type: integer, description: Of the radio's budget. Absent on mains power.}
         pending_count: {type: integer, description: Own notes without a receipt}
         urgent_pending_count: {type: integer}
-        oldest_pending_s: {type: integer}
+        urgent_failed_count: {type: integer, description: "Urgent notes that expired or were undeliverable in about the last 30 days, and were not sent again"}
+        oldest_pending_s: {type: integer, description: The age that the oldest reported note has now}
         receipt_delay_s: {type: integer, description: The moving average of the time from sending to receipt}
         relayed_count: {type: integer}
         version: {type: string}

@@ -200,6 +200,11 @@ final class FleetFormat {
   }
 
   private static String formatBacklog(JsonNode row) {
+    long failedCount = row.path("urgent_failed_count").asLong();
+    return formatPending(row) + (failedCount == 0 ? "" : "; " + failedCount + " urgent FAILED");
+  }
+
+  private static String formatPending(JsonNode row) {
     if (!row.has("oldest_pending_s")) {
       return row.has("heard_age_s") ? "0" : UNKNOWN;
     }

@@ -6,12 +6,14 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.OutboxSummary;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldReader;
+import org.vikela.core.wire.FieldWriter;
 
 /**
  * What a device states about itself. It names no note, correspondent or content.
  *
  * <p>The encoding is positional, with durations in minutes, because its size limits how often a
- * device reports. A later release may append tagged fields.
+ * device reports. Tagged fields follow, which older releases skip.
  *
  * @param batteryPercent what is left of the radio's budget; null if that has no limit
  * @param relayedCount the copies that it holds for other senders
@@ -25,33 +27,48 @@ public record DeviceHealth(
     int rosterVersion) {
   static final int FULL_PERCENT = 100;
 
+  private static final int FAILED_URGENT_TAG = 1;
+
   static DeviceHealth decode(byte[] content) {
     ByteReader reader = new ByteReader(content);
     int batteryCode = reader.readBounded(FULL_PERCENT + 1);
     int delayCode = reader.readBounded(Integer.MAX_VALUE);
+    int pendingCount = reader.readBounded(Integer.MAX_VALUE);
+    int urgentCount = reader.readBounded(Integer.MAX_VALUE);
+    long oldestMicros = reader.readBounded(Integer.MAX_VALUE) * Micros.MINUTE;
+    int relayedCount = reader.readBounded(Integer.MAX_VALUE);
+    String release = reader.readString();
+    int rosterVersion = reader.readBounded(Member.MAX_VERSION);
+    FieldReader fields = new FieldReader(reader);
     return new DeviceHealth(
         batteryCode == 0 ? null : batteryCode - 1,
         new OutboxSummary(
-            reader.readBounded(Integer.MAX_VALUE),
-            reader.readBounded(Integer.MAX_VALUE),
-            reader.readBounded(Integer.MAX_VALUE) * Micros.MINUTE,
+            pendingCount,
+            urgentCount,
+            oldestMicros,
+            fields.hasField(FAILED_URGENT_TAG)
+                ? fields.getBounded(FAILED_URGENT_TAG, Integer.MAX_VALUE)
+                : 0,
             delayCode == 0 ? null : (delayCode - 1) * Micros.MINUTE),
-        reader.readBounded(Integer.MAX_VALUE),
-        reader.readString(),
-        reader.readBounded(Member.MAX_VERSION));
+        relayedCount,
+        release,
+        rosterVersion);
   }
 
   byte[] encode() {
     Long delayMicros = outbox.receiptDelayMicros();
-    return new ByteWriter()
-        .writeVarint(batteryPercent == null ? 0 : batteryPercent + 1L)
-        .writeVarint(delayMicros == null ? 0 : delayMicros / Micros.MINUTE + 1)
-        .writeVarint(outbox.pendingCount())
-        .writeVarint(outbox.urgentCount())
-        .writeVarint(outbox.oldestMicros() / Micros.MINUTE)
-        .writeVarint(relayedCount)
-        .writeString(release)
-        .writeVarint(rosterVersion)
+    ByteWriter writer =
+        new ByteWriter()
+            .writeVarint(batteryPercent == null ? 0 : batteryPercent + 1L)
+            .writeVarint(delayMicros == null ? 0 : delayMicros / Micros.MINUTE + 1)
+            .writeVarint(outbox.pendingCount())
+            .writeVarint(outbox.urgentCount())
+            .writeVarint(outbox.oldestMicros() / Micros.MINUTE)
+            .writeVarint(relayedCount)
+            .writeString(release)
+            .writeVarint(rosterVersion);
+    return new FieldWriter(writer)
+        .writeNonZero(FAILED_URGENT_TAG, outbox.failedUrgentCount())
         .toByteArray();
   }
 }

@@ -3,6 +3,7 @@ package org.vikela.core.fleet;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.Age;
+import org.vikela.core.message.api.OutboxSummary;
 
 /**
  * What headquarters knows of one device.
@@ -17,7 +18,22 @@ public record DeviceReport(Member member, @Nullable Observation latest, Holdings
    * @param transitMicros a lower bound on the time that it took to arrive
    * @param peakAgeMicros the age that its statements usually reach before newer ones replace them
    */
-  public record Observation(DeviceHealth health, Age age, long transitMicros, long peakAgeMicros) {}
+  public record Observation(DeviceHealth health, Age age, long transitMicros, long peakAgeMicros) {
+    /** Returns the reported outbox, with the age that its oldest note has now. */
+    public OutboxSummary getOutbox() {
+      OutboxSummary reported = health.outbox();
+      return new OutboxSummary(
+          reported.pendingCount(),
+          reported.urgentCount(),
+          reported.pendingCount() == 0 ? 0 : reported.oldestMicros() + age.estimateMicros(),
+          reported.failedUrgentCount(),
+          reported.receiptDelayMicros());
+    }
+  }
+
+  boolean hasFailedUrgentNote() {
+    return latest != null && latest.health().outbox().failedUrgentCount() > 0;
+  }
 
   /** Returns a lower bound on the time since the last report, or {@link Long#MAX_VALUE}. */
   long getSilenceMicros() {

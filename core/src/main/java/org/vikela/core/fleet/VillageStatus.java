@@ -68,6 +68,7 @@ public final class VillageStatus {
         Objects.requireNonNullElse(findQuantile(DeviceReport.Observation::peakAgeMicros, 2), 0L);
     devices.sort(
         Comparator.comparing(this::getDeviceState)
+            .thenComparing(device -> !device.hasFailedUrgentNote())
             .thenComparingLong(device -> -device.getSilenceMicros()));
     devices.forEach(device -> deviceCounts.merge(getDeviceState(device), 1, Integer::sum));
   }
@@ -85,6 +86,9 @@ public final class VillageStatus {
         .map(devices -> new VillageStatus(devices, thresholdMicros))
         .sorted(
             Comparator.comparing(VillageStatus::getState)
+                .thenComparing(
+                    village ->
+                        village.devices.stream().noneMatch(DeviceReport::hasFailedUrgentNote))
                 .thenComparingDouble(
                     village ->
                         village.getState() == State.REPORTING ? -village.getMissingShare() : 0)
@@ -153,17 +157,20 @@ public final class VillageStatus {
   public OutboxSummary summarizeOutboxes() {
     int pendingCount = 0;
     int urgentCount = 0;
+    int failedUrgentCount = 0;
     long oldestMicros = 0;
     for (DeviceReport.Observation observation : observations) {
-      OutboxSummary outbox = observation.health().outbox();
+      OutboxSummary outbox = observation.getOutbox();
       pendingCount += outbox.pendingCount();
       urgentCount += outbox.urgentCount();
+      failedUrgentCount += outbox.failedUrgentCount();
       oldestMicros = Math.max(oldestMicros, outbox.oldestMicros());
     }
     return new OutboxSummary(
         pendingCount,
         urgentCount,
         oldestMicros,
+        failedUrgentCount,
         findQuantile(observation -> observation.health().outbox().receiptDelayMicros(), 2));
   }
 

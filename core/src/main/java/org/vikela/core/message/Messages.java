@@ -78,7 +78,7 @@ public final class Messages {
     sessions.register(Channel.ATTACHMENT, protocol::openAttachmentChannel);
     outboxLog = relay.outbox().getLog();
     corrections = new SentCorrections(kernel.getTransaction(), membership, outboxLog);
-    outboxMeter = new OutboxMeter(kernel, membership, relay.buffer(), outboxLog);
+    outboxMeter = new OutboxMeter(kernel, membership, relay.buffer(), outboxLog, corrections);
     receiptDelays = new ReceiptDelays(kernel.getTransaction(), outboxLog);
     handovers =
         new Handovers(

@@ -27,12 +27,19 @@ final class OutboxMeter {
   private final Membership membership;
   private final CopyBuffer buffer;
   private final OutboxLog log;
+  private final FailedUrgentNotes failures;
 
-  OutboxMeter(Kernel kernel, Membership membership, CopyBuffer buffer, OutboxLog log) {
+  OutboxMeter(
+      Kernel kernel,
+      Membership membership,
+      CopyBuffer buffer,
+      OutboxLog log,
+      SentCorrections corrections) {
     this.kernel = kernel;
     this.membership = membership;
     this.buffer = buffer;
     this.log = log;
+    failures = new FailedUrgentNotes(kernel.getTransaction(), log, corrections);
     log.addStateListener(this::recordOutcome);
   }
 
@@ -42,9 +49,10 @@ final class OutboxMeter {
         pending.size(),
         (int) pending.stream().filter(Copy::wasSentUrgent).count(),
         pending.stream()
-            .mapToLong(copy -> copy.getAge(kernel.getClock()).minimumMicros())
+            .mapToLong(copy -> copy.getAge(kernel.getClock()).estimateMicros())
             .max()
             .orElse(0),
+        failures.countUnresolved(),
         readDelayMicros());
   }
 

@@ -52,11 +52,45 @@ class FleetTest {
 
     DeviceHealth health = readReport(worker).latest().health();
     assertThat(health.batteryPercent()).isEqualTo(50);
-    assertThat(health.outbox()).isEqualTo(new OutboxSummary(2, 1, Micros.DAY, 5 * Micros.HOUR));
+    assertThat(health.outbox()).isEqualTo(new OutboxSummary(2, 1, Micros.DAY, 0, 5 * Micros.HOUR));
     assertThat(health.release()).matches("\\d+\\.\\d+\\.\\d+.*");
     assertThat(health.rosterVersion()).isEqualTo(12);
     assertThatThrownBy(() -> worker.read(services -> services.fleet().listReports(0, 1)))
         .hasMessageContaining("'device-0'");
+  }
+
+  @Test
+  void backlogAgesWithItsReport() {
+    TestApp.sendNote(worker, network.getDevice(9), "unsent");
+    network.runSessions(worker, headquarters);
+
+    network.runFor(4 * Micros.DAY);
+
+    assertThat(readReport(worker).latest().getOutbox().oldestMicros())
+        .isBetween(4 * Micros.DAY - Micros.HOUR, 4 * Micros.DAY + Micros.HOUR);
+  }
+
+  @Test
+  void failedUrgentNoteCountsForThirtyDaysUnlessItIsSentAgain() {
+    NoteRequest urgent = NoteRequest.of("device-9", new byte[1], Priority.URGENT);
+    long firstId = worker.call(services -> services.messages().send(urgent)).messageId();
+    worker.call(services -> services.messages().send(urgent));
+    TestApp.sendNote(worker, network.getDevice(9), "routine");
+    assertThat(reportOutboxAfterDays(10)).isEqualTo(new OutboxSummary(0, 0, 0, 2, null));
+
+    worker.boot();
+    worker.call(services -> services.messages().send(urgent.withReferences(null, firstId)));
+
+    assertThat(reportOutboxAfterDays(1)).isEqualTo(new OutboxSummary(1, 1, Micros.DAY, 1, null));
+    assertThat(reportOutboxAfterDays(20).failedUrgentCount()).isEqualTo(2);
+    assertThat(reportOutboxAfterDays(5).failedUrgentCount()).isEqualTo(1);
+    assertThat(reportOutboxAfterDays(10).failedUrgentCount()).isZero();
+  }
+
+  private OutboxSummary reportOutboxAfterDays(int dayCount) {
+    network.runFor(dayCount * Micros.DAY + Micros.MINUTE);
+    network.runSessions(worker, headquarters);
+    return readReport(worker).latest().health().outbox();
   }
 
   @Test

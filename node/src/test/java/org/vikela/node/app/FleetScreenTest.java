@@ -16,7 +16,9 @@ import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.PrivateKeys;
 import org.vikela.core.identity.PublicKeys;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxSummary;
+import org.vikela.core.message.api.Priority;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 
@@ -58,7 +60,7 @@ class FleetScreenTest {
         "Version 0.4.0",
         "3 notes without a receipt");
     browser.saveScreenshot("fleet-devices");
-    browser.typeText("#fleet-search", "otieno");
+    browser.typeText("#fleet-search", "otieno-juma;");
     browser.waitForText("#fleet-list li", "Juma <i>Otieno</i>", "Never heard of");
     browser.clickElement("#fleet-villages");
     browser.clickElement("#fleet-list button");
@@ -78,6 +80,19 @@ class FleetScreenTest {
     browser.openApp(clinic, "fleet");
 
     browser.waitForText("#fleet-summary", "1 urgent note without a receipt");
+  }
+
+  @Test
+  void urgentNoteThatExpiredStaysOnThePage() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    clinic.sendNote(
+        new NoteRequest("amina", new byte[1], Priority.URGENT, Micros.SECOND, "", null));
+
+    browser.openApp(clinic, "fleet");
+
+    browser.waitForText("#fleet-summary", "1 urgent note expired or undeliverable");
+    browser.waitForText("#fleet-list", "Urgent notes failed");
+    browser.saveScreenshot("fleet-failed");
   }
 
   @Test
@@ -136,7 +151,7 @@ class FleetScreenTest {
                             false),
                         keys)),
         clinic);
-    OutboxSummary outbox = new OutboxSummary(3, 1, 20 * Micros.HOUR, 30 * Micros.HOUR);
+    OutboxSummary outbox = new OutboxSummary(3, 1, 20 * Micros.HOUR, 0, 30 * Micros.HOUR);
     clinic
         .node()
         .getEndpoint()

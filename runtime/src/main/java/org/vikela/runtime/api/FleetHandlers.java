@@ -56,7 +56,8 @@ final class FleetHandlers {
           "version",
           "roster_version",
           "received",
-          "opened");
+          "opened",
+          "urgent_failed_count");
 
   private final String headquartersId;
   private final long thresholdMicros;

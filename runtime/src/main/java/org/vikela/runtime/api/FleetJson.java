@@ -61,7 +61,7 @@ final class FleetJson {
       if (health.batteryPercent() != null) {
         json.put("battery_percent", health.batteryPercent());
       }
-      putOutbox(json, health.outbox());
+      putOutbox(json, latest.getOutbox());
       json.put("relayed_count", health.relayedCount())
           .put("version", health.release())
           .put("roster_version", health.rosterVersion());
@@ -122,7 +122,8 @@ final class FleetJson {
 
   private static void putOutbox(ObjectNode json, OutboxSummary outbox) {
     json.put("pending_count", outbox.pendingCount())
-        .put("urgent_pending_count", outbox.urgentCount());
+        .put("urgent_pending_count", outbox.urgentCount())
+        .put("urgent_failed_count", outbox.failedUrgentCount());
     putSeconds(json, "oldest_pending_s", outbox.pendingCount() == 0 ? null : outbox.oldestMicros());
     putSeconds(json, "receipt_delay_s", outbox.receiptDelayMicros());
   }

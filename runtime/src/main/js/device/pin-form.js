@@ -20,10 +20,12 @@ export function readPin(input) {
   return pin;
 }
 
-/** Makes a call that checks a PIN, and words its refusal. */
+/** Makes a call that checks a PIN, and words its refusal. Resolves with the PIN's state. */
 export async function submitPin(method, path, body) {
   try {
-    await callPinApi(path, { method, body });
+    const state = await callPinApi(path, { method, body });
+    requestRefresh();
+    return state;
   } catch (error) {
     if (error.status === TOO_MANY_REQUESTS) {
       const duration = formatDuration(Number(error.request.getResponseHeader('Retry-After')));
@@ -31,5 +33,4 @@ export async function submitPin(method, path, body) {
     }
     throw error.status === FORBIDDEN ? new Error(translate('pin.wrong')) : error;
   }
-  requestRefresh();
 }

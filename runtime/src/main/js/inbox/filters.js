@@ -10,6 +10,12 @@ const FILTERS = {
   setAside: { set_aside: true },
 };
 
+let latestFilters = null;
+
+export const isInboxFiltered = () => Boolean(latestFilters?.element.isConnected && latestFilters.getParameters());
+
+export const clearInboxFilters = () => latestFilters?.clearSelection();
+
 /** The inbox's search field and filter buttons, which combine. */
 export class InboxFilters {
   constructor(onChange) {
@@ -23,6 +29,14 @@ export class InboxFilters {
     this.element = createElement('div.stack', this.searchInput, createGroup(...this.buttons.values()));
     setAttributes(this.element, { role: 'search' });
     this.showSetAsideCount(0);
+    this.onChange = onChange;
+    latestFilters = this;
+  }
+
+  clearSelection() {
+    this.searchInput.value = '';
+    this.buttons.forEach((button) => setAttributes(button, { 'aria-pressed': 'false' }));
+    this.onChange();
   }
 
   showSetAsideCount(count) {

@@ -28,7 +28,7 @@ function describeEntry(entry, position, entries) {
   });
 }
 
-/** Lists unread urgent notes, then all others; or the notes that match the filters. */
+/** Lists unread urgent notes, then all others; or the urgent notes that came since a filter was set, then its matches. */
 export function createInboxScreen() {
   const createList = (id, pageSize) => new PagedList({ id, pageSize, createItem: createNoteRow, onGrow: requestRefresh });
   const urgentList = createList('urgent-list', URGENT_PAGE_SIZE);
@@ -44,6 +44,7 @@ export function createInboxScreen() {
   const progress = Object.assign(createElement('p#search-progress.hint'), { hidden: true });
   let renderedVersion = '';
   let renderedQuery = '';
+  let listedUrgentIds = new Set();
 
   async function refresh(status) {
     const parameters = filters.getParameters();
@@ -57,11 +58,15 @@ export function createInboxScreen() {
 
   /** Resolves with false if the user has left the screen or changed the filters meanwhile. */
   async function renderEntries(parameters) {
-    const urgentEntries = parameters ? [] : (await searchInbox(URGENT_UNREAD, urgentList.limit)).entries;
+    const unreadUrgent = (await searchInbox(URGENT_UNREAD, urgentList.limit)).entries;
+    if (!parameters) {
+      listedUrgentIds = new Set(unreadUrgent.map((entry) => entry.message_id));
+    }
+    const urgentEntries = unreadUrgent.filter((entry) => !parameters || !listedUrgentIds.has(entry.message_id));
     const isCurrent = () => element.isConnected && JSON.stringify(parameters) === JSON.stringify(filters.getParameters());
     const page = await searchInbox(parameters, otherList.limit + urgentEntries.length, async (partial) => {
       if (parameters?.q && parameters.q !== renderedQuery && otherList.limit === PAGE_SIZE) {
-        await renderPage({ ...partial, next_before: null }, [], '');
+        await renderPage({ ...partial, next_before: null }, urgentEntries, '', true);
         showText(progress, translate('inbox.searching'));
       }
       return isCurrent();
@@ -69,28 +74,30 @@ export function createInboxScreen() {
     if (!isCurrent()) {
       return false;
     }
-    await renderPage(page, urgentEntries, translate(parameters ? 'inbox.noMatch' : 'inbox.empty'));
+    await renderPage(page, urgentEntries, translate(parameters ? 'inbox.noMatch' : 'inbox.empty'), Boolean(parameters));
     showText(progress, '');
     renderedQuery = parameters?.q;
     return true;
   }
 
-  async function renderPage(page, urgentEntries, emptyText) {
+  async function renderPage(page, urgentEntries, emptyText, filtered) {
     const urgentIndexes = new Set(urgentEntries.map((entry) => entry.index));
-    const otherEntries = page.entries.filter((entry) => !urgentIndexes.has(entry.index)
-      && !(urgentEntries.length >= urgentList.limit && entry.priority === 'urgent' && !entry.read));
+    const otherEntries = page.entries.filter((entry) => filtered || (!urgentIndexes.has(entry.index)
+      && !(urgentEntries.length >= urgentList.limit && entry.priority === 'urgent' && !entry.read)));
     const entries = [...urgentEntries, ...otherEntries].sort((first, second) => second.index - first.index);
     const rows = await Promise.all(entries.map(describeEntry));
-    const selectRows = (urgent) => rows.filter((row, position) => urgentIndexes.has(entries[position].index) === urgent);
+    const selectRows = (urgent) => rows.filter((row, position) => urgentEntries.includes(entries[position]) === urgent);
+    const urgentCount = filtered ? urgentEntries.length : page.unread_urgent_count;
 
     showText(unreadTotal, page.unread_count > 0 && translate('inbox.unreadCount', { count: page.unread_count }));
     filters.showSetAsideCount(page.set_aside_count);
     urgentSection.hidden = urgentEntries.length === 0;
-    showText(urgentHeading, translate('banner.urgent', { count: page.unread_urgent_count }));
-    urgentList.renderItems(selectRows(true), '', page.unread_urgent_count);
-    showText(otherHeading, urgentEntries.length > 0 && otherEntries.length > 0 && translate('list.otherNotes'));
+    showText(urgentHeading, translate('banner.urgent', { count: urgentCount }));
+    urgentList.renderItems(selectRows(true), '', urgentCount);
+    showText(otherHeading, urgentEntries.length > 0 && (filtered || otherEntries.length > 0)
+      && translate(filtered ? 'inbox.matches' : 'list.otherNotes'));
     otherList.renderItems(selectRows(false),
-      urgentEntries.length === 0 && emptyText,
+      (filtered || urgentEntries.length === 0) && emptyText,
       page.next_before ? Infinity : otherEntries.length);
   }
 

@@ -1,7 +1,7 @@
 import { describeWithdrawal } from '../alert/alert-text.js';
 import { decodeBase64, decodeText } from '../platform/bytes.js';
 import { saveBase64 } from '../platform/download.js';
-import { formatBytes } from '../text/format.js';
+import { formatBytes, joinParts } from '../text/format.js';
 import { translate } from '../text/translate.js';
 import { createButton, createHint, createNotice, createUserText } from '../ui/controls.js';
 import { createElement } from '../ui/dom.js';
@@ -18,9 +18,10 @@ function createAnswer(answer, attachments) {
 }
 
 /** Puts the answers of each group into a box, so that one after the group's end is not read as part of it. */
-function createAnswers(form, attachments) {
+function createAnswers(form, attachments, received) {
   const root = createElement('div.answers',
-    createUserText('h4', form.form_title),
+    createUserText('h4', joinParts(form.form_title, form.instance_name)),
+    createNotice('warning', form.is_correction && received && translate('form.correction')),
     createNotice('danger', form.form_withdrawal && describeWithdrawal('form.withdrawn', form.form_withdrawal.reason)),
     form.form_available === false && createHint(translate('form.unavailable')));
   const groupsByDepth = [root];
@@ -51,7 +52,7 @@ export function createContent(note) {
     .map((attachment) => (note.state === 'cancelled' ? { ...attachment, state: note.state } : attachment));
   const placedNames = new Set(note.form?.answers.map((answer) => answer.attachment));
   return [
-    note.form ? createAnswers(note.form, attachments) : createBody(note),
+    note.form ? createAnswers(note.form, attachments, note.direction === 'in') : createBody(note),
     ...attachments.filter(({ name }) => !placedNames.has(name)).map((attachment) => createAttachment(attachment)),
     note.direction === 'in' && note.attachments_pending && !attachments.some(({ state }) => state === 'pending')
       && createNotice('neutral', translate('attachment.unlisted')),

@@ -37,7 +37,8 @@ export async function loadForm(note) {
 /** Returns the start of a note's text, or of its `form`'s answers, on one line. */
 export function summarizeNote(note, form) {
   const text = form
-    ? joinParts(form.form_title, ...form.answers.filter((answer) => !answer.attachment).map((answer) => answer.value))
+    ? joinParts(form.is_correction && translate('form.corrected'), form.form_title, form.instance_name,
+      ...form.answers.filter((answer) => !answer.attachment && !answer.metadata).map((answer) => answer.value))
     : decodeText(getBody(note)) ?? translate('note.file');
   const characters = Array.from(text.replace(/\s+/g, ' ').trim().slice(0, 2 * SUMMARY_LENGTH));
   return characters.slice(0, SUMMARY_LENGTH).join('') + (characters.length > SUMMARY_LENGTH ? '…' : '');

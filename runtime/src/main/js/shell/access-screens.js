@@ -2,6 +2,7 @@ import { callPinApi } from '../platform/pin.js';
 import { saveValue } from '../platform/storage.js';
 import { createLanguagePicker } from '../device/language-picker.js';
 import { createPinInput, readPin, submitPin } from '../device/pin-form.js';
+import { recordPinReset } from '../device/pin-reset.js';
 import { callApi, UNAUTHORIZED } from '../platform/api.js';
 import { translate } from '../text/translate.js';
 import { requestRefresh } from '../ui/action.js';
@@ -42,7 +43,11 @@ export function createUnlockScreen() {
   const form = createForm('unlock-form',
     [createField(translate('pin.label'), input)],
     [createElement('button#unlock.primary.wide', translate('unlock.action'))],
-    () => requestAccess(() => submitPin('POST', 'unlock', { pin: readPin(input) })));
+    () => requestAccess(async () => {
+      if (!(await submitPin('POST', 'unlock', { pin: readPin(input) })).set) {
+        recordPinReset();
+      }
+    }));
   const advice = createElement('p');
   const alertCount = createAlert('locked-alert-count');
   const element = createElement('section.card.stack', alertCount,

@@ -1,5 +1,7 @@
 // What every screen shows: the header, the unread count and the warnings.
 import { describeDamageWarning } from '../device/damage.js';
+import { isPinResetUnseen } from '../device/pin-reset.js';
+import { clearInboxFilters, isInboxFiltered } from '../inbox/filters.js';
 import { searchInbox, URGENT_UNREAD } from '../inbox/search.js';
 import { getFragment } from '../note/note-data.js';
 import { listOverdueNotes } from '../outbox/delivery.js';
@@ -27,6 +29,7 @@ export function renderHeader(status) {
   fleetTab.parentElement.className = fleetTab.hidden ? '' : 'dense';
   showBanner('revoked-banner', status.revoked && translate('banner.revoked'));
   showBanner('clone-banner', status.clone_detected && translate('banner.clone'));
+  showBanner('pin-banner', isPinResetUnseen(isListShown('device')) && translate('banner.pinRemoved'));
   showBanner('battery-banner', status.battery.state === 'empty' && translate('banner.battery'));
   showBanner('damage-banner', !isListShown('device') && describeDamageWarning(status));
 }
@@ -43,7 +46,8 @@ async function refreshUnread() {
   const label = translate(urgentCount > 0 ? 'banner.urgent' : 'inbox.unreadCount', { count });
   setAttributes(getElement('unread-count'), { 'class': urgentCount > 0 && 'urgent', 'aria-label': label });
   showBanner('unread-count', count > 0 && String(count));
-  const shown = isListShown('inbox') || (urgentCount === 1 && await isUrgentNoteOpen());
+  getElement('urgent-banner').onclick = clearInboxFilters;
+  const shown = (isListShown('inbox') && !isInboxFiltered()) || (urgentCount === 1 && await isUrgentNoteOpen());
   showBanner('urgent-banner', urgentCount > 0 && !shown && label);
 }
 

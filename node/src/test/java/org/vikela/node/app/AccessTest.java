@@ -1,5 +1,6 @@
 package org.vikela.node.app;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.vikela.node.app.Samples.REFERRAL;
 
@@ -7,6 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.vikela.core.app.Pin;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 import org.vikela.runtime.server.ApiServer;
@@ -60,6 +62,40 @@ class AccessTest {
     browser.typeText("#pin", "4711\n");
     browser.waitForText("#conversation", REFERRAL);
     browser.waitForProperty("#note-text", "value", "Come now");
+  }
+
+  @Test
+  void resetCodeSaysThatItRemovedThePin() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    browser.openApp(clinic, "inbox");
+    clinic.callApi(
+        "PUT",
+        "/v1/pin",
+        "{\"pin\": \"4711\"}".getBytes(UTF_8),
+        "Content-Type",
+        "application/json");
+    clinic.callApi("POST", "/v1/lock");
+    String code =
+        clinic
+            .node()
+            .getEndpoint()
+            .device()
+            .query(
+                services ->
+                    Pin.computeResetCode(
+                        services.membership().getPrivateKeys(),
+                        services.membership().getRoster().getProgramKeys(),
+                        services.pins().findPin().orElseThrow().getResetChallenge()));
+    browser.clickElement("#forgotten-pin summary");
+    browser.waitForText("#forgotten-pin", "removes the PIN");
+
+    browser.typeText("#pin", code + "\n");
+
+    browser.waitForText("#pin-banner", "Your PIN was removed");
+    browser.saveScreenshot("pin-removed");
+    browser.clickElement("#pin-banner");
+    browser.waitForText("#set-pin", "Set a PIN");
+    browser.waitForProperty("#pin-banner", "hidden", "true");
   }
 
   @Test

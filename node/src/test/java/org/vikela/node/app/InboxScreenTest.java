@@ -8,6 +8,9 @@ import static org.vikela.node.app.Samples.createUrgentNote;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.Priority;
 import org.vikela.node.program.ProgramDirectory;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
@@ -84,6 +87,46 @@ class InboxScreenTest {
     browser.waitForText("#inbox-list", "Answered");
     browser.clickElement("#filter-unanswered");
     browser.waitForText("#main-pane", "No note matches");
+  }
+
+  @Test
+  void forgottenSearchHidesNoNewUrgentNoteAndTheBannerClearsIt() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    TestNode amina = program.startNode("amina", clinic);
+    amina.deliverNote("clinic", "Weekly report");
+    browser.openApp(clinic, "inbox");
+    browser.waitForCount("#inbox-list li", 1);
+    browser.typeText("#inbox-search", "Barasa");
+    browser.clickElement("#filter-unanswered");
+    browser.waitForText("#main-pane", "No note matches");
+
+    amina.sendNote(createUrgentNote("clinic", REFERRAL));
+
+    browser.waitForText("#urgent-list", "Girl, 3");
+    browser.waitForText("#main-pane", "Search results", "No note matches");
+    browser.saveScreenshot("inbox-search-urgent");
+    browser.clickElement("#urgent-banner");
+    browser.waitForText("#inbox-list", "Weekly report");
+    browser.waitForProperty("#inbox-search", "value", "");
+  }
+
+  @Test
+  void formShowsItsNameAndThatItIsAnEditButNoMetadataInItsRow() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    String form =
+        "<data id='referral'><start>2027-01-05</start><weight>14</weight><meta><instanceID>b</instanceID>"
+            + "<deprecatedID>a</deprecatedID><instanceName>Neema Barasa</instanceName></meta></data>";
+    program
+        .startNode("amina", clinic)
+        .sendNote(
+            new NoteRequest(
+                "clinic", form.getBytes(UTF_8), Priority.ROUTINE, Micros.DAY, "text/xml", null));
+    browser.openApp(clinic, "inbox");
+
+    browser.waitForText("#inbox-list", "Corrected form · referral · Neema Barasa · 14");
+    browser.clickElement("#inbox-list a");
+    browser.waitForText("#conversation", "Neema Barasa", "These answers replace");
+    browser.saveScreenshot("corrected-form");
   }
 
   @Test

@@ -82,8 +82,12 @@ public final class SearchTerm {
    * {@link #findSpellingKey}.
    */
   public Stream<String> listSubstrings() {
-    return Stream.concat(
-        Stream.of(joinedTokens), phoneNumbers.stream().map(PhoneNumber::commonDigits));
+    List<String> substrings =
+        Stream.concat(Stream.of(joinedTokens), phoneNumbers.stream().map(PhoneNumber::commonDigits))
+            .distinct()
+            .collect(Collectors.toList());
+    return substrings.stream()
+        .filter(text -> substrings.stream().filter(text::contains).count() == 1);
   }
 
   public Optional<String> findSpellingKey() {

@@ -45,9 +45,11 @@ final class StoreMigrator {
   private final Path newDirectory;
   private final Path oldDirectory;
 
-  StoreMigrator(StorePorts ports, Path directory) {
+  StoreMigrator(StorePorts ports, Path path) throws IOException {
     this.ports = ports;
-    this.directory = directory;
+    // Swapping a link would leave the old rows at its target. The target is absent during the swap.
+    directory =
+        Files.isSymbolicLink(path) ? path.resolveSibling(Files.readSymbolicLink(path)) : path;
     newDirectory = directory.resolveSibling(directory.getFileName() + ".format2");
     oldDirectory = directory.resolveSibling(directory.getFileName() + ".format1");
   }

@@ -58,13 +58,16 @@ final class FaultyDisk implements FilePort {
     random = new Random(new SplittableRandom(seed).nextLong());
   }
 
+  StorePorts getPorts() {
+    return new StorePorts(FaultyConnection::new, this);
+  }
+
   SqliteStore openStore(Path directory) {
-    return SqliteStore.open(new StorePorts(FaultyConnection::new, this), directory);
+    return SqliteStore.open(getPorts(), directory);
   }
 
   SqliteStore openEncryptedStore(Path directory) {
-    return SqliteStore.open(
-        new StorePorts(FaultyConnection::new, this), directory, DATA_KEY, wrapped -> DATA_KEY);
+    return SqliteStore.open(getPorts(), directory, DATA_KEY, wrapped -> DATA_KEY);
   }
 
   /**

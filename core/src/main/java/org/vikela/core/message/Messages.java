@@ -332,7 +332,12 @@ public final class Messages {
 
   /** Returns the overdue notes among the {@code limit} indexes after {@code afterIndex}. */
   public List<OutboxEntry> listOverdue(long afterIndex, int limit) {
-    return outboxLog.listOverdue(afterIndex, limit, relay.outbox().getFacilities());
+    return relay.outbox().getFacilities().getWarnedNotes().listOverdue(afterIndex, limit);
+  }
+
+  /** As {@link #listOutbox}, with the notes that retention erased and whose loss is suspected. */
+  public List<OutboxEntry> listOutboxWithWarnings(long afterIndex, int limit) {
+    return relay.outbox().getFacilities().getWarnedNotes().listWithTombstones(afterIndex, limit);
   }
 
   /**

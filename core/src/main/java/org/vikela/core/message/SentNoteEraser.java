@@ -12,9 +12,10 @@ import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
+import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.api.Replication;
+import org.vikela.core.message.note.GracePeriod;
 import org.vikela.core.message.note.RetainedLog;
-import org.vikela.core.message.outbox.FacilityOutbox;
 import org.vikela.core.message.outbox.OutboxLog;
 import org.vikela.core.message.relay.Relay;
 
@@ -61,7 +62,7 @@ final class SentNoteEraser implements RetainedLog {
       eraseNote(entry);
       transaction.requireErasure();
     }
-    relay.outbox().getFacilities().setExpired(entry.index(), false);
+    relay.outbox().getFacilities().setErasedByRetention(entry.index(), false);
   }
 
   @Override
@@ -86,7 +87,7 @@ final class SentNoteEraser implements RetainedLog {
     if (found.isEmpty()) {
       erasedIndexes.set((int) index);
     } else if (found.get(0).age().minimumMicros() >= periodMicros && isFinished(found.get(0))) {
-      relay.outbox().getFacilities().setExpired(index, true);
+      relay.outbox().getFacilities().setErasedByRetention(index, true);
       eraseNote(found.get(0));
       return true;
     }
@@ -138,13 +139,18 @@ final class SentNoteEraser implements RetainedLog {
         || replication == Replication.UNCONFIRMED
         || (replication == Replication.SINGLE_MEMBER
             && !entry.isRecalled()
-            && entry.age().minimumMicros()
-                <= FacilityOutbox.computeLossWindowMicros(entry.ttlMicros()))
+            && entry.age().minimumMicros() <= computeResendPeriodMicros(entry.ttlMicros()))
         || relay.outbox().getFacilities().isLossSuspected(entry)) {
       return false;
     }
     return relay.attachments().listSent(entry.messageId(), List.of()).items().stream()
         .allMatch(item -> FINISHED_STATES.contains(item.state()));
+  }
+
+  /** Returns how long a note that one member has keeps its text, for a resend after a loss. */
+  private static long computeResendPeriodMicros(long ttlMicros) {
+    long cappedMicros = Math.min(ttlMicros, Priority.ROUTINE.getDefaultTtlMicros());
+    return cappedMicros + GracePeriod.computeMicros(cappedMicros);
   }
 
   private void eraseNote(OutboxEntry entry) {

@@ -88,6 +88,8 @@ class BurnTest {
         "attachment deleted",
         "confirmed with attachment DELIVERED",
         "restored with the counter",
+        "loss suspected when PENDING",
+        "lost note warned",
         "replication UNCONFIRMED",
         "replication SINGLE_MEMBER");
   }

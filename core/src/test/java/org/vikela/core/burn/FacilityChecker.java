@@ -38,6 +38,7 @@ final class FacilityChecker implements NetworkObserver {
   private static final long CLEANUP_MICROS = 12 * Micros.HOUR;
 
   final FacilityAttachmentChecker attachments;
+  final LossWarningChecker warnings;
   private final World world;
   private final List<FacilityNote> notes;
   private final Set<TestDevice> pastMembers;
@@ -62,6 +63,7 @@ final class FacilityChecker implements NetworkObserver {
     this.notes = notes;
     this.pastMembers = pastMembers;
     copies = new CopyChecker(world);
+    warnings = new LossWarningChecker(world);
     restoredNotes = new RestoredNoteChecker(world);
   }
 
@@ -73,6 +75,7 @@ final class FacilityChecker implements NetworkObserver {
   public void onCommit(TestDevice device, WriteBatch batch) {
     copies.checkCommit(device, batch, world.unloaded.remove(device));
     changed.add(device);
+    warnings.recordCommit(device, batch);
     Cancellation.recordCommit(
         world,
         device,
@@ -111,6 +114,10 @@ final class FacilityChecker implements NetworkObserver {
     }
     if (pastMembers.contains(device)) {
       notes.forEach(note -> attachments.recordHolders(pastMembers, note));
+      // A fragment has no audit event, so any member may have issued its receipt.
+      notes.stream()
+          .filter(note -> !note.request.attachments().isEmpty())
+          .forEach(note -> warnings.recordFragmentHolder(note, device));
     }
   }
 
@@ -159,6 +166,7 @@ final class FacilityChecker implements NetworkObserver {
 
   private void recordHolder(TestDevice device, FacilityNote note) {
     note.holders.add(device);
+    warnings.recordHolder(note, device);
     note.appendCommits.add(world.disks.getHead(device));
     recordReplication(note);
   }
@@ -353,6 +361,7 @@ final class FacilityChecker implements NetworkObserver {
     if (!note.request.attachments().isEmpty()) {
       attachments.checkSent(note, replication == Replication.CONFIRMED, services.messages());
     }
+    warnings.checkCause(note, entry, services.messages());
     world.countEvent("replication " + replication);
   }
 

@@ -241,8 +241,9 @@ final class FacilityRun {
       addMember(device);
     }
     if (listMembers().size() > world.random.nextInt(1, 5)) {
-      authority.removeFacilityMembers(
-          FACILITY, List.of(world.pickFrom(listMembers()).getDeviceId()));
+      TestDevice removed = world.pickFrom(listMembers());
+      authority.removeFacilityMembers(FACILITY, List.of(removed.getDeviceId()));
+      checker.warnings.recordRemoval(removed);
       world.countEvent("key rotated");
     }
     Roster roster = authority.getRoster();
@@ -300,6 +301,13 @@ final class FacilityRun {
           note,
           listMembers(),
           states);
+      if (states.contains("absent") && !world.revoked.contains(note.sender)) {
+        note.sender.read(
+            services -> {
+              checker.warnings.checkWarning(note, notes, services.messages());
+              return services;
+            });
+      }
       if (!states.contains("absent")) {
         // A sender has its own attachments, whether or not they reached the facility.
         attachments.verifyConvergence(

@@ -17,8 +17,6 @@ import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.MemoryStore;
-import org.vikela.core.platform.Table;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestAuthority;
@@ -252,29 +250,6 @@ class AttachmentOutcomeTest extends NoteFixture {
   }
 
   @Test
-  void destinationThatFencedBeforeItsUpgradeRequestsTheAttachment() {
-    long messageId = deliverTextOnly();
-    fenceAsRelease040();
-
-    upgradeAnnouncements(destination);
-    network.runSessions(sender, destination);
-
-    assertReceivedStates(AttachmentState.COMPLETE);
-    assertSentState(messageId, AttachmentState.DELIVERED);
-  }
-
-  @Test
-  @ExpectedToFail(message = "COMPLETE")
-  void fencedDestinationOfRelease040GetsTheAttachment() {
-    deliverTextOnly();
-    fenceAsRelease040();
-
-    network.runSessions(sender, destination);
-
-    assertReceivedStates(AttachmentState.COMPLETE);
-  }
-
-  @Test
   void announcedAttachmentThatArrivesAfterItsSendersRevocationIsListedAsUndeliverable() {
     long messageId = sendReferral(PHOTO.withSuccessor());
     network.runSessions(sender, destination);
@@ -314,17 +289,6 @@ class AttachmentOutcomeTest extends NoteFixture {
 
   private void loseDestinationCounter() {
     destination.getCounter().write(CommitCounter.LOST);
-    destination.boot();
-  }
-
-  /** That release issues no requests. */
-  private void fenceAsRelease040() {
-    loseDestinationCounter();
-    Table requests = new Table(49, "attachment_request");
-    destination
-        .getStore()
-        .takeSnapshot()
-        .scan(requests, (key, row) -> destination.getStore().loseRow(requests, key));
     destination.boot();
   }
 

@@ -22,17 +22,19 @@ class ExpiredNoteRecoveryTest extends FacilityFixture {
   private static final long TTL_MICROS = 3 * Micros.DAY;
 
   @Test
-  void restartedSenderDeliversAgainAndWarnsUntilTheSecondReceipt() {
+  void restartedSenderWarnsOfAWipeUntilItHasDeliveredAgain() {
     long messageId = sendReferral();
     network.runSessions(worker, dayNurse);
     network.runFor(TTL_MICROS + Micros.DAY);
     wipeDevice(dayNurse);
     worker.boot();
+    network.runSessions(dayNurse, carrier, worker);
+    assertThat(listWarnings()).hasSize(1);
 
     network.runSessions(worker, dayNurse);
     assertThat(readEntries(dayNurse)).containsExactly("referral");
     assertThat(findReplication(worker, messageId)).isEqualTo(Replication.UNCONFIRMED);
-    assertThat(listWarnings()).hasSize(1);
+    assertThat(listWarnings()).isEmpty();
 
     network.runSessions(dayNurse, nightNurse, worker);
     assertThat(readEntries(nightNurse)).containsExactly("referral");

@@ -61,13 +61,28 @@ class FacilityLossTest extends FacilityFixture {
   }
 
   @Test
-  void wipeThatAnotherVillagerHearsOfWarnsAtExpiry() {
+  void noteThatOnlyARevokedMemberHadWarnsUntilAColleagueHasIt() {
+    addMember(newNurse);
+    long messageId = TestAttachments.sendReferral(worker, CLINIC);
+    network.runSessions(worker, carrier, dayNurse, carrier, worker);
+    removeMember(newNurse, worker);
+    assertThat(listWarnedIds()).isEmpty();
+
+    authority.revokeDevice(dayNurse, worker);
+    assertThat(listWarnedIds()).containsExactly(messageId);
+
+    network.runSessions(worker, nightNurse);
+    assertThat(listWarnedIds()).isEmpty();
+  }
+
+  @Test
+  void wipeThatAnotherVillagerHearsOfWarnsBeforeAndAfterExpiry() {
     long messageId = TestAttachments.sendReferral(worker, CLINIC);
     network.runSessions(worker, dayNurse);
     wipeDevice(dayNurse);
     TestAttachments.sendReferral(carrier, CLINIC);
     network.runSessions(carrier, dayNurse, carrier, worker);
-    assertThat(listWarnedIds()).isEmpty();
+    assertThat(listWarnedIds()).containsExactly(messageId);
 
     network.runFor(3 * Micros.DAY + Micros.HOUR);
     worker.boot();

@@ -15,10 +15,7 @@ import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
-import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.MemoryStore;
-import org.vikela.core.platform.Table;
-import org.vikela.core.platform.WriteBatch;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestInbox;
@@ -200,19 +197,13 @@ class ForgottenRevocationTest extends FacilityFixture {
   }
 
   @Test
-  void backupWithoutRotationTimesRaisesNoWarningOfAnEarlierRemoval() {
+  void restoreRaisesNoWarningOfAnEarlierRemoval() {
     authority.getAuthority().removeFacilityMembers(CLINIC, List.of(nightNurse.getDeviceId()));
     authority.pushRoster(worker, dayNurse);
     network.runFor(Micros.HOUR);
     long messageId = sendNote("referral");
     network.runSessions(worker, dayNurse);
     MemoryStore snapshot = worker.getStore().takeSnapshot();
-    // Release 0.4.0 does not write this table.
-    Table rotations = new Table(54, "facility_key_rotation");
-    WriteBatch.Write deletion =
-        new WriteBatch.Write(rotations, MessageTables.encodeKey(clinic.index()), null);
-    assertThat(snapshot.get(rotations, deletion.key())).isNotNull();
-    snapshot.commit(new WriteBatch(List.of(deletion), List.of()));
     sendNote("after the backup");
 
     restoreAndBoot(worker, snapshot);

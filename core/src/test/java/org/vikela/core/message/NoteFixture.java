@@ -6,8 +6,6 @@ import java.util.function.UnaryOperator;
 import org.vikela.core.Internals;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.message.api.Priority;
-import org.vikela.core.message.incarnation.Announcement;
-import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.Frame;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.platform.Table;
@@ -17,10 +15,6 @@ import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
 import org.vikela.core.testing.TestSettings;
-import org.vikela.core.wire.ByteReader;
-import org.vikela.core.wire.ByteWriter;
-import org.vikela.core.wire.FieldReader;
-import org.vikela.core.wire.FieldWriter;
 
 /** A sender, three carriers and a destination that route by Spray and Wait. */
 abstract class NoteFixture {
@@ -119,19 +113,6 @@ abstract class NoteFixture {
         table, (key, row) -> writes.add(new WriteBatch.Write(table, key, mapper.apply(row))));
     edited.commit(new WriteBatch(writes, List.of()));
     restoreAndBoot(device, edited);
-  }
-
-  /** Restarts {@code device} with its announcements in the format of release 0.4.0. */
-  static void upgradeAnnouncements(TestDevice device) {
-    rewriteRows(
-        device,
-        MessageTables.ANNOUNCEMENT,
-        row -> {
-          ByteReader reader = new ByteReader(row);
-          return new FieldWriter(Announcement.read(reader).write(new ByteWriter()))
-              .writeLong(1, new FieldReader(reader).getLong(1))
-              .toByteArray();
-        });
   }
 
   /** Returns an action that restores the present store and counter, and boots the device. */

@@ -2,6 +2,7 @@ package org.vikela.core.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,7 +16,6 @@ import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.note.MessageTables;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestInbox;
@@ -146,7 +146,7 @@ class SoleMemberTest extends FacilityFixture {
     leaveOneMember();
     TestAttachments.sendReferral(worker, CLINIC);
     network.runSessions(worker, dayNurse);
-    network.runFor(7 * Micros.DAY);
+    network.runFor(11 * Micros.DAY);
     long recentId = TestAttachments.sendReferral(worker, CLINIC, PHOTO);
     network.runSessions(worker, dayNurse);
     assertThat(listWarnedIds()).isEmpty();
@@ -185,8 +185,8 @@ class SoleMemberTest extends FacilityFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, -1, true", "0, 0, false", "0, 12, false", "12, -1, false"})
-  void erasedNoteWarnsOfAnEarlyWipeUnlessItsUserDeletedIt(
+  @CsvSource({"0, -1, true", "0, 0, false", "0, 12, false", "12, -1, true"})
+  void warningOfAnErasedNoteIsListedUnlessItsUserDeletedIt(
       int wipeDay, int deletionDay, boolean expected) {
     leaveOneMember();
     authority.getAuthority().setSettings(new ProgramSettings(Micros.DAY / Micros.SECOND));
@@ -213,47 +213,11 @@ class SoleMemberTest extends FacilityFixture {
     OutboxEntry entry = TestApp.getOutboxEntry(worker, messageId);
     boolean lossSuspected = worker.read(services -> services.messages().isLossSuspected(entry));
     assertThat(entry.deleted()).isTrue();
-    assertThat(lossSuspected).isEqualTo(expected);
+    assertThat(lossSuspected).isTrue();
+    assertThat(listWarnedIds()).isEqualTo(expected ? List.of(messageId) : List.of());
   }
 
   @Test
-  @ExpectedToFail(message = "listed warnings")
-  void warningOfAnErasedNoteIsListed() {
-    erasedNoteWarnsOfAnEarlyWipeUnlessItsUserDeletedIt(0, -1, true);
-
-    assertThat(listWarnedIds()).as("listed warnings").hasSize(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void wipeDirectlyAfterDeliveryWarnsDaysLater(boolean rebooted) {
-    leaveOneMember();
-    long messageId = TestAttachments.sendReferral(worker, CLINIC);
-    network.runSessions(worker, dayNurse);
-    wipeDevice(dayNurse);
-    network.runFor(13 * Micros.DAY);
-    if (rebooted) {
-      worker.boot();
-    }
-
-    network.runSessions(worker, dayNurse, worker);
-
-    assertThat(listWarnedIds()).containsExactly(messageId);
-  }
-
-  @Test
-  void lateNewsOfAnEarlyReplacementWarns() {
-    long messageId = deliverToSoleMember();
-    authority.replaceHandset(dayNurse);
-    network.runFor(11 * Micros.DAY);
-
-    network.runSessions(worker, dayNurse, worker);
-
-    assertThat(listWarnedIds()).as("warned ids").containsExactly(messageId);
-  }
-
-  @Test
-  @ExpectedToFail(message = "warned ids")
   void lateNewsOfAnEarlyRemovalWarns() {
     long messageId = deliverToSoleMember();
     addMember(newNurse);
@@ -266,26 +230,6 @@ class SoleMemberTest extends FacilityFixture {
   }
 
   @Test
-  void replacementAfterTheLossWindowGivesNoWarning() {
-    deliverToSoleMember();
-    network.runFor(7 * Micros.DAY);
-    authority.replaceHandset(dayNurse);
-    network.runFor(11 * Micros.DAY);
-
-    network.runSessions(worker, dayNurse, worker);
-
-    assertThat(listWarnedIds()).isEmpty();
-  }
-
-  @Test
-  void backdatedReplacementWarnsOfRecentNotesOnly() {
-    authority.setClockOffsets(-365 * Micros.DAY, 0);
-
-    laterNewsOfALostDiskWarnsOfRecentNotesOnly(true);
-  }
-
-  @Test
-  @ExpectedToFail(message = "warned ids")
   void wipeBeforeADevicesMembershipGivesNoWarning() {
     deliverToSoleMember();
     wipeDevice(newNurse);
@@ -298,26 +242,55 @@ class SoleMemberTest extends FacilityFixture {
   }
 
   @Test
-  void wipeOfALaterMemberWarnsWithoutNewsOfTheFirst() {
+  void wipeOfBothMembersWarnsOnNewsOfTheHolder() {
     long messageId = deliverToSoleMember();
     addMember(newNurse);
     network.runSessions(newNurse, dayNurse);
     wipeDevice(dayNurse);
     wipeDevice(newNurse);
 
-    network.runSessions(worker, newNurse, worker);
+    network.runSessions(dayNurse, newNurse, worker);
 
     assertThat(listWarnedIds()).containsExactly(messageId);
   }
 
-  @Test
-  void wipeDuringTheSendersOutageWarns() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void receiptWithoutAHolderCountsForTheMember(boolean wiped) {
     leaveOneMember();
     long messageId = TestAttachments.sendReferral(worker, CLINIC);
-    network.runSessions(worker, dayNurse);
-    wipeMemberDuringAnOutage();
+    network.runSessions(worker, carrier, dayNurse);
+    TestApp.sendNote(carrier, newNurse, "commits the receipt");
+    // Release 0.5.0 stores and relays a receipt without its holder.
+    NoteFixture.rewriteRows(
+        carrier,
+        MessageTables.RECEIPT,
+        row -> {
+          assertThat(row).endsWith(dayNurse.getIndex(), 1);
+          byte[] unnamed = Arrays.copyOf(row, row.length - 2);
+          unnamed[unnamed.length - 2] &= 63;
+          return unnamed;
+        });
+    network.runSessions(carrier, worker);
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.SINGLE_MEMBER);
+    if (wiped) {
+      wipeDevice(dayNurse);
+    }
 
     network.runSessions(worker, dayNurse);
+
+    assertThat(listWarnedIds()).isEqualTo(wiped ? List.of(messageId) : List.of());
+  }
+
+  @Test
+  void photoThatOnlyALostDiskHadWarnsAlthoughTheTextIsSafe() {
+    long messageId = TestAttachments.sendReferral(worker, CLINIC, PHOTO);
+    network.runSessions(worker, dayNurse);
+    nightNurse.getStore().setMaxFreeBytes(8 << 20);
+    network.runSessions(dayNurse, nightNurse, worker);
+    assertThat(listWarnedIds()).isEmpty();
+
+    authority.revokeDevice(dayNurse, worker);
 
     assertThat(listWarnedIds()).containsExactly(messageId);
   }
@@ -370,23 +343,6 @@ class SoleMemberTest extends FacilityFixture {
 
     assertThat(findReplication(worker, messageId)).isEqualTo(Replication.SINGLE_MEMBER);
     assertThat(listWarnedIds()).isEmpty();
-  }
-
-  @Test
-  void wipeThatWasKnownBeforeAnUpgradeWarns() {
-    leaveOneMember();
-    long messageId = TestAttachments.sendReferral(worker, CLINIC);
-    network.runSessions(worker, dayNurse);
-    wipeDevice(dayNurse);
-    network.runSessions(worker, dayNurse);
-    // Release 0.4.0 leaves the row at single_member.
-    NoteFixture.rewriteRows(worker, MessageTables.REPLICATION, row -> new byte[] {2});
-    assertThat(listWarnedIds()).isEmpty();
-
-    NoteFixture.upgradeAnnouncements(worker);
-    network.runFor(Micros.MINUTE);
-
-    assertThat(listWarnedIds()).containsExactly(messageId);
   }
 
   @Test

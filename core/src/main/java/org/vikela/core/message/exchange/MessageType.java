@@ -20,7 +20,7 @@ enum MessageType {
    * facility, then a list of ids. Without the flag, a note to relay has only its {@code IdPrefix}.
    */
   OFFER(1),
-  /** A {@code Reply} for each id of the oldest unanswered offer. */
+  /** A {@code Reply} for each id of the oldest unanswered offer, then a {@code Holder} trailer. */
   ANSWER(2),
   /**
    * A list of notes with no tokens: for each, an {@code Age}, then its {@link NoteDeltaCodec} form.
@@ -28,7 +28,7 @@ enum MessageType {
   BODIES(3),
   /**
    * For the oldest unanswered {@link #BODIES} or {@link #TOKENS}, a list of index and reply. Plain
-   * acceptances are omitted.
+   * acceptances are omitted. A {@code Holder} trailer follows.
    */
   RESULT(4),
   /**
@@ -43,7 +43,7 @@ enum MessageType {
   RUMOR_REQUEST(7),
   /**
    * Topic, and a list of length-prefixed content, target, flags (1 urgent, 2 arrived, 4 times the
-   * hops), token count and, for a reset notice, the fence's age.
+   * hops), token count and, for a reset notice, the fence's age. A {@code Holder} trailer follows.
    */
   RUMORS(8),
   /** A {@code CursorReport}. */

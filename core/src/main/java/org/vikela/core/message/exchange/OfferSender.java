@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.message.buffer.Copy;
+import org.vikela.core.message.note.Holder;
 import org.vikela.core.message.note.IdIndex;
 import org.vikela.core.message.note.IdPrefix;
 import org.vikela.core.message.relay.Reply;
@@ -133,7 +134,12 @@ final class OfferSender {
     if (page == null) {
       throw new MalformedDataException("an answer arrived with no offer outstanding");
     }
-    page.forEach(copy -> transfers.onOfferAnswered(copy, Reply.read(message)));
+    List<Reply> replies = new ArrayList<>();
+    page.forEach(copy -> replies.add(Reply.read(message)));
+    Holder.readTrailer(message, replies, Reply::withHolder);
+    for (int index = 0; index < page.size(); index++) {
+      transfers.onOfferAnswered(page.get(index), replies.get(index));
+    }
     page.forEach(answerListener);
   }
 

@@ -114,8 +114,7 @@ final class ReceiptSender {
 
   /** Sends {@code second} without its arrival mark, so that it follows a live path again. */
   void sendSecondReceiptAsNew(Rumor second) {
-    sendRumor(
-        secondReceipts, new Rumor(second.getContent(), second.getTarget(), second.isUrgent()), 0);
+    sendRumor(secondReceipts, second.createRenewed(), 0);
   }
 
   /** Sends each of {@code candidates} once in a session. */
@@ -140,7 +139,7 @@ final class ReceiptSender {
 
   private void sendRumor(Topic topic, Rumor known, int peerTokenCount) {
     if (sentIds.add(known.getId())) {
-      Rumor rumor = new Rumor(known.getContent(), known.getTarget(), known.isUrgent());
+      Rumor rumor = known.createRenewed();
       rumor.addTokens(2 * peerTokenCount);
       if (known.hasArrived()) {
         rumor.markArrived();

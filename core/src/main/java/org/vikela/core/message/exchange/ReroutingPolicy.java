@@ -22,6 +22,6 @@ record ReroutingPolicy(DeviceClock clock, Relay relay) {
             SecondReceipt.GRACE_MICROS);
     return relay.receipts().isDelivered(copy)
         && clock.getAgeMicros() - createdMicros < suspensionMicros
-        && !relay.incarnations().mayHaveLostMemberSince(copy.getDestination(), createdMicros);
+        && !relay.receipts().mayBeLost(copy);
   }
 }

@@ -14,6 +14,7 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.gossip.RumorLog;
 import org.vikela.core.message.gossip.Topic;
+import org.vikela.core.message.note.Holder;
 import org.vikela.core.message.note.IdIndex;
 import org.vikela.core.routing.PeerRoute;
 import org.vikela.core.session.Channel;
@@ -165,16 +166,22 @@ final class RumorExchange {
       rumor.writeForPeer(message);
       topic.writeAge(rumor, message);
     }
-    return message;
+    return Holder.writeTrailer(message, rumors, Rumor::getHolder);
   }
 
   void onRumors(ByteReader message) {
-    for (int count = message.readBounded(OfferSender.MAX_PAGE_SIZE); count > 0; count--) {
-      Rumor rumor = Rumor.read(message);
+    List<Rumor> rumors = new ArrayList<>();
+    int[] agesSeconds = new int[message.readBounded(OfferSender.MAX_PAGE_SIZE)];
+    for (int index = 0; index < agesSeconds.length; index++) {
+      rumors.add(Rumor.read(message));
+      agesSeconds[index] = topic.readAgeSeconds(message);
+    }
+    Holder.readTrailer(message, rumors, Rumor::setHolder);
+    for (int index = 0; index < agesSeconds.length; index++) {
+      Rumor rumor = rumors.get(index);
       rumor.markKnownBy(peerIndex);
-      int ageSeconds = topic.readAgeSeconds(message);
       if (membership.findMember(rumor.getTarget()) != null) {
-        topic.accept(rumor, ageSeconds);
+        topic.accept(rumor, agesSeconds[index]);
       }
     }
   }

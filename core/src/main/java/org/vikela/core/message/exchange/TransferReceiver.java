@@ -16,6 +16,7 @@ import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.Age;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.gossip.Rumor;
+import org.vikela.core.message.note.Holder;
 import org.vikela.core.message.note.IdIndex;
 import org.vikela.core.message.note.IdPrefix;
 import org.vikela.core.message.note.Placeholder;
@@ -92,6 +93,7 @@ final class TransferReceiver {
 
   void onOffer(ByteReader message) {
     ByteWriter answer = MessageType.ANSWER.createMessage();
+    List<Reply> replies = new ArrayList<>();
     boolean wholeIds = message.readBoolean();
     int remainingCount = OfferSender.MAX_PAGE_SIZE;
     for (int groupCount = message.readBounded(remainingCount); groupCount > 0; groupCount--) {
@@ -118,9 +120,10 @@ final class TransferReceiver {
         }
         mayGetTokens |= reply.tokenCount() > 0;
         (affordable || !reply.isAcceptance() ? reply : Reply.REFUSED).write(answer);
+        replies.add(reply);
       }
     }
-    session.send(Channel.MESSAGE, answer);
+    session.send(Channel.MESSAGE, Holder.writeTrailer(answer, replies, Reply::holder));
   }
 
   void onBodies(ByteReader message) {
@@ -148,7 +151,9 @@ final class TransferReceiver {
     Reply reply = receiveWithoutToken(body.staged());
     Rumor receipt = intake.findReceipt(note.getMessageId());
     if (receipt != null && receipt.getHash().equals(note.hash())) {
-      Rumor renewed = new Rumor(receipt.getContent(), stream.sender(), receipt.isUrgent());
+      Rumor renewed =
+          new Rumor(receipt.getContent(), stream.sender(), receipt.isUrgent())
+              .setHolder(receipt.getHolder());
       renewed.addTokens(receipt.getPeerTokenCount());
       receipts.sendRumors(List.of(renewed));
       intake.listSecondReceipts(note, receipt).forEach(receiptSender::sendSecondReceiptAsNew);
@@ -316,6 +321,6 @@ final class TransferReceiver {
         replies.get(index).write(result.writeVarint(index));
       }
     }
-    session.send(Channel.MESSAGE, result);
+    session.send(Channel.MESSAGE, Holder.writeTrailer(result, replies, Reply::holder));
   }
 }

@@ -1,6 +1,8 @@
 package org.vikela.core.message.gossip;
 
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
+import org.vikela.core.message.note.Holder;
 import org.vikela.core.message.note.ReceiptHash;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -23,6 +25,10 @@ public final class Rumor {
   private static final int URGENT_FLAG = 1;
   private static final int ARRIVED_FLAG = 2;
   private static final int HOP_SHIFT = 2;
+  private static final int MAX_FLAGS = ((MAX_HOPS + 1) << HOP_SHIFT) - 1;
+
+  /** In the store only: a holder follows. */
+  private static final int HOLDER_FLAG = MAX_FLAGS + 1;
 
   private final long id;
   private final long hashSuffix;
@@ -31,6 +37,7 @@ public final class Rumor {
   private byte flags;
   private byte tokenCount;
   private int informedPeer = NO_PEER;
+  private @Nullable Holder holder;
 
   /** When this device learned the rumor, in minutes on its age clock. */
   int learnedMinutes;
@@ -57,20 +64,36 @@ public final class Rumor {
   }
 
   public static Rumor read(ByteReader reader) {
+    return read(reader, MAX_FLAGS);
+  }
+
+  static Rumor readFromStore(ByteReader reader) {
+    Rumor rumor = read(reader, MAX_FLAGS | HOLDER_FLAG);
+    if ((rumor.flags & HOLDER_FLAG) != 0) {
+      rumor.flags = (byte) (rumor.flags & MAX_FLAGS);
+      rumor.holder = Holder.read(reader);
+    }
+    return rumor;
+  }
+
+  private static Rumor read(ByteReader reader, int maxFlags) {
     return new Rumor(
         reader.readRaw(reader.readBounded(MAX_CONTENT_BYTES)),
         reader.readBounded(Member.MAX_VERSION),
-        reader.readBounded(((MAX_HOPS + 1) << HOP_SHIFT) - 1),
+        reader.readBounded(maxFlags),
         reader.readBounded(MAX_TOKENS));
   }
 
   /** Writes the rumor as the next device holds it. */
   public void writeForPeer(ByteWriter writer) {
-    write(writer, hasHopsLeft() ? 1 : 0, getPeerTokenCount());
+    write(writer, hasHopsLeft() ? 1 << HOP_SHIFT : 0, getPeerTokenCount());
   }
 
   void writeForStore(ByteWriter writer) {
-    write(writer, 0, tokenCount);
+    write(writer, holder == null ? 0 : HOLDER_FLAG, tokenCount);
+    if (holder != null) {
+      holder.write(writer);
+    }
   }
 
   public long getId() {
@@ -88,6 +111,21 @@ public final class Rumor {
   /** Returns the roster index of the device that needs the rumor. */
   public int getTarget() {
     return target;
+  }
+
+  /** Returns the member's disk that issued this receipt of a facility, if it is known. */
+  public @Nullable Holder getHolder() {
+    return holder;
+  }
+
+  public Rumor setHolder(@Nullable Holder holder) {
+    this.holder = holder;
+    return this;
+  }
+
+  /** Returns the same fact with no token, hop or arrival. */
+  public Rumor createRenewed() {
+    return new Rumor(content, target, isUrgent()).setHolder(holder);
   }
 
   public boolean isUrgent() {
@@ -135,8 +173,8 @@ public final class Rumor {
     return flags >> HOP_SHIFT < MAX_HOPS;
   }
 
-  private void write(ByteWriter writer, int addedHops, int writtenTokenCount) {
+  private void write(ByteWriter writer, int addedFlags, int writtenTokenCount) {
     writer.writeBytes(content).writeVarint(target);
-    writer.writeByte(flags + (addedHops << HOP_SHIFT)).writeByte(writtenTokenCount);
+    writer.writeByte(flags + addedFlags).writeByte(writtenTokenCount);
   }
 }

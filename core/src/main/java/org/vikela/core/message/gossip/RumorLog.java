@@ -201,7 +201,7 @@ public final class RumorLog {
     ByteReader reader = new ByteReader(row);
     int learnedMinutes = reader.readBounded(Integer.MAX_VALUE);
     while (reader.hasRemaining()) {
-      Rumor rumor = Rumor.read(reader);
+      Rumor rumor = Rumor.readFromStore(reader);
       rumor.learnedMinutes = learnedMinutes;
       rumor.lastInRow = !reader.hasRemaining();
       decoded.add(rumor);

@@ -1,22 +1,20 @@
 package org.vikela.core.message.incarnation;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.Standing;
 import org.vikela.core.kernel.Age;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.StaleStoreException;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.UndeliverableReason;
+import org.vikela.core.message.note.Holder;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.StreamId;
 import org.vikela.core.platform.CommitCounter;
@@ -40,7 +38,6 @@ public final class Incarnations {
 
   private final Kernel kernel;
   private final Membership membership;
-  private final KeyRotations keyRotations;
   private final Map<Integer, Announcement> announcements = new LinkedHashMap<>();
 
   /** The age clock when each announcement arrived, minus the age of its fence. */
@@ -49,15 +46,11 @@ public final class Incarnations {
   /** The latest stamp that can precede each fence. It is later if the age clock had an outage. */
   private final Map<Integer, Long> latestStampMicros = new HashMap<>();
 
-  /** The devices whose rows are from release 0.4.0. */
-  private final Set<Integer> legacyIndexes = new TreeSet<>();
-
   private @Nullable Announcement ownAnnouncement;
 
   public Incarnations(Kernel kernel, Membership membership) {
     this.kernel = kernel;
     this.membership = membership;
-    keyRotations = new KeyRotations(kernel, membership);
     kernel
         .getTransaction()
         .getCommitted()
@@ -72,9 +65,6 @@ public final class Incarnations {
               fencedMicros.put(announcement.deviceIndex(), stampMicros);
               latestStampMicros.put(
                   announcement.deviceIndex(), fields.getLong(LATEST_STAMP_TAG, stampMicros));
-              if (fields.hasField(FENCED_TAG) && !fields.hasField(LATEST_STAMP_TAG)) {
-                legacyIndexes.add(announcement.deviceIndex());
-              }
             });
     if (kernel.isFencedAtBoot()) {
       saveAnnouncement(getOwnAnnouncement(), 0);
@@ -135,34 +125,29 @@ public final class Incarnations {
     return getLatestStampMicros(deviceIndex) >= stampMicros;
   }
 
-  /** Returns the highest stamp for which {@link #mayBeFencedSince} is true. */
-  public long getLatestStampMicros(int deviceIndex) {
-    return latestStampMicros.getOrDefault(deviceIndex, Long.MIN_VALUE);
-  }
-
-  /** Returns the most by which clock drift can overstate {@link #getFenceAgeSeconds}. */
-  public long getFenceDriftMicros(int deviceIndex) {
-    return getFenceAgeSeconds(deviceIndex) * Micros.SECOND / DRIFT_DIVISOR;
-  }
-
-  public boolean hasLegacyRows() {
-    return !legacyIndexes.isEmpty();
-  }
-
-  /** Rewrites the announcements that release 0.4.0 stored, and returns their devices. */
-  public List<Integer> upgradeLegacyRows() {
-    List<Integer> deviceIndexes = new ArrayList<>(legacyIndexes);
-    deviceIndexes.forEach(index -> writeRow(Objects.requireNonNull(announcements.get(index))));
-    return deviceIndexes;
+  /**
+   * Returns whether {@code holder} has been fenced, replaced, retired, revoked or removed from
+   * {@code facility}. A member that this device's roster lacks is not lost.
+   */
+  public boolean isLost(Holder holder, int facility) {
+    Member member = membership.findMember(holder.deviceIndex());
+    return member != null
+        && (member.revoked()
+            || getIncarnation(member) > holder.incarnation()
+            || membership.getStanding(member.index(), holder.incarnation()) == Standing.REVOKED
+            || (!membership.isRecipient(member.index(), facility)
+                && membership.getRoster().wasMemberSince(member.index(), facility, 0)));
   }
 
   /**
-   * Returns whether a member of {@code facility} may have been fenced, removed, revoked or replaced
-   * after {@code stampMicros} on the age clock.
+   * Returns the latest value of the age clock that can precede a known fence of {@code holder}, or
+   * {@link Long#MAX_VALUE}.
    */
-  public boolean mayHaveLostMemberSince(int facility, long stampMicros) {
-    return keyRotations.mayBeRotatedSince(facility, stampMicros)
-        || mayHaveFencedMemberSince(facility, stampMicros);
+  public long getEndMicros(Holder holder) {
+    Announcement announcement = announcements.get(holder.deviceIndex());
+    return announcement != null && announcement.incarnation() > holder.incarnation()
+        ? getLatestStampMicros(holder.deviceIndex())
+        : Long.MAX_VALUE;
   }
 
   /** Applies {@link #mayBeFencedSince} to each present member of {@code facility}. */
@@ -211,6 +196,10 @@ public final class Incarnations {
         kernel.chooseCommitNumberAbove(incarnation - membership.getSelf().getFirstIncarnation()));
   }
 
+  private long getLatestStampMicros(int deviceIndex) {
+    return latestStampMicros.getOrDefault(deviceIndex, Long.MIN_VALUE);
+  }
+
   private void saveAnnouncement(Announcement announcement, int ageSeconds) {
     int deviceIndex = announcement.deviceIndex();
     long latestFenceMicros = kernel.getClock().getAgeMicros() - ageSeconds * Micros.SECOND;
@@ -226,13 +215,11 @@ public final class Incarnations {
       transaction.delete(MessageTables.ANNOUNCEMENT, MessageTables.encodeKey(oldestIndex));
       fencedMicros.remove(oldestIndex);
       latestStampMicros.remove(oldestIndex);
-      legacyIndexes.remove(oldestIndex);
     }
   }
 
   private void writeRow(Announcement announcement) {
     int deviceIndex = announcement.deviceIndex();
-    legacyIndexes.remove(deviceIndex);
     byte[] row =
         new FieldWriter(announcement.write(new ByteWriter()))
             .writeLong(FENCED_TAG, Objects.requireNonNull(fencedMicros.get(deviceIndex)))

@@ -1,7 +1,6 @@
 package org.vikela.core.message.outbox;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -9,41 +8,36 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Facility;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
-import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.FacilityEvent;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
-import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.attachment.SentAttachments;
 import org.vikela.core.message.attachment.SentFragment;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.facility.AttachmentReceipt;
-import org.vikela.core.message.facility.SecondReceipt;
 import org.vikela.core.message.incarnation.Incarnations;
 import org.vikela.core.message.note.FacilityFields;
+import org.vikela.core.message.note.Holder;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.NoteHeader;
-import org.vikela.core.message.note.Predecessors;
 import org.vikela.core.message.note.ReceiptHash;
-import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.message.note.SendOrder;
 import org.vikela.core.message.note.TieredTable;
-import org.vikela.core.wire.ByteReader;
-import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.message.outbox.ReplicationRow.Claim;
+import org.vikela.core.message.outbox.ReplicationRow.Level;
+import org.vikela.core.message.outbox.ReplicationRow.Part;
 
 /**
- * A sender's state about its notes to facilities: the proofs in their headers, and second receipts.
+ * A sender's state about its notes to facilities: their receipts' holders, their second receipts,
+ * and the copies that wait for those.
  */
 public final class FacilityOutbox {
-  private static final int RECEIPTED_ROW = 0;
-  private static final int LAST_NOTE_ROW = 1;
-  private static final byte[] CONFIRMED = {1};
-  private static final byte[] SINGLE_MEMBER = {2};
-  private static final byte[] SINGLE_MEMBER_LOST = {3};
-  private static final byte[] SINGLE_MEMBER_EXPIRED = {4};
+
+  /** Bounds a row, whatever holders a peer names. */
+  private static final int MAX_CLAIM_COUNT = 4 * Facility.MAX_MEMBERS;
 
   private final Transaction transaction;
   private final Membership membership;
@@ -53,6 +47,9 @@ public final class FacilityOutbox {
   private final PendingNotes pending;
   private final SentAttachments sentAttachments;
   private final TieredTable replications;
+  private final HolderLog holders;
+  private final LossWarnings warnings;
+  private final WarnedNotes warnedNotes;
 
   FacilityOutbox(
       Transaction transaction,
@@ -72,8 +69,16 @@ public final class FacilityOutbox {
     replications =
         TieredTable.forLog(
             transaction, MessageTables.REPLICATION, MessageTables.PACKED_REPLICATION);
+    holders = new HolderLog(transaction);
+    warnings = new LossWarnings(membership, incarnations, holders, sentAttachments);
+    warnedNotes = new WarnedNotes(log, this, sentAttachments);
+    membership.addListener(member -> warnedNotes.markAllUnsettled());
     pending.setRetentionFilter(this::isRetainable);
     sentAttachments.setFacilityNoteFilter(this::isFacilityNote);
+  }
+
+  public WarnedNotes getWarnedNotes() {
+    return warnedNotes;
   }
 
   private boolean isFacilityNote(long messageId) {
@@ -100,11 +105,17 @@ public final class FacilityOutbox {
 
   /** Calls {@code headerReader} only if {@code destinationIndex} is a facility with one member. */
   public boolean needsSecondReceipt(int destinationIndex, Supplier<NoteHeader> headerReader) {
+    return hasSeveralMembers(destinationIndex)
+        || isSealedForEarlierKey(destinationIndex, headerReader);
+  }
+
+  /** Calls {@code headerReader} only if {@code destinationIndex} has rotated a facility key. */
+  public boolean isSealedForEarlierKey(int destinationIndex, Supplier<NoteHeader> headerReader) {
     Member destination = membership.findFacility(destinationIndex);
     Facility facility = destination == null ? null : destination.facility();
     return facility != null
-        && (hasSeveralMembers(destinationIndex)
-            || FacilityFields.isSealedBefore(headerReader.get(), facility.keyGeneration()));
+        && facility.keyGeneration() > 0
+        && FacilityFields.isSealedBefore(headerReader.get(), facility.keyGeneration());
   }
 
   private boolean hasSeveralMembers(int destination) {
@@ -116,15 +127,13 @@ public final class FacilityOutbox {
     if (entry.state() != OutboxState.DELIVERED || !entry.destination().isFacility()) {
       return null;
     }
-    byte[] row = replications.findRow(MessageTables.encodeKey(entry.index()));
-    if (Arrays.equals(row, SINGLE_MEMBER)
-        || Arrays.equals(row, SINGLE_MEMBER_LOST)
-        || Arrays.equals(row, SINGLE_MEMBER_EXPIRED)) {
+    Level level = readRow(entry.index()).level();
+    if (level == Level.SINGLE_MEMBER) {
       return Replication.SINGLE_MEMBER;
-    } else if (row != null
+    } else if (level == Level.CONFIRMED
         && !sentAttachments.lacksSecondReceipt(entry.messageId(), entry.isRecalled())) {
       return Replication.CONFIRMED;
-    } else if (row != null) {
+    } else if (level == Level.CONFIRMED) {
       return entry.age().minimumMicros() <= entry.ttlMicros()
               && !membership.isWithdrawn()
               && !entry.destination().revoked()
@@ -136,76 +145,18 @@ public final class FacilityOutbox {
     return copy != null && !copy.isRetained() ? Replication.PENDING : Replication.UNCONFIRMED;
   }
 
-  /**
-   * Returns whether a missing second receipt is more than late: the facility has lost a disk since
-   * the note was saved, no second member is left, or the receipt has had the note's lifetime once
-   * more (journal/facility-receipts.md). It is also true after {@link #recordMemberLoss}.
-   */
+  /** Returns whether the facility that received the note of {@code entry} may have lost it. */
   public boolean isLossSuspected(OutboxEntry entry) {
-    if (entry.destination().isFacility()
-        && Arrays.equals(
-            replications.findRow(MessageTables.encodeKey(entry.index())), SINGLE_MEMBER_LOST)) {
-      return entry.retractionId() == null;
-    }
-    SentNote note =
-        findReplication(entry) == Replication.UNCONFIRMED ? log.findByIndex(entry.index()) : null;
-    long timeoutMicros = entry.ttlMicros() + SecondReceipt.computeGraceMicros(entry.ttlMicros());
-    return note != null
-        && entry.retractionId() == null
-        && (entry.age().estimateMicros() >= timeoutMicros
-            || entry.destination().revoked()
-            || !hasSeveralMembers(entry.destination().index())
-            || incarnations.mayHaveLostMemberSince(
-                entry.destination().index(), note.getSavedMicros()));
+    Replication replication = findReplication(entry);
+    SentNote note = replication == null ? null : log.findByIndex(entry.index());
+    return replication != null
+        && note != null
+        && warnings.isLossSuspected(note, entry, readRow(entry.index()), replication);
   }
 
-  /**
-   * Warns of the {@code single_member} notes for {@code facility} that were within their lifetime
-   * or grace period when it lost a disk at {@code lossMicros}.
-   *
-   * @param latestStampMicros the latest value of the age clock that can precede the loss
-   */
-  public void recordMemberLoss(int facility, long lossMicros, long latestStampMicros) {
-    long maxAgeMicros = computeLossWindowMicros(Priority.ROUTINE.getDefaultTtlMicros());
-    for (long index = log.getEntryCount(); index > 0; index--) {
-      SentNote note = log.findByIndex(index);
-      if (note == null) {
-        continue;
-      }
-      long ageMicros = lossMicros - note.getSavedMicros();
-      long ttlMicros = note.header().ttlSeconds() * Micros.SECOND;
-      if (ageMicros > maxAgeMicros) {
-        return;
-      } else if (note.header().stream().destination() == facility
-          && note.getSavedMicros() <= latestStampMicros
-          && ageMicros <= computeLossWindowMicros(ttlMicros)
-          && Arrays.equals(
-              replications.findRow(note.encodeKey()),
-              note.submission().erased() ? SINGLE_MEMBER_EXPIRED : SINGLE_MEMBER)) {
-        transaction.put(MessageTables.REPLICATION, note.encodeKey(), SINGLE_MEMBER_LOST);
-        log.markUnsettled(index);
-      }
-    }
-  }
-
-  /** Raises {@code lossMicros} to the stamp of the last note that {@code facility} confirmed. */
-  public long clampLossMicros(int facility, long lossMicros) {
-    for (long index = log.getEntryCount(); index > 0; index--) {
-      SentNote note = log.findByIndex(index);
-      if (note != null
-          && (note.getSavedMicros() <= lossMicros
-              || (note.header().stream().destination() == facility
-                  && replications.findRow(note.encodeKey()) != null))) {
-        return Math.max(lossMicros, note.getSavedMicros());
-      }
-    }
-    return lossMicros;
-  }
-
-  /** Returns the age up to which {@link #recordMemberLoss} warns of a note. */
-  public static long computeLossWindowMicros(long ttlMicros) {
-    long cappedMicros = Math.min(ttlMicros, Priority.ROUTINE.getDefaultTtlMicros());
-    return cappedMicros + SecondReceipt.computeGraceMicros(cappedMicros);
+  /** Returns whether retention has erased the note of {@code entry}, and its loss is suspected. */
+  boolean isWarnedTombstone(OutboxEntry entry) {
+    return readRow(entry.index()).erasedByRetention() && isLossSuspected(entry);
   }
 
   /**
@@ -245,14 +196,13 @@ public final class FacilityOutbox {
     return note != null && note.marks().retractionId() == null;
   }
 
-  /**
-   * Records whether retention, and not the user, deleted the {@code single_member} note with {@code
-   * index}. {@link #recordMemberLoss} warns of an erased note only if it is {@code expired}.
-   */
-  public void setExpired(long index, boolean expired) {
-    byte[] key = MessageTables.encodeKey(index);
-    if (Arrays.equals(replications.findRow(key), expired ? SINGLE_MEMBER : SINGLE_MEMBER_EXPIRED)) {
-      replications.putPacked(key, expired ? SINGLE_MEMBER_EXPIRED : SINGLE_MEMBER);
+  /** Records whether retention, and no person, has deleted the note with {@code index}. */
+  public void setErasedByRetention(long index, boolean erased) {
+    ReplicationRow row = readRow(index);
+    if (row.level() == Level.SINGLE_MEMBER && row.erasedByRetention() != erased) {
+      replications.putPacked(
+          MessageTables.encodeKey(index),
+          new ReplicationRow(row.level(), row.claims(), erased).encode());
     }
   }
 
@@ -263,9 +213,11 @@ public final class FacilityOutbox {
 
   /** Returns the last note to {@code facility} that has a receipt. */
   public SendOrder findReceipted(int facility) {
-    byte[] row =
-        transaction.get(MessageTables.FACILITY_OUTBOUND, encodeKey(facility, RECEIPTED_ROW));
-    return row == null ? SendOrder.NONE : SendOrder.read(new ByteReader(row));
+    return getProofs().findReceipted(facility);
+  }
+
+  FacilityProofs getProofs() {
+    return new FacilityProofs(transaction, membership);
   }
 
   /** Returns the first unexpired own copy for any {@code destination} that no receipt covers. */
@@ -278,11 +230,14 @@ public final class FacilityOutbox {
         .orElse(null);
   }
 
-  /** Applies a verified second or {@code sole} receipt, which follows the first. */
-  public void reportReplicated(ReceiptHash hash, int facility, boolean sole) {
+  /** Applies a verified second receipt, or the sole receipt of {@code soleHolder}. */
+  public void reportReplicated(ReceiptHash hash, int facility, @Nullable Holder soleHolder) {
     SentNote note = log.findByHash(hash);
     if (note != null && note.header().stream().destination() == facility) {
-      updateReplication(note, sole);
+      updateReplication(note, soleHolder != null);
+      if (soleHolder != null) {
+        addClaim(note, new Claim(Part.WHOLE, soleHolder));
+      }
     }
     // A copy outlives the deletion of its outbox entry.
     Copy copy = buffer.findCopy(hash.messageId());
@@ -296,10 +251,10 @@ public final class FacilityOutbox {
    * attachments, which an only member cannot issue and a later one may not.
    */
   private void updateReplication(SentNote note, boolean sole) {
-    byte[] row = replications.findRow(note.encodeKey());
-    boolean textConfirmed = Arrays.equals(row, CONFIRMED);
+    ReplicationRow row = readRow(note.index());
+    boolean textConfirmed = row.level() == Level.CONFIRMED;
     boolean attachmentUnconfirmed =
-        row != null
+        row.level() != Level.AWAITED
             && sentAttachments.lacksSecondReceipt(
                 note.getMessageId(), log.toEntry(note).isRecalled());
     if (textConfirmed && !(sole && attachmentUnconfirmed)) {
@@ -309,9 +264,9 @@ public final class FacilityOutbox {
       sentAttachments.markTextReplicated(note.getMessageId());
     }
     if (sole) {
-      transaction.put(MessageTables.REPLICATION, note.encodeKey(), SINGLE_MEMBER);
+      writeRow(note, row.withLevel(Level.SINGLE_MEMBER));
     } else if (!attachmentUnconfirmed) {
-      transaction.put(MessageTables.REPLICATION, note.encodeKey(), CONFIRMED);
+      writeRow(note, row.withLevel(Level.CONFIRMED));
       transaction.audit(new FacilityEvent.Replicated(note.getMessageId()));
     }
     pending.discardPlaceholdersBefore(note.header());
@@ -351,7 +306,7 @@ public final class FacilityOutbox {
     return entry != null && findReplication(entry) == Replication.CONFIRMED;
   }
 
-  /** Key tags collide. Release 0.4.0 deleted a sealed form's row at its first receipt. */
+  /** Key tags collide. A confirmed fragment that release 0.4.0 stored has no sealed form's row. */
   private boolean isOfAnotherAttachment(Copy fragment, AttachmentReceipt receipt) {
     SentFragment sent = sentAttachments.findSealedForm(fragment.getHash());
     return sent != null
@@ -386,12 +341,13 @@ public final class FacilityOutbox {
     }
   }
 
-  /** The key that {@code note} was sealed for went with its copy, so the time of a loss decides. */
+  /**
+   * The key that {@code note} was sealed for went with its copy, so any loss of a member counts.
+   */
   private boolean needsLateSecondReceipt(SentNote note) {
     int destination = note.header().stream().destination();
     return membership.findFacility(destination) != null
-        && (hasSeveralMembers(destination)
-            || incarnations.mayHaveLostMemberSince(destination, note.getSavedMicros()));
+        && (hasSeveralMembers(destination) || warnings.mayHaveLostMemberSince(note));
   }
 
   /** Records the first receipt of any note, and discards its copy unless a second is due. */
@@ -406,90 +362,59 @@ public final class FacilityOutbox {
     if (membership.findFacility(destination) == null) {
       return;
     }
-    SendOrder order = SendOrder.of(note.header());
-    if (order.isAfter(findReceipted(destination))) {
-      saveRow(destination, RECEIPTED_ROW, order.write(new ByteWriter()));
-    }
+    getProofs().recordReceipt(note.header());
     if (finished) {
-      transaction.put(MessageTables.REPLICATION, note.encodeKey(), SINGLE_MEMBER);
+      writeRow(note, readRow(note.index()).withLevel(Level.SINGLE_MEMBER));
+      if (readRow(note.index()).listHolders(Part.TEXT).isEmpty()) {
+        presumeHolders(note);
+      }
       if (copy != null) {
         discardConfirmedFragments(copy);
       }
     }
   }
 
-  /** Records any new note, whose receipt the next one may name. */
-  void recordNote(SealedNote sealed) {
-    int destination = sealed.header().stream().destination();
-    if (membership.findFacility(destination) != null) {
-      saveRow(
-          destination,
-          LAST_NOTE_ROW,
-          SendOrder.of(sealed.header()).write(new ByteWriter()).writeLong(sealed.getMessageId()));
+  /** Records that {@code holder} issued the receipt with {@code hash}, of a note or a fragment. */
+  void recordHolder(ReceiptHash hash, Holder holder) {
+    SentFragment fragment = sentAttachments.findSealedForm(hash);
+    SentNote note = fragment == null ? log.findByHash(hash) : log.findById(fragment.messageId());
+    if (note != null && membership.findFacility(note.header().stream().destination()) != null) {
+      addClaim(note, new Claim(fragment == null ? Part.TEXT : Part.FRAGMENT, holder));
     }
   }
 
-  /**
-   * Adds to a complete {@code header}, if it is for a facility, what lets a member skip
-   * predecessors.
-   */
-  NoteHeader addProofs(NoteHeader header) {
-    int destination = header.stream().destination();
-    if (membership.findFacility(destination) == null) {
-      return header;
-    }
-    SendOrder previous = SendOrder.NONE;
-    for (Predecessors range : header.listPredecessors()) {
-      if (range.firstSequence() <= range.lastSequence()) {
-        previous = SendOrder.of(range.source().stream(), range.lastSequence());
+  /** No loss is known since {@code note} was saved, so a present disk issued its receipt. */
+  private void presumeHolders(SentNote note) {
+    for (int index : membership.listRecipients(note.header().stream().destination())) {
+      Member member = membership.findMember(index);
+      if (member != null) {
+        long incarnation =
+            Math.max(incarnations.getIncarnation(member), holders.getIncarnation(index));
+        addClaim(note, new Claim(Part.PRESUMED_TEXT, new Holder(index, incarnation)));
       }
     }
-    SendOrder receipted = findReceipted(destination);
-    return FacilityFields.addProofs(
-        OutboundStream.load(transaction, destination).addOmittedEpochs(header),
-        receipted,
-        previous.isAfter(receipted) ? findSealedId(destination, previous) : null);
   }
 
-  /** Adds the proofs of the {@code cancelled} note to the header of its {@code placeholder}. */
-  NoteHeader copyProofs(NoteHeader cancelled, NoteHeader placeholder) {
-    int destination = cancelled.stream().destination();
-    return membership.findFacility(destination) == null
-        ? placeholder
-        : FacilityFields.addProofs(
-            placeholder,
-            findReceipted(destination),
-            FacilityFields.readFrom(cancelled).predecessorId());
-  }
-
-  /**
-   * Makes the note after {@code lastSequence} name the predecessor of the {@code cancelled} note.
-   */
-  void restorePredecessor(NoteHeader cancelled, long lastSequence) {
-    Long predecessorId = FacilityFields.readFrom(cancelled).predecessorId();
-    if (predecessorId != null) {
-      saveRow(
-          cancelled.stream().destination(),
-          LAST_NOTE_ROW,
-          SendOrder.of(cancelled.stream(), lastSequence)
-              .write(new ByteWriter())
-              .writeLong(predecessorId));
+  private void addClaim(SentNote note, Claim claim) {
+    ReplicationRow row = readRow(note.index());
+    if (row.claims().contains(claim) || row.claims().size() >= MAX_CLAIM_COUNT) {
+      return;
     }
+    Holder holder = claim.holder();
+    if (holder.incarnation() > holders.getIncarnation(holder.deviceIndex())) {
+      warnedNotes.markAllUnsettled();
+    }
+    warnedNotes.markUnsettled(note.index());
+    writeRow(note, row.withClaim(claim));
+    holders.recordReceipt(holder, claim.part() == Part.PRESUMED_TEXT, note.getSavedMicros());
   }
 
-  private @Nullable Long findSealedId(int facility, SendOrder order) {
-    byte[] row =
-        transaction.get(MessageTables.FACILITY_OUTBOUND, encodeKey(facility, LAST_NOTE_ROW));
-    ByteReader reader = row == null ? null : new ByteReader(row);
-    return reader != null && SendOrder.read(reader).equals(order) ? reader.readLong() : null;
+  private ReplicationRow readRow(long index) {
+    byte[] row = replications.findRow(MessageTables.encodeKey(index));
+    return row == null ? ReplicationRow.EMPTY : ReplicationRow.decode(row);
   }
 
-  private void saveRow(int facility, int rowCode, ByteWriter row) {
-    transaction.put(
-        MessageTables.FACILITY_OUTBOUND, encodeKey(facility, rowCode), row.toByteArray());
-  }
-
-  private static byte[] encodeKey(int facility, int rowCode) {
-    return new ByteWriter().writeVarint(facility).writeByte(rowCode).toByteArray();
+  private void writeRow(SentNote note, ReplicationRow row) {
+    transaction.put(MessageTables.REPLICATION, note.encodeKey(), row.encode());
   }
 }

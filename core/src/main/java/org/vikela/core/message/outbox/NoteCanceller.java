@@ -119,10 +119,12 @@ public final class NoteCanceller {
       stream.restateCancellationInLaterEpochs(note.header());
     }
     NoteHeader header =
-        facilities.copyProofs(
-            buffer.readHeader(copy),
-            stream.addEarlierEpochs(
-                extendLifetime(note.header(), copy), note.getSavedMicros(), stampMicros -> 0));
+        facilities
+            .getProofs()
+            .copyProofs(
+                buffer.readHeader(copy),
+                stream.addEarlierEpochs(
+                    extendLifetime(note.header(), copy), note.getSavedMicros(), stampMicros -> 0));
     SealedNote placeholder =
         new PlaceholderFields(note.header().getLifetimeSeconds(), CancelledRanges.NONE)
             .sealPlaceholder(cipher, header, destination);
@@ -178,9 +180,11 @@ public final class NoteCanceller {
           || stream.hasUncancelledNoteFrom(last.header())) {
         break;
       }
-      facilities.restorePredecessor(
-          buffer.readHeader(copy),
-          stream.getNextSequence(note.header().stream().senderIncarnation()) - 1);
+      facilities
+          .getProofs()
+          .restorePredecessor(
+              buffer.readHeader(copy),
+              stream.getNextSequence(note.header().stream().senderIncarnation()) - 1);
       pending.discardCopy(copy.getHash());
     }
     pending.discardCopy(note.hash());

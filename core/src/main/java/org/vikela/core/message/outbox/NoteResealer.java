@@ -255,7 +255,8 @@ final class NoteResealer {
         OutboundStream.load(transaction, stream.destination())
             .addEarlierEpochs(note.header(), note.getSavedMicros(), stampMicros -> 0);
     SealedNote sealed =
-        cipher.sealAlone(facilities.addProofs(header), destination, createEnvelope(note, content));
+        cipher.sealAlone(
+            facilities.getProofs().addProofs(header), destination, createEnvelope(note, content));
     if (content != null) {
       note.withSealedForm(sealed).saveWithIndex(transaction::put);
     }

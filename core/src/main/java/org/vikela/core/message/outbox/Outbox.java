@@ -33,6 +33,7 @@ import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.incarnation.Announcement;
 import org.vikela.core.message.incarnation.Incarnations;
+import org.vikela.core.message.note.Holder;
 import org.vikela.core.message.note.NoteCipher;
 import org.vikela.core.message.note.NoteEnvelope;
 import org.vikela.core.message.note.NoteHeader;
@@ -286,11 +287,13 @@ public final class Outbox {
             .encode();
     SealedNote sealed =
         cipher.seal(
-            facilities.addProofs(
-                stream.addEarlierEpochs(header, nowMicros, clock::getProvenOutageSeconds)),
+            facilities
+                .getProofs()
+                .addProofs(
+                    stream.addEarlierEpochs(header, nowMicros, clock::getProvenOutageSeconds)),
             destination,
             envelope);
-    facilities.recordNote(sealed);
+    facilities.getProofs().recordNote(sealed);
     SentNote note = log.append(request, sealed, envelope);
     pending.addCopy(sealed, nowMicros, request.priority().getCopyLimit(kernel.getSettings()));
     attachmentSender.sendAttachments(note, completed.attachments());
@@ -315,7 +318,10 @@ public final class Outbox {
   }
 
   /** Reports delivery if {@code hash} is that of the receipt for a note of this outbox. */
-  public void reportDelivered(ReceiptHash hash) {
+  public void reportDelivered(ReceiptHash hash, @Nullable Holder holder) {
+    if (holder != null) {
+      facilities.recordHolder(hash, holder);
+    }
     sentAttachments.reportDelivered(hash, facilities.isFragmentOfConfirmedNote(hash));
     SentNote note = log.findByHash(hash);
     // A destination that lacks cancellation issues a receipt for a placeholder.

@@ -3,7 +3,6 @@ package org.vikela.core.message.outbox;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -23,7 +22,6 @@ import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
-import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.api.UndeliverableReason;
 import org.vikela.core.message.attachment.SentAttachments;
 import org.vikela.core.message.note.Correspondents;
@@ -53,9 +51,6 @@ public final class OutboxLog {
   private final TieredTable notes;
   private final TieredTable indexesById;
   private final TieredTable indexesByKey;
-
-  /** The indexes of notes that are known to be routine or confirmed, and so never overdue. */
-  private final BitSet settledIndexes = new BitSet(0);
 
   private final List<BiConsumer<Long, OutboxState>> stateListeners = new ArrayList<>();
   private long entryCount;
@@ -133,31 +128,9 @@ public final class OutboxLog {
    * erased ones.
    */
   public List<OutboxEntry> listEntries(long afterIndex, int limit) {
-    return listRange(afterIndex, limit, index -> true);
-  }
-
-  /**
-   * Returns the urgent ones of the same range whose first or second receipt is overdue. A repeated
-   * call reads only unconfirmed urgent notes.
-   */
-  public List<OutboxEntry> listOverdue(long afterIndex, int limit, FacilityOutbox facilities) {
-    List<OutboxEntry> entries =
-        listRange(afterIndex, limit, index -> !settledIndexes.get((int) index));
-    List<OutboxEntry> overdueEntries = new ArrayList<>();
-    for (OutboxEntry entry : entries) {
-      Replication replication = facilities.findReplication(entry);
-      if (entry.priority() != Priority.URGENT || entry.isRecalled()) {
-        settledIndexes.set((int) entry.index());
-      } else if (entry.overdue() || facilities.isLossSuspected(entry)) {
-        overdueEntries.add(entry);
-      } else if (entry.state() == OutboxState.DELIVERED
-          && !attachments.hasUnconfirmedAnswers(entry.messageId())
-          && replication != Replication.PENDING
-          && replication != Replication.UNCONFIRMED) {
-        settledIndexes.set((int) entry.index());
-      }
-    }
-    return overdueEntries;
+    List<OutboxEntry> entries = listRange(afterIndex, limit, index -> true);
+    entries.removeIf(OutboxEntry::deleted);
+    return entries;
   }
 
   /** Deletes the content of note {@code index}, which had {@code files}, and packs the rest. */
@@ -276,11 +249,6 @@ public final class OutboxLog {
   public boolean hasErasedParts(long messageId, NoteContent content) {
     SentNote note = findById(messageId);
     return note != null && note.submission().partDigests().coversContent(content);
-  }
-
-  /** Makes {@link #listOverdue} examine the note with {@code index} again. */
-  void markUnsettled(long index) {
-    settledIndexes.clear((int) index);
   }
 
   @Nullable SentNote findByIndex(long index) {
@@ -478,12 +446,13 @@ public final class OutboxLog {
         note.submission().erased());
   }
 
-  private List<OutboxEntry> listRange(long afterIndex, int limit, LongPredicate indexFilter) {
+  /** Returns the entries of the range that pass {@code indexFilter}, erased ones included. */
+  List<OutboxEntry> listRange(long afterIndex, int limit, LongPredicate indexFilter) {
     List<OutboxEntry> entries = new ArrayList<>();
     long startIndex = Math.max(0, afterIndex);
     for (long index = startIndex; index < entryCount && index - startIndex < limit; ) {
       SentNote note = indexFilter.test(++index) ? findByIndex(index) : null;
-      if (note != null && !note.submission().erased()) {
+      if (note != null) {
         entries.add(toEntry(note));
       }
     }

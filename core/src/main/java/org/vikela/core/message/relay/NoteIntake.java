@@ -90,10 +90,12 @@ public final class NoteIntake {
     if (delivery == null) {
       return answerFragmentOffer(messageId, completions, secondReceiptConsumer);
     }
-    relay.receipts().issueReceipt(delivery.header(), delivery.receipt());
     if (relay.shared().entries().needsRepair(messageId)) {
+      relay.receipts().issueReceipt(delivery.header(), delivery.receipt(), null);
       return createDirectReply(messageId, null);
-    } else if (delivery.replicated()) {
+    }
+    relay.receipts().issueReceipt(delivery.header(), delivery.receipt());
+    if (delivery.replicated()) {
       secondReceiptConsumer.accept(
           relay.secondReceipts().issueReceipt(delivery.header(), delivery.receipt()));
     } else if (isSoleReceiptDue(delivery.header(), messageId)) {
@@ -152,7 +154,8 @@ public final class NoteIntake {
             .ifPresent(secondReceiptConsumer);
       }
     }
-    return createDirectReply(sealedId, relay.shared().fragments().findReceipt(sealedId));
+    return createDirectReply(sealedId, relay.shared().fragments().findReceipt(sealedId))
+        .withHolder(relay.receipts().getOwnHolder());
   }
 
   private Reply createDirectReply(long messageId, @Nullable Rumor receipt) {

@@ -18,6 +18,8 @@ import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.gossip.RumorLog;
 import org.vikela.core.message.gossip.Topic;
 import org.vikela.core.message.inbox.Inbox;
+import org.vikela.core.message.incarnation.Incarnations;
+import org.vikela.core.message.note.Holder;
 import org.vikela.core.message.note.IdIndex;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.NoteHeader;
@@ -46,6 +48,7 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
   private final RumorLog log;
   private final DeviceClock clock;
   private final Membership membership;
+  private final Incarnations incarnations;
   private final int selfIndex;
   private final CopyBuffer buffer;
   private final Outbox outbox;
@@ -54,10 +57,16 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
   private IntConsumer arrivalListener = sender -> {};
 
   Receipts(
-      Kernel kernel, Membership membership, CopyBuffer buffer, Outbox outbox, ChangeQueue changes) {
+      Kernel kernel,
+      Membership membership,
+      Incarnations incarnations,
+      CopyBuffer buffer,
+      Outbox outbox,
+      ChangeQueue changes) {
     log = new RumorLog(kernel, MessageTables.RECEIPT, MAX_RECEIPTS);
     clock = kernel.getClock();
     this.membership = membership;
+    this.incarnations = incarnations;
     selfIndex = membership.getSelf().index();
     this.buffer = buffer;
     this.outbox = outbox;
@@ -111,7 +120,7 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
             .collect(Collectors.toList());
     log.dropExpired();
     for (Rumor needed : neededReceipts) {
-      Rumor renewed = new Rumor(needed.getContent(), needed.getTarget(), needed.isUrgent());
+      Rumor renewed = needed.createRenewed();
       if (needed.hasArrived()) {
         renewed.markArrived();
       }
@@ -130,6 +139,18 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
   public boolean isDelivered(Copy copy) {
     return membership.findFacility(copy.getDestination()) != null
         && findReceipt(copy.getHash()) != null;
+  }
+
+  /** Returns whether the facility may have lost the disk that showed the delivered {@code copy}. */
+  public boolean mayBeLost(Copy copy) {
+    Rumor receipt = findReceipt(copy.getHash());
+    Holder holder = receipt == null ? null : receipt.getHolder();
+    return incarnations.mayHaveFencedMemberSince(copy.getDestination(), copy.getCreatedMicros())
+        || (holder == null
+            ? outbox
+                .getFacilities()
+                .isSealedForEarlierKey(copy.getDestination(), () -> buffer.readHeader(copy))
+            : incarnations.isLost(holder, copy.getDestination()));
   }
 
   /**
@@ -153,12 +174,16 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
     }
     Copy copy = buffer.findCopy(receipt.getId());
     if (copy == null ? receipt.getTarget() == selfIndex : buffer.isOwn(copy)) {
-      outbox.reportDelivered(receipt.getHash());
+      outbox.reportDelivered(receipt.getHash(), receipt.getHolder());
       receipt.markArrived();
     } else if (copy != null
         && receipt.getHash().equals(copy.getHash())
         && !outbox.getFacilities().needsSecondReceipt(copy)) {
       buffer.discardCopy(copy);
+    }
+    Rumor known = findReceipt(receipt.getHash());
+    if (known != null && known.getHolder() == null) {
+      known.setHolder(receipt.getHolder());
     }
     if (log.add(receipt)) {
       changes.addRumor(receipt);
@@ -179,7 +204,7 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
     if (!receipt.getHash().equals(copy.getHash())) {
       return false;
     }
-    receipt.markKnownBy(peerIndex);
+    receipt.setHolder(reply.holder()).markKnownBy(peerIndex);
     if (reply.kind() == Reply.Kind.RETURNED_RECEIPT) {
       receipt.markArrived();
     }
@@ -191,10 +216,17 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
     return true;
   }
 
-  /** Accepts a receipt at its origin, where it gets the tokens that take it to the sender. */
+  /**
+   * Accepts a receipt at its origin, where it gets the tokens that take it to the sender. Its
+   * holder is the latest, and replaces an earlier one.
+   */
   private void acceptFromDestination(Rumor receipt) {
     receipt.addTokens(getInitialTokenCount(receipt));
     accept(receipt);
+    Rumor known = findReceipt(receipt.getHash());
+    if (known != null && receipt.getHolder() != null) {
+      known.setHolder(receipt.getHolder());
+    }
   }
 
   /** Returns the known receipt of the note with {@code hash}. */
@@ -210,7 +242,16 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
 
   @Override
   public void issueReceipt(NoteHeader header, byte[] receipt) {
-    acceptFromDestination(
-        new Rumor(receipt, header.stream().sender(), header.priority() == Priority.URGENT));
+    boolean forFacility = header.stream().destination() != selfIndex;
+    issueReceipt(header, receipt, forFacility ? getOwnHolder() : null);
+  }
+
+  Holder getOwnHolder() {
+    return new Holder(selfIndex, incarnations.getIncarnation(membership.getSelf()));
+  }
+
+  void issueReceipt(NoteHeader header, byte[] receipt, @Nullable Holder holder) {
+    boolean urgent = header.priority() == Priority.URGENT;
+    acceptFromDestination(new Rumor(receipt, header.stream().sender(), urgent).setHolder(holder));
   }
 }

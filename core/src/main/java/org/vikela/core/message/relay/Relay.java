@@ -53,7 +53,7 @@ public record Relay(
     Attachments attachments = new Attachments(kernel, membership);
     Outbox outbox =
         new Outbox(kernel, membership, buffer, incarnations, cipher, attachments.getSent());
-    Receipts receipts = new Receipts(kernel, membership, buffer, outbox, changes);
+    Receipts receipts = new Receipts(kernel, membership, incarnations, buffer, outbox, changes);
     CursorPublisher publisher = new CursorPublisher(kernel, membership);
     ChangeLog changeLog = new ChangeLog(kernel);
     Inbox inbox = new Inbox(kernel, membership, cipher, publisher, changeLog, receipts);
@@ -117,17 +117,14 @@ public record Relay(
             publisher,
             new CursorCache(kernel.getClock(), membership, buffer),
             changes);
-    relay.startTasks(kernel, cipher, selfIndex);
+    relay.startTasks(kernel, cipher);
     return relay;
   }
 
-  private void startTasks(Kernel kernel, NoteCipher cipher, int selfIndex) {
+  private void startTasks(Kernel kernel, NoteCipher cipher) {
     inbox.getLog().addAppendListener(notices::announceFence);
     if (kernel.isFencedAtBoot()) {
       requestAttachments();
-    }
-    if (incarnations.hasLegacyRows()) {
-      kernel.getTimers().createTimer(() -> applyLegacyFences(selfIndex)).scheduleAfter(0);
     }
     new Sweeper(kernel, this, cipher).start();
   }
@@ -144,17 +141,6 @@ public record Relay(
   private void requestAttachments() {
     for (AttachmentRequest request : attachments.listRequests(inbox.getLog()::hasNote)) {
       attachmentRequests.issueRequest(request, incarnations.getOwnAnnouncement());
-    }
-  }
-
-  /** Release 0.4.0 neither warned of a member's fence nor requested attachments after its own. */
-  private void applyLegacyFences(int selfIndex) {
-    for (int deviceIndex : incarnations.upgradeLegacyRows()) {
-      if (deviceIndex == selfIndex) {
-        requestAttachments();
-      } else {
-        notices.applyMemberFence(deviceIndex);
-      }
     }
   }
 

@@ -1,7 +1,9 @@
 package org.vikela.core.message.relay;
 
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.gossip.Rumor;
+import org.vikela.core.message.note.Holder;
 import org.vikela.core.message.note.ReceiptHash;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -17,8 +19,10 @@ import org.vikela.core.wire.ByteWriter;
  * @param tokenCount for {@code ACCEPTED}, the tokens that the device already holds
  * @param urgent whether the copy with those tokens is urgent
  * @param secret for the two receipt kinds, the receipt without its id prefix; otherwise empty
+ * @param holder the disk that issued a facility's receipt; it travels in the record's trailer
  */
-public record Reply(Kind kind, int tokenCount, boolean urgent, byte[] secret) {
+public record Reply(
+    Kind kind, int tokenCount, boolean urgent, byte[] secret, @Nullable Holder holder) {
   private static final byte[] NO_RECEIPT = {};
   private static final Kind[] KINDS = Kind.values();
 
@@ -62,11 +66,11 @@ public record Reply(Kind kind, int tokenCount, boolean urgent, byte[] secret) {
   }
 
   private static Reply of(Kind kind) {
-    return new Reply(kind, 0, false, NO_RECEIPT);
+    return new Reply(kind, 0, false, NO_RECEIPT, null);
   }
 
   static Reply ofCopy(Copy copy) {
-    return new Reply(Kind.ACCEPTED, copy.getTokenCount(), copy.isUrgent(), NO_RECEIPT);
+    return new Reply(Kind.ACCEPTED, copy.getTokenCount(), copy.isUrgent(), NO_RECEIPT, null);
   }
 
   static Reply ofReceipt(Rumor receipt) {
@@ -74,7 +78,8 @@ public record Reply(Kind kind, int tokenCount, boolean urgent, byte[] secret) {
         receipt.hasArrived() ? Kind.RETURNED_RECEIPT : Kind.RECEIPT,
         0,
         false,
-        ReceiptHash.getSecret(receipt.getContent()));
+        ReceiptHash.getSecret(receipt.getContent()),
+        receipt.getHolder());
   }
 
   public static Reply read(ByteReader reader) {
@@ -82,16 +87,21 @@ public record Reply(Kind kind, int tokenCount, boolean urgent, byte[] secret) {
     long holding = code - Kind.ACCEPTED.code;
     if (holding >= 0) {
       return new Reply(
-          Kind.ACCEPTED, Copy.limitTokenCount(holding >>> 1), (holding & 1) != 0, NO_RECEIPT);
+          Kind.ACCEPTED, Copy.limitTokenCount(holding >>> 1), (holding & 1) != 0, NO_RECEIPT, null);
     }
     for (Kind kind : KINDS) {
       if (kind.code == code) {
         return kind == Kind.RECEIPT || kind == Kind.RETURNED_RECEIPT
-            ? new Reply(kind, 0, false, reader.readRaw(ReceiptHash.SECRET_BYTES))
+            ? new Reply(kind, 0, false, reader.readRaw(ReceiptHash.SECRET_BYTES), null)
             : of(kind);
       }
     }
     return REFUSED;
+  }
+
+  /** Returns this reply if it is no receipt. */
+  public Reply withHolder(Holder named) {
+    return secret.length == 0 ? this : new Reply(kind, tokenCount, urgent, secret, named);
   }
 
   public boolean isAcceptance() {

@@ -1,5 +1,6 @@
 package org.vikela.core.message.relay;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -8,8 +9,6 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
-import org.vikela.core.identity.Roster;
-import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
@@ -70,8 +69,6 @@ public final class ResetNotices implements Topic {
     membership.addListener(this::onMemberChanged);
     if (kernel.isFencedAtBoot()) {
       addNotice(incarnations.getOwnAnnouncement(), membership.getSelf());
-      // A rotation that this load has restored from the commit counter calls no listener.
-      membership.listRestoredRotations().forEach(this::warnOfRotation);
     }
   }
 
@@ -130,25 +127,10 @@ public final class ResetNotices implements Topic {
       outbox.readdressNotes(
           Objects.requireNonNull(membership.findMember(announcement.deviceIndex())));
       purgeUndeliverable();
-      applyMemberFence(announcement.deviceIndex());
-    }
-  }
-
-  /**
-   * Reroutes, and warns of, the notes that the known fence of {@code deviceIndex} may have lost.
-   */
-  void applyMemberFence(int deviceIndex) {
-    long lossMicros =
-        clock.getAgeMicros() - incarnations.getFenceAgeSeconds(deviceIndex) * Micros.SECOND;
-    for (Member facility : membership.listFacilities(deviceIndex)) {
-      rerouteCopies(facility);
-      outbox
-          .getFacilities()
-          .recordMemberLoss(
-              facility.index(),
-              lossMicros,
-              incarnations.getLatestStampMicros(deviceIndex)
-                  + incarnations.getFenceDriftMicros(deviceIndex));
+      for (Member facility : membership.listFacilities(announcement.deviceIndex())) {
+        rerouteCopies(facility);
+      }
+      outbox.getFacilities().getWarnedNotes().markAllUnsettled();
     }
   }
 
@@ -224,59 +206,12 @@ public final class ResetNotices implements Topic {
     }
     if (member.isFacility()) {
       rerouteCopies(member);
-      warnOfRotation(member);
     }
-  }
-
-  /** Only a change that has rotated the key in this step has removed a member. */
-  private void warnOfRotation(Member facility) {
-    if (incarnations.mayHaveLostMemberSince(facility.index(), clock.getAgeMicros() - 1)) {
-      outbox
-          .getFacilities()
-          .recordMemberLoss(facility.index(), estimateLossMicros(facility), clock.getAgeMicros());
-    }
-  }
-
-  /**
-   * Returns the age clock at the loss that caused the entry {@code facility}, or its present value
-   * if that has no date. The date may be wrong, so the last note with a receipt is a lower bound.
-   */
-  private long estimateLossMicros(Member facility) {
-    long nowMillis = clock.getReading().wallMillis();
-    long elapsedMillis = nowMillis - Math.min(nowMillis, findWithdrawalMillis(facility));
-    return outbox
-        .getFacilities()
-        .clampLossMicros(
-            facility.index(), clock.getAgeMicros() - elapsedMillis * Micros.MILLISECOND);
-  }
-
-  /**
-   * Returns the date of the revocation or replacement that caused the entry {@code facility}, or
-   * {@link Long#MAX_VALUE}.
-   */
-  private long findWithdrawalMillis(Member facility) {
-    Roster roster = membership.getRoster();
-    Member previous =
-        roster.listEntries(facility.index()).stream()
-            .map(RosterEntry::getMember)
-            .filter(entry -> entry.isFacility() && entry.version() < facility.version())
-            .findFirst()
-            .orElse(facility);
-    return Objects.requireNonNull(previous.facility()).memberIndexes().stream()
-        .flatMap(index -> roster.listEntries(index).stream())
-        .filter(entry -> entry.getMember().version() > previous.version())
-        .filter(entry -> entry.getMember().version() < facility.version())
-        .mapToLong(RosterEntry::getSigningWallMillis)
-        .min()
-        .orElse(Long.MAX_VALUE);
   }
 
   /** Offers again the copies of the notes that {@code facility} may have lost with a member. */
   private void rerouteCopies(Member facility) {
-    buffer.getCopies(facility.index()).stream()
-        .filter(
-            copy -> incarnations.mayHaveLostMemberSince(facility.index(), copy.getCreatedMicros()))
-        .forEach(buffer::requeueCopy);
+    new ArrayList<>(buffer.getCopies(facility.index())).forEach(buffer::requeueCopy);
   }
 
   private void addNotice(Announcement announcement, Member target) {

@@ -17,6 +17,7 @@ import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.gossip.RumorLog;
 import org.vikela.core.message.gossip.Topic;
 import org.vikela.core.message.incarnation.Incarnations;
+import org.vikela.core.message.note.Holder;
 import org.vikela.core.message.note.IdIndex;
 import org.vikela.core.message.note.IdPrefix;
 import org.vikela.core.message.note.MessageTables;
@@ -131,8 +132,16 @@ public final class SecondReceipts implements Topic {
   }
 
   private boolean isValidAsSole(SecondReceipt second) {
+    return findSoleHolder(second) != null;
+  }
+
+  /** Returns the disk that signed {@code second}, if that is a valid sole receipt. */
+  private @Nullable Holder findSoleHolder(SecondReceipt second) {
     Member signer = membership.findMember(second.signer());
-    return signer != null && second.isValidAsSole(membership, incarnations.getIncarnation(signer));
+    long incarnation = signer == null ? 0 : incarnations.getIncarnation(signer);
+    return signer != null && second.isValidAsSole(membership, incarnation)
+        ? new Holder(signer.index(), incarnation)
+        : null;
   }
 
   /**
@@ -251,7 +260,7 @@ public final class SecondReceipts implements Topic {
     receipts.accept(first, 0);
     Copy copy = buffer.findCopy(first.getId());
     if (copy == null ? rumor.getTarget() == membership.getSelf().index() : buffer.isOwn(copy)) {
-      outbox.reportReplicated(first.getHash(), second.facility(), isValidAsSole(second));
+      outbox.reportReplicated(first.getHash(), second.facility(), findSoleHolder(second));
       rumor.markArrived();
     } else if (copy != null
         && copy.getDestination() == second.facility()

@@ -78,10 +78,6 @@ final class MessageJson {
     return reason == null ? json : json.put("reason", Json.formatEnum(reason));
   }
 
-  static ObjectNode encodeWithForecast(OutboxEntry entry, Messages messages) {
-    return encodeOutboxEntry(entry, messages);
-  }
-
   static ObjectNode encodeWithContent(OutboxEntry entry, Messages messages, Request request) {
     return putSentContent(encodeOutboxEntry(entry, messages), entry.messageId(), messages, request);
   }

@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.message.Messages;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
-import org.vikela.core.message.api.Priority;
 import org.vikela.runtime.http.Request;
 
 /** Lists the outbox entries that have {@code state}, if one is given. */
@@ -17,22 +16,14 @@ record OutboxReader(Request request, @Nullable OutboxState state, boolean onlyOv
   @Override
   public List<ObjectNode> readBatch(Messages messages, long afterIndex, int count) {
     return streamEntries(messages, afterIndex, count)
-        .map(entry -> encodeEntry(entry, messages))
+        .map(entry -> MessageJson.encodeWithContent(entry, messages, request))
         .collect(Collectors.toList());
   }
 
   private Stream<OutboxEntry> streamEntries(Messages messages, long afterIndex, int count) {
     return (onlyOverdue
             ? messages.listOverdue(afterIndex, count)
-            : messages.listOutbox(afterIndex, count))
+            : messages.listOutboxWithWarnings(afterIndex, count))
         .stream().filter(entry -> state == null || entry.state() == state);
-  }
-
-  private ObjectNode encodeEntry(OutboxEntry entry, Messages messages) {
-    ObjectNode json =
-        entry.priority() == Priority.URGENT
-            ? MessageJson.encodeWithForecast(entry, messages)
-            : MessageJson.encodeOutboxEntry(entry, messages);
-    return MessageJson.putSentContent(json, entry.messageId(), messages, request);
   }
 }

@@ -1008,6 +1008,39 @@ paths:
           description: The entries in base64, by version
           content: {application/json: {schema: {type: object, required: [entries], properties: {entries: {type: array, items: {type: string}}}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/catalog/changes:
+    get:
+      operationId: listCatalogChanges
+      summary: List one publisher's catalog entries, or else all suspended ones, in their order of arrival.
+      parameters:
+        - {name: publisher, in: query, description: A device id, schema: {type: string}}
+      responses:
+        "200":
+          description: The entries from which `vikela program cut` chooses
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [catalog_confirmed, catalog_empty, changes]
+                properties:
+                  catalog_confirmed: {type: boolean, description: False while a restored device may lack entries that it had}
+                  catalog_empty: {type: boolean}
+                  changes:
+                    type: array
+                    items:
+                      type: object
+                      required: [publisher, handset, hash, kind, label, suspended]
+                      properties:
+                        publisher: {type: string}
+                        handset: {type: integer, description: "Which of the publisher's handsets signed it, from 1"}
+                        hash: {type: string, description: By which a cut names it}
+                        kind: {enum: [publish, replace, withdraw, assign, alert, withdraw_alert, unknown]}
+                        label: {type: string, description: "The title's name or the alert's text"}
+                        sha256: {type: [string, "null"]}
+                        age_s: {type: [integer, "null"], description: The estimated time since it arrived; null if an earlier release stored it}
+                        min_age_ms: {type: [integer, "null"], description: A lower bound of that time}
+                        suspended: {type: boolean}
+        default: {$ref: "#/components/responses/Problem"}
   /metrics:
     get:
       operationId: getMetrics
@@ -1366,6 +1399,7 @@ components:
         village: {type: string}
         publisher: {type: boolean}
         revoked: {type: boolean}
+        retired: {type: boolean, description: "In the roster only: it is `revoked` because it was returned"}
         kind: {enum: [device, facility], description: In the roster only}
         members: {type: array, items: {type: string}, description: The devices that receive a facility's notes}
         aliases: {type: array, items: {type: string}, description: Device ids whose new notes go to this facility}

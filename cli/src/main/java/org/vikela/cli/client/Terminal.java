@@ -39,7 +39,7 @@ public final class Terminal {
 
   private static String formatState(JsonNode entry) {
     if (entry.path("revoked").asBoolean()) {
-      return "revoked";
+      return entry.path("retired").asBoolean() ? "retired" : "revoked";
     } else if (!entry.has("members")) {
       return entry.path("publisher").asBoolean() ? "publisher" : "enrolled";
     }

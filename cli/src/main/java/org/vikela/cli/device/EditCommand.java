@@ -50,7 +50,7 @@ final class EditCommand implements Callable<Integer> {
   @Option(
       names = "--publisher",
       negatable = true,
-      description = "Grant or end the right to publish. Earlier titles stay.")
+      description = "Grant or end the right to publish. The titles that the next push finds stay.")
   private @Nullable Boolean publisher;
 
   @Override
@@ -70,7 +70,7 @@ final class EditCommand implements Callable<Integer> {
               program,
               new Invitations(directory, Clock.systemUTC()),
               register,
-              new RegisterSync.Options(false, false, false, Duration.ZERO));
+              new RegisterSync.Options(false, RegisterSync.Action.KEEP, false, Duration.ZERO));
       sync.applyChanges();
       String edits =
           sync.listChanges().stream()

@@ -35,11 +35,14 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "program",
     description =
-        "Create a programme; invite, enrol, edit, replace and revoke its devices; set up its facilities.",
+        "Create a programme; invite, enrol, edit, replace, retire and revoke its devices; set up its facilities.",
     subcommands = {
       InviteCommand.class,
       SyncCommand.class,
       EditCommand.class,
+      WithdrawalCommand.Revoke.class,
+      WithdrawalCommand.Retire.class,
+      CutCommand.class,
       ServeCommand.class,
       FacilityCommand.class,
       HeadquartersCommand.class,
@@ -163,25 +166,6 @@ public final class ProgramCommand {
       throws IOException {
     new Invitations(directory, Clock.systemUTC()).cancelInvitations(deviceIds);
     deviceIds.forEach(deviceId -> printLine("Cancelled the invitation of " + deviceId));
-  }
-
-  @Command(
-      name = "revoke",
-      mixinStandardHelpOptions = true,
-      description = "Exclude lost or stolen devices from the network, or close facilities.",
-      footerHeading = "%nExample:%n",
-      footer = REVOKE_EXAMPLE)
-  void revokeDevices(
-      @Parameters(index = "0", paramLabel = "DIR", description = DIRECTORY_HELP) Path directory,
-      @Parameters(index = "1..*", arity = "1..*", paramLabel = "ID", description = "A device's id.")
-          List<String> deviceIds)
-      throws IOException {
-    try (ProgramDirectory program = ProgramDirectory.open(directory)) {
-      program
-          .revokeDevices(deviceIds)
-          .forEach(member -> printLine("Revoked " + member.enrolment().deviceId()));
-    }
-    printLine(PUSH_NOTICE);
   }
 
   @Command(

@@ -56,11 +56,21 @@ final class SyncCommand implements Callable<Integer> {
           "Revoke or uninvite every device that the register lacks. A revocation is final.")
   private boolean revokesMissing;
 
+  @Option(
+      names = "--retire-missing",
+      description =
+          "As --revoke-missing, but only if all those handsets were returned. Their notes stay valid.")
+  private boolean retiresMissing;
+
   @Mixin private SheetOptions sheet;
 
   @Override
   public Integer call() throws IOException {
     sheet.validateOptions();
+    if (revokesMissing && retiresMissing) {
+      throw new IllegalArgumentException(
+          "give either --revoke-missing or --retire-missing; 'vikela program retire' can retire the returned handsets first");
+    }
     try (ProgramDirectory program = ProgramDirectory.open(directory)) {
       Invitations invitations = new Invitations(directory, Clock.systemUTC());
       RegisterSync sync =
@@ -69,7 +79,7 @@ final class SyncCommand implements Callable<Integer> {
               invitations,
               readRegister(program, invitations),
               new RegisterSync.Options(
-                  createsDirectories, revokesMissing, true, sheet.getValidity()));
+                  createsDirectories, getMissingAction(), true, sheet.getValidity()));
       List<RegisterSync.Change> changes = sync.listChanges();
       printChanges(changes);
       long changeCount =
@@ -89,13 +99,20 @@ final class SyncCommand implements Callable<Integer> {
     return 0;
   }
 
+  private RegisterSync.Action getMissingAction() {
+    if (revokesMissing) {
+      return RegisterSync.Action.REVOKE;
+    }
+    return retiresMissing ? RegisterSync.Action.RETIRE : RegisterSync.Action.KEEP;
+  }
+
   private Register readRegister(ProgramDirectory program, Invitations invitations)
       throws IOException {
     RegisterReader reader =
         new RegisterReader(
             program.loadAuthority(), invitations.readInvitations(), RegisterReader.Mode.SYNC);
     reader.addFile(registerFile, RegisterReader.Defaults.NONE);
-    reader.rejectReformattedIds(revokesMissing);
+    reader.rejectReformattedIds(getMissingAction() != RegisterSync.Action.KEEP);
     Register register = reader.buildRegister();
     if (register.enrolments().isEmpty()) {
       throw new IllegalArgumentException(registerFile + " lists no device");

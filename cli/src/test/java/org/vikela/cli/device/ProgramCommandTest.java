@@ -54,6 +54,22 @@ class ProgramCommandTest {
   }
 
   @Test
+  void handsetsAreRetiredAndRevokedOneByOne() {
+    runProgram("enroll", "clinic", "--replace");
+
+    assertThat(runProgram("revoke", "clinic", "--replaced")).isZero();
+    assertThat(output.toString())
+        .containsSubsequence(
+            "Handset 2 of clinic is enrolled", "Handset 1 of clinic is revoked", "a publisher");
+    assertThat(runProgram("retire", "clinic")).isZero();
+    assertThat(runProgram("list")).isZero();
+
+    assertThat(output.toString())
+        .contains("Retired clinic")
+        .containsPattern("clinic +Maseno Clinic +default +retired");
+  }
+
+  @Test
   void invitesTheRestOfARegisterOnASheetWithScannableCodes() throws Exception {
     Path file =
         Files.writeString(
@@ -104,6 +120,8 @@ class ProgramCommandTest {
     "enroll,new --name A\uFFFDssata,wrong encoding",
     "enroll,new --village=,village must not be blank",
     "enroll,new --village=\u00a0\u200b,village must not be blank",
+    "retire,clinic nobody,not enrolled",
+    "revoke,clinic --replaced,has no replaced handset",
     "revoke,CLINIC,but 'clinic' is",
     "enroll,new ../up,must start with a letter",
     "enroll,new --publisher other,not among the devices",

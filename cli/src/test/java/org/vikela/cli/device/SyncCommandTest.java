@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Facility;
 import org.vikela.core.identity.Roster;
+import org.vikela.core.identity.Standing;
 import org.vikela.node.program.Invitation;
 import org.vikela.node.program.Invitations;
 
@@ -118,6 +119,19 @@ class SyncCommandTest extends RegisterFixture {
     assertThat(output)
         .containsPattern("keep +joy +in the register, but revoked")
         .contains("Nothing to change");
+  }
+
+  @Test
+  void missingDevicesAreRetiredOnlyIfAsked() throws IOException {
+    String register = "device_id\ngrace\namina\n";
+    assertThat(runWithRegister("sync", register, "--retire-missing", "--revoke-missing"))
+        .isEqualTo(2);
+
+    assertThat(runWithRegister("sync", register, "--apply", "--retire-missing")).isZero();
+
+    assertThat(output).containsPattern("retire +joy +not in the register");
+    assertThat(readRoster().getStanding(readRoster().findMember("joy").index(), 0))
+        .isEqualTo(Standing.RETIRED);
   }
 
   @Test

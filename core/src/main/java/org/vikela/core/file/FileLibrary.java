@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.cache.CachePolicy;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.discovery.EnergyUse;
+import org.vikela.core.file.catalog.ChangeListing;
 import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.local.CacheSpace;
 import org.vikela.core.file.local.LibraryView;
@@ -20,6 +21,7 @@ import org.vikela.core.file.local.LocalFiles;
 import org.vikela.core.file.local.Publisher;
 import org.vikela.core.file.model.AssignedItem;
 import org.vikela.core.file.model.Audience;
+import org.vikela.core.file.model.CatalogChange;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileInfo;
 import org.vikela.core.file.model.LibraryStatus;
@@ -44,6 +46,7 @@ public final class FileLibrary {
   private final FileProtocol protocol;
   private final Alerts alerts;
   private final SeenTitles seenTitles;
+  private final ChangeListing changes;
   private final TitleExporter exporter;
   private final TitleImporter importer;
 
@@ -67,6 +70,7 @@ public final class FileLibrary {
     files.getAlerts().setArrivalListener(discovery::recordAlert);
     alerts = new Alerts(files.getEditor(), files.getAlerts(), protocol, kernel.getClock());
     seenTitles = new SeenTitles(kernel.getTransaction());
+    changes = new ChangeListing(files.getCatalog(), membership, kernel.getClock());
     exporter = new TitleExporter(kernel, membership, files.getCatalog(), files.getReader());
     importer = new TitleImporter(kernel, membership, files, protocol::announceChange);
   }
@@ -229,6 +233,20 @@ public final class FileLibrary {
         .filter(files.getRemovals()::isPending)
         .map(Title::getId)
         .collect(Collectors.toSet());
+  }
+
+  /** Returns the stored entries of every handset of {@code deviceId}, in their order of arrival. */
+  public List<CatalogChange> listChanges(String deviceId) {
+    return changes.listChanges(deviceId);
+  }
+
+  /** Returns the stored entries that their signers' cuts do not keep. */
+  public List<CatalogChange> listSuspendedChanges() {
+    return changes.listSuspendedChanges();
+  }
+
+  public boolean isCatalogEmpty() {
+    return files.getCatalog().getLogs().getHeads().isEmpty();
   }
 
   public SeenTitles getSeenTitles() {

@@ -1,8 +1,10 @@
 package org.vikela.core.file;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.vikela.core.file.catalog.Catalog;
 import org.vikela.core.file.catalog.LogId;
@@ -13,6 +15,7 @@ import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.storage.ContentReader;
 import org.vikela.core.identity.GroupCipher;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.wire.ByteWriter;
@@ -49,13 +52,15 @@ public final class TitleExporter {
   public List<byte[]> exportCatalog() {
     List<byte[]> records = new ArrayList<>();
     PublisherLogs logs = catalog.getLogs();
+    Set<LogId.Handset> provedSigners = new HashSet<>();
     for (LogId log : logs.getHeads().keySet()) {
       int sequence = 0;
       while (sequence < logs.getEntryCount(log)) {
         ByteWriter page = new ByteWriter();
         sequence = logs.exportPage(log, sequence, page);
-        logs.writeReleaseTime(log, sequence - 1, page);
-        records.add(encodePage(log, page.toByteArray()));
+        List<RosterEntry> proof =
+            provedSigners.add(log.getHandset()) ? logs.listCutProof(log) : List.of();
+        records.add(encodePage(encodeEntries(log, proof), page.toByteArray()));
       }
     }
     return records;
@@ -73,11 +78,8 @@ public final class TitleExporter {
     return manifest.bytes();
   }
 
-  /**
-   * Encodes the roster entries that verify a page of {@code log}. The publisher's latest entry is
-   * included because it may revoke the one that grants the right to publish.
-   */
-  private byte[] encodeEntries(LogId log) {
+  /** Encodes the roster entries that verify a page of {@code log}, and then {@code cutProof}. */
+  private byte[] encodeEntries(LogId log, List<RosterEntry> cutProof) {
     ByteWriter entries = new ByteWriter();
     Stream.of(
             membership.getSelf(),
@@ -87,6 +89,7 @@ public final class TitleExporter {
         .distinct()
         .map(membership.getRoster()::getSignedEntry)
         .forEach(entry -> entries.writeBytes(entry.getEncoded()));
+    cutProof.forEach(entry -> entries.writeBytes(entry.getEncoded()));
     return entries.toByteArray();
   }
 
@@ -94,7 +97,7 @@ public final class TitleExporter {
     return new ByteWriter().writeLong(wallMillis).writeRaw(page).toByteArray();
   }
 
-  private byte[] encodePage(LogId log, byte[] page) {
+  private byte[] encodePage(byte[] rosterEntries, byte[] page) {
     long wallMillis = kernel.getClock().getReading().wallMillis();
     byte[] nonce = kernel.getEntropy().nextBytes(GroupCipher.BLOCK_BYTES);
     return new FieldWriter()
@@ -102,8 +105,7 @@ public final class TitleExporter {
         .writeVarint(EXPORTER_TAG, membership.getSelf().index())
         .writeVarint(INCARNATION_TAG, kernel.getIncarnation())
         .writeBytes(NONCE_TAG, nonce)
-        .writeBytes(
-            ENTRIES_TAG, membership.getGroupCipher().applyKeyStream(nonce, encodeEntries(log)))
+        .writeBytes(ENTRIES_TAG, membership.getGroupCipher().applyKeyStream(nonce, rosterEntries))
         .writeBytes(PAGE_TAG, page)
         .writeLong(WALL_TIME_TAG, wallMillis)
         .writeBytes(

@@ -60,7 +60,7 @@ public final class TitleImporter {
       throw new MalformedDataException("a catalog page does not have its exporter's signature");
     }
     Set<Long> knownAlertIds = new HashSet<>(files.getCatalog().getAlerts().getIds());
-    files.getCatalog().getLogs().importPage(new ByteReader(page), exporter, exportWallMillis);
+    files.getCatalog().getLogs().importPage(new ByteReader(page), exporter);
     files
         .getAlerts()
         .silenceStaleAlerts(

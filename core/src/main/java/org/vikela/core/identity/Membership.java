@@ -31,7 +31,6 @@ public final class Membership {
   private final RevokedHandsets revokedHandsets;
   private final List<Consumer<Member>> listeners = new ArrayList<>();
   private final List<Consumer<Member>> revocationListeners = new ArrayList<>();
-  private final List<Consumer<Member>> cutoffListeners = new ArrayList<>();
   private final List<Runnable> groupKeyListeners = new ArrayList<>();
   private final List<Runnable> settingsListeners = new ArrayList<>();
   private final List<Runnable> moveListeners = new ArrayList<>();
@@ -103,6 +102,11 @@ public final class Membership {
    */
   public void addStandingListener(IntConsumer listener) {
     standings.addListener(listener);
+  }
+
+  /** Returns a handset's cut. A change calls the standing or the settings listeners. */
+  public CatalogCut getCatalogCut(int index, long generation) {
+    return standings.getCatalogCut(index, generation);
   }
 
   /** Returns the entry in force at {@code rosterVersion}, or else the earliest known one. */
@@ -250,7 +254,7 @@ public final class Membership {
     return roster.getSettings();
   }
 
-  /** Calls {@code listener} in the transaction that stores a settings entry. */
+  /** Calls {@code listener} in the transaction that stores settings or a cut. */
   public void addSettingsListener(Runnable listener) {
     settingsListeners.add(listener);
   }
@@ -275,11 +279,6 @@ public final class Membership {
    */
   public void addRevocationListener(Consumer<Member> listener) {
     revocationListeners.add(listener);
-  }
-
-  /** Calls {@code listener} with each entry whose {@link #findCutoff cutoff} is new or earlier. */
-  public void addCutoffListener(Consumer<Member> listener) {
-    cutoffListeners.add(listener);
   }
 
   /** Calls {@code listener} in the transaction that moves this handset to another village. */
@@ -432,9 +431,6 @@ public final class Membership {
   private void recordChange(RosterEntry signed) {
     backup.recordEntry(signed);
     Member entry = signed.getMember();
-    if (WithdrawalTimes.mayWithdrawPublisher(roster, entry)) {
-      cutoffListeners.forEach(listener -> listener.accept(entry));
-    }
     notifyRevocation(signed);
     standings.notifyEntry(entry.index());
   }

@@ -54,10 +54,7 @@ public final class ProgramAuthority {
     }
   }
 
-  /**
-   * Sets the source of the date, in Unix milliseconds, at which a publisher is revoked or replaced.
-   * Devices refuse the catalog entries that left the publisher after that date.
-   */
+  /** Sets the source of the date, in Unix milliseconds, that a withdrawal states. */
   public ProgramAuthority setWallClock(LongSupplier wallClock) {
     this.wallClock = wallClock;
     return this;
@@ -156,6 +153,21 @@ public final class ProgramAuthority {
   public void setSettings(ProgramSettings settings) {
     if (!settings.equals(roster.getSettings())) {
       appendEntry(RosterEntry.signSettings(getNextVersion(), settings, programKeys));
+    }
+  }
+
+  /** Returns a view that follows the entries that this signs. */
+  public CatalogCuts getCuts() {
+    return new CatalogCuts(roster);
+  }
+
+  /** Replaces the cut of a {@code handset} that has lost the right to publish. */
+  public void signCut(Member handset, CatalogCut cut) {
+    if (!cut.equals(getCuts().getCut(handset.index(), handset.generation()))) {
+      for (CutPart part : CutPart.splitCut(handset, cut)) {
+        appendEntry(
+            RosterEntry.signCutPart(getNextVersion(), part, roster.getSettings(), programKeys));
+      }
     }
   }
 

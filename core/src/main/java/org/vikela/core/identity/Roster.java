@@ -238,6 +238,10 @@ public final class Roster {
     return log.getMember(version);
   }
 
+  boolean hasOneEntry(Member latest) {
+    return !latest.revoked() && findPreviousVersion(latest.version()) == LongIntMap.ABSENT;
+  }
+
   /** Returns the index of every known device, including those after a missing entry. */
   IntStream listDeviceIndexes() {
     IntStream own = latestVersions.listKeys().mapToInt(key -> (int) key);

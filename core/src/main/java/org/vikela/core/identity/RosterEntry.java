@@ -18,7 +18,7 @@ import org.vikela.core.wire.FieldWriter;
  * keys and the signature survive.
  */
 public final class RosterEntry {
-  /** The index of settings entries. No device has it, because an index is below its version. */
+  /** The index of settings and cuts. No device has it, because an index is below its version. */
   static final int SETTINGS_INDEX = Member.MAX_VERSION;
 
   private static final String PURPOSE = "vikela roster entry";
@@ -29,6 +29,7 @@ public final class RosterEntry {
   private static final int SIGNING_BOOT_ID_TAG = 5;
   private static final int SIGNING_UPTIME_TAG = 6;
   private static final int HANDSETS_TAG = 7;
+  private static final int CUT_PART_TAG = 8;
 
   private final Member member;
   private final PublicKeys keys;
@@ -81,11 +82,23 @@ public final class RosterEntry {
 
   public static RosterEntry signSettings(
       int version, ProgramSettings settings, PrivateKeys programKeys) {
+    return signProgramEntry(version, settings, new FieldWriter(), programKeys);
+  }
+
+  /** The entry repeats {@code settings}, since release 0.5.0 reads them from it. */
+  static RosterEntry signCutPart(
+      int version, CutPart part, ProgramSettings settings, PrivateKeys programKeys) {
+    return signProgramEntry(
+        version, settings, new FieldWriter().writeFields(CUT_PART_TAG, part.encode()), programKeys);
+  }
+
+  private static RosterEntry signProgramEntry(
+      int version, ProgramSettings settings, FieldWriter fields, PrivateKeys programKeys) {
     byte[] noKey = new byte[PublicKeys.KEY_BYTES];
     return signWithFields(
         new Member(version, SETTINGS_INDEX, 0, 0, false, new Enrolment("-", "-", "-", false)),
         new PublicKeys(noKey, noKey, Curves.DEFAULT),
-        new FieldWriter().writeFields(SETTINGS_TAG, settings.encode()),
+        fields.writeFields(SETTINGS_TAG, settings.encode()),
         programKeys);
   }
 
@@ -144,7 +157,7 @@ public final class RosterEntry {
 
   /** Returns the generations that this entry revokes. One of release 0.5.0 names only its own. */
   Set<Integer> listRevokedGenerations() {
-    if (getFields().hasField(HANDSETS_TAG) || !member.isDeviceRevocation()) {
+    if (statesHandsets() || !member.isDeviceRevocation()) {
       return getHandsets().revokedGenerations();
     }
     return Collections.singleton(member.generation());
@@ -152,6 +165,16 @@ public final class RosterEntry {
 
   Set<Integer> listRetiredGenerations() {
     return getHandsets().retiredGenerations();
+  }
+
+  /** Returns false for every entry of release 0.5.0, and true for a withdrawal of a later one. */
+  boolean statesHandsets() {
+    return getFields().hasField(HANDSETS_TAG);
+  }
+
+  @Nullable CutPart findCutPart() {
+    FieldReader fields = getFields();
+    return fields.hasField(CUT_PART_TAG) ? CutPart.decode(fields.getFields(CUT_PART_TAG)) : null;
   }
 
   private HandsetStatement getHandsets() {
@@ -175,6 +198,7 @@ public final class RosterEntry {
         && Arrays.equals(keys.signingKey(), other.keys.signingKey())
         && listRevokedGenerations().equals(other.listRevokedGenerations())
         && listRetiredGenerations().equals(other.listRetiredGenerations())
+        && Objects.equals(findCutPart(), other.findCutPart())
         && (member.index() != SETTINGS_INDEX || getSettings().equals(other.getSettings()));
   }
 

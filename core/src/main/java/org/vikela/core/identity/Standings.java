@@ -32,6 +32,13 @@ final class Standings {
     return isStandingKnown(index) ? stated : Standing.UNVERIFIED;
   }
 
+  /** An unverified handset has the cut that the roster states. */
+  CatalogCut getCatalogCut(int index, long generation) {
+    return revokedHandsets.containsHandset(index, Member.getFirstIncarnationOf((int) generation))
+        ? new CatalogCuts(roster).getCut(index, generation, Standing.REVOKED)
+        : new CatalogCuts(roster).getCut(index, generation);
+  }
+
   boolean isStandingKnown(int index) {
     return !isProvedOutdated()
         && recovery.isStandingKnown(index)

@@ -43,6 +43,10 @@ final class BurnRun {
     return world;
   }
 
+  FileChecker getFileChecker() {
+    return fileChecker;
+  }
+
   TestAuthority getAuthority() {
     return faults.getAuthority();
   }

@@ -12,9 +12,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.vikela.core.Services;
 import org.vikela.core.burn.FileWorkload.Title;
 import org.vikela.core.file.FileInspector;
 import org.vikela.core.file.FileLibrary;
+import org.vikela.core.file.model.CatalogChange;
 import org.vikela.core.file.model.FileEvent;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileInfo;
@@ -45,6 +47,22 @@ final class FileChecker {
   FileChecker(World world, List<Title> titles) {
     this.world = world;
     this.titles = titles;
+  }
+
+  List<Title> getTitles() {
+    return titles;
+  }
+
+  /** Returns the size of the copies in the custody of {@code device} that a cut has suspended. */
+  long getSuspendedCustodyBytes(TestDevice device) {
+    Set<FileId> ids = listCustodyFiles(device);
+    FileLibrary files = device.read(Services::files);
+    ids.retainAll(files.listSuspendedChanges().stream().map(CatalogChange::fileId).toList());
+    files.listFiles().stream().filter(FileInfo::custody).map(FileInfo::id).forEach(ids::remove);
+    return titles.stream()
+        .filter(title -> ids.contains(title.id))
+        .mapToLong(title -> title.content.length)
+        .sum();
   }
 
   void onDiskSwapped(TestDevice device) {
@@ -90,7 +108,7 @@ final class FileChecker {
     Set<FileId> whole = listWholeFiles(device);
     Set<FileId> previous = Objects.requireNonNullElse(wholeFiles.put(device, whole), Set.of());
     for (Title title : titles) {
-      if (previous.contains(title.id) && !whole.contains(title.id) && isLive(title)) {
+      if (previous.contains(title.id) && !whole.contains(title.id) && !hasEnded(title)) {
         checkEviction(device, title, batch);
       }
     }
@@ -131,10 +149,14 @@ final class FileChecker {
     }
   }
 
-  /** A title also ends when its publisher's key does. */
+  /** A title that a cut may suspend has not ended, so its last copy must stay. */
+  private boolean hasEnded(Title title) {
+    return world.network.getNowMicros() >= title.endMicros;
+  }
+
+  /** Returns false too if the publisher's handset is revoked or replaced. */
   boolean isLive(Title title) {
-    return world.network.getNowMicros() < title.endMicros
-        && !world.isWithdrawn(title.publisher, title.publisherGeneration);
+    return !hasEnded(title) && !world.isWithdrawn(title.publisher, title.publisherGeneration);
   }
 
   boolean isWhole(TestDevice device, Title title) {

@@ -109,9 +109,11 @@ record ProgressCheck(World world, NoteWorkload notes, FileWorkload files, FileCh
     world.countEvent(whole ? "request fitted a small cache" : "cache full of pinned copies");
     long pinnedBytes =
         requester.read(services -> services.files().listFiles()).stream()
-            .filter(file -> file.custody() || (file.listing() != null && file.listing().assigned()))
-            .mapToLong(FileInfo::receivedBytes)
-            .sum();
+                .filter(
+                    file -> file.custody() || (file.listing() != null && file.listing().assigned()))
+                .mapToLong(FileInfo::receivedBytes)
+                .sum()
+            + fileChecker.getSuspendedCustodyBytes(requester);
     world.assertTrue(
         whole || pinnedBytes + title.content.length > FileWorkload.CACHE_BYTES,
         "a request is stuck although the cache could hold it",

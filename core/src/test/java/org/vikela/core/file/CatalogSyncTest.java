@@ -7,7 +7,6 @@ import static org.vikela.core.file.FileFixture.callFiles;
 import static org.vikela.core.file.FileFixture.getState;
 import static org.vikela.core.file.FileFixture.getStatus;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -19,6 +18,7 @@ import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
+import org.vikela.core.wire.FieldReader;
 
 class CatalogSyncTest {
   private final FileFixture fixture = new FileFixture(12);
@@ -34,9 +34,9 @@ class CatalogSyncTest {
   }
 
   private static List<String> listPages(TestDevice device) {
-    List<String> pages = new ArrayList<>();
-    device.getStore().scan(FileFixture.PAGES, (key, row) -> pages.add(Arrays.toString(row)));
-    return pages;
+    return FileFixture.exportCatalog(device).stream()
+        .map(record -> Arrays.toString(new FieldReader(record).getBytes(TitleExporter.PAGE_TAG)))
+        .toList();
   }
 
   @Test
@@ -152,7 +152,10 @@ class CatalogSyncTest {
     TestFile file = fixture.publishFile(first, CHUNK_BYTES);
     network.runSessions(first, second);
 
-    new TestAuthority(network).revokeDevice(first, third);
+    TestAuthority authority = new TestAuthority(network);
+    authority.revokeDevice(first);
+    authority.signCut(first, second);
+    authority.pushRoster(third);
     network.runSessions(third, second);
 
     assertContent(third, file);

@@ -145,7 +145,10 @@ class ConfirmationTest {
   @Test
   void forgottenWithdrawalFromBeforeItsPublishersRevocationStillCounts() {
     TestFile form = forgetWithdrawal();
-    new TestAuthority(network).revokeDevice(publisher, lagging);
+    TestAuthority authority = new TestAuthority(network);
+    authority.revokeDevice(publisher);
+    authority.signCut(publisher, publisher);
+    authority.pushRoster(lagging);
 
     waitForTimeout();
 

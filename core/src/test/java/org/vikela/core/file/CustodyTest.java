@@ -272,7 +272,10 @@ class CustodyTest {
   @Test
   void evidenceOfARevokedCustodianPermitsNoEviction() {
     TestFile form = cacheOnNeighbor();
-    new TestAuthority(network).revokeDevice(publisher, neighbor);
+    TestAuthority authority = new TestAuthority(network);
+    authority.revokeDevice(publisher);
+    authority.signCut(publisher, neighbor);
+    authority.pushRoster(neighbor);
 
     requestFullSizeVideo();
 

@@ -1,38 +1,46 @@
 package org.vikela.core.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.vikela.core.file.FileFixture.assertContent;
 import static org.vikela.core.file.FileFixture.callFiles;
 import static org.vikela.core.file.FileFixture.copyCatalog;
 import static org.vikela.core.file.FileFixture.getState;
 import static org.vikela.core.file.FileFixture.getStatus;
 
-import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.Services;
 import org.vikela.core.file.FileFixture.TestFile;
+import org.vikela.core.file.model.Alert;
 import org.vikela.core.file.model.Audience;
+import org.vikela.core.file.model.CatalogChange;
+import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileInfo;
 import org.vikela.core.file.model.FileState;
+import org.vikela.core.identity.CatalogCut;
 import org.vikela.core.identity.Enrolment;
-import org.vikela.core.identity.PrivateKeys;
-import org.vikela.core.identity.ProgramAuthority;
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.ProgramSettings;
+import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.RequestRejectedException.Reason;
 import org.vikela.core.platform.MemoryStore;
-import org.vikela.core.platform.Table;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
-import org.vikela.core.wire.FieldReader;
-import org.vikela.core.wire.FieldWriter;
 
-/** What a publisher signs after its revocation, and gives to a carrier that has not heard. */
+/** What a cut does to copies, alerts and restored devices. */
 class RevokedPublisherTest {
-  private final FileFixture fixture = new FileFixture(4);
+  private static final long CACHE_BYTES = 10_000;
+
+  private final FileFixture fixture = new FileFixture(4, FileFixture.createSettings(CACHE_BYTES));
   private final TestNetwork network = fixture.network;
   private final TestAuthority authority = new TestAuthority(network);
   private final TestDevice publisher = fixture.getDevice(0);
@@ -45,78 +53,143 @@ class RevokedPublisherTest {
   @BeforeEach
   void replicateTitles() {
     copyCatalog(publisher, stolen);
-    network.runSessions(publisher, carrier, stolen);
-    network.runFor(Micros.MINUTE);
+    network.runSessions(publisher, carrier, stolen, carrier, publisher);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"revoke", "revoke and replace", "replace"})
-  void laterEntriesAreRefusedAndDiscardedWhileEarlierTitlesSpread(String change) {
-    Enrolment enrolment = stolen.getIdentity().getMember().enrolment();
-    ProgramAuthority signer = authority.getAuthority();
-    if (change.contains("revoke")) {
-      signer.revoke(enrolment.deviceId());
-    }
-    if (change.contains("replace")) {
-      signer.replace(enrolment, new PrivateKeys(new byte[32]).getPublicKeys());
-    }
-    if (change.equals("replace")) {
-      // A replacement alone takes effect when the first device gets it.
-      authority.pushRoster(publisher);
-    }
+  @Test
+  void finalCutDeletesOnlyTheFilesOfSuspendedEntries() {
     releaseForgedEntries();
-    authority.pushRoster(publisher, worker);
+    revokeWithCut();
+    network.runSessions(publisher, carrier, publisher, carrier);
+    assertThat(getStatus(carrier).usedBytes()).isEqualTo(1_200);
 
-    network.runSessions(carrier, publisher, carrier, publisher, carrier, worker);
+    authority.signCut(stolen, publisher, CatalogCut.State.FINAL, change -> !change.suspended());
+    authority.pushRoster(publisher);
+    network.runSessions(publisher, carrier, publisher, carrier, worker);
 
     for (TestDevice device : List.of(publisher, carrier, worker)) {
       assertOnlyGenuineEntries(device);
-      device.boot();
-      assertOnlyGenuineEntries(device);
+      assertThat(getStatus(device).usedBytes()).isEqualTo(200);
     }
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void restoredCustodianRefusesLaterEntries(boolean relayed) {
-    MemoryStore snapshot = publisher.getStore().takeSnapshot();
-    authority.revokeDevice(stolen, publisher);
-    publisher.restoreDisk(snapshot);
-    publisher.boot();
-    releaseForgedEntries();
+  void lastCopyOutlivesAMissingOrShortCut(boolean cutIsSigned) {
+    TestFile genuine = fixture.publishFile(stolen, 4_000);
+    network.runSessions(stolen, carrier);
+    authority.revokeDevice(stolen);
+    if (cutIsSigned) {
+      authority.signCut(stolen, publisher);
+    }
+    authority.pushRoster(carrier);
+    assertThat(listIds(carrier)).doesNotContain(genuine.id());
+    FileFixture.requestFile(carrier, fixture.publishFile(publisher, 7_000));
+    network.runSessions(publisher, carrier, publisher);
+    carrier.boot();
 
-    network.runSessions(relayed ? carrier : stolen, publisher);
+    authority.signCut(stolen, carrier);
+    authority.pushRoster(carrier);
 
-    assertThat(getState(publisher, chart)).isEqualTo(FileState.SAVED);
+    assertContent(carrier, genuine);
+    assertContent(carrier, earlier);
   }
 
   @Test
-  void restoreRevivesNoDiscardedEntry() {
-    authority.revokeDevice(stolen);
-    network.runFor(Micros.MINUTE);
+  void spareCopyOfASuspendedTitleMakesRoom() {
+    TestFile forged = fixture.publishFile(stolen, 6_000);
+    FileFixture.requestFile(carrier, forged);
+    FileFixture.requestFile(worker, forged);
+    network.runSessions(stolen, carrier, worker, stolen, carrier, worker, carrier);
+    TestDevice holder = FileFixture.getInfo(carrier, forged).custody() ? worker : carrier;
+    assertContent(holder, forged);
+    revokeWithCut();
+    authority.pushRoster(holder);
+
+    assertContent(holder, fixture.publishFile(holder, 6_000));
+  }
+
+  @Test
+  void suspendedReinstatementLeavesAWithdrawnTitleUnreadableButStored() {
+    callFiles(publisher, files -> files.withdrawFile(chart.id()));
+    copyCatalog(publisher, stolen);
+    fixture.reinstateFile(stolen, chart, "chart.pdf", null);
+    network.runSessions(stolen, carrier, stolen);
+    assertContent(carrier, chart);
+
+    revokeWithCut();
+    authority.pushRoster(carrier);
+
+    assertThat(getState(carrier, chart)).isEqualTo(FileState.WITHDRAWN);
+    FileFixture.assertRefused(
+        carrier, files -> files.readContent(chart.id(), 0, 1), Reason.CONFLICT, "not whole");
+    authority.signCut(stolen, carrier);
+    authority.pushRoster(carrier);
+    assertContent(carrier, chart);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void suspendedEntriesNeverApplyOnAnUninformedReceiver(boolean usesCard) {
+    releaseForgedEntries();
+    revokeWithCut();
+    authority.pushRoster(carrier);
+
+    if (usesCard) {
+      copyCatalog(carrier, worker);
+    } else {
+      network.runSessions(carrier, worker);
+    }
+
+    assertThat(listIds(worker)).containsOnly(chart.id(), earlier.id());
+    assertThat(getState(worker, chart).isLive()).isTrue();
+    assertThat(worker.read(Services::files).listSuspendedChanges()).hasSize(66);
+  }
+
+  @Test
+  void alertRingsAgainOnceItsWithdrawalIsSuspended() {
+    long id = sendAlert(publisher, "Cholera");
+    copyCatalog(publisher, stolen);
+    copyCatalog(publisher, worker);
+    callFiles(stolen, files -> files.getAlerts().withdrawAlert(id, "Over"));
+    copyCatalog(stolen, worker);
+    callFiles(worker, files -> files.getAlerts().markOpened(id));
+
+    revokeWithCut();
+    authority.pushRoster(worker);
+
+    assertThat(worker.read(Services::files).getAlerts().listAlerts())
+        .map(Alert::state, Alert::rung, Alert::unconfirmed)
+        .containsExactly(tuple(Alert.State.ACTIVE, false, false));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredDeviceStillSuspends(boolean wiped) {
     releaseForgedEntries();
     network.runSessions(carrier, worker);
-    MemoryStore snapshot = worker.getStore().takeSnapshot();
+    MemoryStore snapshot = wiped ? new MemoryStore() : worker.getStore().takeSnapshot();
+    revokeWithCut();
     authority.pushRoster(worker);
-    callFiles(worker, files -> assertThat(files.getAlerts().listAlerts()).isEmpty());
 
     worker.restoreDisk(snapshot);
-    network.runFor(Micros.HOUR);
     worker.boot();
-    network.runSessions(carrier, worker);
+    network.runSessions(carrier, worker, carrier);
 
-    callFiles(
-        worker, files -> assertThat(files.getAlerts().listAlerts()).as("revived alerts").isEmpty());
+    assertThat(listIds(worker)).containsOnly(chart.id(), earlier.id());
+    callFiles(worker, files -> assertThat(files.getAlerts().listAlerts()).isEmpty());
   }
 
-  @Test
-  void forgottenWithdrawalByAThiefLeavesNoTitleUnconfirmed() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forgottenWithdrawalLeavesATitleUnconfirmedOnlyIfTheCutKeepsIt(boolean kept) {
     network.runSessions(publisher, worker);
     MemoryStore snapshot = worker.getStore().takeSnapshot();
-    authority.revokeDevice(stolen, publisher);
-    network.runFor(Micros.MINUTE);
-    releaseForgedEntries();
-    network.runSessions(carrier, worker);
+    callFiles(stolen, files -> files.withdrawFile(chart.id()));
+    network.runSessions(stolen, worker);
+    authority.revokeDevice(stolen);
+    authority.signCut(stolen, kept ? worker : publisher);
+    authority.pushRoster(publisher);
 
     worker.restoreDisk(snapshot);
     worker.boot();
@@ -124,176 +197,134 @@ class RevokedPublisherTest {
     network.runFor(2 * Micros.DAY);
     network.runSessions(publisher, worker);
 
-    callFiles(
-        worker,
-        files ->
-            assertThat(files.listFiles())
-                .noneMatch(FileInfo::unconfirmed)
-                .map(FileInfo::id)
-                .contains(chart.id()));
+    assertThat(FileFixture.getInfo(worker, chart).unconfirmed()).isEqualTo(kept);
   }
 
   @Test
-  void laterEntriesAreRefusedFromACarriersCard() {
-    authority.revokeDevice(stolen, publisher);
-    releaseForgedEntries();
+  void replacementAloneSuspendsNothing() {
+    authority.enrollReplacement(stolen);
+    TestDevice newcomer = authority.enrollDevice(FileFixture.createSettings(CACHE_BYTES));
+    TestFile later = fixture.publishFile(stolen, 100);
+    network.runSessions(stolen, carrier);
 
-    copyCatalog(carrier, publisher);
+    network.runSessions(newcomer, carrier, newcomer);
 
-    assertThat(getState(publisher, chart)).isEqualTo(FileState.SAVED);
+    assertContent(newcomer, later);
   }
 
   @Test
-  void clocksThatAreAheadDeleteNoGenuineTitleOnOtherDevices() {
-    for (TestDevice device : List.of(stolen, carrier)) {
-      device.setWallMillis(2 * device.getWallMillis());
-    }
-    TestFile genuine = fixture.publishFile(stolen, 100);
-    network.runSessions(stolen, carrier, worker);
-
-    authority.revokeDevice(stolen, worker);
-
-    assertContent(worker, genuine);
-    authority.pushRoster(publisher, carrier);
-    network.runSessions(worker, publisher, carrier);
-    assertContent(publisher, genuine);
-    assertContent(carrier, genuine);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void secondHopKeepsEarlierTitlesOfAPageWithLaterEntries(boolean usesCard) {
-    authority.revokeDevice(stolen, publisher);
-    releaseForgedEntries();
-    if (usesCard) {
-      copyCatalog(carrier, worker);
-    }
-    network.runSessions(carrier, worker);
-
-    authority.pushRoster(worker);
-
-    assertContent(worker, earlier);
-    assertThat(getState(worker, chart).isLive()).isTrue();
-  }
-
-  @Test
-  void cardExportedBeforeTheRevocationKeepsItsTitles() {
-    List<byte[]> pages = FileFixture.exportCatalog(stolen);
-    authority.revokeDevice(stolen, publisher);
-    network.runFor(Micros.MINUTE);
-    pages.forEach(page -> FileFixture.importPage(worker, page));
-    TestFile forged = fixture.publishFile(stolen, 100);
+  void demotionSuspendsNothingUntilItsCutAndANewGrantEndsThat() {
+    setPublishingRight(false);
+    TestFile later = fixture.publishFile(stolen, 100);
     copyCatalog(stolen, worker);
+    assertThat(listIds(worker)).contains(later.id());
 
+    authority.signCut(stolen, publisher);
     authority.pushRoster(worker);
+    assertThat(listIds(worker)).doesNotContain(later.id());
 
-    assertThat(worker.read(services -> services.files().listFiles()).stream().map(FileInfo::id))
-        .contains(earlier.id())
-        .doesNotContain(forged.id());
+    setPublishingRight(true);
+    setPublishingRight(false);
+    assertThat(listIds(worker)).contains(later.id());
   }
 
   @Test
-  void lostReleaseTimesValidateNoLaterEntry() {
-    authority.revokeDevice(stolen, publisher);
-    releaseForgedEntries();
-    Table table = new Table(48, "catalog_release_time");
-    FileFixture.listRows(carrier, table)
-        .forEach(row -> carrier.getStore().loseRow(table, row.key()));
-    carrier.boot();
-
-    copyCatalog(carrier, publisher);
-
-    assertThat(getState(publisher, chart)).isEqualTo(FileState.SAVED);
-  }
-
-  @Test
-  @ExpectedToFail(message = "chart after a demotion")
-  void laterEntriesOfADemotedPublisherAreRefused() {
-    Enrolment enrolment = stolen.getIdentity().getMember().enrolment();
+  void revocationOfAnEarlierReleaseKeepsStoredEntriesAndAdmitsOthersAfterItsCut() {
+    RosterEntry entry = authority.getAuthority().getRoster().listEntries(stolen.getIndex()).get(0);
+    Member handset = entry.getMember();
+    Member revocation =
+        new Member(5, handset.index(), handset.villageIndex(), 0, true, handset.enrolment());
     authority
         .getAuthority()
-        .editMember(
-            new Enrolment(enrolment.deviceId(), enrolment.name(), enrolment.village(), false));
+        .appendSignedEntries(
+            List.of(
+                RosterEntry.sign(
+                    revocation, entry.getKeys(), network.getProgram().getProgramKeys())));
     authority.pushRoster(publisher);
     releaseForgedEntries();
 
     copyCatalog(carrier, publisher);
+    assertOnlyGenuineEntries(publisher);
 
-    assertThat(getState(publisher, chart)).as("chart after a demotion").isEqualTo(FileState.SAVED);
+    authority.signCut(stolen, publisher);
+    authority.pushRoster(publisher);
+    copyCatalog(carrier, publisher);
+    assertOnlyGenuineEntries(publisher);
+    assertThat(publisher.read(Services::files).listSuspendedChanges())
+        .map(CatalogChange::kind)
+        .startsWith(CatalogChange.Kind.PUBLISH, CatalogChange.Kind.WITHDRAW);
   }
 
   @Test
-  void earlierTitlesAreAcceptedFromARelayWithoutReleaseTimes() {
+  void cutOfSeveralRosterEntriesAppliesOnlyWhenWholeAndKeepsTheSettings() {
+    ProgramSettings settings = new ProgramSettings(3_600);
+    authority.getAuthority().setSettings(settings);
     authority.revokeDevice(stolen, worker);
+    Set<Long> hashes = LongStream.range(0, 10_000).boxed().collect(Collectors.toSet());
+    CatalogCut cut = new CatalogCut(CatalogCut.State.SIGNED, hashes);
+    authority.getAuthority().signCut(stolen.getIdentity().getMember(), cut);
 
-    importWithoutReleaseTimes(worker);
+    worker.call(
+        services ->
+            services.membership().importEntries(authority.getAuthority().getRoster().getLog(), 2));
+    assertThat(getCut(worker).isMissing()).isTrue();
+    authority.pushRoster(worker);
 
-    assertThat(getState(worker, earlier)).isEqualTo(FileState.AVAILABLE);
+    assertThat(getCut(worker)).isEqualTo(cut);
+    assertThat(worker.read(Services::membership).getSettings()).isEqualTo(settings);
   }
 
-  @Test
-  @ExpectedToFail(message = "chart after undated entries")
-  void laterEntriesAreRefusedFromARelayWithoutReleaseTimes() {
-    authority.revokeDevice(stolen, publisher);
-    releaseForgedEntries();
-
-    importWithoutReleaseTimes(publisher);
-
-    assertThat(getState(publisher, chart))
-        .as("chart after undated entries")
-        .isEqualTo(FileState.SAVED);
+  private CatalogCut getCut(TestDevice device) {
+    return device.read(Services::membership).getCatalogCut(stolen.getIndex(), 0);
   }
 
-  /** Imports the carrier's catalog in the format of release 0.4.0. */
-  private void importWithoutReleaseTimes(TestDevice target) {
-    int fieldBytes = new FieldWriter().writeLong(1, 0).writeLong(2, 0).toByteArray().length;
-    for (byte[] record : FileFixture.exportCatalog(carrier)) {
-      FieldReader fields = new FieldReader(record);
-      byte[] datedPage = fields.getBytes(TitleExporter.PAGE_TAG);
-      byte[] page = Arrays.copyOf(datedPage, datedPage.length - fieldBytes);
-      byte[] signedBytes =
-          TitleExporter.encodeSignedBytes(page, fields.getLong(TitleExporter.WALL_TIME_TAG));
-      byte[] signature = carrier.getIdentity().keys().sign(TitleExporter.PURPOSE, signedBytes);
-      FieldWriter writer =
-          new FieldWriter()
-              .writeString(TitleExporter.PROGRAM_TAG, fields.getString(TitleExporter.PROGRAM_TAG))
-              .writeVarint(TitleExporter.EXPORTER_TAG, fields.getVarint(TitleExporter.EXPORTER_TAG))
-              .writeVarint(
-                  TitleExporter.INCARNATION_TAG, fields.getVarint(TitleExporter.INCARNATION_TAG))
-              .writeBytes(TitleExporter.PAGE_TAG, page)
-              .writeBytes(TitleExporter.SIGNATURE_TAG, signature)
-              .writeBytes(TitleExporter.NONCE_TAG, fields.getBytes(TitleExporter.NONCE_TAG))
-              .writeBytes(TitleExporter.ENTRIES_TAG, fields.getBytes(TitleExporter.ENTRIES_TAG))
-              .writeLong(TitleExporter.WALL_TIME_TAG, fields.getLong(TitleExporter.WALL_TIME_TAG));
-      FileFixture.importPage(target, writer.toByteArray());
-    }
+  private void setPublishingRight(boolean granted) {
+    Enrolment previous = stolen.getIdentity().getMember().enrolment();
+    authority
+        .getAuthority()
+        .editMember(
+            new Enrolment(previous.deviceId(), previous.name(), previous.village(), granted));
+    authority.pushRoster(worker);
+  }
+
+  private void revokeWithCut() {
+    authority.revokeDevice(stolen);
+    authority.signCut(stolen, publisher);
+    authority.pushRoster(publisher);
   }
 
   /** The alerts fill the log's first page and start another. */
   private void releaseForgedEntries() {
-    stolen.setWallMillis(0);
     TestFile forged = fixture.publishFile(stolen, 1_000);
     callFiles(stolen, files -> files.withdrawFile(chart.id()));
     for (int alertCount = 0; alertCount < 64; alertCount++) {
-      callFiles(
-          stolen,
-          files ->
-              files.getAlerts().sendAlert("Double every dose.", Audience.EVERYONE, Micros.DAY));
+      sendAlert(stolen, "Double every dose.");
     }
     network.runSessions(stolen, carrier);
     assertContent(carrier, forged);
   }
 
+  private static long sendAlert(TestDevice sender, String text) {
+    return sender
+        .call(
+            services -> services.files().getAlerts().sendAlert(text, Audience.EVERYONE, Micros.DAY))
+        .id();
+  }
+
   private void assertOnlyGenuineEntries(TestDevice device) {
+    assertThat(listIds(device)).containsOnly(chart.id(), earlier.id());
     callFiles(
         device,
         files -> {
-          assertThat(files.listFiles()).map(FileInfo::id).containsOnly(chart.id(), earlier.id());
           assertThat(files.getAlerts().listAlerts()).isEmpty();
           assertThat(files.isCatalogConfirmed()).isTrue();
         });
     assertContent(device, chart);
     assertContent(device, earlier);
-    assertThat(getStatus(device).usedBytes()).isEqualTo(200);
+  }
+
+  private static List<FileId> listIds(TestDevice device) {
+    return device.read(
+        services -> services.files().listFiles().stream().map(FileInfo::id).toList());
   }
 }

@@ -27,7 +27,9 @@ class TitleImportTest {
     TestDevice exporter = enrollDevice();
     TestFile file = fixture.publishFile(publisher, CHUNK_BYTES);
     fixture.network.runSessions(publisher, exporter);
-    authority.revokeDevice(publisher, exporter);
+    authority.revokeDevice(publisher);
+    authority.signCut(publisher, exporter);
+    authority.pushRoster(exporter);
 
     List<byte[]> pages = exporter.read(services -> services.files().getExporter().exportCatalog());
     pages.forEach(page -> callFiles(worker, files -> files.getImporter().importPage(page)));

@@ -1,7 +1,12 @@
 package org.vikela.core.testing;
 
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.vikela.core.Services;
+import org.vikela.core.file.model.CatalogChange;
+import org.vikela.core.identity.CatalogCut;
 import org.vikela.core.identity.ClockStamp;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Hashes;
@@ -82,6 +87,25 @@ public final class TestAuthority {
             Stream.of(members).map(TestDevice::getDeviceId).toList());
     pushRoster(network.getDevices().toArray(TestDevice[]::new));
     return facility;
+  }
+
+  /** Signs a cut that keeps what {@code source} has of {@code publisher}'s running handset. */
+  public void signCut(TestDevice publisher, TestDevice source) {
+    signCut(publisher, source, CatalogCut.State.SIGNED, change -> true);
+  }
+
+  /** Signs a cut of those entries on {@code source} that {@code filter} accepts. */
+  public void signCut(
+      TestDevice publisher,
+      TestDevice source,
+      CatalogCut.State state,
+      Predicate<CatalogChange> filter) {
+    Set<Long> hashes =
+        source.read(services -> services.files().listChanges(publisher.getDeviceId())).stream()
+            .filter(filter)
+            .map(CatalogChange::hash)
+            .collect(Collectors.toSet());
+    authority.signCut(publisher.getIdentity().getMember(), new CatalogCut(state, hashes));
   }
 
   /** Returns the signer, whose changes no device has until {@link #pushRoster}. */

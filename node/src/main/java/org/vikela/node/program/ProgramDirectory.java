@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.vikela.core.identity.Enrolment;
@@ -149,8 +150,20 @@ public final class ProgramDirectory implements Closeable {
 
   /** Also ends the invitations of ids that were already revoked, which get no new roster entry. */
   public List<Member> revokeDevices(List<String> deviceIds) throws IOException {
+    return withdrawDevices(deviceIds, ProgramAuthority::revoke);
+  }
+
+  /** As {@link #revokeDevices}, for handsets that were returned. */
+  public List<Member> retireDevices(List<String> deviceIds) throws IOException {
+    return withdrawDevices(deviceIds, ProgramAuthority::retire);
+  }
+
+  private List<Member> withdrawDevices(
+      List<String> deviceIds, BiFunction<ProgramAuthority, String, Member> change)
+      throws IOException {
     List<Member> revoked =
-        changeRoster(authority -> deviceIds.stream().map(authority::revoke).toList());
+        changeRoster(
+            authority -> deviceIds.stream().map(id -> change.apply(authority, id)).toList());
     updateInvitations(
         invitation ->
             deviceIds.contains(invitation.enrolment().deviceId())

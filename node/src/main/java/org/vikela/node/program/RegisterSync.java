@@ -29,6 +29,7 @@ public final class RegisterSync {
   /** What happens to one id. */
   public enum Action {
     REVOKE,
+    RETIRE,
     UNINVITE,
     /** The id is a village's name. */
     RENAME,
@@ -48,13 +49,14 @@ public final class RegisterSync {
    * How a register is applied.
    *
    * @param createsDirectories whether a new device gets a data directory instead of an invitation
-   * @param revokesMissing whether to revoke or uninvite the devices that the register lacks
+   * @param missingAction {@code REVOKE}, {@code RETIRE} or {@code KEEP}, for the devices that the
+   *     register lacks. The first two also end their invitations.
    * @param renamesVillages whether a village is renamed if all its devices get one new name
    * @param validity the lifetime of a new invitation
    */
   public record Options(
       boolean createsDirectories,
-      boolean revokesMissing,
+      Action missingAction,
       boolean renamesVillages,
       Duration validity) {}
 
@@ -155,10 +157,11 @@ public final class RegisterSync {
     for (Member member : List.copyOf(trial.listMembers())) {
       String id = member.enrolment().deviceId();
       if (member.isActiveDevice() && !listedIds.contains(id)) {
-        changes.add(
-            new Change(options.revokesMissing() ? Action.REVOKE : Action.KEEP, id, MISSING));
-        if (options.revokesMissing()) {
+        changes.add(new Change(options.missingAction(), id, MISSING));
+        if (options.missingAction() == Action.REVOKE) {
           addRosterStep(authority -> authority.revoke(id));
+        } else if (options.missingAction() == Action.RETIRE) {
+          addRosterStep(authority -> authority.retire(id));
         }
       }
     }
@@ -166,7 +169,7 @@ public final class RegisterSync {
         invitations.listInvitations(
             trial, Set.of(Invitation.State.OPEN, Invitation.State.EXPIRED))) {
       String id = invitation.enrolment().deviceId();
-      if (!listedIds.contains(id) && options.revokesMissing()) {
+      if (!listedIds.contains(id) && options.missingAction() != Action.KEEP) {
         changes.add(new Change(Action.UNINVITE, id, MISSING));
         invitations.removeInvitation(id);
         invitationsChanged = true;
@@ -243,7 +246,7 @@ public final class RegisterSync {
     } else if (expired != null && (member != null || !options.createsDirectories())) {
       planInvitation(row, member, editInvitation(expired, member, row, facilities).facilities());
     } else if (open == null && member != null) {
-      changes.add(new Change(Action.KEEP, id, "in the register, but revoked"));
+      changes.add(new Change(Action.KEEP, id, "in the register, but revoked or retired"));
     } else if (open == null && options.createsDirectories()) {
       directoryIds.add(id);
       if (expired != null) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.ProgramAuthority;
+import org.vikela.core.identity.Roster;
 import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.identity.RosterLog;
 import org.vikela.node.client.ApiException;
@@ -22,8 +23,29 @@ import org.vikela.runtime.store.DurableFiles;
  */
 public record RosterExchange(
     Path programDirectory, DeviceClient client, Consumer<String> eventLog) {
-  /** Returns the device's response to the upload. A read-only programme gets no entries. */
+  /**
+   * Returns the device's response to the upload, which includes the cuts that were missing. A
+   * read-only programme gets no entries.
+   */
   public JsonNode exchangeEntries() throws IOException {
+    CutSigner signer = new CutSigner(programDirectory, client, eventLog);
+    Roster roster = signer.readRoster();
+    // A revocation that precedes its cut hides the publisher's titles until the second upload.
+    boolean signsFirst =
+        new RosterCopy(programDirectory).getState(roster.getLog()) == RosterCopy.State.LATEST
+            && client.getJson("/v1/status").path("roster_version").asInt() <= roster.getVersion();
+    if (signsFirst) {
+      signer.signMissingCuts(roster);
+    }
+    JsonNode result = uploadAndDownload();
+    if (!signsFirst && signer.signMissingCuts(signer.readRoster())) {
+      result = uploadAndDownload();
+    }
+    signer.reportSuspendedChanges();
+    return result;
+  }
+
+  private JsonNode uploadAndDownload() throws IOException {
     Path rosterFile = ProgramDirectory.getRosterFile(programDirectory);
     if (!ProgramDirectory.hasProgramKey(programDirectory)
         || !Files.isReadable(programDirectory.resolve(ProgramDirectory.KEY_FILE))) {

@@ -6,6 +6,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.Roster;
 import org.vikela.node.client.DeviceClient;
 import org.vikela.runtime.store.DataDirectory;
 
@@ -16,6 +17,7 @@ public final class RosterPusher {
   private static final String WITHDRAWN_MESSAGE =
       "this device is revoked or replaced, so it cannot pass the roster on; push to another device";
 
+  private final Path programDirectory;
   private final Path rosterFile;
   private final DataDirectory device;
   private final Consumer<String> eventLog;
@@ -24,6 +26,7 @@ public final class RosterPusher {
   private @Nullable Class<?> failureType;
 
   public RosterPusher(Path programDirectory, DataDirectory device, Consumer<String> eventLog) {
+    this.programDirectory = programDirectory;
     rosterFile = ProgramDirectory.getRosterFile(programDirectory);
     this.device = device;
     this.eventLog = eventLog;
@@ -57,7 +60,7 @@ public final class RosterPusher {
   }
 
   /** Logs only the first of consecutive failures of one type. */
-  void pollDevice() {
+  public void pollDevice() {
     try {
       pushIfChanged();
       failureType = null;
@@ -84,6 +87,12 @@ public final class RosterPusher {
     if (isWithdrawn(status)) {
       throw new IllegalArgumentException(WITHDRAWN_MESSAGE);
     } else if (!version.equals(pushedVersion) || !epoch.equals(pushedEpoch)) {
+      CutSigner signer = new CutSigner(programDirectory, client, eventLog);
+      Roster roster = signer.readRoster();
+      if (status.path("roster_version").asInt() <= roster.getVersion()
+          && signer.signMissingCuts(roster)) {
+        version = FileVersion.readVersion(rosterFile);
+      }
       JsonNode result = uploadRoster(client, rosterFile, eventLog);
       pushedVersion = version;
       pushedEpoch = epoch;

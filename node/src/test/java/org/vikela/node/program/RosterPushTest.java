@@ -14,8 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.PrivateKeys;
-import org.vikela.core.platform.Reading;
-import org.vikela.node.BootClock;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 
@@ -69,30 +67,6 @@ class RosterPushTest {
     program.changeRoster(authority -> authority.revoke("amina"), clinic);
 
     assertThat(clinic.client().getJson("/v1/roster").path("version").asInt()).isEqualTo(5);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void pushDiscardsATitleFromAfterTheSigning(boolean fromAnotherMachine) throws Exception {
-    TestNode office = program.startPublisher("office");
-    TestNode clinic = program.startNode("clinic", office);
-    BootClock clock = new BootClock();
-    long bootId = fromAnotherMachine ? Long.MIN_VALUE + 1 : clock.getBootId();
-    program.changeRoster(
-        authority ->
-            authority.setWallClock(() -> 0).setBootClock(bootId, () -> 0).revoke("office"));
-    String path = office.publishFile("forged.pdf", new byte[100]);
-    clinic.waitForValue(path, "/name", "forged.pdf");
-    String query =
-        fromAnotherMachine ? "?wall_ms=3600000&uptime_us=3600000000&boot_id=" + bootId : "";
-
-    clinic
-        .client()
-        .uploadFile(
-            "PUT", "/v1/roster" + query, ProgramDirectory.getRosterFile(program.getDirectory()));
-
-    assertThat(clinic.callApi("GET", path).getStatus())
-        .isEqualTo(bootId == Reading.UNKNOWN_BOOT_ID ? 200 : 404);
   }
 
   @Test

@@ -23,6 +23,7 @@ public final class ApiRoutes {
           new Route("GET", "/v1/roster", RosterHandlers::getRoster),
           new Route("PUT", "/v1/roster", RosterHandlers::importRoster),
           new Route("GET", "/v1/roster/entries", RosterHandlers::listEntries),
+          new Route("GET", "/v1/catalog/changes", CatalogChangeHandlers::listChanges),
           new Route("GET", "/metrics", Metrics::getMetrics));
 
   public static final List<Route> ROUTES =

@@ -1,6 +1,7 @@
 package org.vikela.core.file.catalog;
 
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -11,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 public final class AlertIndex {
   /** A statement, its signer, and the age clock's value at which its lifetime has passed. */
   public record Entry(AlertStatement statement, int publisherIndex, long expiryMicros) {}
+
+  private static final Comparator<Entry> ORDER =
+      Comparator.comparingInt(Entry::publisherIndex)
+          .thenComparing(entry -> entry.statement().text());
 
   private final Map<Long, Entry> alerts = new LinkedHashMap<>();
   private final Map<Long, Entry> withdrawals = new LinkedHashMap<>();
@@ -34,7 +39,13 @@ public final class AlertIndex {
   }
 
   void addEntry(Entry entry) {
-    (entry.statement().ttlMicros() == 0 ? withdrawals : alerts).put(entry.statement().id(), entry);
+    (entry.statement().ttlMicros() == 0 ? withdrawals : alerts)
+        .merge(entry.statement().id(), entry, AlertIndex::selectEntry);
     listener.accept(entry.statement().id());
+  }
+
+  /** Chooses alike in either order of arrival. A repeated entry may have an earlier expiry. */
+  private static Entry selectEntry(Entry known, Entry added) {
+    return ORDER.compare(known, added) < 0 ? known : added;
   }
 }

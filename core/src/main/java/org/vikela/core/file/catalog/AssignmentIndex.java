@@ -38,7 +38,7 @@ public final class AssignmentIndex {
   /** The replacements that no rollback or withdrawal has ended. */
   private final Map<FileId, Set<FileId>> currentSuccessorIds = new HashMap<>();
 
-  /** The highest revision that names each title, which is what release 0.4.0 applies. */
+  /** The highest revision that names each title. */
   private final Map<FileId, Long> maxRevisions = new HashMap<>();
 
   /** The highest revision of each title's assignments that have no context. */
@@ -88,17 +88,6 @@ public final class AssignmentIndex {
         superseded.values().stream().reduce(maxRevisions.getOrDefault(id, 0L), Math::max) + 1,
         villages,
         new Assignment.Context(superseded, successorKeys, false));
-  }
-
-  /**
-   * Returns a statement of the villages that {@code id} inherits, or null if none is needed. Its
-   * revision is 0, so that any assignment of {@code id} overrides it under release 0.4.0.
-   */
-  @Nullable Assignment createRestatement(FileId id) {
-    VillageSet villages = getVillages(id);
-    return maxRevisions.containsKey(id) || villages.equals(VillageSet.EMPTY)
-        ? null
-        : new Assignment(id, 0, villages, new Assignment.Context(Map.of(), List.of(), true));
   }
 
   void addAssignment(LogId signer, Assignment assignment) {

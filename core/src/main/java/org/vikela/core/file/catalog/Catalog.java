@@ -52,25 +52,17 @@ public final class Catalog {
   public Catalog(Kernel kernel, Membership membership) {
     this.kernel = kernel;
     retractionCounts = new RetractionCounts(kernel);
-    withdrawnTitles = new WithdrawnTitles(kernel, membership, this::findWithdrawal);
+    Suspensions suspensions = new Suspensions(kernel.getClock(), membership);
+    withdrawnTitles = new WithdrawnTitles(kernel, suspensions, this::findWithdrawal);
     expiryTimer = kernel.getTimers().createTimer(this::expireTitles);
     logs =
         new PublisherLogs(
-            kernel,
-            membership,
-            page -> applyPages(List.of(page)),
-            withdrawnTitles::onEntryDiscarded);
+            kernel, membership, suspensions, this::applyEntries, retractionCounts::addSuspended);
     kernel.addAgeListener(this::onDowntimeProved);
     ownIndex = membership.getSelf().index();
     boolean entriesLost = !logs.loadPages() || kernel.isFencedAtBoot();
     withdrawnTitles.finishLoad();
-    confirmation =
-        new Confirmation(
-            kernel,
-            retractionCounts,
-            withdrawnTitles,
-            entriesLost,
-            !logs.getDiscardedIds().isEmpty());
+    confirmation = new Confirmation(kernel, retractionCounts, withdrawnTitles, entriesLost);
   }
 
   /** Sets what is called when a title is added, in slot order, or one of its listings changes. */
@@ -260,14 +252,6 @@ public final class Catalog {
     }
   }
 
-  /** Signs the villages that {@code id} inherits, for devices that derive them from listings. */
-  public void restateAssignment(FileId id) {
-    Assignment restatement = assignments.createRestatement(id);
-    if (restatement != null) {
-      logs.appendStatement(restatement);
-    }
-  }
-
   /** Appends {@code alert}, which expires {@code extensionMicros} after its signed lifetime. */
   public void publishAlert(AlertStatement alert, long extensionMicros) {
     logs.appendStatement(alert, extensionMicros);
@@ -414,38 +398,39 @@ public final class Catalog {
 
   private void onDowntimeProved() {
     if (nextExpiryMicros != Long.MAX_VALUE) {
-      applyPages(logs.listPages());
+      List<HashedEntry> entries = new ArrayList<>();
+      logs.getHeads().keySet().forEach(log -> entries.addAll(logs.listEntries(log)));
+      entries.removeIf(
+          entry -> logs.getSuspensions().isSuspended(entry.log(), entry.getSequence()));
+      applyEntries(entries);
     }
   }
 
-  private void applyPages(List<LogPage> pages) {
+  private void applyEntries(List<HashedEntry> entries) {
     Set<Title> changed = new LinkedHashSet<>();
-    pages.forEach(page -> applyPage(page, changed));
+    entries.forEach(entry -> applyEntry(entry, changed));
     changed.forEach(listener);
   }
 
-  private void applyPage(LogPage page, Set<Title> changed) {
-    for (int sequence = page.firstSequence(); sequence < page.getEndSequence(); sequence++) {
-      LogEntry entry = page.entries().get(sequence - page.firstSequence());
-      changeCount++;
-      if (entry.statement() instanceof TitleStatement statement) {
-        Listing listing = Listing.fromStatement(page.log(), statement, entry.expiryMicros());
-        if (listing.isRetracted()) {
-          withdrawnTitles.onListingRetracted(listing, logs.getReleaseMillis(page.log(), sequence));
-        }
-        if (listing.getPublisherIndex() == ownIndex) {
-          ownVersions.addListing(listing, sequence, entry.expiryMicros());
-        }
-        applyListing(listing, changed);
-      } else if (entry.statement() instanceof Assignment assignment) {
-        assignments.addAssignment(page.log(), assignment);
-      } else if (entry.statement() instanceof AlertStatement alert) {
-        alerts.addEntry(
-            new AlertIndex.Entry(alert, page.log().publisherIndex(), entry.expiryMicros()));
-        if (alert.ttlMicros() == 0) {
-          withdrawnTitles.onAlertWithdrawn(
-              alert.id(), page.log(), logs.getReleaseMillis(page.log(), sequence));
-        }
+  private void applyEntry(HashedEntry hashed, Set<Title> changed) {
+    LogEntry entry = hashed.entry();
+    LogId log = hashed.log();
+    changeCount++;
+    if (entry.statement() instanceof TitleStatement statement) {
+      Listing listing = Listing.fromStatement(log, statement, entry.expiryMicros());
+      if (listing.isRetracted()) {
+        withdrawnTitles.onListingRetracted(listing, hashed.getHash());
+      }
+      if (listing.getPublisherIndex() == ownIndex) {
+        ownVersions.addListing(listing, hashed.getSequence(), entry.expiryMicros());
+      }
+      applyListing(listing, changed);
+    } else if (entry.statement() instanceof Assignment assignment) {
+      assignments.addAssignment(log, assignment);
+    } else if (entry.statement() instanceof AlertStatement alert) {
+      alerts.addEntry(new AlertIndex.Entry(alert, log.publisherIndex(), entry.expiryMicros()));
+      if (alert.ttlMicros() == 0) {
+        withdrawnTitles.onAlertWithdrawn(alert.id(), log, hashed.getHash());
       }
     }
   }

@@ -38,14 +38,13 @@ public final class Confirmation {
       Kernel kernel,
       RetractionCounts retractionCounts,
       WithdrawnTitles withdrawnTitles,
-      boolean entriesLost,
-      boolean entriesDiscarded) {
+      boolean entriesLost) {
     this.retractionCounts = retractionCounts;
     this.withdrawnTitles = withdrawnTitles;
     this.kernel = kernel;
     kernel.addCommitListener(this::saveRetractionCounts);
     byte[] row = kernel.getTransaction().get(TABLE, KEY);
-    if (entriesLost || (row == null && !entriesDiscarded && retractionCounts.isAnyForgotten())) {
+    if (entriesLost || (row == null && retractionCounts.isAnyForgotten())) {
       startMicros = kernel.getClock().getAgeMicros();
       kernel.getTransaction().put(TABLE, KEY, encodeRow());
     } else if (row != null) {

@@ -24,6 +24,9 @@ public record LogId(int publisherIndex, long incarnation, long nonce) implements
           .thenComparingLong(LogId::incarnation)
           .thenComparingLong(LogId::nonce);
 
+  /** The signer of logs. */
+  public record Handset(int index, long generation) {}
+
   public static LogId read(ByteReader reader) {
     int publisherIndex = reader.readBounded(Member.MAX_VERSION);
     long incarnation = reader.readVarint();
@@ -49,9 +52,8 @@ public record LogId(int publisherIndex, long incarnation, long nonce) implements
     return ORDER.compare(this, other);
   }
 
-  boolean isSignedBy(Member handset) {
-    return handset.index() == publisherIndex
-        && handset.generation() == Member.getGenerationOf(incarnation);
+  public Handset getHandset() {
+    return new Handset(publisherIndex, Member.getGenerationOf(incarnation));
   }
 
   boolean isVersion1() {

@@ -23,7 +23,19 @@ final class RetractionCounts {
   }
 
   void addRetractions(Title title, int count) {
-    counts[(int) title.getKey() & (BUCKET_COUNT - 1)] += count;
+    addRetractions(title.getKey(), count);
+  }
+
+  /** Counts a suspended retraction too, so that a cut makes none look forgotten. */
+  void addSuspended(HashedEntry suspended) {
+    if (suspended.entry().statement() instanceof TitleStatement statement
+        && (statement.ttlMicros() == 0 || statement.replacedBy() != null)) {
+      addRetractions(statement.descriptor().id().word0(), 1);
+    }
+  }
+
+  private void addRetractions(long titleKey, int count) {
+    counts[(int) titleKey & (BUCKET_COUNT - 1)] += count;
     saved &= count == 0;
   }
 

@@ -12,9 +12,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.CatalogCut;
 import org.vikela.core.identity.Member;
-import org.vikela.core.identity.Membership;
-import org.vikela.core.identity.WithdrawalTimes;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.platform.CounterRecord;
 import org.vikela.core.wire.ByteReader;
@@ -29,24 +28,27 @@ import org.vikela.core.wire.ByteWriter;
 final class WithdrawnTitles {
   private static final int MAX_RECORD_BYTES = 960;
 
-  /** The release date of a listing that has ended with no statement of its own. */
-  private static final long NO_DATE = 0;
+  /** The fingerprint of a listing that has ended with no statement of its own. */
+  private static final long NO_FINGERPRINT = 0;
+
+  /** A fingerprint is a varint of 6 bytes. */
+  private static final int FINGERPRINT_BITS = 42;
 
   /**
    * The title's count of retractions, and the handset that ended it. {@code replaced} is stored as
    * the lowest bit of the count.
    *
-   * @param releaseMillis the date at which the retraction left its signer, or {@link #NO_DATE}
+   * @param fingerprint of the retraction's {@link HashedEntry#getHash}, or {@link #NO_FINGERPRINT}
    */
   private record Entry(
       long retractionCount,
       boolean replaced,
       int signerIndex,
       long signerGeneration,
-      long releaseMillis) {}
+      long fingerprint) {}
 
   private final Kernel kernel;
-  private final Membership membership;
+  private final Suspensions suspensions;
   private final Function<Title, @Nullable Listing> withdrawalFinder;
   private final Map<Integer, Entry> entriesByKey = new LinkedHashMap<>();
   private final Set<Title> retractedTitles = new LinkedHashSet<>();
@@ -57,14 +59,14 @@ final class WithdrawnTitles {
   private final Map<Integer, Entry> unrecordedAlerts = new LinkedHashMap<>();
 
   /** By {@link Listing#getStatementKey} of each retraction. */
-  private final Map<Long, Long> releaseMillisByStatement = new HashMap<>();
+  private final Map<Long, Long> fingerprintsByStatement = new HashMap<>();
 
   private boolean saved = true;
 
   WithdrawnTitles(
-      Kernel kernel, Membership membership, Function<Title, @Nullable Listing> withdrawalFinder) {
+      Kernel kernel, Suspensions suspensions, Function<Title, @Nullable Listing> withdrawalFinder) {
     this.kernel = kernel;
-    this.membership = membership;
+    this.suspensions = suspensions;
     this.withdrawalFinder = withdrawalFinder;
     ByteReader record = new ByteReader(kernel.readCounterRecord(CounterRecord.WITHDRAWN_TITLES));
     while (record.hasRemaining()) {
@@ -100,30 +102,13 @@ final class WithdrawnTitles {
     return entry != null && isInForce(entry);
   }
 
-  void onAlertWithdrawn(long alertId, LogId signer, long releaseMillis) {
-    unrecordedAlerts.put((int) alertId, createEntry(1, false, signer, clampDate(releaseMillis)));
+  void onAlertWithdrawn(long alertId, LogId signer, long entryHash) {
+    unrecordedAlerts.put((int) alertId, createEntry(1, false, signer, toFingerprint(entryHash)));
     saved = false;
   }
 
-  void onListingRetracted(Listing retraction, long releaseMillis) {
-    releaseMillisByStatement.put(retraction.getStatementKey(), clampDate(releaseMillis));
-  }
-
-  /**
-   * Removes the retractions that left {@code signer} at {@code releaseMillis}, after its cutoff.
-   */
-  void onEntryDiscarded(LogId signer, long releaseMillis) {
-    entriesByKey
-        .values()
-        .removeIf(
-            entry ->
-                entry.equals(
-                    createEntry(
-                        entry.retractionCount(),
-                        entry.replaced(),
-                        signer,
-                        clampDate(releaseMillis))));
-    saved = false;
+  void onListingRetracted(Listing retraction, long entryHash) {
+    fingerprintsByStatement.put(retraction.getStatementKey(), toFingerprint(entryHash));
   }
 
   void onTitleChanged(Title title) {
@@ -174,29 +159,26 @@ final class WithdrawnTitles {
     saved = true;
   }
 
-  private static long clampDate(long releaseMillis) {
-    return Math.max(NO_DATE + 1, releaseMillis);
+  private static long toFingerprint(long entryHash) {
+    return entryHash >>> (Long.SIZE - FINGERPRINT_BITS);
   }
 
   private static Entry createEntry(
-      long retractionCount, boolean replaced, LogId signer, long releaseMillis) {
+      long retractionCount, boolean replaced, LogId signer, long fingerprint) {
     return new Entry(
         retractionCount,
         replaced,
         signer.publisherIndex(),
         Member.getGenerationOf(signer.incarnation()),
-        releaseMillis);
+        fingerprint);
   }
 
-  /** Peers discard a retraction that left its signer after that was revoked or replaced. */
+  /** Returns false if the signer's cut suspends the retraction. */
   private boolean isInForce(Entry entry) {
-    WithdrawalTimes.Cutoff cutoff =
-        PublisherCutoffs.findEarliestCutoff(
-            membership,
-            entry.signerIndex(),
-            Member.getFirstIncarnationOf((int) entry.signerGeneration()));
-    return cutoff == null
-        || (entry.releaseMillis() != NO_DATE && entry.releaseMillis() <= cutoff.wallMillis());
+    CatalogCut cut =
+        suspensions.getCut(new LogId.Handset(entry.signerIndex(), entry.signerGeneration()));
+    return cut.keepsAllEntries()
+        || cut.entryHashes().stream().anyMatch(hash -> toFingerprint(hash) == entry.fingerprint());
   }
 
   private void updateEntries() {
@@ -223,7 +205,7 @@ final class WithdrawnTitles {
             title.getRetractionCount(),
             withdrawal == null,
             end.signer(),
-            releaseMillisByStatement.getOrDefault(end.getStatementKey(), NO_DATE));
+            fingerprintsByStatement.getOrDefault(end.getStatementKey(), NO_FINGERPRINT));
     if (!entry.equals(recordedTitles.put(title, entry))) {
       entriesByKey.remove(key);
       entriesByKey.put(key, entry);
@@ -237,6 +219,6 @@ final class WithdrawnTitles {
         .writeVarint(2 * entry.retractionCount() + (entry.replaced() ? 1 : 0))
         .writeVarint(entry.signerIndex())
         .writeVarint(entry.signerGeneration())
-        .writeVarint(entry.releaseMillis());
+        .writeVarint(entry.fingerprint());
   }
 }

@@ -246,7 +246,10 @@ public final class AlertInbox {
       }
     } else if (alert != null && !isExpired(alert)) {
       boolean addressed = audiences.includesSelf(alert.statement().villages());
-      if (mark == null || (addressed && !mark.addressed())) {
+      // Unless it was lost with the store, a cut has suspended the withdrawal that the user saw.
+      boolean reinstated =
+          mark != null && mark.withdrawn() && !catalog.getConfirmation().isAlertUnconfirmed(id);
+      if (mark == null || reinstated || (addressed && !mark.addressed())) {
         boolean own = alert.publisherIndex() == ownIndex;
         saveArrival(id, addressed, false, own);
         arrivalListener.run();

@@ -36,6 +36,7 @@ public final class CacheSpace {
   private final Custody custody;
   private final DownloadPlanner planner;
   private final EndedCopies endedCopies;
+  private final SuspendedCopies suspendedCopies;
   private final long reserveBytes;
   private List<Victim> recentRanking = List.of();
   private long rankedMicros = Long.MIN_VALUE;
@@ -46,7 +47,9 @@ public final class CacheSpace {
       Requests requests,
       Custody custody,
       DownloadPlanner planner,
-      EndedCopies endedCopies) {
+      EndedCopies endedCopies,
+      SuspendedCopies suspendedCopies) {
+    this.suspendedCopies = suspendedCopies;
     this.copies = copies;
     this.requests = requests;
     this.custody = custody;
@@ -64,7 +67,8 @@ public final class CacheSpace {
 
   /** With {@code evictsReplaced}, counts the space of the version that the title replaces. */
   public boolean canFit(Download download, long promisedBytes, boolean evictsReplaced) {
-    long shortfallBytes = copies.getMissingBytes(download.title()) + promisedBytes - getFreeBytes();
+    long shortfallBytes =
+        copies.getMissingBytes(download.title()) + promisedBytes - getAvailableBytes();
     return shortfallBytes <= 0
         || shortfallBytes <= sumBytes(selectVictims(download, getRecentRanking(), evictsReplaced));
   }
@@ -76,7 +80,7 @@ public final class CacheSpace {
 
   /** With {@code evictsReplaced}, may evict the version that the title replaces. */
   public boolean allocateBytes(Download download, long requiredBytes, boolean evictsReplaced) {
-    if (requiredBytes <= getFreeBytes()) {
+    if (evictSuspended(requiredBytes)) {
       return true;
     }
     long shortfallBytes = copies.getMissingBytes(download.title()) - getFreeBytes();
@@ -99,6 +103,7 @@ public final class CacheSpace {
       return false;
     }
     long usedBytes = copies.getUsedBytes();
+    evictSuspended(0);
     List<Copy> victims =
         toCopies(rankCopies(copy -> !copy.isPublished() && !copy.hasFlag(Copy.Flag.KEPT)));
     List<Copy> inCustody = new ArrayList<>(victims);
@@ -111,7 +116,10 @@ public final class CacheSpace {
       evictCopy(copy, FileEvent.LossReason.EVICTED, -getFreeBytes());
     }
     long shortfallBytes = ESSENTIAL_FLASH_BYTES - copies.getFreeFlashBytes();
-    if (essential && shortfallBytes > 0 && copies.getUsedBytes() == usedBytes) {
+    if (essential
+        && shortfallBytes > 0
+        && copies.getUsedBytes() == usedBytes
+        && !suspendedCopies.evictLargest(true, 0, shortfallBytes)) {
       evictFromCustody(inCustody, replicatedKeys, shortfallBytes);
     }
     return copies.getUsedBytes() < usedBytes;
@@ -146,14 +154,14 @@ public final class CacheSpace {
 
   /** Makes room for an upload, which may evict any unprotected copy. */
   void allocateUploadBytes(long requiredBytes) {
-    if (requiredBytes > getFreeBytes()) {
+    if (!evictSuspended(requiredBytes)) {
       evictUntilFree(toCopies(rankVictims()), requiredBytes);
     }
   }
 
   /** Returns how many of {@code requiredBytes} an upload lacks even after all evictions. */
   long getUploadShortfall(long requiredBytes) {
-    long shortfallBytes = requiredBytes - getFreeBytes();
+    long shortfallBytes = requiredBytes - getAvailableBytes();
     return shortfallBytes <= 0
         ? 0
         : Math.max(0, shortfallBytes - sumBytes(toCopies(rankVictims())));
@@ -184,6 +192,22 @@ public final class CacheSpace {
           .max(Comparator.comparingLong(Copy::getHeldBytes))
           .ifPresent(copy -> evictCopy(copy, FileEvent.LossReason.FLASH_FULL, shortfallBytes));
     }
+  }
+
+  /** Evicts spare copies of suspended titles, and returns whether {@code requiredBytes} fit. */
+  private boolean evictSuspended(long requiredBytes) {
+    while (requiredBytes > getFreeBytes()) {
+      long freeBytes = Math.max(0, getFreeBytes());
+      if (!suspendedCopies.evictLargest(
+          false, freeBytes, freeBytes + requiredBytes - getFreeBytes())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private long getAvailableBytes() {
+    return getFreeBytes() + suspendedCopies.getSpareBytes();
   }
 
   /** Returns the nominal bytes that fit in both the cache and the flash; negative if over. */

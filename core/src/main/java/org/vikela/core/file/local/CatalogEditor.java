@@ -64,9 +64,8 @@ public final class CatalogEditor {
         catalog.withdrawListing(listing, reason);
       }
     }
-    // Release 0.4.0 passes no assignment through a withdrawn version.
+    // An assignment that release 0.4.0 signed does not pass through a withdrawn version.
     laterVillages.forEach(catalog::assignTitle);
-    laterVillages.keySet().forEach(catalog::restateAssignment);
   }
 
   /** Replaces the audience of a live title. */

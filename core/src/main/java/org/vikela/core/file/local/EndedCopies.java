@@ -105,7 +105,12 @@ final class EndedCopies {
       if (copy.isWhole()) {
         formArchiver.archiveIfForm(title);
       }
-      copies.deleteCopy(copy, FileEvent.LossReason.valueOf(title.getMainListing().state().name()));
+      if (catalog.getLogs().getSuspensions().isRetained(title.getId())) {
+        copies.detachCopy(copy);
+      } else {
+        copies.deleteCopy(
+            copy, FileEvent.LossReason.valueOf(title.getMainListing().state().name()));
+      }
     }
     return retained;
   }

@@ -98,14 +98,17 @@ public final class LocalFiles implements ContentWriter.Listener {
     planner =
         new DownloadPlanner(
             catalog, copies, requests, assignedTitles, removals, endedCopies, policy, cacheBytes);
-    space = new CacheSpace(kernel, copies, requests, custody, planner, endedCopies);
+    SuspendedCopies suspendedCopies =
+        new SuspendedCopies(catalog.getLogs().getSuspensions(), copies);
+    space =
+        new CacheSpace(kernel, copies, requests, custody, planner, endedCopies, suspendedCopies);
     publisher = new Publisher(kernel, membership, catalog, copies, reader, space, editor);
     view =
         new LibraryView(membership, catalog, copies, requests, assignedTitles, space, cacheBytes);
     maintenance = new Maintenance(kernel, catalog, copies, reader, knowledge);
 
     Upload.deleteInterrupted(transaction, copies);
-    catalog.getLogs().getDiscardedIds().forEach(copies::deleteUnlistedCopy);
+    suspendedCopies.deleteDiscarded();
     catalog.getTitles().forEach(this::registerTitle);
     maintenance.loadKnowledge();
     new CopyRecovery(transaction, catalog, copies, writer).recoverCopies();
@@ -329,6 +332,7 @@ public final class LocalFiles implements ContentWriter.Listener {
       // Custodians may have deleted their copies, even if the title is live again.
       knowledge.clearHolders(title.getSlot());
     }
+    copies.attachUnlistedCopy(title);
     Copy copy = copies.findCopy(title);
     Listing own = title.findListing(membership.getSelf().index());
     if (own != null && own.isLive()) {

@@ -94,6 +94,10 @@ final class ContentRows {
 
   void deleteChunk(long storageId, int chunkIndex, int storedBytes) {
     deleteRow(CHUNKS, storageId, chunkIndex);
+    countDeletedBytes(storedBytes);
+  }
+
+  void countDeletedBytes(long storedBytes) {
     deletedBytes += storedBytes;
     transaction.runBeforeNextCommit(countResetter);
   }

@@ -22,16 +22,18 @@ import org.vikela.core.file.model.FileEvent;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Transaction;
+import org.vikela.core.platform.FileScale;
 
 /** The index of a device's copies. It writes their rows and audits each change of state. */
 public final class Copies {
   private final Transaction transaction;
   private final ContentRows rows;
+  private final FileScale fileScale;
   private final List<Copy> allCopies = new ArrayList<>();
   private final Set<Copy> unsavedCopies = new LinkedHashSet<>();
   private final Runnable rowWriter = this::writeRows;
 
-  /** The copies whose catalog page was lost. Each is used again once a peer has sent that. */
+  /** The copies whose catalog page is lost or suspended. Each is used again once that applies. */
   private final Map<FileId, CopyRow> unlistedRows = new TreeMap<>();
 
   private @Nullable Copy[] copiesBySlot = new Copy[0];
@@ -45,6 +47,7 @@ public final class Copies {
   public Copies(Kernel kernel, Catalog catalog) {
     transaction = kernel.getTransaction();
     rows = new ContentRows(transaction);
+    fileScale = kernel.getSettings().fileScale();
     Map<Long, Copy> copiesByStorageId = new HashMap<>();
     transaction
         .getCommitted()
@@ -98,11 +101,12 @@ public final class Copies {
 
   /** Returns the copy of {@code title}, which may be empty. */
   public Copy getOrCreateCopy(Title title) {
+    attachUnlistedCopy(title);
     Copy copy = findCopy(title);
     return copy != null ? copy : createCopy(title, allocateStorageId());
   }
 
-  /** Indexes the stored copy of a title that has just entered the catalog, if there is one. */
+  /** Indexes the stored copy of a title that the catalog now lists, if there is one. */
   public void attachUnlistedCopy(Title title) {
     CopyRow row = unlistedRows.remove(title.getId());
     if (row != null) {
@@ -114,16 +118,44 @@ public final class Copies {
     }
   }
 
-  /** Deletes the stored copy of {@code id} if the catalog has no such title. */
-  public void deleteUnlistedCopy(FileId id) {
-    CopyRow row = unlistedRows.remove(id);
+  /** Keeps the chunks of {@code copy} on flash, where no app or peer can read them. */
+  public void detachCopy(Copy copy) {
+    deletePrefix(copy);
+    FileId id = copy.getTitle().getId();
+    if (unsavedCopies.contains(copy)) {
+      transaction.writeDeferred(CopyRow.TABLE, id.toBytes(), copy.toRow().encode());
+    }
+    unlistedRows.put(id, copy.toRow());
+    unindexCopy(copy);
+  }
+
+  /**
+   * Returns the nominal size of each unlisted copy among {@code ids}.
+   *
+   * @param includesCustody whether to include those that may be a title's last
+   */
+  public Map<FileId, Long> getUnlistedBytes(Set<FileId> ids, boolean includesCustody) {
+    Map<FileId, Long> bytesById = new TreeMap<>();
+    unlistedRows.forEach(
+        (id, row) -> {
+          if (ids.contains(id) && (includesCustody || !Copy.Flag.CUSTODY.isSetIn(row.flags()))) {
+            bytesById.put(id, row.chunkBytes());
+          }
+        });
+    return bytesById;
+  }
+
+  /** Deletes the unlisted copy that {@code loss} names, if there is one. */
+  public void deleteUnlistedCopy(FileEvent.CopyLost loss) {
+    CopyRow row = unlistedRows.remove(loss.id());
     if (row != null) {
       usedBytes -= row.chunkBytes();
       row.chunks().stream().forEach(index -> rows.deleteChunk(row.storageId(), index, 0));
+      rows.countDeletedBytes(fileScale.toStoredBytes(row.chunkBytes()));
       rows.deleteManifest(row.storageId());
-      transaction.delete(CopyRow.TABLE, id.toBytes());
+      transaction.delete(CopyRow.TABLE, loss.id().toBytes());
       if (Copy.Flag.WHOLE.isSetIn(row.flags())) {
-        transaction.audit(new FileEvent.CopyLost(id, FileEvent.LossReason.WITHDRAWN, 0, 0));
+        transaction.audit(loss);
       }
     }
   }
@@ -331,10 +363,14 @@ public final class Copies {
     }
     deletePrefix(copy);
     deleteManifest(copy);
+    unindexCopy(copy);
+    transaction.delete(CopyRow.TABLE, copy.getTitle().getId().toBytes());
+  }
+
+  private void unindexCopy(Copy copy) {
     copiesBySlot[copy.getTitle().getSlot()] = null;
     allCopies.remove(copy);
     unsavedCopies.remove(copy);
-    transaction.delete(CopyRow.TABLE, copy.getTitle().getId().toBytes());
   }
 
   private void auditGain(Copy copy, FileId verifiedHash) {

@@ -2,9 +2,11 @@ package org.vikela.core.file.transfer;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -42,6 +44,7 @@ final class CatalogSync {
   /** The logs of the last {@link RecordType#HEADS} that this end sent, in order. */
   private List<LogId> listedLogs = List.of();
 
+  private final Set<LogId.Handset> provedSigners = new HashSet<>();
   private @Nullable Runnable afterPages;
   private int bucketCount = 1;
 
@@ -126,11 +129,11 @@ final class CatalogSync {
     while (!unsentSequences.isEmpty() && sentBytes < channel.getSession().getBatchBytes()) {
       Map.Entry<LogId, Integer> next = unsentSequences.pollFirstEntry();
       if (next.getValue() < logs.getEntryCount(next.getKey())) {
+        sendCutProof(next.getKey());
         ByteWriter record = RecordType.PAGE.createRecord();
         unsentSequences.put(
             next.getKey(),
             logs.exportPage(next.getKey(), next.getValue(), peerEntryCounts, record));
-        logs.writeReleaseTime(next.getKey(), next.getValue(), record);
         sentBytes += record.size();
         exportListener.accept(next.getKey());
         channel.sendControl(record);
@@ -141,6 +144,13 @@ final class CatalogSync {
       afterPages = null;
     }
     return sentBytes > 0;
+  }
+
+  /** A peer that lacked the proof would apply the suspended entries, and delete files for them. */
+  private void sendCutProof(LogId log) {
+    if (logs.getSuspensions().hasSuspendedEntries(log) && provedSigners.add(log.getHandset())) {
+      logs.listCutProof(log).forEach(channel.getSession()::sendWithdrawal);
+    }
   }
 
   private void sendPagesIfFew() {

@@ -7,7 +7,6 @@ import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.catalog.TitleIndex;
 import org.vikela.core.file.local.LocalFiles;
 import org.vikela.core.session.Conversation;
-import org.vikela.core.session.Session;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
@@ -175,9 +174,7 @@ final class FileConversation implements Conversation {
 
   private void importPage(ByteReader record) {
     long previousDigest = catalog.getLogs().getDigest();
-    Session session = channel.getSession();
-    pageUnverified |=
-        !catalog.getLogs().importPage(record, session.getPeer(), session::sendWithdrawal);
+    pageUnverified |= !catalog.getLogs().importPage(record, channel.getSession().getPeer());
     catalog.getConfirmation().recordReceivedPage();
     importedDigest += catalog.getLogs().getDigest() - previousDigest;
   }

@@ -1,7 +1,6 @@
 package org.vikela.core.file.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.List;
 import java.util.SplittableRandom;
@@ -89,10 +88,7 @@ class PublisherLogsTest {
   }
 
   private void importPage(Catalog catalog, byte[] page) {
-    catalog
-        .getLogs()
-        .importPage(
-            new ByteReader(page), program.getIdentity(PUBLISHER).getMember(), withdrawal -> {});
+    catalog.getLogs().importPage(new ByteReader(page), program.getIdentity(PUBLISHER).getMember());
   }
 
   private int countImportedTitles(byte[] page) {
@@ -356,7 +352,7 @@ class PublisherLogsTest {
   }
 
   @Test
-  void withdrawalRestatesTheAssignmentOfTheNextVersionWithoutBlockingAConcurrentChange() {
+  void withdrawalBlocksNoConcurrentChangeOfTheNextVersionsAssignment() {
     Kernel kernel = createKernel();
     LocalFiles files =
         new LocalFiles(
@@ -376,14 +372,6 @@ class PublisherLogsTest {
 
     files.getEditor().withdrawTitle(firstId, null, "");
 
-    assertThat(
-            origin.getLogs().listPages().stream()
-                .flatMap(page -> page.entries().stream())
-                .map(LogEntry::statement))
-        .filteredOn(statement -> statement instanceof Assignment)
-        .extracting("id", "revision", "villages")
-        .as("revision 0, which any assignment overrides under release 0.4.0")
-        .contains(tuple(secondId, 0L, VillageSet.ALL));
     importOfficeLog(origin, office);
     assertThat(origin.getAssignments().getVillages(secondId)).isEqualTo(VillageSet.EMPTY);
   }

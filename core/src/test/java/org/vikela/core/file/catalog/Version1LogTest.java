@@ -140,7 +140,7 @@ class Version1LogTest {
         program.getIdentity(PUBLISHER).keys().sign("vikela catalog log", head.chainHash());
     byte[] page = new LogPage(log, 0, List.of(first, second), signature).encode(0);
     PublisherLogs logs = files.getCatalog().getLogs();
-    logs.importPage(new ByteReader(page), program.getIdentity(PUBLISHER).getMember(), 0);
+    logs.importPage(new ByteReader(page), program.getIdentity(PUBLISHER).getMember());
     assertThat(logs.getEntryCount(log)).isEqualTo(2);
   }
 

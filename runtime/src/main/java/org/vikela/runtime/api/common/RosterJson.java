@@ -7,6 +7,7 @@ import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Facility;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Roster;
+import org.vikela.core.identity.Standing;
 import org.vikela.runtime.http.Json;
 
 /** The JSON form of a roster and its members. */
@@ -27,6 +28,11 @@ public final class RosterJson {
     if (facility != null) {
       addIds(json.putArray("members"), roster, facility.memberIndexes());
       addIds(json.putArray("aliases"), roster, facility.aliasIndexes());
+    } else {
+      json.put(
+          "retired",
+          member.revoked()
+              && roster.getStanding(member.index(), member.generation()) == Standing.RETIRED);
     }
     return json;
   }

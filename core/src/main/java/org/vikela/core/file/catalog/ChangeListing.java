@@ -1,0 +1,109 @@
+package org.vikela.core.file.catalog;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.file.model.CatalogChange;
+import org.vikela.core.file.model.CatalogChange.Kind;
+import org.vikela.core.file.model.FileId;
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.DeviceClock;
+
+/** Describes stored entries in their order of arrival, which never contradicts that of a log. */
+public final class ChangeListing {
+  private static final long UNKNOWN_ARRIVAL = -1;
+
+  private record Arrival(HashedEntry entry, long ageClockMicros) {}
+
+  private final Catalog catalog;
+  private final Membership membership;
+  private final DeviceClock clock;
+
+  public ChangeListing(Catalog catalog, Membership membership, DeviceClock clock) {
+    this.catalog = catalog;
+    this.membership = membership;
+    this.clock = clock;
+  }
+
+  /** Returns the entries of every handset of {@code deviceId}. */
+  public List<CatalogChange> listChanges(String deviceId) {
+    Member device = membership.findMember(deviceId);
+    return listChanges(log -> device != null && log.publisherIndex() == device.index());
+  }
+
+  /** Returns every suspended entry. */
+  public List<CatalogChange> listSuspendedChanges() {
+    List<CatalogChange> changes =
+        listChanges(catalog.getLogs().getSuspensions()::hasSuspendedEntries);
+    changes.removeIf(change -> !change.suspended());
+    return changes;
+  }
+
+  private List<CatalogChange> listChanges(Predicate<LogId> logFilter) {
+    List<Arrival> arrivals = new ArrayList<>();
+    PublisherLogs logs = catalog.getLogs();
+    for (LogId log : logs.getHeads().keySet()) {
+      if (logFilter.test(log)) {
+        Map<Integer, Long> arrivalMicros = logs.readArrivals(log);
+        long micros = UNKNOWN_ARRIVAL;
+        for (HashedEntry entry : logs.listEntries(log)) {
+          micros = Math.max(micros, arrivalMicros.getOrDefault(entry.getSequence(), micros));
+          arrivals.add(new Arrival(entry, micros));
+        }
+      }
+    }
+    arrivals.sort(Comparator.comparingLong(Arrival::ageClockMicros));
+    Map<FileId, String> names = new HashMap<>();
+    return arrivals.stream()
+        .map(arrival -> describeEntry(arrival, names))
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  /**
+   * {@code names} collects the earlier entries' names, which a suspended title has nowhere else.
+   */
+  private CatalogChange describeEntry(Arrival arrival, Map<FileId, String> names) {
+    Statement statement = arrival.entry().entry().statement();
+    if (statement instanceof TitleStatement title) {
+      Kind kind = title.ttlMicros() == 0 ? Kind.WITHDRAW : Kind.PUBLISH;
+      String name = title.labels().name();
+      names.put(title.descriptor().id(), name);
+      return createChange(
+          arrival, title.replacedBy() == null ? kind : Kind.REPLACE, name, title.descriptor().id());
+    } else if (statement instanceof Assignment assignment) {
+      Title title = catalog.findTitle(assignment.id());
+      String name =
+          title == null ? names.getOrDefault(assignment.id(), "") : title.getMainListing().name();
+      return createChange(arrival, Kind.ASSIGN, name, assignment.id());
+    } else if (statement instanceof AlertStatement alert && alert.ttlMicros() == 0) {
+      AlertIndex.Entry withdrawn = catalog.getAlerts().findAlert(alert.id());
+      String text = withdrawn == null ? "" : withdrawn.statement().text();
+      return createChange(arrival, Kind.WITHDRAW_ALERT, text, null);
+    }
+    return statement instanceof AlertStatement alert
+        ? createChange(arrival, Kind.ALERT, alert.text(), null)
+        : createChange(arrival, Kind.UNKNOWN, "", null);
+  }
+
+  private CatalogChange createChange(
+      Arrival arrival, Kind kind, String label, @Nullable FileId fileId) {
+    LogId log = arrival.entry().log();
+    long micros = arrival.ageClockMicros();
+    return new CatalogChange(
+        Objects.requireNonNull(membership.findMember(log.publisherIndex())).enrolment().deviceId(),
+        (int) log.getHandset().generation(),
+        arrival.entry().getHash(),
+        kind,
+        label,
+        fileId,
+        micros == UNKNOWN_ARRIVAL ? null : clock.getAgeSince(micros),
+        catalog.getLogs().getSuspensions().isSuspended(log, arrival.entry().getSequence()));
+  }
+}

@@ -4,12 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -23,7 +20,6 @@ import org.vikela.core.platform.Reading;
 import org.vikela.core.platform.StoreFullException;
 import org.vikela.core.testing.TestSettings;
 import org.vikela.node.testing.CapturedRelease;
-import org.vikela.node.testing.TestFiles;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 import org.vikela.runtime.store.port.KeyStorage;
@@ -76,22 +72,6 @@ class InterruptedUpgradeTest {
 
       assertOpensWhole(release, device);
     }
-  }
-
-  @Test
-  void linkedStoreOfFormat1IsEncryptedAtItsTarget() throws IOException {
-    CapturedRelease release = new CapturedRelease("0.3.0");
-    release.extractProgram(program.getDirectory());
-    Path link = program.getDataDirectory("clinic").getStoreDirectory();
-    Path otherDisk = Files.createDirectory(program.getDirectory().resolve("other-disk"));
-    Files.move(link, otherDisk.resolve("rows"));
-    Files.createSymbolicLink(link, link.getParent().relativize(otherDisk.resolve("rows")));
-    assertThat(TestFiles.listFilesWithText(otherDisk, "after a gap")).isNotEmpty();
-
-    assertOpensWhole(release, "clinic");
-
-    assertThat(TestFiles.listFilesWithText(otherDisk, "after a gap")).isEmpty();
-    assertThat(link).isSymbolicLink();
   }
 
   private void assertOpensWhole(CapturedRelease release, String device) throws IOException {

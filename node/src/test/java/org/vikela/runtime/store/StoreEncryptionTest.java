@@ -20,7 +20,6 @@ import org.vikela.core.platform.StoreDamage;
 import org.vikela.core.platform.StoreDamagedException;
 import org.vikela.core.platform.StoreKey;
 import org.vikela.core.platform.WriteBatch;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.testing.TestFiles;
 
 class StoreEncryptionTest {
@@ -67,17 +66,26 @@ class StoreEncryptionTest {
   }
 
   @Test
-  void migrationKeepsTheTargetOfALinkThatAnotherDirectoryMayShare() throws IOException {
-    assertThat(migrateLinkedStore().toFile().list())
-        .contains(Database.FILE_NAME, CommitLog.FILE_NAME, "store.db.backup");
-  }
+  void linkedStoreIsRefusedUnchangedUntilItIsEncrypted() throws IOException {
+    TestFiles.extractArchive("/org/vikela/node/release-0.3.0.zip", parent.resolve("program"));
+    Path link = parent.resolve("program/devices/amina/store");
+    Path target = Files.move(link, parent.resolve("disk"));
+    Files.createSymbolicLink(link, target);
+    List<Path> files = TestFiles.listFiles(parent);
 
-  @Test
-  @ExpectedToFail(message = "plaintext behind the link")
-  void migrationLeavesNoPlaintextBehindALink() throws IOException {
-    assertThat(TestFiles.listFilesWithText(migrateLinkedStore(), "pending 1"))
-        .as("plaintext behind the link")
-        .isEmpty();
+    assertThatThrownBy(() -> disk.openEncryptedStore(link))
+        .hasMessageContaining("symbolic link")
+        .hasMessageContaining(target.toRealPath().toString());
+    assertThat(TestFiles.listFiles(parent)).isEqualTo(files);
+
+    Files.delete(link);
+    Files.move(target, link);
+    disk.openEncryptedStore(link).close();
+    Files.createSymbolicLink(link, Files.move(link, target));
+    try (SqliteStore store = disk.openEncryptedStore(link)) {
+      assertThat(StoreModel.readRows(store)).hasSizeGreaterThan(30);
+    }
+    assertThat(TestFiles.listFilesWithText(parent.resolve("disk"), "pending 1")).isEmpty();
   }
 
   @Test
@@ -154,13 +162,4 @@ class StoreEncryptionTest {
   }
 
   /** Returns the link's target. */
-  private Path migrateLinkedStore() throws IOException {
-    TestFiles.extractArchive("/org/vikela/node/release-0.3.0.zip", parent.resolve("program"));
-    Path link = parent.resolve("program/devices/amina/store");
-    Path target = Files.move(link, parent.resolve("disk"));
-    Files.createSymbolicLink(link, target);
-    Files.createFile(target.resolve("store.db.backup"));
-    disk.openEncryptedStore(link).close();
-    return target;
-  }
 }

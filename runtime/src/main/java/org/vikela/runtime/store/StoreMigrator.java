@@ -45,11 +45,9 @@ final class StoreMigrator {
   private final Path newDirectory;
   private final Path oldDirectory;
 
-  StoreMigrator(StorePorts ports, Path path) throws IOException {
+  StoreMigrator(StorePorts ports, Path directory) {
     this.ports = ports;
-    // Swapping a link would leave the old rows at its target. The target is absent during the swap.
-    directory =
-        Files.isSymbolicLink(path) ? path.resolveSibling(Files.readSymbolicLink(path)) : path;
+    this.directory = directory;
     newDirectory = directory.resolveSibling(directory.getFileName() + ".format2");
     oldDirectory = directory.resolveSibling(directory.getFileName() + ".format1");
   }
@@ -124,6 +122,14 @@ final class StoreMigrator {
   }
 
   private void fillNewDirectory(@Nullable DataKey key, Copy copy) throws IOException {
+    if (Files.isSymbolicLink(directory)) {
+      // The target may hold other files, or be a mount point, so it cannot be swapped either.
+      throw new IOException(
+          "it is a symbolic link, so encrypting it would leave the old notes readable in "
+              + directory.toRealPath()
+              + "; nothing was changed. Move the store's files to a directory at the link's path, and"
+              + " start once; you can then move and link it again");
+    }
     LOG.debug("Migrating the store in {}", directory);
     DurableFiles.deleteRecursively(oldDirectory);
     DurableFiles.deleteRecursively(newDirectory);

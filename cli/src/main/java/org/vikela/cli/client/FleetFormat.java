@@ -6,12 +6,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Formats the answer of {@code GET /v1/fleet} as tables, in its order: the worst first. */
 final class FleetFormat {
   private static final int MAX_DEVICE_COUNT = 30;
   private static final String UNKNOWN = "-";
+
+  /** The releases before 0.5.0, which a session cannot tell from it. */
+  private static final Pattern UNSUPPORTED_VERSION = Pattern.compile("0\\.[0-4]\\.");
+
   private static final Map<String, String> STATE_TEXTS =
       Map.of(
           "silent",
@@ -106,6 +111,21 @@ final class FleetFormat {
     return text.toString();
   }
 
+  /** Uses only the reported versions, so it also works before headquarters is upgraded. */
+  private static String formatOutdatedDevices(JsonNode devices) {
+    List<String> deviceIds =
+        devices
+            .valueStream()
+            .filter(
+                device -> UNSUPPORTED_VERSION.matcher(device.path("version").asText()).lookingAt())
+            .map(device -> device.path("device_id").asText())
+            .toList();
+    return deviceIds.isEmpty()
+        ? ""
+        : "\nTOO OLD to exchange notes safely with this release; install 0.5.0 first on: "
+            + String.join(", ", deviceIds);
+  }
+
   /** The villages' table already shows the devices that are cut off. */
   private static int rankDevice(JsonNode device) {
     return device.has("received")
@@ -117,12 +137,13 @@ final class FleetFormat {
   private static String formatSummary(JsonNode fleet) {
     JsonNode devices = fleet.path("devices");
     return "Villages cut off: %d of %d. Handsets silent while their village reports: %d of %d. Never heard of: %d."
-        .formatted(
-            countState(fleet.path("villages"), "cut_off"),
-            fleet.path("villages").size(),
-            countState(devices, "silent"),
-            devices.size(),
-            countState(devices, "never_heard"));
+            .formatted(
+                countState(fleet.path("villages"), "cut_off"),
+                fleet.path("villages").size(),
+                countState(devices, "silent"),
+                devices.size(),
+                countState(devices, "never_heard"))
+        + formatOutdatedDevices(devices);
   }
 
   private static long countState(JsonNode rows, String state) {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -21,6 +23,7 @@ import org.vikela.node.program.ProgramDirectory;
 import org.vikela.node.testing.Reply;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
+import org.vikela.runtime.http.Json;
 
 class FleetCommandTest {
   @RegisterExtension final TestProgram program = new TestProgram();
@@ -41,6 +44,20 @@ class FleetCommandTest {
       assertThat(runFleet("clinic", 0, "--assignment", name)).containsPattern("Kisian +0 of 2");
     }
     assertThat(runFleet("clinic", 2, "--assignment", "age.pdf")).contains("is neither");
+  }
+
+  @Test
+  void handsetsThatAreTooOldForThisReleaseAreNamed() {
+    ObjectNode fleet = Json.createObject();
+    ArrayNode devices = fleet.putArray("devices");
+    for (String version : List.of("0.5.0", "0.6.0", "0.40.1", "1.0.4")) {
+      devices.addObject().put("device_id", "phone-" + version).put("version", version);
+    }
+    assertThat(FleetFormat.formatFleet(fleet, false)).doesNotContain("TOO OLD");
+
+    devices.addObject().put("device_id", "amina").put("version", "0.4.0");
+
+    assertThat(FleetFormat.formatFleet(fleet, false)).contains("install 0.5.0 first on: amina\n");
   }
 
   @Test

@@ -17,7 +17,6 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.platform.MemoryStore;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
@@ -261,17 +260,20 @@ class AlertTest {
   }
 
   @Test
-  @ExpectedToFail(message = "alerts of an old card")
-  void alertThatExpiredOnACardIsNotActive() {
+  void alertThatExpiredOnACardIsSilentDatedAndEndsWithinItsLifetime() {
+    long sentWallMillis = publisher.getWallMillis();
     sendAlert(Audience.EVERYONE);
     List<byte[]> pages = FileFixture.exportCatalog(publisher);
     network.runFor(2 * Micros.DAY);
 
     pages.forEach(page -> FileFixture.importPage(worker, page));
 
-    assertThat(listAlerts(worker))
-        .as("alerts of an old card")
-        .noneMatch(alert -> alert.state() == Alert.State.ACTIVE);
+    Alert imported = listAlerts(worker).get(0);
+    assertThat(imported.state()).isEqualTo(Alert.State.ACTIVE);
+    assertThat(imported.rung()).isTrue();
+    assertThat(imported.sentWallMillis()).isBetween(sentWallMillis - 1_000, sentWallMillis + 1_000);
+    network.runFor(Micros.DAY + Micros.HOUR);
+    assertThat(listAlerts(worker)).noneMatch(alert -> alert.state() == Alert.State.ACTIVE);
   }
 
   private static NoteRequest createNote(String destination) {

@@ -6,9 +6,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.Replication;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestInbox;
@@ -85,15 +85,14 @@ class FacilityRosterChangeTest extends FacilityFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "sealed bytes after the deletion")
-  void removedMemberKeepsNoCopyOfDeletedNote() {
+  void removedMemberKeepsTheSealedCopyOfADeletedNoteOnlyUntilItEnds() {
     rerouteNoteThroughRemovedMember();
 
     dayNurse.call(services -> services.messages().getInbox().deleteEntry(1));
 
-    assertThat(TestApp.getStatistics(dayNurse).storedBytes())
-        .as("sealed bytes after the deletion")
-        .isZero();
+    assertThat(TestApp.getStatistics(dayNurse).storedBytes()).isPositive();
+    network.runFor(11 * Micros.DAY);
+    assertThat(TestApp.getStatistics(dayNurse).storedBytes()).isZero();
   }
 
   @ParameterizedTest

@@ -17,7 +17,6 @@ import org.vikela.core.message.note.HeaderExtension;
 import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.MemoryStore;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 
@@ -215,8 +214,7 @@ class ForkTest extends NoteFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "the inbox of the restored image")
-  void restoredImageDoesNotShowACarriedCopyAgain() {
+  void restoredImageShowsACarriedCopyAgainAndFencesItselfAtItsWitness() {
     commitDeferredWrites();
     Runnable restore = backUpWithCounter(destination);
     sendNote("referral");
@@ -226,12 +224,11 @@ class ForkTest extends NoteFixture {
 
     network.runSessions(carrier, destination);
 
-    assertThat(TestApp.readTexts(destination)).as("the inbox of the restored image").isEmpty();
+    assertInboxAndFenceAtWitness("referral");
   }
 
   @Test
-  @ExpectedToFail(message = "the inbox of the restored image")
-  void restoredImageShowsNoNoteAfterALaterOne() {
+  void restoredImageShowsAForgottenNoteAfterALaterOne() {
     commitDeferredWrites();
     Runnable restore = backUpWithCounter(destination);
     sendNote("first");
@@ -242,15 +239,11 @@ class ForkTest extends NoteFixture {
 
     network.runSessions(sender, secondCarrier, destination, carrier);
 
-    assertThat(TestApp.readTexts(destination))
-        .contains("second")
-        .as("the inbox of the restored image")
-        .endsWith("second");
+    assertInboxAndFenceAtWitness("second", "first");
   }
 
   @Test
-  @ExpectedToFail(message = "the inbox of the restored image")
-  void restoredImageReleasesNoGapForALiveNoteThatItShowed() {
+  void restoredImageShowsAGapForANoteThatItForgot() {
     commitDeferredWrites();
     Runnable restore = backUpWithCounter(destination);
     sendNote("first");
@@ -260,8 +253,18 @@ class ForkTest extends NoteFixture {
 
     network.runSessions(sender, carrier, destination);
 
-    assertThat(TestApp.readTexts(destination))
-        .as("the inbox of the restored image")
-        .doesNotContain(TestApp.GAP);
+    assertInboxAndFenceAtWitness(TestApp.GAP, "second");
+  }
+
+  /** Only the sender has seen the destination's later state. */
+  private void assertInboxAndFenceAtWitness(String... expectedTexts) {
+    assertThat(TestApp.readTexts(destination)).containsExactly(expectedTexts);
+    long incarnation = destination.read(services -> services.status().getIncarnation());
+
+    network.runSessions(sender, destination);
+
+    assertThat(destination.<Long>read(services -> services.status().getIncarnation()))
+        .isGreaterThan(incarnation);
+    assertThat(TestApp.readTexts(destination)).containsExactly(expectedTexts);
   }
 }

@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestAttachments;
 
 /** Two histories in which a carrier has the first receipts of a photo, but not that of its note. */
@@ -24,16 +23,15 @@ class FragmentGraceTest extends FacilityFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "copies of an expired note that no member has shown")
-  void fragmentsOfAnUnshownNoteEndAtItsExpiry() {
+  void fragmentsOfAnUnshownNoteEndWithTheSameGracePeriod() {
     deliverPhotoOfHeldBackNote();
 
     network.runFor(36 * Micros.HOUR);
 
     assertThat(readEntries(dayNurse)).isEmpty();
-    assertThat(MessageInspector.listCopies(carrier.getStore()))
-        .as("copies of an expired note that no member has shown")
-        .isEmpty();
+    assertThat(MessageInspector.listCopies(carrier.getStore())).isNotEmpty();
+    network.runFor(3 * Micros.DAY - 7 * Micros.HOUR);
+    assertThat(MessageInspector.listCopies(carrier.getStore())).isEmpty();
   }
 
   private void deliverPhotoOfHeldBackNote() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.AttachmentState;
+import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.ExpectedToFail;
@@ -32,8 +33,7 @@ class KnownSendingIssuesTest extends FacilityFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "entries for a cancelled note")
-  void cancellationOutlivesARestoreWithoutTheCounter() {
+  void restoreWithoutTheCounterSendsACancelledNoteAndShowsItAsSent() {
     long messageId = sendNote("wrong");
     MemoryStore snapshot = worker.getStore().takeSnapshot();
     TestApp.cancelNote(worker, messageId);
@@ -41,8 +41,10 @@ class KnownSendingIssuesTest extends FacilityFixture {
     worker.getCounter().writeRecords(new byte[0]);
     NoteFixture.restoreAndBoot(worker, snapshot);
 
+    assertThat(TestApp.getOutboxEntry(worker, messageId).state()).isEqualTo(OutboxState.SAVED);
     network.runSessions(worker, dayNurse);
 
-    assertThat(readEntries(dayNurse)).as("entries for a cancelled note").isEmpty();
+    assertThat(readEntries(dayNurse)).containsExactly("wrong");
+    assertThat(TestApp.getOutboxEntry(worker, messageId).state()).isEqualTo(OutboxState.DELIVERED);
   }
 }

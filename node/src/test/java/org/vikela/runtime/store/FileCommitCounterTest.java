@@ -16,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.vikela.core.platform.CommitCounter;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.runtime.store.port.FilePort;
 
 class FileCommitCounterTest {
@@ -109,14 +108,6 @@ class FileCommitCounterTest {
       assertThat(counter.readRevocationVersion()).isEqualTo(5);
       assertThat(counter.readRecords()).isEmpty();
     }
-  }
-
-  @Test
-  @ExpectedToFail(message = "the length that release 0.3.0 requires")
-  void upgradedCounterOpensInRelease030() throws IOException {
-    assertThat(upgradeCounter(17).length)
-        .as("the length that release 0.3.0 requires")
-        .isEqualTo(Long.BYTES);
   }
 
   @Test

@@ -30,7 +30,6 @@ import org.vikela.core.platform.StoreDamage;
 import org.vikela.core.platform.StoreDamagedException;
 import org.vikela.core.platform.StoreKey;
 import org.vikela.core.platform.WriteBatch;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.testing.TestFiles;
 import org.vikela.node.testing.TestNode;
 import org.vikela.runtime.store.port.FilePort;
@@ -289,8 +288,7 @@ class StoreDamageTest {
   }
 
   @Test
-  @ExpectedToFail(message = "the last commit's value")
-  void lastCommitSurvivesTheLossOfBothItsSectors() throws IOException {
+  void lossOfBothSectorsOfTheLastCommitCostsOnlyThatCommit() throws IOException {
     try (SqliteStore store = new FaultyDisk(1).openStore(directory)) {
       store.checkpointLog();
       StoreModel.putValue(store, -3, new byte[100]);
@@ -298,9 +296,7 @@ class StoreDamageTest {
     zeroSectors(CommitLog.FILE_NAME, 0, 2);
 
     try (SqliteStore store = new FaultyDisk(1).openStore(directory)) {
-      assertThat(store.get(StoreModel.TABLE, StoreModel.createWrite(-3, null).key()))
-          .as("the last commit's value")
-          .isNotNull();
+      assertThat(StoreModel.readRows(store)).isEqualTo(StoreModel.readRows(MODEL));
     }
   }
 

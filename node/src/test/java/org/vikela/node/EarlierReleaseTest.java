@@ -17,8 +17,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.vikela.core.identity.Hashes;
 import org.vikela.node.testing.CapturedRelease;
+import org.vikela.node.testing.TestFiles;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
+import org.vikela.runtime.store.CiphertextScanner;
 
 /** Runs this version's nodes on the directories that each release wrote. */
 class EarlierReleaseTest {
@@ -81,6 +83,25 @@ class EarlierReleaseTest {
     assertThat(pendingCount).isEqualTo(release.version().equals("0.3.0") ? 3 : 11);
     assertThat(nodes.get("amina").client().getJson("/v1/status").path("incarnation").asInt())
         .isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @MethodSource(RELEASES)
+  void deletionAfterTheUpgradeLeavesNoCopyOfTheNote(CapturedRelease release) throws Exception {
+    release.extractProgram(program.getDirectory());
+    TestNode clinic = program.startNode("clinic");
+    CiphertextScanner scanner = program.createScanner("clinic");
+    int index = clinic.readInboxTexts().indexOf("after a gap");
+    assertThat(scanner.listFilesWithText("after a gap")).isNotEmpty();
+    JsonNode entry = clinic.client().getJson("/v1/inbox").findParents("body_base64").get(index);
+
+    assertThat(clinic.callApi("DELETE", "/v1/inbox/" + entry.get("index")).getStatus())
+        .isEqualTo(204);
+
+    assertThat(scanner.listFilesWithText("after a gap")).isEmpty();
+    assertThat(
+            TestFiles.listFilesWithText(program.getDataDirectory("clinic").path(), "after a gap"))
+        .isEmpty();
   }
 
   private static void assertNotesArrived(TestNode receiver, List<JsonNode> notes) throws Exception {

@@ -88,7 +88,7 @@ class RecoveryCommandsTest {
     return owner.getDirectory().resolve("program.key");
   }
 
-  private static String runCommand(int expectedStatus, Object... arguments) {
+  static String runCommand(int expectedStatus, Object... arguments) {
     StringWriter output = new StringWriter();
     int status =
         VikelaCommand.createCommandLine()

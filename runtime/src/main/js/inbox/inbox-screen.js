@@ -8,7 +8,7 @@ import { createElement, setAttributes, showText } from '../ui/dom.js';
 import { PagedList } from '../ui/paged-list.js';
 import { describeAbsence, listEntryBadges } from './entry-text.js';
 import { InboxFilters } from './filters.js';
-import { searchInbox, URGENT_UNREAD } from './search.js';
+import { searchContentFirst, searchInbox, URGENT_UNREAD } from './search.js';
 
 const PAGE_SIZE = 30;
 const URGENT_PAGE_SIZE = 100;
@@ -64,7 +64,7 @@ export function createInboxScreen() {
     }
     const urgentEntries = unreadUrgent.filter((entry) => !parameters || !listedUrgentIds.has(entry.message_id));
     const isCurrent = () => element.isConnected && JSON.stringify(parameters) === JSON.stringify(filters.getParameters());
-    const page = await searchInbox(parameters, otherList.limit + urgentEntries.length, async (partial) => {
+    const page = await searchContentFirst(parameters, otherList.limit + urgentEntries.length, async (partial) => {
       if (parameters?.q && parameters.q !== renderedQuery && otherList.limit === PAGE_SIZE) {
         await renderPage({ ...partial, next_before: null }, urgentEntries, '', true);
         showText(progress, translate('inbox.searching'));
@@ -86,17 +86,17 @@ export function createInboxScreen() {
       && !(urgentEntries.length >= urgentList.limit && entry.priority === 'urgent' && !entry.read)));
     const entries = [...urgentEntries, ...otherEntries].sort((first, second) => second.index - first.index);
     const rows = await Promise.all(entries.map(describeEntry));
-    const selectRows = (urgent) => rows.filter((row, position) => urgentEntries.includes(entries[position]) === urgent);
+    const selectRows = (selected) => selected.map((entry) => rows[entries.indexOf(entry)]);
     const urgentCount = filtered ? urgentEntries.length : page.unread_urgent_count;
 
     showText(unreadTotal, page.unread_count > 0 && translate('inbox.unreadCount', { count: page.unread_count }));
     filters.showSetAsideCount(page.set_aside_count);
     urgentSection.hidden = urgentEntries.length === 0;
     showText(urgentHeading, translate('banner.urgent', { count: urgentCount }));
-    urgentList.renderItems(selectRows(true), '', urgentCount);
+    urgentList.renderItems(selectRows(urgentEntries), '', urgentCount);
     showText(otherHeading, urgentEntries.length > 0 && (filtered || otherEntries.length > 0)
       && translate(filtered ? 'inbox.matches' : 'list.otherNotes'));
-    otherList.renderItems(selectRows(false),
+    otherList.renderItems(selectRows(otherEntries),
       (filtered || urgentEntries.length === 0) && emptyText,
       page.next_before ? Infinity : otherEntries.length);
   }

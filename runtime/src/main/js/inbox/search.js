@@ -20,4 +20,18 @@ export async function searchInbox(filters, limit, onProgress = () => true) {
   return { ...page, entries };
 }
 
+/** Like searchInbox, but a patient's notes precede those of the workers who share her name. */
+export async function searchContentFirst(filters, limit, onProgress) {
+  if (!filters?.q) {
+    return searchInbox(filters, limit, onProgress);
+  }
+  const first = await searchInbox({ ...filters, match: 'content' }, limit, onProgress);
+  if (first.next_before) {
+    return first;
+  }
+  const second = await searchInbox({ ...filters, match: 'sender' }, limit + 1, () => onProgress(first));
+  const listedIndexes = new Set(first.entries.map((entry) => entry.index));
+  return { ...second, entries: [...first.entries, ...second.entries.filter((entry) => !listedIndexes.has(entry.index))] };
+}
+
 export const setMarks = (entry, marks) => callApi(getChangePath(entry), { method: 'PATCH', body: marks });

@@ -3,6 +3,7 @@ package org.vikela.core;
 import java.util.BitSet;
 import java.util.stream.Stream;
 import org.vikela.core.identity.StoredRosterLog;
+import org.vikela.core.message.SentCorrections;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.migration.MigrationTables;
 
@@ -17,6 +18,7 @@ public final class StoreRedundancy {
             StoredRosterLog.ENTRIES,
             MessageTables.COPY,
             MessageTables.OUTBOX,
+            SentCorrections.TABLE,
             MessageTables.OUTBOUND_STREAM,
             MessageTables.INBOX,
             MessageTables.INBOUND_STREAM,

@@ -32,7 +32,7 @@ import org.vikela.core.wire.FieldWriter;
  */
 public final class SentCorrections {
   /** Message id: the notes that it corrects, and the notes that correct it, oldest first. */
-  private static final Table TABLE = new Table(1050, "sent_correction");
+  public static final Table TABLE = new Table(1050, "sent_correction");
 
   private static final int CORRECTED_TAG = 1;
   private static final int CORRECTION_TAG = 2;

@@ -132,6 +132,17 @@ class Format2MigrationTest {
     }
   }
 
+  @Test
+  void searchDigestsAreDropped() {
+    Table digests = Table.ofId(69);
+    MemoryStore store = createOldStore();
+    store.commit(new WriteBatch(List.of(new WriteBatch.Write(digests, KEY, KEY)), List.of()));
+
+    migrateStore(store, List.of(new SearchIndexConverter()));
+
+    assertThat(store.get(digests, KEY)).isNull();
+  }
+
   private static void migrateStore(Store store, List<RowConverter> converters) {
     new Format2Migration(store)
         .runMigration(

@@ -90,6 +90,23 @@ class InboxScreenTest {
   }
 
   @Test
+  void patientPrecedesTheNotesOfAWorkerWithHerName() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    program.startNode("juma", clinic).deliverNote("clinic", "Amina Barasa has a fever");
+    TestNode amina = program.startNode("amina", clinic);
+    amina.sendNote("clinic", "This is Amina");
+    amina.deliverNote("clinic", "Weekly report");
+    browser.openApp(clinic, "inbox");
+    browser.waitForText("#inbox-list li", "Weekly report");
+
+    browser.typeText("#inbox-search", "amina");
+
+    browser.waitForText("#inbox-list li:nth-child(2)", "Amina Barasa");
+    browser.waitForText("#inbox-list li:nth-child(3)", "Weekly report");
+    browser.waitForCount("#inbox-list li", 3);
+  }
+
+  @Test
   void forgottenSearchHidesNoNewUrgentNoteAndTheBannerClearsIt() throws Exception {
     TestNode clinic = program.startNode("clinic");
     TestNode amina = program.startNode("amina", clinic);

@@ -1,6 +1,7 @@
 package org.vikela.runtime.search;
 
 import com.anyascii.AnyAscii;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -48,17 +49,23 @@ public final class Tokenizer {
 
   /** Returns {@code text} in lower-case ASCII, with its punctuation but without apostrophes. */
   String transliterateText(String text) {
-    StringBuilder ascii = new StringBuilder(text.length());
-    for (int offset = 0; offset < text.length(); ) {
-      int codePoint = text.codePointAt(offset);
-      offset += Character.charCount(codePoint);
-      if (codePoint >= ASCII_LIMIT) {
-        ascii.append(asciiByCodePoint.computeIfAbsent(codePoint, this::transliterateCodePoint));
-      } else if (codePoint != '\'' && codePoint != '`') {
-        ascii.append(Character.toLowerCase((char) codePoint));
+    char[] ascii = new char[text.length()];
+    int length = 0;
+    for (int offset = 0; offset < text.length(); offset++) {
+      char character = text.charAt(offset);
+      if (character >= ASCII_LIMIT) {
+        int codePoint = text.codePointAt(offset);
+        offset += Character.charCount(codePoint) - 1;
+        String letters = asciiByCodePoint.computeIfAbsent(codePoint, this::transliterateCodePoint);
+        int maxLength = length + letters.length() + text.length() - offset;
+        ascii = maxLength > ascii.length ? Arrays.copyOf(ascii, 2 * maxLength) : ascii;
+        letters.getChars(0, letters.length(), ascii, length);
+        length += letters.length();
+      } else if (character != '\'' && character != '`') {
+        ascii[length++] = Character.toLowerCase(character);
       }
     }
-    return ascii.toString();
+    return new String(ascii, 0, length);
   }
 
   private String transliterateCodePoint(int codePoint) {

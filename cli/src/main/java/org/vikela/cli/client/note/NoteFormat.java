@@ -70,6 +70,12 @@ final class NoteFormat {
     try {
       JsonNode form = client.getJson(path + "/answers");
       StringBuilder text = new StringBuilder(form.path("form_title").asText());
+      if (form.has("instance_name")) {
+        text.append(": ").append(form.path("instance_name").asText());
+      }
+      if (form.has("is_correction")) {
+        text.append(" (CORRECTED form)");
+      }
       if (!form.path("form_available").asBoolean()) {
         text.append(" (raw values)");
       }

@@ -35,6 +35,15 @@ final class InboxSearch {
   /** A page ends after this long, so that a client can show its entries or abandon the search. */
   private static final long MAX_PAGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * Where the terms of a query must be: anywhere, all in the note, or some in its sender's names.
+   */
+  private enum Scope {
+    ANY,
+    CONTENT,
+    SENDER
+  }
+
   private final Request request;
   private final InboxFilter filter;
   private final TextQuery text;
@@ -44,6 +53,12 @@ final class InboxSearch {
   private InboxSearch(Request request) {
     this.request = request;
     Fields query = request.parseQuery();
+    Scope scope = query.findEnum("match", Scope.class).orElse(Scope.ANY);
+    text =
+        new TextQuery(
+            query.findText("q").orElse(""),
+            scope != Scope.CONTENT,
+            new AnswerReader(request.getDevice()));
     filter =
         new InboxFilter(
             query.findBoolean("unread").orElse(null),
@@ -53,13 +68,14 @@ final class InboxSearch {
             query.findBoolean("set_aside").orElse(null),
             Stream.of(
                     createSenderTest(query.findText("sender"), Enrolment::deviceId),
-                    createSenderTest(query.findText("village"), Enrolment::village))
+                    createSenderTest(query.findText("village"), Enrolment::village),
+                    Optional.<Predicate<Member>>of(text::matchesSender)
+                        .filter(test -> scope == Scope.SENDER))
                 .filter(Optional::isPresent)
                 .map(Optional::get)
                 .reduce(Predicate::and)
                 .orElse(null),
             query.findText("destination").map(id -> getMember(request, id)).orElse(null));
-    text = new TextQuery(query.findText("q").orElse(""), new AnswerReader(request.getDevice()));
     beforeIndex = query.findInteger("before", 1).orElse(Long.MAX_VALUE);
     limit = query.findInteger("limit", 0).orElse(DEFAULT_LIMIT);
   }

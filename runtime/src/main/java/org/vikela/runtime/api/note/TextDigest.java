@@ -59,10 +59,12 @@ final class TextDigest {
     return hashes.stream().toArray();
   }
 
-  /** Returns two hashes, since one would let 2% of all notes pass. */
+  /** Returns three hashes, since each lets 2% of all notes pass, and reading one is slow. */
   static int[] hashKey(String key) {
     long hash = mixBits(key.hashCode());
-    return new int[] {truncateHash(hash), truncateHash(mixBits(hash))};
+    return new int[] {
+      truncateHash(hash), truncateHash(mixBits(hash)), truncateHash(mixBits(~hash))
+    };
   }
 
   private static void addTrigrams(BitSet hashes, String tokens) {

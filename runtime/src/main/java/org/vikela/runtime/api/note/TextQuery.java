@@ -30,6 +30,7 @@ final class TextQuery {
   private static final int MAX_CHOICE_VALUES = 256;
 
   private final Tokenizer tokenizer = new Tokenizer();
+  private final boolean searchesSender;
   private final AnswerReader answers;
   private final List<Condition> conditions;
   private final Map<Enrolment, List<Condition>> conditionsBySender = new HashMap<>();
@@ -66,7 +67,9 @@ final class TextQuery {
     }
   }
 
-  TextQuery(String query, AnswerReader answers) {
+  /** Unless {@code searchesSender}, the names of a note's sender meet no condition. */
+  TextQuery(String query, boolean searchesSender, AnswerReader answers) {
+    this.searchesSender = searchesSender;
     this.answers = answers;
     conditions =
         SearchTerm.parseQuery(query, tokenizer).stream()
@@ -83,6 +86,11 @@ final class TextQuery {
 
   boolean isEmpty() {
     return conditions.isEmpty();
+  }
+
+  /** Returns whether the id, name or village of {@code sender} has any of the terms. */
+  boolean matchesSender(Member sender) {
+    return listUnmetConditions(sender).size() < conditions.size();
   }
 
   /** Returns false only if no note of {@code sender} with this {@link TextDigest} can match. */
@@ -136,6 +144,9 @@ final class TextQuery {
 
   /** Returns the conditions that the id, name and village of {@code sender} do not meet. */
   private List<Condition> listUnmetConditions(Member sender) {
+    if (!searchesSender) {
+      return conditions;
+    }
     return conditionsBySender.computeIfAbsent(
         sender.enrolment(),
         names -> {

@@ -263,6 +263,7 @@ paths:
       summary: List the entries that match every filter, newest first. Deleted and replaced entries are left out.
       parameters:
         - {name: q, in: query, description: "Words that must all occur in the text, ODK answers, attachment names, sender or village, in any order, script, usual spelling or form of a phone number; or a message_id", schema: {type: string, maxLength: 256}}
+        - {name: match, in: query, description: "content: the note itself has every word of q. sender: its sender's id, name or village has at least one", schema: {enum: [any, content, sender], default: any}}
         - {name: unread, in: query, schema: {type: boolean}}
         - {name: priority, in: query, schema: {enum: [urgent, routine]}}
         - {name: answered, in: query, schema: {type: boolean}}

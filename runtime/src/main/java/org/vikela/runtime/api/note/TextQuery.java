@@ -33,7 +33,10 @@ final class TextQuery {
   private final boolean searchesSender;
   private final AnswerReader answers;
   private final List<Condition> conditions;
-  private final Map<Enrolment, List<Condition>> conditionsBySender = new HashMap<>();
+  private final Map<Integer, SenderConditions> conditionsBySender = new HashMap<>();
+
+  /** A sender's names can differ between her notes. */
+  private record SenderConditions(Enrolment names, List<Condition> unmet) {}
 
   /** A term, with what a note that has it must contain before its form's labels are applied. */
   private static final class Condition {
@@ -147,14 +150,16 @@ final class TextQuery {
     if (!searchesSender) {
       return conditions;
     }
-    return conditionsBySender.computeIfAbsent(
-        sender.enrolment(),
-        names -> {
-          List<Condition> missing = new ArrayList<>(conditions);
-          Stream.of(names.deviceId(), names.name(), names.village())
-              .forEach(text -> removeFound(missing, text));
-          return missing;
-        });
+    Enrolment names = sender.enrolment();
+    SenderConditions known = conditionsBySender.get(sender.index());
+    if (known == null || !known.names().equals(names)) {
+      List<Condition> missing = new ArrayList<>(conditions);
+      Stream.of(names.deviceId(), names.name(), names.village())
+          .forEach(text -> removeFound(missing, text));
+      known = new SenderConditions(names, missing);
+      conditionsBySender.put(sender.index(), known);
+    }
+    return known.unmet();
   }
 
   private void removeFound(List<Condition> missing, String text) {

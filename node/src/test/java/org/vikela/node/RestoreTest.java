@@ -120,7 +120,7 @@ class RestoreTest {
     deliverNotes("amina", clinic, "second");
 
     clinic.waitForValue("/v1/inbox", "/entries/0/kind", "quarantined");
-    clinic.waitForValue("/v1/inbox", "/entries/0/sender_status", "unverified");
+    clinic.waitForValue("/v1/inbox", "/entries/0/sender_status", "revoked");
   }
 
   @ParameterizedTest

@@ -1,9 +1,6 @@
 package org.vikela.core.message;
 
-import java.util.List;
 import java.util.Objects;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Membership;
@@ -81,22 +78,6 @@ public final class Conversations {
       return root != null && root.party == key.party ? preferUndeleted(root.ref) : null;
     }
     return findReply(key, position);
-  }
-
-  /**
-   * Returns the replies from {@code senderIndex} that have the first note of the conversation of
-   * {@code messageId}, and form a separate conversation as that device is no party to it.
-   */
-  List<NoteRef> listOutsideReplies(long messageId, int senderIndex) {
-    Key key = findKey(messageId);
-    if (key == null || key.party == senderIndex) {
-      return List.of();
-    }
-    Key outside = new Key(key.rootId, senderIndex);
-    return IntStream.rangeClosed(1, readReplyCount(outside))
-        .mapToObj(position -> findReply(outside, position))
-        .filter(Objects::nonNull)
-        .collect(Collectors.toList());
   }
 
   private @Nullable NoteRef findReply(Key key, int position) {

@@ -102,16 +102,8 @@ public final class Messages {
                 conversations.addNote(
                     new NoteRef(true, note.index()), note.messageId(), note.content()));
     answeredMarks =
-        new AnsweredMarks(
-            membership,
-            relay.inbox().getLog(),
-            outboxLog,
-            conversations,
-            relay.shared().replies(),
-            this::findReplyFacility);
+        new AnsweredMarks(membership, relay.inbox().getLog(), outboxLog, this::findReplyFacility);
     cancelledIds.forEach(answeredMarks::onNoteRecalled);
-    relay.inbox().getLog().addAppendListener(answeredMarks::onNoteAppended);
-    relay.shared().replies().setImportListener(answeredMarks::onReplyImported);
     sentNoteEraser =
         new SentNoteEraser(
             kernel.getTransaction(), relay, conversations, membership.getSelf().index());

@@ -87,7 +87,6 @@ public final class NoteRecalls {
       throw createConflict(entry, "was cancelled before it left this device");
     } else if (needsRetraction(entry)) {
       retractCopies(entry, reason, author);
-      answeredMarks.onNoteRecalled(messageId);
     }
     return requireOrdinaryNote(messageId);
   }
@@ -130,7 +129,7 @@ public final class NoteRecalls {
       if (retractionId == null) {
         saveRetraction(entry, reason, author);
       } else {
-        log.markRetracted(entry, retractionId);
+        markRetracted(entry, retractionId);
       }
     }
   }
@@ -147,9 +146,14 @@ public final class NoteRecalls {
             null);
     long retractionId =
         noteSender.apply(request.withAuthor(author).toRetraction(entry.messageId())).messageId();
-    log.markRetracted(entry, retractionId);
+    markRetracted(entry, retractionId);
     facilities.discardRetractedCopies(entry.destination().index());
     return retractionId;
+  }
+
+  private void markRetracted(OutboxEntry entry, long retractionId) {
+    log.markRetracted(entry, retractionId);
+    answeredMarks.onNoteRecalled(entry.messageId());
   }
 
   /** Carriers deliver a facility's note until its grace period ends. */

@@ -3,11 +3,13 @@ package org.vikela.core.message;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.message.api.InboxChanges;
 import org.vikela.core.message.api.InboxCounts;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.InboxFilter;
 import org.vikela.core.message.api.InboxMarks;
+import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.inbox.DeletionGuard;
 import org.vikela.core.message.inbox.InboxLog;
 
@@ -34,11 +36,12 @@ public final class ReceivedNotes {
   }
 
   /**
-   * Returns an entry for a client whose cursor passes it. If it is damaged, a repair appends the
-   * note again.
+   * Returns an entry for a client whose cursor passes it. Call this for each damaged or quarantined
+   * entry: its repair or acceptance then appends the note again. A note that the client may instead
+   * have taken as a message keeps its position, so that the client gets it once.
    */
-  public InboxEntry recordDamagedListing(long index) {
-    return log.getEditor().recordDamagedListing(index);
+  public InboxEntry recordWithheldListing(long index) {
+    return log.getEditor().recordWithheldListing(index);
   }
 
   /**
@@ -58,7 +61,7 @@ public final class ReceivedNotes {
 
   /** Returns the counts in constant time. */
   public InboxCounts getCounts() {
-    return log.getView().getCounts();
+    return log.getCounts();
   }
 
   /**
@@ -75,7 +78,7 @@ public final class ReceivedNotes {
       InboxFilter.@Nullable DigestTest digestTest,
       long beforeIndex,
       int limit) {
-    return log.getView().searchEntries(filter, digestTest, beforeIndex, limit);
+    return log.createQuery(filter, digestTest).readBatch(beforeIndex, limit);
   }
 
   /** Returns whether the page has all its entries, and the flash has space to spare. */
@@ -105,9 +108,16 @@ public final class ReceivedNotes {
     return log.getEditor().markEntry(index, update);
   }
 
+  /** Also requires that the entry has {@code expectedMessageId}, unless that is null. */
+  public InboxEntry markEntry(
+      long index, InboxMarks.Update update, @Nullable Long expectedMessageId) {
+    requireMessageId(index, expectedMessageId);
+    return markEntry(index, update);
+  }
+
   /**
-   * Appends a quarantined or set-aside entry again, and returns the new entry. A repeated call
-   * appends nothing.
+   * Ends the quarantine of an entry, or retries a set-aside one, and returns its latest entry; see
+   * {@link #recordWithheldListing}. A retraction then applies, even a deleted one.
    */
   public InboxEntry acceptEntry(long index) {
     return log.getEditor().acceptEntry(index);
@@ -118,7 +128,7 @@ public final class ReceivedNotes {
    * entry. It stays quarantined, and can still be accepted.
    */
   public InboxEntry rejectEntry(long index) {
-    return log.getEditor().decideDispute(index, false);
+    return log.getEditor().rejectEntry(index);
   }
 
   /**
@@ -144,6 +154,7 @@ public final class ReceivedNotes {
    * was repaired in place needs the id, since the client may have read it as a gap.
    */
   public InboxEntry deleteEntry(long index, @Nullable Long expectedMessageId) {
+    requireMessageId(index, expectedMessageId);
     deletionGuard.requireDeletable(index, expectedMessageId);
     log.getEditor().deleteEntry(index);
     return getEntry(index);
@@ -163,5 +174,16 @@ public final class ReceivedNotes {
   /** Undoes every {@link #registerForwarder}. */
   public void removeForwarders() {
     log.getForwarders().removeForwarders();
+  }
+
+  private void requireMessageId(long index, @Nullable Long expectedMessageId) {
+    if (expectedMessageId != null && !expectedMessageId.equals(getEntry(index).messageId())) {
+      throw new RequestRejectedException(
+          RequestRejectedException.Reason.NOT_FOUND,
+          "the inbox has no entry with index "
+              + index
+              + " and message_id "
+              + MessageIds.format(expectedMessageId));
+    }
   }
 }

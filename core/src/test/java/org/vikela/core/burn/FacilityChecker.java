@@ -282,7 +282,13 @@ final class FacilityChecker implements NetworkObserver {
         }
       }
       attachments.checkEntry(device, note, entry, messages);
-      boolean released = restoredNotes.isRelease(device, note, entry, entries);
+      boolean released =
+          restoredNotes.isRelease(
+              device,
+              note,
+              entry,
+              entries,
+              world.mayBeSuspect(device, note.sender, note.incarnation));
       if (released) {
         world.countEvent("restored note released");
       }

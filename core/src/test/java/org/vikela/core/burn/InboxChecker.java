@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.vikela.core.message.api.InboxEntry;
@@ -28,6 +29,7 @@ final class InboxChecker {
     final Set<Submission> shown = new HashSet<>();
     final Set<Submission> gaps = new HashSet<>();
     final Set<Submission> overtaken = new HashSet<>();
+    final Set<Submission> restored = new HashSet<>();
     int entryCount;
   }
 
@@ -40,9 +42,12 @@ final class InboxChecker {
   /** The indexes that each {@link Commit#stale} commit appended. */
   private final Map<Commit, Set<Long>> staleIndexes = new HashMap<>();
 
+  private final RestoredNoteChecker restoredNotes;
+
   InboxChecker(World world, List<Submission> submissions) {
     this.world = world;
     this.submissions = submissions;
+    restoredNotes = new RestoredNoteChecker(world);
   }
 
   void onDiskSwapped(TestDevice device) {
@@ -50,6 +55,7 @@ final class InboxChecker {
   }
 
   void recordCommit(TestDevice device, WriteBatch batch) {
+    restoredNotes.recordCommit(device, batch);
     Commit commit = world.disks.getHead(device);
     if (!commit.stale) {
       return;
@@ -101,7 +107,9 @@ final class InboxChecker {
           "an inbox entry changed",
           device,
           entry);
-      if (entry.index() > log.entryCount) {
+      if (entry.index() > log.entryCount
+          && !isRestoredNote(device, log, entry)
+          && !isRelease(device, log, entry, entries)) {
         Submission note =
             message == null
                 ? checkGap(device, log, entry)
@@ -110,6 +118,59 @@ final class InboxChecker {
       }
     }
     log.entryCount = entries.size();
+  }
+
+  /**
+   * Returns whether {@code entry} is the first one of a note that a fence found held back. That is
+   * no showing, and must be quarantined.
+   */
+  private boolean isRestoredNote(TestDevice device, Log log, InboxEntry entry) {
+    InboxEntry.Message message = entry.message();
+    if (message == null || entry.acceptedFromIndex() != 0) {
+      return false;
+    }
+    Submission note = getSubmission(message);
+    if (note.forms.stream()
+            .noneMatch(
+                form ->
+                    form.destinationIncarnation() != entry.destinationIncarnation()
+                        && restoredNotes.wasHeldBackAtFence(device, form.sealedId()))
+        || entry.kind() == InboxEntry.Kind.MESSAGE
+            && note.forms.stream()
+                .anyMatch(
+                    form -> form.destinationIncarnation() == entry.destinationIncarnation())) {
+      return false;
+    }
+    world.assertTrue(
+        entry.kind() == InboxEntry.Kind.QUARANTINED
+            && Arrays.equals(message.content().body(), note.request.body())
+            && !log.shown.contains(note)
+            && log.restored.add(note),
+        "a note that was held back at a fence is not quarantined once",
+        note,
+        entry);
+    world.countEvent("held-back note quarantined");
+    return true;
+  }
+
+  /** Returns whether {@code entry} repeats one that a forgotten revocation has quarantined. */
+  private boolean isRelease(
+      TestDevice device, Log log, InboxEntry entry, List<InboxEntry> entries) {
+    if (entry.acceptedFromIndex() == 0) {
+      return false;
+    }
+    InboxEntry earlier = entries.get((int) entry.acceptedFromIndex() - 1);
+    Submission note = getSubmission(Objects.requireNonNull(entry.message()));
+    world.assertTrue(
+        earlier.kind() == InboxEntry.Kind.QUARANTINED
+            && Objects.equals(earlier.messageId(), entry.messageId()),
+        "an entry repeats one that was not quarantined",
+        entry);
+    return log.shown.contains(note) && world.mayBeSuspect(device, note.sender, entry.incarnation());
+  }
+
+  private Submission getSubmission(InboxEntry.Message message) {
+    return submissions.get(ByteBuffer.wrap(message.content().body()).getInt());
   }
 
   private boolean isShowingOf(Submission note, TestDevice device, InboxEntry entry) {
@@ -199,7 +260,7 @@ final class InboxChecker {
   private Submission checkMessage(
       TestDevice device, Log log, InboxEntry entry, InboxEntry.Message message, boolean unread) {
     byte[] body = message.content().body();
-    Submission note = submissions.get(ByteBuffer.wrap(body).getInt());
+    Submission note = getSubmission(message);
     world.assertTrue(
         Arrays.equals(body, note.request.body())
             && note.destination.equals(device)

@@ -9,7 +9,10 @@ import org.vikela.core.message.inbox.Inbox;
 import org.vikela.core.platform.WriteBatch;
 import org.vikela.core.testing.TestDevice;
 
-/** Decides which second entry of a facility's note ends the quarantine after a fence. */
+/**
+ * Tracks the notes that were held back at a fence, and decides which second entry ends their
+ * quarantine.
+ */
 final class RestoredNoteChecker {
   private record NoteSet(Commit commit, List<Long> messageIds) {}
 
@@ -40,41 +43,49 @@ final class RestoredNoteChecker {
     heldBackSets.add(new NoteSet(head, Inbox.readHeldBackIds(member.getStore())));
   }
 
+  boolean wasHeldBackAtFence(TestDevice device, long sealedId) {
+    return containsId(fencedSets, device, sealedId);
+  }
+
   void recordExpiredAppend(TestDevice member, FacilityNote note) {
-    if (containsNote(fencedSets, member, note)) {
+    if (wasHeldBackAtFence(member, note.messageId)) {
       appendedSets.add(new NoteSet(world.disks.getHead(member), List.of(note.messageId)));
     }
   }
 
   /**
-   * Returns whether {@code entry} is the only successor of an entry that a fence of the present
-   * disk of {@code member} quarantined, and a colleague has had {@code note}. Deletion erases both
-   * entries.
+   * Returns whether {@code entry} is the only successor of a quarantined entry, and something can
+   * have ended that quarantine: a colleague's copy of a note that a fence of the present disk of
+   * {@code member} quarantined, or, if {@code mayBeRevoked}, a colleague's facts or a decision.
+   * Deletion erases both entries.
    */
   boolean isRelease(
-      TestDevice member, FacilityNote note, InboxEntry entry, List<InboxEntry> entries) {
+      TestDevice member,
+      FacilityNote note,
+      InboxEntry entry,
+      List<InboxEntry> entries,
+      boolean mayBeRevoked) {
+    boolean restored =
+        containsId(appendedSets, member, note.messageId)
+            && note.holders.stream().anyMatch(holder -> !holder.equals(member));
     return entry.acceptedFromIndex() != 0
-        && containsNote(appendedSets, member, note)
-        && note.holders.stream().anyMatch(holder -> !holder.equals(member))
+        && (restored || mayBeRevoked)
         && entries.stream()
             .anyMatch(
                 earlier ->
                     earlier.index() == entry.acceptedFromIndex()
-                        && earlier.acceptedFromIndex() == 0
+                        && (earlier.acceptedFromIndex() == 0 || mayBeRevoked)
                         && earlier.successorIndex() == entry.index()
                         && Objects.equals(earlier.messageId(), entry.messageId())
-                        && switch (entry.kind()) {
-                          case MESSAGE -> earlier.kind() == InboxEntry.Kind.QUARANTINED;
-                          case DELETED -> earlier.kind() == InboxEntry.Kind.DELETED;
-                          default -> false;
-                        });
+                        && earlier.kind()
+                            == (entry.kind() == InboxEntry.Kind.DELETED
+                                ? InboxEntry.Kind.DELETED
+                                : InboxEntry.Kind.QUARANTINED));
   }
 
-  private boolean containsNote(List<NoteSet> sets, TestDevice member, FacilityNote note) {
+  private boolean containsId(List<NoteSet> sets, TestDevice member, long id) {
     return sets.stream()
         .anyMatch(
-            set ->
-                set.messageIds().contains(note.messageId)
-                    && world.disks.hasCommit(member, set.commit()));
+            set -> set.messageIds().contains(id) && world.disks.hasCommit(member, set.commit()));
   }
 }

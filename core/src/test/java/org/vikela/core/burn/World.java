@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.vikela.core.Services;
+import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Policies;
 import org.vikela.core.kernel.RequestRejectedException;
@@ -123,6 +124,15 @@ final class World {
    */
   boolean isWithdrawn(TestDevice device, long generation) {
     return revoked.contains(device) || generation < getGeneration(device);
+  }
+
+  /**
+   * Returns whether {@code reader} may ever have had to quarantine a handset of {@code sender}: a
+   * revocation has named that, or {@code reader} has lost data and may have forgotten another one.
+   */
+  boolean mayBeSuspect(TestDevice reader, TestDevice sender, long incarnation) {
+    return revokedGenerations.getOrDefault(sender, -1) >= Member.getGenerationOf(incarnation)
+        || (!revokedGenerations.isEmpty() && hasLostDiskSince(reader, 0));
   }
 
   /** Stops {@code device} and replaces its store. Its counter must already have its next value. */

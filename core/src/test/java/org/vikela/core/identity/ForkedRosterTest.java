@@ -10,7 +10,6 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
-import org.vikela.core.message.api.SenderStatus;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
@@ -133,7 +132,7 @@ class ForkedRosterTest {
     network.runSessions(worker, clinic, carrier);
 
     assertThat(new TestInbox(clinic).listKinds()).containsExactly(InboxEntry.Kind.MESSAGE);
-    assertThat(TestApp.readInbox(clinic).get(0).senderStatus()).isEqualTo(SenderStatus.REPLACED);
+    assertThat(TestApp.readInbox(clinic).get(0).senderStatus()).isEqualTo(Standing.REPLACED);
   }
 
   @Test

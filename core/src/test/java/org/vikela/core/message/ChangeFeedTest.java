@@ -49,7 +49,7 @@ class ChangeFeedTest extends NoteFixture {
     TestApp.retractNote(sender, firstId, "wrong clinic");
     network.runSessions(sender, destination);
 
-    assertThat(readChangedIndexes()).containsExactlyInAnyOrder(1L, 4L);
+    assertThat(readChangedIndexes()).containsOnly(1L, 4L);
   }
 
   @Test

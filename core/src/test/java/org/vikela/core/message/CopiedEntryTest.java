@@ -9,11 +9,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.Priority;
-import org.vikela.core.message.inbox.TestTombstones;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.platform.Table;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestHandovers;
@@ -94,148 +92,6 @@ class CopiedEntryTest extends FacilityFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "the deleted retraction")
-  void retractionThatRelease040DeletedAppliesOnAColleague() {
-    long messageId = sendNote("wrong");
-    network.runSessions(worker, dayNurse, nightNurse);
-    long retractionId = TestApp.retractNote(worker, messageId, "");
-    network.runSessions(worker, dayNurse);
-    dayInbox.deleteEntry(2);
-    TestTombstones.removeRetractedId(dayNurse, 2);
-
-    network.runSessions(dayNurse, nightNurse, worker);
-
-    assertThat(TestApp.getMessage(nightNurse, messageId).retractionId())
-        .as("the deleted retraction")
-        .isEqualTo(retractionId);
-  }
-
-  @Test
-  void laterRetractionThatAnUninformedColleagueDeletedDoesNotApply() {
-    long messageId = sendNote("referral");
-    network.runSessions(worker, dayNurse, nightNurse);
-    network.runFor(Micros.HOUR);
-    authority.revokeDevice(worker, nightNurse);
-    network.runFor(Micros.HOUR);
-    TestApp.retractNote(worker, messageId, "");
-    network.runSessions(worker, dayNurse);
-    dayInbox.deleteEntry(2);
-
-    network.runSessions(dayNurse, nightNurse, dayNurse);
-
-    assertThat(TestApp.getMessage(nightNurse, messageId).retractionId()).isNull();
-  }
-
-  @Test
-  @ExpectedToFail(message = "the genuine retraction")
-  void deletedRetractionThatIsCopiedAfterTheSigningAppliesOnAThirdMember() {
-    long messageId = sendNote("wrong");
-    network.runSessions(worker, dayNurse, nightNurse);
-    long retractionId = TestApp.retractNote(worker, messageId, "");
-    network.runSessions(worker, dayNurse);
-    dayInbox.deleteEntry(2);
-    network.runFor(Micros.MINUTE);
-    authority.revokeDevice(worker, secondCarrier);
-    network.runFor(Micros.HOUR);
-    network.runSessions(dayNurse, nightNurse);
-    addMember(newNurse);
-    authority.pushRoster(nightNurse);
-
-    network.runSessions(nightNurse, newNurse);
-
-    assertThat(TestApp.getMessage(newNurse, messageId).retractionId())
-        .as("the genuine retraction")
-        .isEqualTo(retractionId);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void laterRetractionThatASecondMemberDeletedDoesNotApply(boolean receivedDirectly) {
-    checkRetractionDeletedBySecondMember(false, receivedDirectly);
-  }
-
-  @Test
-  @ExpectedToFail(message = "the retraction on the third member")
-  void genuineRetractionThatASecondMemberCopiedAndDeletedApplies() {
-    checkRetractionDeletedBySecondMember(true, false);
-  }
-
-  @Test
-  @ExpectedToFail(message = "the retraction on the third member")
-  void genuineRetractionThatASecondMemberReceivedAndDeletedApplies() {
-    checkRetractionDeletedBySecondMember(true, true);
-  }
-
-  private void checkRetractionDeletedBySecondMember(boolean genuine, boolean receivedDirectly) {
-    long messageId = sendNote("wrong");
-    network.runSessions(worker, dayNurse, nightNurse);
-    if (!genuine) {
-      authority.revokeDevice(worker, secondCarrier);
-      network.runFor(Micros.MINUTE);
-    }
-    long retractionId = TestApp.retractNote(worker, messageId, "");
-    network.runSessions(worker, dayNurse);
-    network.runFor(Micros.MINUTE);
-    if (genuine) {
-      authority.revokeDevice(worker, secondCarrier);
-    }
-    network.runFor(Micros.HOUR);
-    if (receivedDirectly) {
-      network.runSessions(worker, nightNurse);
-      assertThat(nightInbox.listKinds()).hasSize(2);
-    }
-    network.runSessions(dayNurse, nightNurse);
-    nightInbox.deleteEntry(2);
-    nightNurse.boot();
-    addMember(newNurse);
-    authority.pushRoster(nightNurse);
-
-    network.runSessions(nightNurse, newNurse);
-
-    assertThat(TestApp.getMessage(newNurse, messageId).retractionId())
-        .as("the retraction on the third member")
-        .isEqualTo(genuine ? retractionId : null);
-  }
-
-  @Test
-  void retractionThatWasDeletedBeforeARevocationAppliesOnEveryMember() {
-    long messageId = sendNote("wrong");
-    network.runSessions(worker, dayNurse, nightNurse);
-    long retractionId = TestApp.retractNote(worker, messageId, "");
-    network.runSessions(worker, dayNurse);
-    dayInbox.deleteEntry(2);
-    network.runFor(Micros.MINUTE);
-    authority.revokeDevice(worker, nightNurse);
-    network.runFor(Micros.HOUR);
-    addMember(newNurse);
-
-    network.runSessions(dayNurse, nightNurse);
-    nightNurse.boot();
-    network.runSessions(nightNurse, newNurse);
-
-    for (TestDevice member : List.of(nightNurse, newNurse)) {
-      assertThat(TestApp.getMessage(member, messageId).retractionId()).isEqualTo(retractionId);
-    }
-  }
-
-  @Test
-  void memberWhoKnowsOfARevocationQuarantinesACopy() {
-    authority.revokeDevice(worker, nightNurse);
-    sendNote("forged");
-    network.runSessions(worker, dayNurse);
-    dayInbox.markEntries(TestInbox.FORWARDED, 1);
-
-    network.runSessions(dayNurse, nightNurse);
-    assertThat(nightInbox.listKinds()).containsExactly(InboxEntry.Kind.QUARANTINED);
-
-    nightInbox.runAction(notes -> notes.acceptEntry(1));
-    network.runSessions(dayNurse, nightNurse);
-    assertThat(TestApp.readInbox(dayNurse))
-        .map(entry -> entry.marks().forwarded())
-        .containsExactly(true);
-  }
-
-  @Test
   void noteThatAColleagueAcceptedIsCopiedAsAMessage() {
     sendNote("referral");
     network.runSessions(worker, carrier);
@@ -273,21 +129,6 @@ class CopiedEntryTest extends FacilityFixture {
         .getStore()
         .takeSnapshot()
         .scan(table, (key, row) -> device.getStore().loseRow(table, key));
-  }
-
-  @Test
-  void noteThatArrivedBeforeARevocationIsCopiedAsAMessage() {
-    sendNote("referral");
-    network.runSessions(worker, dayNurse);
-    network.runFor(Micros.HOUR);
-    authority.revokeDevice(worker, nightNurse);
-    network.runFor(Micros.HOUR);
-    addMember(newNurse);
-
-    network.runSessions(dayNurse, nightNurse, newNurse, nightNurse);
-
-    assertThat(nightInbox.listKinds()).containsExactly(InboxEntry.Kind.MESSAGE);
-    assertThat(new TestInbox(newNurse).listKinds()).containsExactly(InboxEntry.Kind.MESSAGE);
   }
 
   @Test

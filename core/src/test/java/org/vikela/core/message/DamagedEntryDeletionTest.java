@@ -103,6 +103,7 @@ class DamagedEntryDeletionTest extends FacilityFixture {
     sendNote("second referral");
     network.runSessions(worker, dayNurse, nightNurse);
     authority.pushRoster(dayNurse, nightNurse);
+    inbox.runAction(notes -> notes.recordWithheldListing(2));
     loseInboxContent(dayNurse);
     network.runSessions(dayNurse, nightNurse);
     inbox.runAction(notes -> notes.acceptEntry(2));

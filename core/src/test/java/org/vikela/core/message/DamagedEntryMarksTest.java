@@ -11,7 +11,6 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.InboxMarks;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestInbox;
@@ -20,7 +19,8 @@ import org.vikela.core.testing.TestInbox;
 class DamagedEntryMarksTest extends FacilityFixture {
   private static final InboxMarks.Update READ_AND_ANSWERED =
       new InboxMarks.Update(true, true, null, null);
-  private static final InboxMarks UNMARKED = new InboxMarks(false, false, false, null);
+  private static final InboxMarks UNMARKED =
+      new InboxMarks(false, false, false, null, false, false);
 
   private final TestInbox inbox = new TestInbox(dayNurse);
 
@@ -33,7 +33,7 @@ class DamagedEntryMarksTest extends FacilityFixture {
     }
     inbox.markEntries(READ_AND_ANSWERED, 1);
     dayNurse.boot();
-    assertThat(getMarks(dayNurse)).isEqualTo(new InboxMarks(true, true, false, null));
+    assertThat(getMarks(dayNurse)).isEqualTo(new InboxMarks(true, true, false, null, false, false));
     assertThat(inbox.getCounts().unreadCount()).isZero();
 
     network.runSessions(dayNurse, nightNurse, dayNurse);
@@ -66,21 +66,7 @@ class DamagedEntryMarksTest extends FacilityFixture {
     network.runSessions(dayNurse, nightNurse, dayNurse);
 
     assertThat(List.of(getMarks(dayNurse), getMarks(nightNurse)))
-        .containsOnly(new InboxMarks(true, true, false, null));
-  }
-
-  @Test
-  @ExpectedToFail(message = "the repaired note is read")
-  void markThatRelease040StoredOnAGapEndsWithItsRepair() {
-    sendNote("referral");
-    network.runSessions(worker, dayNurse, nightNurse);
-    // This leaves the row that release 0.4.0 writes for a mark after the damage.
-    inbox.markEntries(TestInbox.READ, 1);
-    loseInboxContent(dayNurse);
-
-    network.runSessions(dayNurse, nightNurse, dayNurse);
-
-    assertThat(getMarks(dayNurse).read()).as("the repaired note is read").isFalse();
+        .containsOnly(new InboxMarks(true, true, false, null, false, false));
   }
 
   @Test

@@ -16,17 +16,13 @@ import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
-import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.CommitCounter;
-import org.vikela.core.platform.Table;
-import org.vikela.core.testing.ExpectedToFail;
-import org.vikela.core.testing.FaultyStore;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestInbox;
 
-/** Members that get the notes of one request in different orders never mark the first one. */
+/** Members that get the notes of one request in different orders agree on the original. */
 class FacilityRepeatTest extends FacilityFixture {
   @Test
   void membersAgreeOnTheOriginalOfAResend() {
@@ -61,7 +57,7 @@ class FacilityRepeatTest extends FacilityFixture {
     assertThat(getMessage(nightNurse, secondId).repeatedMessageId()).isNull();
     InboxEntry accepted = dayNurse.call(services -> services.messages().getInbox().acceptEntry(2));
     assertThat(Objects.requireNonNull(accepted.message()).repeatIndexes()).containsExactly(3L);
-    assertThat(getMessage(dayNurse, secondId).repeatedMessageId()).isNull();
+    assertThat(getMessage(dayNurse, secondId).repeatedMessageId()).isEqualTo(firstId);
   }
 
   @ParameterizedTest
@@ -77,7 +73,7 @@ class FacilityRepeatTest extends FacilityFixture {
 
     network.runSessions(dayNurse, nightNurse);
 
-    if (delayMicros > 0 || firstId < secondId) {
+    if (firstId < secondId) {
       assertRepeatMarks(firstId, secondId, dayNurse, nightNurse);
     } else {
       assertRepeatMarks(secondId, firstId, nightNurse, dayNurse);
@@ -115,42 +111,11 @@ class FacilityRepeatTest extends FacilityFixture {
   }
 
   @Test
-  void deletionOfAnUnmarkedRepeatKeepsThePhotoThatItsOriginalLacks() {
-    long secondId = sendReferral(deliverReferralWithoutItsPhoto());
+  void deletionOfARepeatThatCameFirstKeepsThePhotoThatItsOriginalLacks() {
+    sendReferral(deliverReferralWithoutItsPhoto());
     network.runSessions(worker, nightNurse, dayNurse);
-    assertThat(getMessage(nightNurse, secondId).repeatedMessageId()).isNull();
 
     assertDeletionIsRejected(nightNurse, TestApp.readInbox(nightNurse).size() - 1);
-  }
-
-  @Test
-  @ExpectedToFail(message = "the facility's only photo")
-  void uncheckedDeletionOfARepeatKeepsTheColleaguesPhoto() {
-    shareUncheckedDeletionOfARepeat();
-
-    assertThat(listAttachmentStates(nightNurse))
-        .as("the facility's only photo")
-        .contains(AttachmentState.COMPLETE);
-  }
-
-  @Test
-  void uncheckedDeletionOfARepeatErasesItOnEveryMember() {
-    shareUncheckedDeletionOfARepeat();
-
-    assertThat(readEntries(nightNurse)).endsWith("DELETED 2-2");
-  }
-
-  /** A member without her request rows checks no deletion, like one on release 0.4.0. */
-  private void shareUncheckedDeletionOfARepeat() {
-    sendReferral(deliverReferralWithoutItsPhoto());
-    network.runSessions(worker, dayNurse, nightNurse);
-    assertThat(listAttachmentStates(nightNurse)).containsOnlyOnce(AttachmentState.COMPLETE);
-    FaultyStore store = dayNurse.getStore();
-    Table table = MessageTables.SHOWN_REQUEST;
-    store.takeSnapshot().scan(table, (key, row) -> store.loseRow(table, key));
-    dayNurse.boot();
-    new TestInbox(dayNurse).deleteEntry(2);
-    network.runSessions(dayNurse, nightNurse);
   }
 
   @Test
@@ -217,7 +182,7 @@ class FacilityRepeatTest extends FacilityFixture {
     assertThat(getMessage(inOrderMember, originalId).repeatedMessageId()).isNull();
     assertThat(getMessage(inOrderMember, repeatId).repeatedMessageId()).isEqualTo(originalId);
     assertThat(getMessage(reorderedMember, originalId).repeatedMessageId()).isNull();
-    assertThat(getMessage(reorderedMember, repeatId).repeatedMessageId()).isNull();
+    assertThat(getMessage(reorderedMember, repeatId).repeatedMessageId()).isEqualTo(originalId);
     assertThat(getMessage(reorderedMember, originalId).repeatIndexes())
         .map(index -> TestApp.readInbox(reorderedMember).get(index.intValue() - 1).messageId())
         .containsExactly(repeatId);

@@ -25,6 +25,7 @@ class FacilityRetentionTest extends FacilityFixture {
     authority.pushRoster(dayNurse);
     sendNote("forwarded");
     network.runSessions(worker, nightNurse);
+    nightInbox.runAction(notes -> notes.registerForwarder("webhook", 1));
     nightInbox.markEntries(TestInbox.FORWARDED, 1);
     network.runSessions(nightNurse, dayNurse);
     sendNote("not forwarded");
@@ -56,7 +57,7 @@ class FacilityRetentionTest extends FacilityFixture {
     assertThat(readEntries(nightNurse))
         .isEqualTo(readEntries(dayNurse))
         .containsExactly("refused", "refused");
-    assertThat(nightInbox.getCounts()).isEqualTo(new InboxCounts(1, 0, 0));
+    assertThat(nightInbox.getCounts()).isEqualTo(new InboxCounts(1, 0, 0, 0));
     dayInbox.deleteEntry(2);
     network.runSessions(dayNurse, nightNurse);
     assertThat(readEntries(nightNurse)).containsExactly("DELETED 1-1", "DELETED 1-1");

@@ -13,12 +13,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.vikela.core.kernel.Fenced;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.UndeliverableReason;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestInbox;
 
 class FencingTest extends NoteFixture {
   @ParameterizedTest
@@ -92,7 +94,7 @@ class FencingTest extends NoteFixture {
   }
 
   @Test
-  void restoredDestinationDropsHeldBackNote() {
+  void restoredDestinationQuarantinesHeldBackNote() {
     sendNoteWithoutSpareTokens("first", Micros.HOUR);
     sendNote("second");
     network.runSessions(sender, carrier, destination);
@@ -100,7 +102,9 @@ class FencingTest extends NoteFixture {
     network.runSessions(sender, destination);
     restoreAndBoot(destination, snapshot);
     network.runFor(Micros.DAY);
-    assertThat(readTexts(destination)).isEmpty();
+    network.runSessions(sender, carrier, destination);
+    assertThat(readTexts(destination)).containsExactly("second");
+    assertThat(new TestInbox(destination).listKinds()).containsExactly(InboxEntry.Kind.QUARANTINED);
   }
 
   @Test

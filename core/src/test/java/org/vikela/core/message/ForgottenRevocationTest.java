@@ -114,6 +114,7 @@ class ForgottenRevocationTest extends FacilityFixture {
   void restoreKeepsALateQuarantine() {
     TestApp.sendNote(worker, carrier, "referral");
     network.runSessions(worker, carrier);
+    new TestInbox(carrier).markEntries(TestInbox.READ, 1);
     authority.revokeDevice(worker);
     network.runFor(Micros.MINUTE);
     TestApp.sendNote(worker, carrier, "forged");

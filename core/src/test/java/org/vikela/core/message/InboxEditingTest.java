@@ -37,13 +37,13 @@ class InboxEditingTest extends NoteFixture {
     inbox.markEntries(TestInbox.SET_ASIDE, 3);
 
     destination.boot();
-    assertThat(inbox.getCounts()).isEqualTo(new InboxCounts(69, 1, 1));
+    assertThat(inbox.getCounts()).isEqualTo(new InboxCounts(69, 1, 1, 0));
     destination.getStore().loseRow(MessageTables.INBOX_SUMMARY, MessageTables.encodeKey(0));
     destination.boot();
-    assertThat(inbox.getCounts()).isEqualTo(new InboxCounts(69, 1, 1));
+    assertThat(inbox.getCounts()).isEqualTo(new InboxCounts(69, 1, 1, 0));
     destination.getStore().loseRow(MessageTables.INBOX, MessageTables.encodeKey(1));
     destination.boot();
-    assertThat(inbox.getCounts()).isEqualTo(new InboxCounts(68, 0, 1));
+    assertThat(inbox.getCounts()).isEqualTo(new InboxCounts(68, 0, 1, 0));
   }
 
   @Test
@@ -59,7 +59,7 @@ class InboxEditingTest extends NoteFixture {
     destination.call(services -> services.messages().send(reply));
 
     assertThat(TestApp.readInbox(destination).get(0).marks())
-        .isEqualTo(new InboxMarks(true, true, false, null));
+        .isEqualTo(new InboxMarks(true, true, false, null, false, false));
   }
 
   @Test
@@ -90,12 +90,12 @@ class InboxEditingTest extends NoteFixture {
     inbox.markEntries(TestInbox.SET_ASIDE, 1);
     inbox.runAction(notes -> notes.acceptEntry(1));
     inbox.markEntries(TestInbox.SET_ASIDE, 2);
-    assertThat(inbox.getCounts()).isEqualTo(new InboxCounts(1, 0, 1));
+    assertThat(inbox.getCounts()).isEqualTo(new InboxCounts(1, 0, 1, 0));
 
     inbox.deleteEntry(1);
 
     assertThat(inbox.listKinds()).containsExactly(DELETED, DELETED);
-    assertThat(inbox.getCounts()).isEqualTo(new InboxCounts(0, 0, 0));
+    assertThat(inbox.getCounts()).isEqualTo(new InboxCounts(0, 0, 0, 0));
     assertThat(TestApp.readInbox(destination))
         .allMatch(entry -> entry.marks().setAsideReason() == null);
     assertThat(dumpStore(destination)).doesNotContain("cerebral");

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Standing;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.AttachmentId;
@@ -21,7 +22,6 @@ import org.vikela.core.message.api.MemberReply;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
-import org.vikela.core.message.api.SenderStatus;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.relay.LegacyReplyRows;
 import org.vikela.core.platform.MemoryStore;
@@ -79,7 +79,7 @@ class MemberReplyTest extends FacilityFixture {
     for (TestDevice member : List.of(nightNurse, newNurse)) {
       assertThat(listReplies(member))
           .map(MemberReply::senderStatus)
-          .containsExactly(SenderStatus.REVOKED);
+          .containsExactly(Standing.REVOKED);
     }
   }
 

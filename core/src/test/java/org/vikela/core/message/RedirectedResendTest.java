@@ -47,7 +47,7 @@ class RedirectedResendTest extends FacilityFixture {
     long resendId = deliverReferral(CLINIC, firstId);
     long secondResendId = deliverReferral(CLINIC, resendId);
 
-    assertThat(getMessage(dayNurse, firstId).repeatedMessageId()).isNull();
+    assertThat(getMessage(dayNurse, firstId).repeatedMessageId()).isEqualTo(resendId);
     assertThat(getMessage(dayNurse, resendId).repeatedMessageId()).isNull();
     assertThat(getMessage(dayNurse, resendId).repeatIndexes()).containsExactly(1L);
     assertThat(getMessage(dayNurse, secondResendId).repeatedMessageId()).isEqualTo(resendId);

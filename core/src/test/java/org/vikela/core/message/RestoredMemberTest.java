@@ -7,21 +7,16 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.vikela.core.Internals;
-import org.vikela.core.kernel.DamageLog;
-import org.vikela.core.kernel.DamagedItem;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.AttachmentList;
 import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.InboxEntry;
-import org.vikela.core.message.api.InboxMarks;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.inbox.Inbox;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.MemoryStore;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
@@ -139,14 +134,12 @@ class RestoredMemberTest extends FacilityFixture {
     authority.revokeDevice(worker);
     network.runFor(Micros.HOUR);
     network.runSessions(worker, nightNurse);
-    InboxMarks.Update update = new InboxMarks.Update(true, null, null, null);
-    nightNurse.call(services -> services.messages().getInbox().markEntry(2, update));
     network.runFor(10 * Micros.DAY);
     authority.pushRoster(dayNurse);
 
     network.runSessions(nightNurse, dayNurse);
 
-    assertThat(listKinds(nightNurse)).endsWith(InboxEntry.Kind.MESSAGE);
+    assertThat(listKinds(nightNurse)).endsWith(InboxEntry.Kind.QUARANTINED);
     assertThat(TestApp.readInbox(dayNurse))
         .filteredOn(entry -> entry.sequence() == 2)
         .extracting(InboxEntry::kind)
@@ -238,27 +231,15 @@ class RestoredMemberTest extends FacilityFixture {
   }
 
   @Test
-  void fenceReportsTheSenderOfADroppedPersonalNote() {
-    holdBackPersonalNote();
-
-    fenceDevice(dayNurse);
-
-    List<DamageLog.Entry> entries =
-        dayNurse.read(services -> new DamageLog(Internals.getKernel(services)).readEntries(0, 10));
-    assertThat(entries)
-        .extracting(DamageLog.Entry::item)
-        .contains(new DamagedItem(DamagedItem.Kind.DROPPED_NOTES, worker.getDeviceId(), false));
-    assertThat(countContents(dayNurse)).isZero();
-  }
-
-  @Test
-  @ExpectedToFail(message = "held-back notes after the fence")
   void fenceKeepsAHeldBackPersonalNote() {
     holdBackPersonalNote();
 
     fenceDevice(dayNurse);
 
     assertThat(countContents(dayNurse)).as("held-back notes after the fence").isOne();
+    assertThat(listKinds(dayNurse)).containsExactly(InboxEntry.Kind.QUARANTINED);
+    assertThat(dayNurse.call(services -> services.messages().getInbox().acceptEntry(1)).kind())
+        .isEqualTo(InboxEntry.Kind.MESSAGE);
   }
 
   private void holdBackPersonalNote() {

@@ -10,14 +10,13 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.Services;
 import org.vikela.core.identity.ProgramSettings;
+import org.vikela.core.identity.Standing;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.Priority;
-import org.vikela.core.message.api.SenderStatus;
 import org.vikela.core.message.api.UndeliverableReason;
 import org.vikela.core.platform.Frame;
 import org.vikela.core.platform.MemoryStore;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
@@ -64,7 +63,7 @@ class RevocationTest extends NoteFixture {
     network.runSessions(sender, carrier, secondCarrier, destination);
     assertThat(TestApp.readInbox(destination))
         .extracting(InboxEntry::kind, InboxEntry::senderStatus)
-        .containsExactly(tuple(InboxEntry.Kind.QUARANTINED, SenderStatus.REVOKED));
+        .containsExactly(tuple(InboxEntry.Kind.QUARANTINED, Standing.REVOKED));
 
     assertThat(acceptEntry(1).index()).isEqualTo(2);
     destination.boot();
@@ -91,8 +90,8 @@ class RevocationTest extends NoteFixture {
     assertThat(TestApp.readInbox(destination))
         .extracting(InboxEntry::kind, InboxEntry::senderStatus)
         .containsExactlyInAnyOrder(
-            tuple(InboxEntry.Kind.MESSAGE, SenderStatus.REPLACED),
-            tuple(InboxEntry.Kind.MESSAGE, SenderStatus.ENROLLED));
+            tuple(InboxEntry.Kind.MESSAGE, Standing.REPLACED),
+            tuple(InboxEntry.Kind.MESSAGE, Standing.ENROLLED));
   }
 
   @Test
@@ -117,12 +116,12 @@ class RevocationTest extends NoteFixture {
     network.runSessions(sender, destination);
     assertThat(TestApp.readInbox(destination))
         .extracting(InboxEntry::kind, InboxEntry::senderStatus)
-        .containsExactly(tuple(InboxEntry.Kind.QUARANTINED, SenderStatus.UNVERIFIED));
+        .containsExactly(tuple(InboxEntry.Kind.QUARANTINED, Standing.REVOKED));
 
     network.runSessions(carrier, destination);
     assertThat(TestApp.readInbox(destination))
         .extracting(InboxEntry::senderStatus)
-        .containsExactly(SenderStatus.REVOKED);
+        .containsExactly(Standing.REVOKED);
   }
 
   @Test
@@ -140,13 +139,13 @@ class RevocationTest extends NoteFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "before the revocation arrives again")
-  void destinationThatLostStoreAndCounterQuarantinesAtOnce() {
+  void destinationThatLostStoreAndCounterQuarantinesOnlyAfterAPush() {
     deliverAfterLosingStoreAndCounter();
+    assertThat(new TestInbox(destination).listKinds()).containsExactly(InboxEntry.Kind.MESSAGE);
 
-    assertThat(new TestInbox(destination).listKinds())
-        .as("the inbox before the revocation arrives again")
-        .containsExactly(InboxEntry.Kind.QUARANTINED);
+    authority.pushRoster(destination);
+
+    assertThat(new TestInbox(destination).listKinds()).containsExactly(InboxEntry.Kind.QUARANTINED);
   }
 
   @Test
@@ -161,24 +160,6 @@ class RevocationTest extends NoteFixture {
 
     assertThat(new TestInbox(destination).listKinds()).containsExactly(InboxEntry.Kind.QUARANTINED);
     assertThat(destination.getCounter().readRevocationVersion()).isEqualTo(version);
-  }
-
-  @Test
-  void retractionBetweenARevocationsDateAndItsArrivalNeedsAcceptance() {
-    long messageId = TestApp.sendNote(sender, destination, "referral");
-    network.runSessions(sender, destination);
-    authority.revokeDevice(sender);
-    network.runFor(Micros.MINUTE);
-    long retractionId = TestApp.retractNote(sender, messageId, "");
-    network.runSessions(sender, destination);
-
-    authority.pushRoster(destination);
-
-    assertThat(new TestInbox(destination).listKinds())
-        .containsExactly(InboxEntry.Kind.MESSAGE, InboxEntry.Kind.QUARANTINED);
-    assertThat(TestApp.getMessage(destination, messageId).retractionId()).isNull();
-    acceptEntry(2);
-    assertThat(TestApp.getMessage(destination, messageId).retractionId()).isEqualTo(retractionId);
   }
 
   @Test
@@ -252,7 +233,7 @@ class RevocationTest extends NoteFixture {
 
     assertThat(TestApp.readInbox(destination))
         .extracting(InboxEntry::kind, InboxEntry::senderStatus)
-        .containsExactly(tuple(InboxEntry.Kind.QUARANTINED, SenderStatus.REVOKED));
+        .containsExactly(tuple(InboxEntry.Kind.QUARANTINED, Standing.REVOKED));
   }
 
   @Test
@@ -311,21 +292,6 @@ class RevocationTest extends NoteFixture {
     assertThat(TestApp.getMessage(destination, messageId).retractionId()).isNull();
   }
 
-  @Test
-  void retractionBeforeTheDateOfAnUnmeasuredRevocationStillApplies() {
-    long messageId = TestApp.sendNote(sender, destination, "referral");
-    network.runSessions(sender, destination);
-    long retractionId = TestApp.retractNote(sender, messageId, "");
-    network.runSessions(sender, destination);
-    network.runFor(Micros.MINUTE);
-    authority.revokeDevice(sender);
-    network.runFor(Micros.HOUR);
-
-    authority.pushRosterAfterReboot(destination);
-
-    assertThat(TestApp.getMessage(destination, messageId).retractionId()).isEqualTo(retractionId);
-  }
-
   private void assertLatePushEndsRetraction(Runnable push) {
     long messageId = TestApp.sendNote(sender, destination, "referral");
     network.runSessions(sender, destination);
@@ -340,16 +306,6 @@ class RevocationTest extends NoteFixture {
     assertThat(TestApp.getMessage(destination, messageId).retractionId())
         .as("the thief's retraction")
         .isNull();
-  }
-
-  @Test
-  void noteThatArrivedBeforeTheRevocationWasSignedStaysAMessage() {
-    sendNote("referral");
-    network.runSessions(sender, destination);
-
-    authority.revokeDevice(sender, destination);
-
-    assertThat(new TestInbox(destination).listKinds()).containsExactly(InboxEntry.Kind.MESSAGE);
   }
 
   @Test

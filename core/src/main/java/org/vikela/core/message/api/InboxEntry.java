@@ -3,12 +3,14 @@ package org.vikela.core.message.api;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Standing;
 import org.vikela.core.kernel.Age;
 
 /**
  * One entry of the append-only inbox.
  *
  * @param index the position in the inbox, from 1
+ * @param sender the present roster entry, with the name and village that it had for this note
  * @param destination this device, or a facility that it serves
  * @param incarnation the sender's incarnation
  * @param epoch the sender's epoch; a sequence is unique within it. It is 0 in an {@code ELSEWHERE}
@@ -29,13 +31,16 @@ import org.vikela.core.kernel.Age;
  * @param deleted whether the entry is deleted. A gap then keeps its kind, and takes no marks.
  * @param messageId null for a gap or an {@code ELSEWHERE} entry
  * @param message null unless the kind is {@code MESSAGE} or {@code QUARANTINED}
- * @param retractedId set only in the tombstone of a retraction: the note that it retracts
+ * @param retractedId set only in the tombstone of a retraction that applies: the note that it
+ *     retracts
+ * @param correctedIds the notes that this one replaces; a tombstone keeps them
+ * @param repeatedMessageId as in {@link Message}; a tombstone keeps it
  */
 public record InboxEntry(
     long index,
     Kind kind,
     Member sender,
-    SenderStatus senderStatus,
+    Standing senderStatus,
     Member destination,
     long incarnation,
     long epoch,
@@ -53,7 +58,9 @@ public record InboxEntry(
     InboxMarks marks,
     @Nullable Long messageId,
     @Nullable Message message,
-    @Nullable Long retractedId) {
+    @Nullable Long retractedId,
+    List<Long> correctedIds,
+    @Nullable Long repeatedMessageId) {
   public static final int MAX_SEPARATE_GAPS = 256;
 
   /** What an entry stands for. */
@@ -65,8 +72,8 @@ public record InboxEntry(
     DAMAGED,
     /**
      * A note from a handset that is revoked, or whose revocation this device may have forgotten, or
-     * the last copy of a facility note that was held back at a fence. If a person accepts it, it is
-     * appended again as a message.
+     * the last copy of a note that was held back at a fence. If a person accepts it, it is appended
+     * again as a message.
      */
     QUARANTINED,
     /** Notes that another member of the facility has shown, and that this one lacked. */
@@ -84,7 +91,8 @@ public record InboxEntry(
    * @param late whether its time to live had probably passed
    * @param repeatedMessageId an earlier note with the same idempotency key and content, which the
    *     sender forgot in a restore
-   * @param repeatIndexes the repeats that were messages before this note was, and so are unmarked
+   * @param repeatIndexes the repeats that precede this entry, so that a client may have taken them
+   *     for originals
    * @param retractionId the note by which its sender has retracted it
    * @param disputedRetractionId a retraction of it by a revoked handset, which no person has
    *     accepted or rejected; null if {@code retractionId} is set. The note must be shown with a

@@ -8,6 +8,8 @@ import org.vikela.core.identity.Member;
 /**
  * Selects inbox entries. A null component matches all. No filter matches an entry that is deleted
  * or has a successor.
+ *
+ * @param undecided whether the note is quarantined and not rejected, or has a disputed retraction
  */
 public record InboxFilter(
     @Nullable Boolean unread,
@@ -16,7 +18,19 @@ public record InboxFilter(
     @Nullable Boolean forwarded,
     @Nullable Boolean setAside,
     @Nullable Predicate<Member> sender,
-    @Nullable Member destination) {
+    @Nullable Member destination,
+    @Nullable Boolean undecided) {
+  public InboxFilter(
+      @Nullable Boolean unread,
+      @Nullable Priority priority,
+      @Nullable Boolean answered,
+      @Nullable Boolean forwarded,
+      @Nullable Boolean setAside,
+      @Nullable Predicate<Member> sender,
+      @Nullable Member destination) {
+    this(unread, priority, answered, forwarded, setAside, sender, destination, null);
+  }
+
   /** The number of consecutive entries whose digests are stored together. */
   public static final int DIGESTS_PER_PAGE = 64;
 

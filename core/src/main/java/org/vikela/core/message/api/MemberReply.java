@@ -2,6 +2,7 @@ package org.vikela.core.message.api;
 
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Standing;
 
 /**
  * A copy of a reply that a member of a facility sent about one of the facility's notes.
@@ -13,7 +14,7 @@ import org.vikela.core.identity.Member;
 public record MemberReply(
     long messageId,
     Member sender,
-    SenderStatus senderStatus,
+    Standing senderStatus,
     Member destination,
     Priority priority,
     long sentWallMillis,

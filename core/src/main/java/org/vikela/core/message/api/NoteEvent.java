@@ -83,6 +83,9 @@ public sealed interface NoteEvent extends AuditEvent {
   record OutboxStateChanged(long messageId, OutboxState state, @Nullable UndeliverableReason reason)
       implements NoteEvent {}
 
-  /** A quarantined or set-aside entry was accepted, and appended again as {@code index}. */
+  /**
+   * Position {@code index} is no first showing: it repeats an entry that was accepted or repaired,
+   * or quarantines a personal note that was held back at a fence.
+   */
   record EntryAccepted(long index) implements NoteEvent {}
 }

@@ -17,11 +17,13 @@ import org.vikela.core.wire.ByteWriter;
 /** The cancellations that senders have stated, in one row for each stream. */
 final class CancelledNotes {
   private final Transaction transaction;
-  private final InboxRows rows;
+  private final RecordTable records;
+  private final RecordWriter writer;
 
-  CancelledNotes(Transaction transaction, InboxRows rows) {
+  CancelledNotes(Transaction transaction, RecordTable records, RecordWriter writer) {
     this.transaction = transaction;
-    this.rows = rows;
+    this.records = records;
+    this.writer = writer;
   }
 
   CancelledRanges findRanges(EpochStream source) {
@@ -86,11 +88,9 @@ final class CancelledNotes {
     long lastSequence =
         Math.min(range.lastSequence(), range.firstSequence() + InboxEntry.MAX_SEPARATE_GAPS);
     for (long sequence = range.firstSequence(); sequence <= lastSequence; sequence++) {
-      InboxRow row =
-          rows.findByIdentity(
-              InboxReplica.ofGap(range.source(), sequence, sequence).encodeIdentityKey());
-      if (row != null) {
-        rows.updateRow(row, row.entry().toTombstone(), 0);
+      StoredRecord stored = records.findRange(range.source(), sequence, sequence);
+      if (stored != null) {
+        writer.unlistRange(stored, 0);
       }
     }
   }

@@ -4,10 +4,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.message.api.InboxChanges;
@@ -70,17 +68,9 @@ final class ChangeFeed {
     log.appendLocalChange(feed, SharedEntries.encodeKey(index));
   }
 
-  /**
-   * Reads at most {@code limit} positions or changes.
-   *
-   * @param latestEntryFinder returns the latest entry of the note or gap at a position, unless
-   *     damage has destroyed it
-   */
-  InboxChanges listChanges(
-      String after,
-      int limit,
-      long entryCount,
-      LongFunction<@Nullable InboxEntry> latestEntryFinder) {
+  /** Reads at most {@code limit} positions or changes. */
+  InboxChanges listChanges(String after, int limit, RecordTable records, InboxView view) {
+    long entryCount = records.getCount();
     Cursor cursor =
         after.equals(InboxChanges.START_CURSOR)
             ? createCursor(getChangeCount(), 1)
@@ -97,9 +87,9 @@ final class ChangeFeed {
           scanIndex != 0
               ? scanIndex
               : new ByteReader(log.getChange(feed, ++number).key()).readVarint();
-      InboxEntry entry = entries.containsKey(index) ? null : latestEntryFinder.apply(index);
-      if (entry != null && (scanIndex == 0 || entry.index() == index)) {
-        entries.putIfAbsent(entry.index(), entry);
+      StoredRecord stored = records.findAt(index);
+      if (stored != null && (scanIndex == 0 || stored.getLatest().index() == index)) {
+        entries.computeIfAbsent(stored.getFirstIndex(), key -> view.createLatestEntry(stored));
       }
       scanIndex = scanIndex == 0 || scanIndex == entryCount ? 0 : scanIndex + 1;
     }

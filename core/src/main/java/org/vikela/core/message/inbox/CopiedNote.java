@@ -3,6 +3,7 @@ package org.vikela.core.message.inbox;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.PublicKeys;
@@ -20,39 +21,41 @@ import org.vikela.core.wire.FieldWriter;
 /**
  * A note or tombstone on its way from one member's inbox to another's.
  *
- * @param content the receipt, then the signed envelope unless {@code entry} is a tombstone
+ * @param content the receipt, then the signed envelope unless {@code record} is a tombstone
  * @param gaps the gaps that the note's arrival released, oldest first
- * @param retractionId the note that retracts this one, which is copied later
  */
-record CopiedNote(
-    InboxReplica entry,
-    NoteHeader header,
-    byte[] content,
-    List<InboxReplica> gaps,
-    @Nullable Long retractionId) {
+record CopiedNote(InboxRecord record, NoteHeader header, byte[] content, List<InboxRecord> gaps) {
   private static final int ENTRY_TAG = 1;
   private static final int HEADER_TAG = 2;
   private static final int CONTENT_TAG = 3;
   private static final int GAP_TAG = 4;
+
+  /** For release 0.5.0, which has no {@link Fact#RETRACTED_BY}. */
   private static final int RETRACTION_ID_TAG = 5;
 
   static CopiedNote decode(byte[] encoded) {
     FieldReader fields = new FieldReader(encoded);
+    InboxRecord record = InboxRecord.decode(fields.getBytes(ENTRY_TAG));
+    Long retractionId = fields.findLong(RETRACTION_ID_TAG);
+    long incarnation = record.stream().senderIncarnation();
     return new CopiedNote(
-        InboxReplica.decode(fields.getBytes(ENTRY_TAG)),
+        retractionId == null
+            ? record
+            : record.withFacts(
+                record.facts().withVersion(Fact.RETRACTED_BY, retractionId, incarnation)),
         NoteHeader.read(fields.getSection(HEADER_TAG)),
         fields.getBytes(CONTENT_TAG),
-        fields.listBytes(GAP_TAG).stream().map(InboxReplica::decode).collect(Collectors.toList()),
-        fields.findLong(RETRACTION_ID_TAG));
+        fields.listBytes(GAP_TAG).stream().map(InboxRecord::decode).collect(Collectors.toList()));
   }
 
-  byte[] encode() {
+  /** {@code retractionId} names a retraction that applies to the note. */
+  byte[] encode(Function<InboxRecord, byte[]> recordEncoder, @Nullable Long retractionId) {
     FieldWriter fields =
         new FieldWriter()
-            .writeBytes(ENTRY_TAG, entry.encode())
-            .writeBytes(HEADER_TAG, header.write(new ByteWriter()).toByteArray());
-    fields.writeOptionalLong(RETRACTION_ID_TAG, retractionId);
-    gaps.forEach(gap -> fields.writeBytes(GAP_TAG, gap.encode()));
+            .writeBytes(ENTRY_TAG, recordEncoder.apply(record))
+            .writeBytes(HEADER_TAG, header.write(new ByteWriter()).toByteArray())
+            .writeOptionalLong(RETRACTION_ID_TAG, retractionId);
+    gaps.forEach(gap -> fields.writeBytes(GAP_TAG, recordEncoder.apply(gap)));
     return fields.writeBytes(CONTENT_TAG, content).toByteArray();
   }
 
@@ -68,7 +71,7 @@ record CopiedNote(
   }
 
   SendOrder getLastShownPredecessor() {
-    InboxReplica first = gaps.isEmpty() ? entry : gaps.get(0);
+    InboxRecord first = gaps.isEmpty() ? record : gaps.get(0);
     return SendOrder.of(first.source().stream(), first.sequence() - 1);
   }
 
@@ -80,17 +83,17 @@ record CopiedNote(
     // Parsing the extension here lets the appender rely on it.
     if (header.listStatedRanges().isEmpty()
         || header.stream().destination() != facility
-        || !entry.source().equals(header.getSource())
-        || entry.sequence() != header.sequence()
-        || entry.lastSequence() != header.sequence()
+        || !record.source().equals(header.getSource())
+        || record.sequence() != header.sequence()
+        || record.lastSequence() != header.sequence()
         || !gaps.stream()
             .allMatch(gap -> gap.isGap() && gap.source().stream().destination() == facility)) {
       return false;
-    } else if (!entry.isNote()) {
-      return entry.isTombstone();
+    } else if (!record.isNote()) {
+      return record.isTombstone();
     }
     NoteCipher.Plaintext plaintext = getPlaintext();
-    return entry.messageId()
+    return record.messageId()
             == Objects.requireNonNullElse(plaintext.envelope().messageId(), sealedId)
         && NoteSignature.isSignedBy(senderKeys, header, plaintext.receipt(), plaintext.encoded());
   }

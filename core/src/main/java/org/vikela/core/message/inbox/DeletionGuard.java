@@ -1,7 +1,6 @@
 package org.vikela.core.message.inbox;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -10,46 +9,20 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.message.api.AttachmentList;
 import org.vikela.core.message.api.AttachmentState;
-import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.attachment.Attachments;
 import org.vikela.core.message.facility.SecondReceipt;
-import org.vikela.core.message.note.MessageTables;
-import org.vikela.core.message.note.NoteEnvelope;
 
 /** Rejects the deletion of an inbox entry if it would lose more than the client has seen. */
-public final class DeletionGuard {
-  private final Kernel kernel;
-  private final InboxLog log;
-  private final InboxRows rows;
-  private final InboxContents contents;
-  private final Attachments attachments;
-
-  public DeletionGuard(Kernel kernel, InboxLog log, Attachments attachments) {
-    this.kernel = kernel;
-    this.log = log;
-    this.attachments = attachments;
-    rows = log.getRows();
-    contents = log.getContents();
-  }
-
+public record DeletionGuard(Kernel kernel, InboxLog log, Attachments attachments) {
   /**
    * Throws a {@link RequestRejectedException} unless a client may delete entry {@code index}.
    *
    * @param expectedMessageId the id that the client read in the entry, or null if it states none
    */
   public void requireDeletable(long index, @Nullable Long expectedMessageId) {
-    InboxRow row = rows.findLatest(rows.requireRow(index));
-    InboxReplica entry = row.entry();
-    if (expectedMessageId != null
-        && (entry.note() == null || entry.messageId() != expectedMessageId)) {
-      throw new RequestRejectedException(
-          RequestRejectedException.Reason.NOT_FOUND,
-          "the inbox has no entry with index "
-              + index
-              + " and message_id "
-              + MessageIds.format(expectedMessageId));
-    } else if (isRepairAwaited(row.index())) {
+    StoredRecord stored = log.getRecords().requireAt(index);
+    if (isRepairAwaited(index)) {
       throw createConflict(
           "repair_pending",
           "damaged inbox entry "
@@ -57,8 +30,8 @@ public final class DeletionGuard {
               + " has not been forwarded, and another member may still repair it; it can be"
               + " deleted once its note has expired or been confirmed, and this device has"
               + " synchronized with every member");
-    } else if (entry.isNote() && !contents.isLost(entry)) {
-      if (expectedMessageId == null && isRepairedInPlace(row, index)) {
+    } else if (log.getPayloads().findPayload(stored.record) != null) {
+      if (expectedMessageId == null && stored.repairedIndex >= index) {
         throw createConflict(
             "entry_repaired",
             "damaged inbox entry "
@@ -66,7 +39,7 @@ public final class DeletionGuard {
                 + " was repaired, and is a note again; to erase that, read it and pass its"
                 + " message_id, as 'vikela inbox --delete-repaired' does");
       }
-      requireCompleteOriginal(row);
+      requireCompleteOriginal(stored);
     }
   }
 
@@ -75,70 +48,49 @@ public final class DeletionGuard {
    * another member may have or get a copy. A tombstone would refuse that copy.
    */
   public boolean isRepairAwaited(long index) {
-    InboxReplica entry = log.exportEntry(index);
-    if (entry == null || !contents.isLost(entry) || !log.getForwarders().isAwaitedLocally(entry)) {
+    StoredRecord stored = log.getRecords().findAt(index);
+    if (stored == null
+        || !log.getPayloads().isLost(stored.record)
+        || !log.getForwarders().isAwaitedLocally(stored.record)) {
       return false;
     }
     // A sync at the age of the damage may have preceded it.
     long windowMicros = InboxRepair.getMicrosSinceDamage(kernel) - 1;
-    FacilityNotes.Note note = log.getFacilityNotes().findNote(entry.messageId());
+    FacilityNotes.Note note = log.getFacilityNotes().findNote(stored.record.messageId());
     if (note != null && !note.replicated()) {
       // Until the grace period ends, the sender and carriers offer the note to a second member.
       long offerMicros = note.header().ttlSeconds() * Micros.SECOND + SecondReceipt.GRACE_MICROS;
-      long ageMicros = Objects.requireNonNull(entry.note()).delay().minimumMicros();
-      windowMicros = Math.min(windowMicros, ageMicros - offerMicros);
+      windowMicros = Math.min(windowMicros, log.getAge(stored).minimumMicros() - offerMicros);
     }
-    return attachments.lacksSyncWithin(entry.source().stream().destination(), windowMicros);
+    return attachments.lacksSyncWithin(stored.record.stream().destination(), windowMicros);
   }
 
-  /** Checks the rows from {@code latest} back to {@code firstIndex}, which all show one note. */
-  private boolean isRepairedInPlace(InboxRow latest, long firstIndex) {
-    for (InboxRow row = latest;
-        row != null && row.index() >= firstIndex;
-        row = rows.findRow(row.origin().acceptedFromIndex())) {
-      if (row.repairedInPlace()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** A repeat, marked or not, is redundant only if its original has all its attachments. */
-  private void requireCompleteOriginal(InboxRow row) {
-    InboxRow original = findOriginal(row.entry());
+  /** A repeat is redundant only if its original has all its attachments. */
+  private void requireCompleteOriginal(StoredRecord repeat) {
+    NoteResolver.Status status = log.getResolver().resolveNote(repeat.record);
+    Long originalId = status.repeatedId();
+    StoredRecord original = originalId == null ? null : log.getRecords().findNote(originalId);
     if (original != null
-        && contents.findRetractionId(row.entry()) == null
-        && lacksAttachment(listAttachments(original.entry()), listAttachments(row.entry()))) {
+        && log.getPayloads().findPayload(original.record) != null
+        && status.findRetractionId(NoteResolver.Verdict.APPLIED) == null
+        && lacksAttachment(listAttachments(original.record), listAttachments(repeat.record))) {
+      long originalIndex = original.getLatest().index();
       throw createConflict(
           "original_incomplete",
           "inbox entry "
-              + row.index()
+              + repeat.getLatest().index()
               + " repeats entry "
-              + original.index()
+              + originalIndex
               + ", but has or awaits an attachment that entry "
-              + original.index()
+              + originalIndex
               + " lacks; to erase both, delete that entry first");
     }
   }
 
-  /** Returns the row of the note that {@code note} repeats, unless that is deleted or damaged. */
-  private @Nullable InboxRow findOriginal(InboxReplica note) {
-    NoteEnvelope envelope = contents.findEnvelope(note.encodeContentKey());
-    RequestRow request = envelope == null ? null : contents.findRequest(note, envelope);
-    if (request == null
-        || request.messageId() == note.messageId()
-        || !log.hasNote(note.source().stream().sender(), request.messageId())) {
-      return null;
-    }
-    InboxRow original = rows.findByIdentity(MessageTables.encodeKey(request.messageId()));
-    return original == null || contents.isLost(original.entry()) ? null : original;
-  }
-
-  private AttachmentList listAttachments(InboxReplica note) {
-    NoteEnvelope envelope = contents.findEnvelope(note.encodeContentKey());
-    NoteContent content = envelope == null ? null : envelope.content();
+  private AttachmentList listAttachments(InboxRecord note) {
+    NoteContent content = log.getPayloads().findContent(note);
     return attachments.listReceived(
-        note.source().stream().sender(),
+        note.stream().sender(),
         note.messageId(),
         content == null ? List.of() : content.attachments());
   }

@@ -37,20 +37,20 @@ final class FacilityGaps {
    * @param appended the positions that have had a gap here; they outlive its deletion
    * @param pending other members' gaps in positions that this member has not passed
    */
-  private record Row(CancelledRanges appended, List<InboxReplica> pending) {}
+  private record Row(CancelledRanges appended, List<InboxRecord> pending) {}
 
   private final Transaction transaction;
   private final InboxLog log;
-  private final Predicate<InboxReplica> isPassed;
+  private final Predicate<InboxRecord> isPassed;
 
-  FacilityGaps(Transaction transaction, InboxLog log, Predicate<InboxReplica> isPassed) {
+  FacilityGaps(Transaction transaction, InboxLog log, Predicate<InboxRecord> isPassed) {
     this.transaction = transaction;
     this.log = log;
     this.isPassed = isPassed;
   }
 
   /** Appends {@code gap}. If it is out of order, only for the positions that are still missing. */
-  void appendGap(InboxReplica gap) {
+  void appendGap(InboxRecord gap) {
     EpochStream source = gap.source();
     if (!isPassed.test(gap)) {
       appendRun(source, gap.sequence(), gap.lastSequence(), false);
@@ -69,9 +69,9 @@ final class FacilityGaps {
   }
 
   /** Applies another member's {@code gap} now, or once its positions are passed. */
-  void mergeGap(InboxReplica gap) {
+  void mergeGap(InboxRecord gap) {
     // Its note's arrival or cancellation also erases a gap.
-    boolean valid = !gap.erased() || gap.marks().deleted();
+    boolean valid = !gap.erased() || gap.facts().isSet(Fact.DELETED);
     if (!isPassed.test(gap)) {
       Row row = readRow(gap.source().stream());
       row.pending.removeIf(
@@ -82,7 +82,7 @@ final class FacilityGaps {
       saveRow(gap.source().stream(), row);
     } else if (valid) {
       appendGap(gap);
-      log.mergeEntry(gap);
+      log.getEditor().mergeRecord(gap);
     }
   }
 
@@ -96,7 +96,7 @@ final class FacilityGaps {
 
   private void mergePendingGaps(StreamId stream) {
     Row row = readRow(stream);
-    List<InboxReplica> passed = row.pending.stream().filter(isPassed).collect(Collectors.toList());
+    List<InboxRecord> passed = row.pending.stream().filter(isPassed).collect(Collectors.toList());
     if (row.pending.removeAll(passed)) {
       saveRow(stream, row);
       passed.forEach(this::mergeGap);
@@ -131,13 +131,13 @@ final class FacilityGaps {
         CancelledRanges.readFields(row, stream),
         new FieldReader(row)
             .listBytes(PENDING_TAG).stream()
-                .map(InboxReplica::decode)
+                .map(InboxRecord::decode)
                 .collect(Collectors.toCollection(ArrayList::new)));
   }
 
   private void saveRow(StreamId stream, Row row) {
     FieldWriter fields = new FieldWriter();
-    row.pending.forEach(gap -> fields.writeBytes(PENDING_TAG, gap.encode()));
+    row.pending.forEach(gap -> fields.writeBytes(PENDING_TAG, gap.writeFields().toByteArray()));
     transaction.put(
         MessageTables.CANCELLED_RANGES,
         encodeKey(stream),

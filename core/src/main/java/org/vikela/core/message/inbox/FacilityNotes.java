@@ -31,11 +31,11 @@ final class FacilityNotes {
 
   private final Transaction transaction;
   private final TieredTable table;
-  private final InboxRows rows;
+  private final RecordTable records;
 
-  FacilityNotes(Transaction transaction, InboxRows rows) {
+  FacilityNotes(Transaction transaction, RecordTable records) {
     this.transaction = transaction;
-    this.rows = rows;
+    this.records = records;
     table =
         TieredTable.forIndex(
             transaction, MessageTables.FACILITY_NOTE, MessageTables.PACKED_FACILITY_NOTE);
@@ -115,8 +115,8 @@ final class FacilityNotes {
             .writeVarint(INDEX_TAG, note.index)
             .writeBoolean(REPLICATED_TAG, note.replicated)
             .toByteArray());
-    InboxRow row = rows.findRow(note.index);
-    if (row != null && row.entry().erased()) {
+    StoredRecord stored = records.findAt(note.index);
+    if (stored != null && stored.record.erased()) {
       packNote(messageId);
     }
   }

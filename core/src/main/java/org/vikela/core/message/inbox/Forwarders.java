@@ -3,13 +3,11 @@ package org.vikela.core.message.inbox;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
@@ -20,7 +18,6 @@ import org.vikela.core.message.facility.ChangeLog;
 import org.vikela.core.message.facility.Feed;
 import org.vikela.core.message.facility.SharedItems;
 import org.vikela.core.message.note.MessageTables;
-import org.vikela.core.message.note.NoteEnvelope;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.FieldReader;
@@ -36,7 +33,6 @@ public final class Forwarders implements SharedItems {
   private static final int MAX_COUNT = 256;
   private static final int MAX_NAME_LENGTH = 128;
   private static final int POSITION_TAG = 3;
-  private static final int SCOPE_TAG = 4;
   private static final int MEMBER_SCOPE_TAG = 6;
 
   private record MemberScope(long scope, int memberIndex) {
@@ -51,18 +47,13 @@ public final class Forwarders implements SharedItems {
   }
 
   private final Transaction transaction;
-  private final InboxContents contents;
+  private final NotePayloads payloads;
+  private final NoteResolver resolver;
   private final Membership membership;
   private final ChangeLog changeLog;
 
   /** For each program that forwards this inbox, the index up to which it has finished. */
   private final Map<String, Long> positions = new TreeMap<>();
-
-  /**
-   * What other members seem to forward, from marks that name none of them, as values of {@link
-   * #encodeScope}.
-   */
-  private final Set<Long> remoteScopes = new TreeSet<>();
 
   /** What the forwarders of this device and of other members have stated that they take. */
   private final Set<MemberScope> memberScopes = new LinkedHashSet<>();
@@ -71,11 +62,16 @@ public final class Forwarders implements SharedItems {
   private final Map<String, Long> announcedPositions = new TreeMap<>();
 
   Forwarders(
-      Transaction transaction, InboxContents contents, Membership membership, ChangeLog changeLog) {
+      Transaction transaction,
+      NotePayloads payloads,
+      NoteResolver resolver,
+      Membership membership,
+      ChangeLog changeLog) {
     this.membership = membership;
     this.changeLog = changeLog;
     this.transaction = transaction;
-    this.contents = contents;
+    this.payloads = payloads;
+    this.resolver = resolver;
     byte[] row = transaction.get(MessageTables.RETENTION, KEY);
     if (row != null) {
       FieldReader fields = new FieldReader(row);
@@ -83,7 +79,6 @@ public final class Forwarders implements SharedItems {
         ByteReader reader = new ByteReader(position);
         positions.put(reader.readString(), reader.readVarint());
       }
-      remoteScopes.addAll(fields.listLongs(SCOPE_TAG));
       fields
           .listBytes(MEMBER_SCOPE_TAG)
           .forEach(scope -> memberScopes.add(MemberScope.decode(scope)));
@@ -128,7 +123,6 @@ public final class Forwarders implements SharedItems {
 
   public void removeForwarders() {
     positions.clear();
-    remoteScopes.clear();
     memberScopes.clear();
     announcedPositions.clear();
     saveRow();
@@ -167,63 +161,45 @@ public final class Forwarders implements SharedItems {
     return true;
   }
 
-  /**
-   * Infers a forwarder that has stated no scope from the marks of {@code entry} that are newer than
-   * {@code known}.
-   */
-  void observeMarks(InboxReplica entry, MarkState known) {
-    MarkState marks = entry.marks();
-    if (marks.forwarderIndexes().isEmpty()
-        && (marks.forwardedVersion() > known.forwardedVersion()
-            || marks.setAsideVersion() > known.setAsideVersion())
-        && remoteScopes.add(
-            encodeScope(entry.source().stream().destination(), mayBeSubmission(entry)))) {
-      saveRow();
-    }
+  /** A mark that names no member, as from a program that is not registered, stands for all. */
+  static boolean isForwardedBy(Facts facts, int memberIndex) {
+    List<Long> memberIndexes = facts.listSubjects(Fact.FORWARDED_BY);
+    return facts.isSet(Fact.FORWARDED)
+        && (memberIndexes.isEmpty() || memberIndexes.contains((long) memberIndex));
   }
 
-  boolean isAwaited(InboxRow row) {
-    InboxReplica entry = row.entry();
-    if (positions.values().stream().anyMatch(position -> position < row.index())) {
+  /** Returns whether a forwarder of any member still needs {@code entry}, at {@code index} here. */
+  boolean isAwaited(InboxRecord entry, long index) {
+    if (positions.values().stream().anyMatch(position -> position < index)) {
       return true;
-    } else if (entry.isElsewhere()) {
-      return false;
     }
-    boolean forwarded = entry.marks().toMarks().forwarded();
-    long submissionScope = encodeScope(entry.source().stream().destination(), true);
-    LongPredicate awaitsEntry =
-        scope -> isInScope(scope, entry) && !(scope == submissionScope && isSkippedXml(entry));
-    return (!forwarded && remoteScopes.stream().anyMatch(awaitsEntry::test))
-        || memberScopes.stream()
-            .filter(stated -> awaitsEntry.test(stated.scope))
-            .mapToInt(MemberScope::memberIndex)
-            .filter(index -> isColleague(index, entry.source().stream().destination()))
-            .anyMatch(index -> !entry.marks().isForwardedBy(index));
+    int destination = entry.stream().destination();
+    return !entry.isElsewhere()
+        && memberScopes.stream()
+            .filter(stated -> isColleague(stated.memberIndex, destination))
+            .filter(stated -> !isForwardedBy(entry.facts(), stated.memberIndex))
+            .filter(stated -> isInScope(stated.scope, entry))
+            .anyMatch(
+                stated -> stated.scope == encodeScope(destination, false) || !isSkippedXml(entry));
   }
 
   /** Returns whether a forwarder of this device takes {@code entry}, and has not marked it. */
-  boolean isAwaitedLocally(InboxReplica entry) {
-    return isForwardedLocally(entry) && !entry.marks().isForwardedBy(membership.getSelf().index());
+  boolean isAwaitedLocally(InboxRecord entry) {
+    return isForwardedLocally(entry) && !isForwardedBy(entry.facts(), membership.getSelf().index());
   }
 
-  /**
-   * Returns the marks that name this device, if it is a member whose forwarder takes {@code entry}.
-   */
-  MarkState createOwnMark(InboxReplica entry) {
-    int selfIndex = membership.getSelf().index();
-    return entry.source().stream().destination() != selfIndex && isForwardedLocally(entry)
-        ? MarkState.ofForwarder(selfIndex)
-        : MarkState.NONE;
+  /** Returns whether {@code entry} is a facility's, and a forwarder of this device takes it. */
+  boolean isForwardedByThisMember(InboxRecord entry) {
+    return entry.stream().destination() != membership.getSelf().index()
+        && isForwardedLocally(entry);
   }
 
-  boolean isForwardedLocally(InboxReplica entry) {
-    return listForwardingMembers(entry).anyMatch(index -> index == membership.getSelf().index());
-  }
-
-  private IntStream listForwardingMembers(InboxReplica entry) {
+  boolean isForwardedLocally(InboxRecord entry) {
     return memberScopes.stream()
-        .filter(stated -> isInScope(stated.scope, entry))
-        .mapToInt(MemberScope::memberIndex);
+        .anyMatch(
+            stated ->
+                stated.memberIndex == membership.getSelf().index()
+                    && isInScope(stated.scope, entry));
   }
 
   private boolean isColleague(int memberIndex, int facility) {
@@ -231,8 +207,8 @@ public final class Forwarders implements SharedItems {
         && membership.isRecipient(memberIndex, facility);
   }
 
-  private boolean isInScope(long scope, InboxReplica entry) {
-    int destination = entry.source().stream().destination();
+  private boolean isInScope(long scope, InboxRecord entry) {
+    int destination = entry.stream().destination();
     return scope == encodeScope(destination, false)
         || (scope == encodeScope(destination, true) && mayBeSubmission(entry));
   }
@@ -246,25 +222,27 @@ public final class Forwarders implements SharedItems {
     return 2L * destination + (onlySubmissions ? 1 : 0);
   }
 
-  private boolean mayBeSubmission(InboxReplica entry) {
-    NoteContent content = findNoteContent(entry);
+  private boolean mayBeSubmission(InboxRecord entry) {
+    NoteContent content = payloads.findContent(entry);
     return content == null ? !entry.isGap() : NoteContent.isSubmissionType(content.contentType());
   }
 
-  /** An OpenRosa forwarder skips a retracted form and XML with no instanceID, and sets no mark. */
-  private boolean isSkippedXml(InboxReplica entry) {
-    NoteContent content = findNoteContent(entry);
+  /**
+   * An OpenRosa forwarder skips a retracted or corrected form and XML with no instanceID, and sets
+   * no mark.
+   */
+  private boolean isSkippedXml(InboxRecord entry) {
+    NoteContent content = payloads.findContent(entry);
+    if (content == null) {
+      return false;
+    }
+    NoteResolver.Status status = resolver.resolveNote(entry);
     // Removing the zero bytes makes the ASCII of UTF-16 and UTF-32 searchable.
-    return content != null
-        && (contents.findRetractionId(entry) != null
-            || !new String(content.body(), StandardCharsets.ISO_8859_1)
-                .replace("\0", "")
-                .contains("instanceID"));
-  }
-
-  private @Nullable NoteContent findNoteContent(InboxReplica entry) {
-    NoteEnvelope envelope = entry.isNote() ? contents.findEnvelope(entry.encodeContentKey()) : null;
-    return envelope == null ? null : envelope.content();
+    return status.findRetractionId(NoteResolver.Verdict.APPLIED) != null
+        || status.correctionId() != null
+        || !new String(content.body(), StandardCharsets.ISO_8859_1)
+            .replace("\0", "")
+            .contains("instanceID");
   }
 
   private void saveRow() {
@@ -273,7 +251,6 @@ public final class Forwarders implements SharedItems {
         (name, index) ->
             fields.writeBytes(
                 POSITION_TAG, new ByteWriter().writeString(name).writeVarint(index).toByteArray()));
-    remoteScopes.forEach(scope -> fields.writeLong(SCOPE_TAG, scope));
     memberScopes.forEach(scope -> fields.writeBytes(MEMBER_SCOPE_TAG, scope.encode()));
     transaction.put(MessageTables.RETENTION, KEY, fields.toByteArray());
   }

@@ -41,8 +41,8 @@ final class HeldBackNotes {
   private int heapBytes;
 
   /**
-   * Fencing removes the notes, as they may have been shown already. It passes those of a facility
-   * to {@code restored}, and reports the senders of the others.
+   * Fencing removes the notes, as they may have been shown already. It passes them to {@code
+   * restored}, and reports the senders of those that do not fit.
    */
   HeldBackNotes(Kernel kernel, Membership membership, RestoredNotes restored) {
     transaction = kernel.getTransaction();
@@ -58,8 +58,7 @@ final class HeldBackNotes {
       StreamId stream = note.header().stream();
       boolean damaged =
           contentLost && transaction.get(MessageTables.INBOX_CONTENT, note.encodeKey()) == null;
-      boolean forFacility = stream.destination() != membership.getSelf().index();
-      if (kernel.isFencedAtBoot() && forFacility && !damaged && restored.hasRoom()) {
+      if (kernel.isFencedAtBoot() && !damaged && restored.hasRoom()) {
         removeNote(note);
         restored.addNote(note, kernel.getClock());
       } else if (kernel.isFencedAtBoot()) {

@@ -23,7 +23,6 @@ import org.vikela.core.message.cursor.CursorPublisher;
 import org.vikela.core.message.facility.ChangeLog;
 import org.vikela.core.message.note.CancelledRanges;
 import org.vikela.core.message.note.EpochStream;
-import org.vikela.core.message.note.GracePeriod;
 import org.vikela.core.message.note.HeaderExtension;
 import org.vikela.core.message.note.NoteCipher;
 import org.vikela.core.message.note.NoteEnvelope;
@@ -101,7 +100,7 @@ public final class Inbox {
     heldBack = new HeldBackNotes(kernel, membership, restored);
     // Damage of unknown extent can revive the held-back row of a note that has an entry.
     restored.listNotes().stream()
-        .filter(note -> log.getFacilityNotes().findNote(note.messageId()) != null)
+        .filter(note -> log.getRecords().findNote(note.messageId()) != null)
         .forEach(note -> restored.removeNote(note.encodeKey()));
     appender =
         new StreamAppender(
@@ -277,14 +276,14 @@ public final class Inbox {
       return;
     }
     // A carrier may have brought the note since this member asked for it.
-    log.mergeEntry(copy.entry());
-    if (copy.entry().isNote() && isContentLost(header)) {
-      restoreContent(header, copy.getPlaintext(), copy.entry().messageId());
+    log.getEditor().mergeRecord(copy.record());
+    if (copy.record().isNote() && isContentLost(header)) {
+      restoreContent(header, copy.getPlaintext(), copy.record().messageId());
     }
   }
 
   /** Gives the positions of another member's {@code gap} a gap here too. */
-  void acceptGap(InboxReplica gap) {
+  void acceptGap(InboxRecord gap) {
     appender.mergeGap(gap);
   }
 
@@ -328,7 +327,7 @@ public final class Inbox {
 
   private void restoreContent(NoteHeader header, NoteCipher.Plaintext plaintext, long messageId) {
     log.saveContent(header, plaintext);
-    log.getEditor().appendRepairedNote(messageId);
+    log.getEditor().recordRepair(header.stream().sender(), messageId, plaintext.envelope());
   }
 
   private void renewAge(ArrivedNote held, Age age) {
@@ -354,18 +353,16 @@ public final class Inbox {
 
   /**
    * Appends {@code note} as quarantined once it has expired, and peers have had a grace period
-   * since the fence to bring another copy.
+   * since the fence to bring another copy. No peer brings a personal note to a later incarnation,
+   * so that is appended at once, with no receipt.
    */
   private void releaseRestoredNote(ArrivedNote note) {
     NoteHeader header = note.header();
-    long lifetimeMicros = header.getLifetimeSeconds() * Micros.SECOND;
-    long graceEndMicros = note.arrivedMicros() + GracePeriod.computeMicros(lifetimeMicros);
-    long remainingMicros =
-        Math.max(
-            lifetimeMicros - note.getAge(clock).minimumMicros(),
-            graceEndMicros - clock.getAgeMicros());
-    long waitMicros = Math.max(remainingMicros, computeWaitMicros(note));
-    if (isFormerMember(header.stream())) {
+    long waitMicros =
+        Math.max(RestoredNotes.computeRemainingMicros(note, clock), computeWaitMicros(note));
+    if (!appender.isForFacility(header.stream())) {
+      log.appendMessage(note, false);
+    } else if (isFormerMember(header.stream())) {
       restored.eraseNote(note);
     } else if (waitMicros > 0) {
       scheduleRelease(waitMicros);

@@ -4,53 +4,38 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
-import org.vikela.core.identity.WithdrawalTimes;
-import org.vikela.core.kernel.Age;
-import org.vikela.core.kernel.DeviceClock;
-import org.vikela.core.kernel.Kernel;
-import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.RequestRejectedException;
+import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.InboxMarks;
-import org.vikela.core.message.api.NoteEvent;
-import org.vikela.core.message.api.SenderStatus;
-import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.message.inbox.NoteResolver.Retraction;
+import org.vikela.core.message.inbox.NoteResolver.Verdict;
+import org.vikela.core.message.inbox.StoredRecord.Withholding;
 import org.vikela.core.message.note.NoteEnvelope;
-import org.vikela.core.message.note.StreamId;
 
-/** Marks, accepts and deletes inbox entries, for an app or for another member of a facility. */
+/** Turns the actions of an app, and the records of other members, into facts. */
 public final class InboxEditor {
-  /** The age clock and the date drift apart by less than 1/500 of the time that they measure. */
-  private static final long DRIFT_DIVISOR = 500;
+  private static final long RECALLED_VERSION = 2;
 
-  /** Allows for the time that a cutoff's age spent in pushes and frames, which nothing counts. */
-  private static final long TRANSFER_DELAY_MICROS = 10 * Micros.SECOND;
-
-  private final Kernel kernel;
-  private final InboxRows rows;
-  private final InboxContents contents;
-  private final InboxView view;
+  private final Transaction transaction;
   private final Membership membership;
-  private final Forwarders forwarders;
+  private final InboxLog log;
+  private final RecordTable records;
+  private final NotePayloads payloads;
+  private final NoteResolver resolver;
+  private final RecordWriter writer;
   private final List<Consumer<InboxEntry>> deletionListeners = new ArrayList<>();
-  private final List<Consumer<InboxRow>> erasureListeners = new ArrayList<>();
+  private final List<Consumer<InboxRecord>> erasureListeners = new ArrayList<>();
 
-  InboxEditor(
-      Kernel kernel,
-      Membership membership,
-      InboxRows rows,
-      InboxContents contents,
-      InboxView view,
-      Forwarders forwarders) {
+  InboxEditor(Transaction transaction, Membership membership, InboxLog log) {
+    this.transaction = transaction;
     this.membership = membership;
-    this.forwarders = forwarders;
-    this.kernel = kernel;
-    this.rows = rows;
-    this.contents = contents;
-    this.view = view;
+    this.log = log;
+    records = log.getRecords();
+    payloads = log.getPayloads();
+    resolver = log.getResolver();
+    writer = log.getWriter();
   }
 
   /** Changes the marks of entry {@code index}, unless it is deleted, and returns the entry. */
@@ -64,348 +49,317 @@ public final class InboxEditor {
               + " characters, over the limit of "
               + InboxMarks.MAX_REASON_LENGTH);
     }
-    InboxRow row = rows.findLatest(rows.requireRow(index));
-    boolean lost = contents.isLost(row.entry());
-    if (lost) {
-      MarkState gapMarks =
-          row.gapMarks()
-              .applyUpdate(new InboxMarks.Update(update.read(), update.answered(), null, null));
-      row = gapMarks.equals(row.gapMarks()) ? row : rows.setGapMarks(row, gapMarks);
+    StoredRecord stored = records.requireAt(index);
+    boolean lost = payloads.isLost(stored.record);
+    Facts gapMarks =
+        stored
+            .gapMarks
+            .withMark(Fact.READ, update.read())
+            .withMark(Fact.ANSWERED, update.answered());
+    if (lost && !gapMarks.equals(stored.gapMarks)) {
+      stored.gapMarks = gapMarks;
+      stored.changedMicros = log.getAgeMicros();
+      writer.saveLocalState(stored);
     }
-    // A person or a records system that got the gap of a damaged note does not have the note.
-    InboxMarks.Update applied =
-        lost || rows.requireRow(index).isReplacedByRepair()
-            ? new InboxMarks.Update(
-                omitIfTrue(update.read()),
-                omitIfTrue(update.answered()),
-                omitIfTrue(update.forwarded()),
-                reason)
-            : update;
-    MarkState marks = row.entry().marks().applyUpdate(applied);
-    boolean handled = Boolean.TRUE.equals(applied.forwarded()) || reason != null;
-    mergeMarks(row, handled ? marks.mergeWith(forwarders.createOwnMark(row.entry())) : marks);
-    return view.getEntry(index);
+    if (!stored.record.erased()) {
+      // A person or a records system that got the gap of a damaged note does not have the note.
+      boolean sawGap = lost || InboxView.isRepairedLater(stored, index);
+      mergeFacts(stored, applyUpdate(stored.record, sawGap ? update.omitSetMarks() : update));
+    }
+    return log.getView().getEntry(index);
   }
 
-  private static @Nullable Boolean omitIfTrue(@Nullable Boolean value) {
-    return Boolean.TRUE.equals(value) ? null : value;
+  /** States that the reply with {@code replyId} answers a note, if the inbox has that intact. */
+  public void recordReply(long answeredId, long replyId) {
+    StoredRecord stored = records.findNote(answeredId);
+    if (stored != null && payloads.findPayload(stored.record) != null) {
+      Facts facts = applyUpdate(stored.record, new InboxMarks.Update(true, true, null, null));
+      mergeFacts(stored, facts.withVersion(Fact.ANSWERED_BY, replyId, 1));
+    }
   }
 
-  /**
-   * Appends a quarantined or set-aside entry again, unless that has been done, and returns that.
-   */
+  /** Undoes {@link #recordReply}. The note stays answered if it has another valid reply. */
+  public void recordRecall(long answeredId, long replyId) {
+    StoredRecord stored = records.findNote(answeredId);
+    if (stored != null
+        && stored.record.facts().getVersion(Fact.ANSWERED_BY, replyId) < RECALLED_VERSION) {
+      Facts facts = stored.record.facts().withMark(Fact.ANSWERED, false);
+      mergeFacts(stored, facts.withVersion(Fact.ANSWERED_BY, replyId, RECALLED_VERSION));
+    }
+  }
+
+  /** See {@code ReceivedNotes.acceptEntry}. */
   public InboxEntry acceptEntry(long index) {
-    InboxRow row = rows.requireRow(index);
-    InboxRow latest = rows.findLatest(row);
-    if (latest.index() == index) {
-      if (!row.entry().needsAcceptance()) {
-        throw new RequestRejectedException(
-            RequestRejectedException.Reason.CONFLICT,
-            "inbox entry " + index + " is not quarantined or set aside");
-      }
-      latest = mergeMarks(row, row.entry().marks().withAcceptance(row.entry().isQuarantined()));
+    StoredRecord stored = records.requireAt(index);
+    InboxRecord record = stored.record;
+    Verdict verdict = record.note() == null ? null : resolver.findOwnVerdict(record);
+    if (stored.getLatest().index() != index) {
+      return log.getView().createLatestEntry(stored);
+    } else if (record.erased() ? verdict == null : !needsAcceptance(record)) {
+      throw createConflict("inbox entry " + index + " is not quarantined or set aside");
     }
-    return view.createEntry(latest);
-  }
-
-  /** A retraction here either applies or is quarantined, so only a repeated acceptance succeeds. */
-  public InboxEntry decideDispute(long index, boolean accepted) {
-    if (accepted && contents.findRetractionId(rows.requireRow(index).entry()) != null) {
-      return view.getEntry(index);
+    Facts facts = record.facts();
+    if (facts.isSet(Fact.SET_ASIDE) && !record.erased()) {
+      facts =
+          facts
+              .withDetail(Fact.SET_ASIDE, "")
+              .withMark(Fact.FORWARDED, false)
+              .withVersion(Fact.RETRIED, Facts.NO_SUBJECT, facts.getVersion(Fact.RETRIED) + 1);
     }
-    throw new RequestRejectedException(
-        RequestRejectedException.Reason.CONFLICT,
-        "inbox entry "
-            + rows.requireRow(index).index()
-            + " has no disputed retraction to "
-            + (accepted ? "accept" : "reject"));
+    if (record.note() != null && resolver.isQuarantined(record)) {
+      facts = facts.with(Fact.RECEIVED);
+      facts = verdict == null ? facts.with(Fact.DECIDED) : facts;
+    }
+    mergeFacts(stored, facts);
+    if (verdict != null && verdict != Verdict.APPLIED) {
+      decideOwnRetraction(record, true);
+    }
+    return log.getView().createLatestEntry(records.requireAt(index));
   }
 
   /** As {@link #acceptEntry}, but rejects a quarantined entry. */
   public InboxEntry retryEntry(long index) {
-    if (rows.findLatest(rows.requireRow(index)).entry().isQuarantined()) {
-      throw new RequestRejectedException(
-          RequestRejectedException.Reason.CONFLICT,
+    InboxRecord record = records.requireAt(index).record;
+    if (record.note() != null && resolver.isQuarantined(record)) {
+      throw createConflict(
           "inbox entry " + index + " is quarantined; check with its sender, then accept it");
     }
     return acceptEntry(index);
   }
 
+  /** See {@code ReceivedNotes.rejectEntry}. */
+  public InboxEntry rejectEntry(long index) {
+    InboxRecord record = records.requireAt(index).record;
+    Verdict verdict = record.note() == null ? null : resolver.findOwnVerdict(record);
+    if (verdict == Verdict.DISPUTED) {
+      decideOwnRetraction(record, false);
+    } else if (verdict != Verdict.REJECTED) {
+      throw createConflict("inbox entry " + index + " is no disputed retraction");
+    }
+    return log.getView().getEntry(index);
+  }
+
+  /** See {@code ReceivedNotes.decideDispute}. */
+  public InboxEntry decideDispute(long index, boolean accepted) {
+    InboxRecord record = records.requireAt(index).record;
+    Retraction strongest = resolver.findRetraction(record);
+    if (strongest == null || (strongest.verdict() == Verdict.APPLIED && !accepted)) {
+      throw createConflict("inbox entry " + index + " has no disputed retraction");
+    }
+    Verdict expected = accepted ? Verdict.APPLIED : Verdict.REJECTED;
+    for (Retraction retraction : resolver.listRetractions(record)) {
+      if (retraction.verdict() == strongest.verdict() && retraction.verdict() != expected) {
+        decideRetraction(
+            record.stream().sender(), record.messageId(), retraction.messageId(), accepted);
+      }
+    }
+    return log.getView().getEntry(index);
+  }
+
   /**
-   * Erases every entry of the note with {@code index}, here and, if this device is a member and its
-   * copy is not damaged, on the others.
+   * Erases the note at {@code index}, here and, if this device is a member and its copy is not
+   * damaged, on the others.
    */
   public void deleteEntry(long index) {
-    InboxRow row = rows.findLatest(rows.requireRow(index));
-    boolean damaged = contents.isLost(row.entry());
-    if (rows.requireRow(index).isReplacedByRepair() && row.entry().isNote() && !damaged) {
-      throw new RequestRejectedException(
-          RequestRejectedException.Reason.CONFLICT,
+    StoredRecord stored = records.requireAt(index);
+    boolean damaged = payloads.isLost(stored.record);
+    if (InboxView.isRepairedLater(stored, index) && !damaged) {
+      throw createConflict(
           "damaged inbox entry "
               + index
               + " was repaired as entry "
-              + row.index()
+              + stored.getLatest().index()
               + "; delete that to erase the note");
     }
     int selfIndex = membership.getSelf().index();
-    int destination = row.source().stream().destination();
-    // A retried request must not share a deletion that was local.
-    boolean localOnly = damaged || row.entry().marks().deletedByFormerMember();
+    int destination = stored.record.stream().destination();
     if (destination == selfIndex
-        || (membership.isRecipient(selfIndex, destination) && !localOnly)) {
-      mergeMarks(row, MarkState.DELETED);
-    } else if (!row.entry().erased()) {
-      kernel.getTransaction().requireErasure();
-      eraseRow(row, MarkState.DELETED_BY_FORMER_MEMBER.mergeWith(row.entry().marks()));
+        || (membership.isRecipient(selfIndex, destination) && !damaged && !stored.deletedLocally)) {
+      mergeFacts(stored, Facts.NONE.with(Fact.DELETED));
+    } else if (!stored.record.erased()) {
+      transaction.requireErasure();
+      eraseRecord(stored, true);
     }
   }
 
-  /** Returns entry {@code index}. If it is damaged, its repair will append the note again. */
-  public InboxEntry recordDamagedListing(long index) {
-    InboxRow row = rows.requireRow(index);
-    boolean changed = contents.isLost(row.entry()) && !row.listedAsDamaged();
-    return view.createEntry(changed ? rows.setListedAsDamaged(row) : row);
-  }
-
-  /**
-   * Appends a note whose content was restored again if a cursor may have passed its gap, unless a
-   * forwarder of this device has posted the note.
-   */
-  void appendRepairedNote(long messageId) {
-    InboxRow row = rows.findByIdentity(MessageTables.encodeKey(messageId));
-    if (row != null
-        && !row.entry().needsAcceptance()
-        && (forwarders.isAwaitedLocally(row.entry())
-            || (row.listedAsDamaged() && !forwarders.isForwardedLocally(row.entry())))) {
-      appendSuccessor(row, row.entry());
-    } else if (row != null) {
-      rows.setRepairedInPlace(row);
+  /** See {@code ReceivedNotes.recordWithheldListing}. */
+  public InboxEntry recordWithheldListing(long index) {
+    StoredRecord stored = records.requireAt(index);
+    Withholding previous = stored.getLatest().withholding();
+    if (previous == Withholding.NONE && payloads.isLost(stored.record)) {
+      stored.setWithholding(Withholding.DAMAGED);
+      records.saveRecord(stored);
+    } else if (previous == Withholding.NONE
+        && index == stored.getLatest().index()
+        && writer.withholdIfQuarantined(stored)) {
+      records.saveRecord(stored);
     }
+    return log.getView().createEntry(stored, index);
   }
 
   /**
-   * Quarantines the unread and unforwarded notes of {@code handset} that arrived after {@code
-   * revokedMillis}. That date may be too late, which the age of {@code cutoff} reveals, or too
-   * early. A quarantined retraction ceases to apply until it is accepted. A retraction in force
-   * hides a referral, so it is exempt only if it arrived before a measured {@code cutoff}.
+   * Completes the record of a note whose payload a copy has restored. Appends it again if a cursor
+   * may have passed its gap, unless a forwarder of this device has posted the note.
    */
-  void quarantineUnhandledNotes(Member handset, long revokedMillis, WithdrawalTimes.Cutoff cutoff) {
-    for (long index = 1; index <= rows.getCount(); index++) {
-      int summary = rows.getSummaries().getSummary(index);
-      InboxRow row =
-          InboxSummaries.getSender(summary) == handset.index()
-                  && (summary & (InboxSummaries.LISTED | InboxSummaries.FORWARDED))
-                      == InboxSummaries.LISTED
-              ? rows.findRow(index)
-              : null;
-      if (row != null
-          && row.entry().isNote()
-          && !row.entry().marks().toMarks().read()
-          && row.entry().marks().countQuarantineAcceptances() == 0
-          && !isProvablyOlderThanCutoff(row)
-          && (row.origin().wallMillis() > revokedMillis
-              || isYoungerThanCutoff(row)
-              || (!cutoff.measured() && isRetractionDatedAfter(row.entry(), revokedMillis)))
-          && Member.getGenerationOf(row.source().stream().senderIncarnation())
-              == handset.generation()) {
-        Long retractedId = contents.findRetractedId(row.entry());
-        if (retractedId != null
-            && cutoff.measured()
-            && row.origin().wallMillis() <= cutoff.wallMillis()
-            && !isYoungerThanCutoff(row)) {
-          continue;
-        }
-        quarantineRows(row);
-        if (retractedId != null && contents.deleteRetraction(row.entry(), retractedId)) {
-          recordOtherRetractions(handset.index(), retractedId);
-        }
+  void recordRepair(int sender, long messageId, NoteEnvelope envelope) {
+    StoredRecord stored = records.findNote(sender, messageId);
+    if (stored == null || stored.record.erased()) {
+      return;
+    }
+    InboxRecord record =
+        stored.record.withNote(stored.record.requireNote().withReferences(envelope));
+    Forwarders forwarders = log.getForwarders();
+    boolean listedAsDamaged = stored.getLatest().withholding() == Withholding.DAMAGED;
+    stored.record = record;
+    stored.gapMarks = Facts.NONE;
+    if (!needsAcceptance(record)
+        && (forwarders.isAwaitedLocally(record)
+            || (listedAsDamaged && !forwarders.isForwardedLocally(record)))) {
+      stored.setWithholding(Withholding.DAMAGED);
+      writer.appendAgain(stored);
+    } else {
+      stored.repairedIndex = stored.getLatest().index();
+      if (listedAsDamaged && !writer.withholdIfQuarantined(stored)) {
+        stored.setWithholding(Withholding.NONE);
       }
     }
+    writer.saveIndexed(stored);
   }
 
-  /** A thief controls the sender's date, so it can only be evidence against {@code note}. */
-  private boolean isRetractionDatedAfter(InboxReplica note, long revokedMillis) {
-    NoteEnvelope envelope =
-        contents.findRetractedId(note) == null
-            ? null
-            : contents.findEnvelope(note.encodeContentKey());
-    return envelope != null && envelope.sentWallMillis() > revokedMillis;
-  }
-
-  /**
-   * Returns whether {@code row} arrived after its handset's cutoff, by this device's clocks alone.
-   * The age clock omits drift and short suspends, so the date must agree, unless it has jumped.
-   */
-  boolean isYoungerThanCutoff(InboxRow row) {
-    WithdrawalTimes.Cutoff cutoff = findCutoff(row);
-    DeviceClock clock = kernel.getClock();
-    long elapsedMillis = clock.getReading().wallMillis() - row.origin().wallMillis();
-    long ageMicros = clock.getAgeSince(row.origin().ageMicros()).estimateMicros();
-    long excessMicros = Math.max(0, elapsedMillis * Micros.MILLISECOND - ageMicros);
-    // After a reboot that lost the date, the excess is that reboot's uncounted downtime, unless it
-    // exceeds the longest plausible outage.
-    boolean dateJumped =
-        excessMicros > Micros.MINUTE + ageMicros / DRIFT_DIVISOR
-            && (!clock.hasDateLossSince(row.origin().ageMicros())
-                || excessMicros > Age.MAX_OUTAGE_MILLIS * Micros.MILLISECOND);
-    return cutoff != null
-        && ageMicros + (dateJumped ? 0 : excessMicros) < cutoff.age().minimumMicros();
-  }
-
-  /** Returns whether age clocks prove that {@code row} preceded the signing, whatever the dates. */
-  boolean isProvablyOlderThanCutoff(InboxRow row) {
-    WithdrawalTimes.Cutoff cutoff = findCutoff(row);
-    long stampMicros = row.origin().ageMicros();
-    // An entry from release 0.3.0 has no stamp, and neither has a tombstone without a retracted id.
-    if (cutoff == null || !cutoff.measured() || stampMicros == 0) {
-      return false;
+  /** Merges another member's record, if this inbox has it. */
+  void mergeRecord(InboxRecord received) {
+    NoteMetadata note = received.note();
+    StoredRecord stored =
+        note == null
+            ? records.findRange(received.source(), received.sequence(), received.lastSequence())
+            : records.findNote(note.messageId());
+    if (stored == null
+        || received.isElsewhere()
+        || !stored.record.source().equals(received.source())) {
+      return;
     }
-    long cutoffMicros = cutoff.age().estimateMicros();
-    return kernel.getClock().getAgeSince(stampMicros).minimumMicros()
-        > cutoffMicros + cutoffMicros / DRIFT_DIVISOR + TRANSFER_DELAY_MICROS;
-  }
-
-  private WithdrawalTimes.@Nullable Cutoff findCutoff(InboxRow row) {
-    StreamId stream = row.source().stream();
-    return membership.findCutoff(stream.sender(), stream.senderIncarnation());
-  }
-
-  private void quarantineRows(InboxRow latest) {
-    for (InboxRow row = latest; row != null; row = rows.findRow(row.origin().acceptedFromIndex())) {
-      rows.updateRow(row, row.entry().withQuarantine(true), row.successorIndex());
-    }
-  }
-
-  /** A colleague's retry for a records system lifts no quarantine. */
-  private static boolean isAcceptedBy(InboxReplica entry, MarkState merged) {
-    return entry.isQuarantined()
-        ? merged.countQuarantineAcceptances() > entry.marks().countQuarantineAcceptances()
-        : entry.needsAcceptance() && merged.acceptCount() > entry.marks().acceptCount();
-  }
-
-  /** The index names only the latest retraction of a note. */
-  private void recordOtherRetractions(int senderIndex, long retractedId) {
-    for (long index = 1; index <= rows.getCount(); index++) {
-      InboxRow row =
-          InboxSummaries.getSender(rows.getSummaries().getSummary(index)) == senderIndex
-              ? rows.findRow(index)
-              : null;
-      if (row != null
-          && !row.entry().isGap()
-          && Objects.equals(contents.findRetractedId(row.entry()), retractedId)) {
-        contents.recordRetraction(row.entry());
+    NoteMetadata known = stored.record.note();
+    if (known != null && note != null) {
+      NoteMetadata completed =
+          known.withMissingReferences(
+              note.retractedId(), note.correctedIds(), note.requestDigest());
+      // Only the sender's signature gives references to a note whose payload is here.
+      if (!completed.equals(known) && payloads.findPayload(stored.record) == null) {
+        stored.record = stored.record.withNote(completed);
+        writer.saveIndexed(stored);
+        stored = records.requireAt(stored.getFirstIndex());
       }
     }
+    mergeFacts(stored, received.facts());
   }
 
-  /** Returns false if the handset is not revoked, or its revocation has no date. */
-  boolean hasArrivedBeforeRevocation(InboxRow row) {
-    StreamId stream = row.source().stream();
-    Member handset = membership.findHandset(stream.sender(), stream.senderIncarnation());
-    if (handset == null || !handset.revoked()) {
-      return false;
+  /** Adds {@code facts} to {@code stored}, and erases it if one of them is its deletion. */
+  void mergeFacts(StoredRecord stored, Facts facts) {
+    InboxRecord previous = stored.record;
+    stored.record = previous.withFacts(previous.facts().mergeWith(facts));
+    Facts merged = stored.record.facts();
+    if (merged.isSet(Fact.DELETED) && !previous.erased()) {
+      transaction.requireErasure();
+      eraseRecord(stored, false);
+    } else if (!merged.equals(previous.facts())) {
+      if (!previous.erased()
+          && previous.facts().isSet(Fact.SET_ASIDE)
+          && merged.getVersion(Fact.RETRIED) > previous.facts().getVersion(Fact.RETRIED)
+          && stored.getLatest().withholding() != Withholding.QUARANTINED) {
+        writer.appendAgain(stored);
+      }
+      writer.saveFacts(stored);
     }
-    long revokedMillis = membership.getRoster().getSignedEntry(handset).getSigningWallMillis();
-    return isProvablyOlderThanCutoff(row)
-        || (revokedMillis != Long.MAX_VALUE
-            && row.origin().wallMillis() < revokedMillis
-            && !isYoungerThanCutoff(row));
   }
 
-  void addDeletionListener(Consumer<InboxEntry> listener) {
+  /** Erases the payload of {@code stored}. The caller requires the store's erasure. */
+  void eraseRecord(StoredRecord stored, boolean deletedLocally) {
+    if (stored.record.isNote()) {
+      notifyDeletionListeners(stored);
+      payloads.keepOnlyReceipt(stored.record.encodePayloadKey());
+    }
+    stored.record = stored.record.toTombstone();
+    stored.deletedLocally = deletedLocally;
+    writer.saveIndexed(stored);
+    erasureListeners.forEach(listener -> listener.accept(stored.record));
+  }
+
+  boolean needsAcceptance(InboxRecord record) {
+    return record.facts().isSet(Fact.SET_ASIDE)
+        || (record.isNote() && resolver.isQuarantined(record));
+  }
+
+  /** Passes each note to {@code listener} just before it is erased. */
+  public void addDeletionListener(Consumer<InboxEntry> listener) {
     deletionListeners.add(listener);
   }
 
-  /** Passes each erased row, of a note or a gap, to {@code listener}. */
-  void addErasureListener(Consumer<InboxRow> listener) {
+  /** Passes each erased note or gap to {@code listener}. */
+  void addErasureListener(Consumer<InboxRecord> listener) {
     erasureListeners.add(listener);
   }
 
-  void notifyDeletionListeners(InboxRow row) {
-    InboxEntry entry = view.createEntry(row);
+  void notifyDeletionListeners(StoredRecord stored) {
+    InboxEntry entry = log.getView().createLatestEntry(stored);
     deletionListeners.forEach(listener -> listener.accept(entry));
   }
 
-  /** Merges {@code received} into the latest {@code row} of a note, and returns the new latest. */
-  InboxRow mergeMarks(InboxRow row, MarkState received) {
-    MarkState previous = row.entry().marks();
-    MarkState merged = previous.mergeWith(received);
-    if (row.entry().erased()) {
-      // Other members may still have a note that retention erased here.
-      return row.entry().isTombstone() && merged.deleted() && !previous.deleted()
-          ? rows.updateRow(row, row.entry().withMarks(merged), row.successorIndex())
-          : row;
-    } else if (merged.deleted()) {
-      kernel.getTransaction().requireErasure();
-      return eraseRow(row, merged);
-    } else if (isAcceptedBy(row.entry(), merged)) {
-      return appendSuccessor(row, row.entry().withMarks(merged));
+  private Facts applyUpdate(InboxRecord record, InboxMarks.Update update) {
+    String reason = update.setAsideReason();
+    boolean forwarded = Boolean.TRUE.equals(update.forwarded());
+    Facts facts =
+        record
+            .facts()
+            .withMark(Fact.READ, update.read())
+            .withMark(Fact.ANSWERED, update.answered())
+            .withMark(Fact.FORWARDED, update.forwarded());
+    if (reason != null) {
+      facts = facts.withDetail(Fact.SET_ASIDE, reason);
     }
-    return merged.equals(previous)
-        ? row
-        : rows.updateRow(row, row.entry().withMarks(merged), row.successorIndex());
+    if (update.possiblyForwarded()) {
+      facts = facts.with(Fact.POSSIBLY_FORWARDED);
+    }
+    if (Boolean.FALSE.equals(update.answered())) {
+      for (long replyId : facts.listSubjects(Fact.ANSWERED_BY)) {
+        facts = facts.withVersion(Fact.ANSWERED_BY, replyId, RECALLED_VERSION);
+      }
+    }
+    if ((forwarded || reason != null) && log.getForwarders().isForwardedByThisMember(record)) {
+      facts = facts.withVersion(Fact.FORWARDED_BY, membership.getSelf().index(), 1);
+    }
+    boolean handled =
+        forwarded || Boolean.TRUE.equals(update.read()) || Boolean.TRUE.equals(update.answered());
+    return handled && record.isNote() && !resolver.isQuarantined(record)
+        ? facts.with(Fact.HANDLED)
+        : facts;
+  }
+
+  private void decideOwnRetraction(InboxRecord retraction, boolean accepted) {
+    decideRetraction(
+        retraction.stream().sender(),
+        Objects.requireNonNull(retraction.findRetractedId()),
+        retraction.messageId(),
+        accepted);
   }
 
   /**
-   * Erases {@code row} for retention. A colleague would refuse the note after a damaged one's
-   * tombstone.
+   * States the decision in both records, as a member may have only one of them. A rejection has the
+   * higher version, so it outranks a concurrent acceptance.
    */
-  void eraseExpiredRow(InboxRow row) {
-    MarkState marks = row.entry().marks();
-    eraseRow(
-        row,
-        contents.isLost(row.entry()) ? MarkState.DELETED_BY_FORMER_MEMBER.mergeWith(marks) : marks);
+  private void decideRetraction(int sender, long retractedId, long retractionId, boolean accepted) {
+    long version = resolver.getDecision(sender, retractedId, retractionId) + 1;
+    version += (version % 2 == 1) == accepted ? 0 : 1;
+    StoredRecord retraction = records.findNote(sender, retractionId);
+    if (retraction != null) {
+      mergeFacts(retraction, Facts.NONE.withVersion(Fact.DECIDED, Facts.NO_SUBJECT, version));
+    }
+    StoredRecord retracted = records.findNote(sender, retractedId);
+    if (retracted != null) {
+      mergeFacts(retracted, Facts.NONE.withVersion(Fact.DECIDED, retractionId, version));
+    }
   }
 
-  /** Replaces the latest row of a note, and those that it was accepted from, by tombstones. */
-  private InboxRow eraseRow(InboxRow latest, MarkState marks) {
-    Long retractedId = null;
-    if (latest.entry().isNote()) {
-      retractedId = contents.findRetractedId(latest.entry());
-      notifyDeletionListeners(latest);
-      contents.eraseContent(latest.entry());
-    }
-    for (InboxRow row = latest; row != null; row = rows.findRow(row.origin().acceptedFromIndex())) {
-      rows.updateRow(
-          row, row.entry().withMarks(marks).toTombstone(retractedId), row.successorIndex());
-    }
-    erasureListeners.forEach(listener -> listener.accept(latest));
-    return rows.requireRow(latest.index());
-  }
-
-  /** Appends {@code entry}, unquarantined, as the successor of the latest {@code row} of a note. */
-  InboxRow appendSuccessor(InboxRow row, InboxReplica entry) {
-    InboxRow.Origin first = row.origin();
-    rows.updateRow(row, entry, rows.getCount() + 1);
-    kernel.getTransaction().audit(new NoteEvent.EntryAccepted(rows.getCount() + 1));
-    contents.recordRetraction(entry.withQuarantine(false));
-    return rows.appendRow(
-        entry.withQuarantine(false),
-        new InboxRow.Origin(
-            kernel.getIncarnation(),
-            kernel.getEpoch(),
-            first.wallMillis(),
-            first.ageMicros(),
-            first.outOfOrder(),
-            row.index()));
-  }
-
-  /**
-   * Returns whether {@code row} reached no member before its revocation, and was never accepted.
-   */
-  boolean isTombstoneAfterRevocation(InboxRow row) {
-    InboxReplica entry = row.entry();
-    StreamId stream = row.source().stream();
-    if (!entry.isTombstone()
-        || entry.isBeforeRevocation()
-        || entry.marks().countQuarantineAcceptances() > 0
-        || view.getSenderStatus(stream) != SenderStatus.REVOKED) {
-      return false;
-    }
-    WithdrawalTimes.Cutoff cutoff =
-        membership.findCutoff(stream.sender(), stream.senderIncarnation());
-    return cutoff != null
-        && !isProvablyOlderThanCutoff(row)
-        && (row.origin().wallMillis() > cutoff.wallMillis() || isYoungerThanCutoff(row));
+  private static RequestRejectedException createConflict(String message) {
+    return new RequestRejectedException(RequestRejectedException.Reason.CONFLICT, message);
   }
 }

@@ -21,7 +21,8 @@ final class InboxRepair {
     return kernel.getClock().getAgeSince(damageMicros).minimumMicros();
   }
 
-  static void repairDamage(Kernel kernel, InboxRows rows, InboxContents contents) {
+  static void repairDamage(
+      Kernel kernel, RecordTable records, NotePayloads payloads, ChangeFeed feed) {
     Transaction transaction = kernel.getTransaction();
     LostRows lostRows = transaction.getLostRows();
     if (!lostRows.affectsAny(
@@ -34,22 +35,23 @@ final class InboxRepair {
     Predicate<byte[]> isContentLost =
         MessageTables.createLossTest(transaction, MessageTables.INBOX_CONTENT);
     boolean receiptsLost = lostRows.affectsAny(MessageTables.ERASED_RECEIPT);
-    for (long index = 1; index <= rows.getCount(); index++) {
-      InboxRow row = rows.findRow(index);
-      InboxReplica entry = row == null ? null : row.entry();
-      if (entry == null || (entry.isNote() && isContentLost.test(entry.encodeContentKey()))) {
+    for (long index = 1; index <= records.getCount(); index++) {
+      StoredRecord stored = records.findAt(index);
+      InboxRecord record = stored == null ? null : stored.record;
+      if (record == null || (record.isNote() && isContentLost.test(record.encodePayloadKey()))) {
         lostRows.reportItem(DamagedItem.Kind.INBOX_ENTRY, Long.toString(index), false);
-        if (entry != null) {
-          contents.markLost(entry.encodeContentKey());
+        if (record != null) {
+          payloads.markLost(record.encodePayloadKey());
+          feed.appendChange(index);
           transaction.put(
               MessageTables.RETENTION,
               DAMAGE_AGE_KEY,
               MessageTables.encodeKey(kernel.getClock().getAgeMicros()));
         }
       } else if (receiptsLost
-          && entry.isTombstone()
-          && !contents.containsKey(entry.source().encodeNoteKey(entry.sequence()))) {
-        contents.eraseContent(entry);
+          && record.isTombstone()
+          && !payloads.containsKey(record.encodePayloadKey())) {
+        payloads.keepOnlyReceipt(record.encodePayloadKey());
       }
     }
   }

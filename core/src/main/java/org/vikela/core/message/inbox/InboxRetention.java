@@ -8,79 +8,67 @@ import org.vikela.core.message.note.RetainedLog;
 import org.vikela.core.wire.ByteReader;
 
 /** Decides which inbox entries have outlived the retention period. */
-final class InboxRetention implements RetainedLog {
+record InboxRetention(
+    Kernel kernel,
+    InboxLog log,
+    ToLongBiFunction<Integer, Long> attachmentAge,
+    LongPredicate isNoteSpared)
+    implements RetainedLog {
   private static final byte[] UNDATED_KEY = {1};
-
-  private final Kernel kernel;
-  private final InboxRows rows;
-  private final InboxEditor editor;
-  private final Forwarders forwarders;
-  private final ToLongBiFunction<Integer, Long> attachmentAge;
-  private final LongPredicate isNoteSpared;
-
-  InboxRetention(
-      Kernel kernel,
-      InboxRows rows,
-      InboxEditor editor,
-      Forwarders forwarders,
-      ToLongBiFunction<Integer, Long> attachmentAge,
-      LongPredicate isNoteSpared) {
-    this.kernel = kernel;
-    this.rows = rows;
-    this.editor = editor;
-    this.forwarders = forwarders;
-    this.attachmentAge = attachmentAge;
-    this.isNoteSpared = isNoteSpared;
-  }
+  private static final int SPARED_FLAGS =
+      InboxSummaries.UNREAD | InboxSummaries.SET_ASIDE | InboxSummaries.UNDECIDED;
 
   @Override
   public long getEntryCount() {
-    return rows.getCount();
+    return log.getEntryCount();
   }
 
   @Override
   public boolean mayExpire(long index) {
-    return (rows.getSummaries().getSummary(index) & (InboxSummaries.LISTED | InboxSummaries.UNREAD))
+    return (log.getSummaries().getSummary(index) & (InboxSummaries.LISTED | SPARED_FLAGS))
         == InboxSummaries.LISTED;
   }
 
   @Override
   public boolean isRecent(long index, long periodMicros) {
-    InboxRow row = rows.findRow(index);
-    return row != null
-        && row.origin().ageMicros() != InboxRow.UNDATED
-        && kernel.getClock().getAgeSince(row.origin().ageMicros()).minimumMicros() < periodMicros;
+    StoredRecord stored = log.getRecords().findAt(index);
+    return stored != null
+        && stored.arrivedMicros != 0
+        && !hasPassed(stored.arrivedMicros, periodMicros);
   }
 
   @Override
   public boolean deleteIfExpired(long index, long periodMicros) {
-    InboxRow row = mayExpire(index) ? rows.findRow(index) : null;
-    if (row == null
-        || kernel.getClock().getAgeSince(ensureDate(row)).minimumMicros() < periodMicros
-        || row.entry().needsAcceptance()
-        || forwarders.isAwaited(row)
-        || (row.entry().isNote()
-            && (attachmentAge.applyAsLong(row.source().stream().sender(), row.entry().messageId())
+    StoredRecord stored = mayExpire(index) ? log.getRecords().findAt(index) : null;
+    if (stored == null || !hasPassed(ensureDate(stored), periodMicros)) {
+      return false;
+    }
+    InboxRecord record = stored.record;
+    if (log.getForwarders().isAwaited(record, index)
+        || (record.isNote()
+            && (attachmentAge.applyAsLong(record.stream().sender(), record.messageId())
                     < periodMicros
                 || isNoteSpared.test(index)))) {
       return false;
     }
-    editor.eraseExpiredRow(row);
+    log.getEditor().eraseRecord(stored, log.getPayloads().isLost(record));
     return true;
   }
 
-  /**
-   * Returns the start of a row's retention period. All undated rows share that of the first call.
-   */
-  private long ensureDate(InboxRow row) {
-    if (row.changedMicros() != InboxRow.UNDATED) {
-      return row.changedMicros();
+  private boolean hasPassed(long startMicros, long periodMicros) {
+    return kernel.getClock().getAgeSince(startMicros).minimumMicros() >= periodMicros;
+  }
+
+  /** Returns the start of a retention period. All undated records share that of the first call. */
+  private long ensureDate(StoredRecord stored) {
+    if (stored.changedMicros != 0) {
+      return stored.changedMicros;
     }
-    byte[] stored = kernel.getTransaction().get(MessageTables.RETENTION, UNDATED_KEY);
-    if (stored == null) {
-      stored = MessageTables.encodeKey(kernel.getClock().getAgeMicros());
-      kernel.getTransaction().put(MessageTables.RETENTION, UNDATED_KEY, stored);
+    byte[] row = kernel.getTransaction().get(MessageTables.RETENTION, UNDATED_KEY);
+    if (row == null) {
+      row = MessageTables.encodeKey(kernel.getClock().getAgeMicros());
+      kernel.getTransaction().put(MessageTables.RETENTION, UNDATED_KEY, row);
     }
-    return new ByteReader(stored).readLong();
+    return new ByteReader(row).readLong();
   }
 }

@@ -4,8 +4,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongToIntFunction;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.InboxCounts;
 import org.vikela.core.message.api.InboxMarks;
@@ -18,10 +19,10 @@ import org.vikela.core.wire.FieldWriter;
 /**
  * The flags and the sender of every listed entry, in 4 bytes of heap each, so that counts and
  * filters read no row. They are stored in pages, and a missing page is computed again from the
- * rows.
+ * records.
  */
 final class InboxSummaries {
-  /** The entry is neither erased nor replaced by a successor. */
+  /** The position is the latest of a record that is not erased. */
   static final int LISTED = 1;
 
   static final int UNREAD = 1 << 1;
@@ -35,7 +36,10 @@ final class InboxSummaries {
 
   static final int SET_ASIDE = 1 << 7;
 
-  private static final int FLAG_BITS = 8;
+  /** The note or a retraction of it waits for a person's decision. */
+  static final int UNDECIDED = 1 << 8;
+
+  private static final int FLAG_BITS = 9;
   private static final int PAGE_SIZE = 64;
   private static final int SUMMARIES_TAG = 1;
 
@@ -62,17 +66,16 @@ final class InboxSummaries {
   }
 
   private final Transaction transaction;
-  private final int selfIndex;
   private final List<Page> pages = new ArrayList<>();
   private final BitSet dirtyPages = new BitSet(0);
   private final Runnable pageWriter = this::writePages;
   private int unreadCount;
   private int unreadUrgentCount;
   private int setAsideCount;
+  private int undecidedCount;
 
-  InboxSummaries(Transaction transaction, int selfIndex) {
+  InboxSummaries(Transaction transaction) {
     this.transaction = transaction;
-    this.selfIndex = selfIndex;
     transaction.getCommitted().scan(MessageTables.INBOX_SUMMARY, this::loadPage);
   }
 
@@ -87,10 +90,10 @@ final class InboxSummaries {
   }
 
   /** Computes the summaries up to {@code entryCount} that are missing, or all if {@code stale}. */
-  void computeMissing(long entryCount, boolean stale, LongFunction<@Nullable InboxRow> rows) {
+  void computeMissing(long entryCount, boolean stale, LongToIntFunction summarizer) {
     for (long index = 1; index <= entryCount; index++) {
       if (stale || getOffset(index) >= getPage(index).size) {
-        updateSummary(index, rows.apply(index));
+        updateSummary(index, summarizer.applyAsInt(index));
       }
     }
   }
@@ -99,34 +102,47 @@ final class InboxSummaries {
     return getPage(index).summaries[getOffset(index)];
   }
 
-  InboxCounts getCounts() {
-    return new InboxCounts(unreadCount, unreadUrgentCount, setAsideCount);
+  boolean isListed(long index) {
+    return getSummary(index) != 0;
   }
 
-  /** Stores the summary of {@code row}, which is null if it is lost, with the next commit. */
-  void updateSummary(long index, @Nullable InboxRow row) {
-    setSummary(index, row == null ? 0 : summarizeRow(row));
+  /** Returns the senders of the listed entries. */
+  Set<Integer> listSenders() {
+    Set<Integer> senders = new TreeSet<>();
+    for (Page page : pages) {
+      Arrays.stream(page.summaries)
+          .filter(summary -> summary != 0)
+          .forEach(summary -> senders.add(getSender(summary)));
+    }
+    return senders;
+  }
+
+  InboxCounts getCounts() {
+    return new InboxCounts(unreadCount, unreadUrgentCount, setAsideCount, undecidedCount);
+  }
+
+  /** Stores {@code summary}, which is 0 for an unlisted position, with the next commit. */
+  void updateSummary(long index, int summary) {
+    setSummary(index, summary);
     dirtyPages.set(getPageIndex(index));
     transaction.runBeforeNextCommit(pageWriter);
   }
 
-  private int summarizeRow(InboxRow row) {
-    InboxReplica entry = row.entry();
-    if (row.successorIndex() != 0 || entry.erased()) {
-      return 0;
+  static int summarizeRecord(StoredRecord stored, NoteResolver resolver) {
+    InboxRecord record = stored.record;
+    int summary = record.stream().destination() == resolver.selfIndex() ? 0 : SHARED;
+    if (record.isNote()) {
+      summary |= record.requireNote().urgent() ? URGENT : ROUTINE;
+      summary |= resolver.isUndecided(record) ? UNDECIDED : 0;
     }
-    int summary = entry.source().stream().destination() == selfIndex ? 0 : SHARED;
-    if (entry.isNote()) {
-      summary |= entry.isUrgent() ? URGENT : ROUTINE;
-    }
-    InboxMarks marks = row.getVisibleMarks();
+    InboxMarks marks = InboxView.getMarks(stored, resolver.selfIndex());
     return summary
         | LISTED
         | (marks.read() ? 0 : UNREAD)
         | (marks.answered() ? ANSWERED : 0)
         | (marks.forwarded() ? FORWARDED : 0)
-        | (entry.marks().isSetAside() ? SET_ASIDE : 0)
-        | (entry.source().stream().sender() << FLAG_BITS);
+        | (marks.setAsideReason() == null ? 0 : SET_ASIDE)
+        | (record.stream().sender() << FLAG_BITS);
   }
 
   private void setSummary(long index, int summary) {
@@ -143,6 +159,7 @@ final class InboxSummaries {
       unreadUrgentCount += (summary & URGENT) != 0 ? sign : 0;
     }
     setAsideCount += (summary & SET_ASIDE) != 0 ? sign : 0;
+    undecidedCount += (summary & UNDECIDED) != 0 ? sign : 0;
   }
 
   private Page getPage(long index) {

@@ -8,15 +8,17 @@ import org.vikela.core.kernel.DamagedItem;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.LostRows;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.MessageIds;
+import org.vikela.core.message.note.GracePeriod;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.StoreKey;
 
 /**
- * The facility notes that were held back at a fence. A lost branch of the store may have shown such
- * a note and its retraction, so it counts as absent, and any copy that arrives replaces it. If none
- * does, {@link Inbox} appends it as quarantined. It has no token, and is offered to no peer.
+ * The notes that were held back at a fence. A lost branch of the store may have shown such a note
+ * and its retraction, so it counts as absent, and any copy that arrives replaces it. If none does,
+ * {@link Inbox} appends it as quarantined. It has no token, and is offered to no peer.
  */
 final class RestoredNotes {
   /** Bounds the heap, and the commit of a fence. */
@@ -40,6 +42,14 @@ final class RestoredNotes {
         addNote(note, kernel.getClock());
       }
     }
+  }
+
+  /** Returns the time until {@code note} has expired, and a grace period has followed the fence. */
+  static long computeRemainingMicros(ArrivedNote note, DeviceClock clock) {
+    long lifetimeMicros = note.header().getLifetimeSeconds() * Micros.SECOND;
+    long graceEndMicros = note.arrivedMicros() + GracePeriod.computeMicros(lifetimeMicros);
+    return Math.max(
+        lifetimeMicros - note.getAge(clock).minimumMicros(), graceEndMicros - clock.getAgeMicros());
   }
 
   boolean isEmpty() {

@@ -1,7 +1,8 @@
 package org.vikela.core.message.inbox;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -9,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Micros;
-import org.vikela.core.message.api.SenderStatus;
 import org.vikela.core.message.facility.SecondReceipt;
 import org.vikela.core.message.facility.SharedItems;
 import org.vikela.core.message.note.CancelledRanges;
@@ -21,12 +21,11 @@ import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.MalformedDataException;
 
 /**
- * The inbox entries of facilities, as their members copy them. A key is an inbox index. A gap is
- * copied with the note that released it, and on its own for its marks and for a member that has
- * skipped its position.
+ * The records of facilities, as their members copy them. A key is an inbox index. A gap is copied
+ * with the note that released it, and on its own for its marks and for a member that has skipped
+ * its position.
  */
 public final class SharedEntries implements SharedItems {
-
   /** A note in this member's inbox, and whether another member is known to have it. */
   public record Delivery(NoteHeader header, byte[] receipt, boolean replicated) {}
 
@@ -61,13 +60,10 @@ public final class SharedEntries implements SharedItems {
 
   /** Returns whether a colleague could copy the note with {@code messageId}, or its tombstone. */
   public boolean hasSharedNote(long messageId) {
-    FacilityNotes.Note note = notes.findNote(messageId);
-    return note != null && summarizeItem(encodeKey(note.index())) != null;
+    return isOffered(findFacilityRecord(messageId));
   }
 
-  /**
-   * Returns whether the note with {@code messageId} is damaged, and another copy would repair it.
-   */
+  /** Returns whether the note with {@code messageId} is damaged, and a copy would repair it. */
   public boolean needsRepair(long messageId) {
     FacilityNotes.Note note = notes.findNote(messageId);
     return note != null && inbox.isContentLost(note.header());
@@ -75,24 +71,22 @@ public final class SharedEntries implements SharedItems {
 
   /** Returns whether this member has deleted the note with {@code messageId} only for herself. */
   public boolean isNoteDeletedOnlyLocally(long messageId) {
-    return isDeletedOnlyLocally(findNoteEntry(messageId));
+    StoredRecord stored = findFacilityRecord(messageId);
+    return stored != null && stored.isUnshared();
   }
 
   /** Returns whether the note with {@code messageId} is past half of its lifetime. */
   public boolean isPastHalfLifetime(long messageId) {
     FacilityNotes.Note note = notes.findNote(messageId);
+    StoredRecord stored = findFacilityRecord(messageId);
     return note != null
-        && 2 * log.estimateAgeMicros(note.index()) >= note.header().ttlSeconds() * Micros.SECOND;
+        && stored != null
+        && 2 * log.estimateAgeMicros(stored) >= note.header().ttlSeconds() * Micros.SECOND;
   }
 
   /** Records a proof that a colleague had the note with {@code messageId} while this member did. */
   public void recordProvenReplication(long messageId) {
-    recordReplication(Objects.requireNonNull(findNoteEntry(messageId)), false);
-  }
-
-  private @Nullable InboxReplica findNoteEntry(long messageId) {
-    FacilityNotes.Note note = notes.findNote(messageId);
-    return note == null ? null : log.exportEntry(note.index());
+    recordReplication(exportRecord(Objects.requireNonNull(findFacilityRecord(messageId))), false);
   }
 
   @Override
@@ -102,74 +96,78 @@ public final class SharedEntries implements SharedItems {
 
   @Override
   public @Nullable Position findPosition(byte[] key) {
-    InboxReplica entry = findEntry(key);
-    if (entry == null) {
+    StoredRecord stored = findByKey(key);
+    if (stored == null) {
       return null;
     }
-    StreamId stream = entry.source().stream();
-    return new Position(stream.sender(), SendOrder.of(stream, entry.sequence()), entry.isUrgent());
+    InboxRecord record = stored.record;
+    return new Position(
+        record.stream().sender(),
+        SendOrder.of(record.stream(), record.sequence()),
+        record.isNote() && record.requireNote().urgent());
   }
 
-  /** A damaged note is not offered, as the peer would take that for a second copy. */
+  /** Adds the earlier cancellations, which a note that was sealed before them does not state. */
   @Override
   public byte @Nullable [] summarizeItem(byte[] key) {
-    InboxReplica entry = findEntry(key);
-    return entry == null || (entry.isNote() && log.readContent(entry) == null)
-        ? null
-        : findPrecedingCancellations(entry).appendFields(entry.encode());
-  }
-
-  /** A note that was sealed before a cancellation, in any epoch, does not state it. */
-  private CancelledRanges findPrecedingCancellations(InboxReplica entry) {
+    StoredRecord stored = findByKey(key);
+    if (stored == null || !isOffered(stored)) {
+      return null;
+    }
     return log.getCancelledNotes()
-        .readRow(entry.source().stream())
-        .filterRanges(range -> range.lastSequence() < entry.sequence());
+        .readRow(stored.record.stream())
+        .filterRanges(range -> range.lastSequence() < stored.record.sequence())
+        .appendFields(encodeRecord(exportRecord(stored)));
   }
 
   @Override
   public boolean mergeSummary(int facility, byte[] summary) {
-    InboxReplica entry = InboxReplica.decode(summary);
-    if (entry.source().stream().destination() != facility) {
+    InboxRecord record = InboxRecord.decode(summary);
+    StreamId stream = record.stream();
+    if (stream.destination() != facility) {
       throw new MalformedDataException(
-          entry.source() + " is not addressed to facility " + facility);
+          record.source() + " is not addressed to facility " + facility);
     }
-    StreamId stream = entry.source().stream();
     inbox.acceptCancellations(stream, CancelledRanges.readFields(summary, stream));
-    log.mergeEntry(entry);
-    if (entry.isGap()) {
-      inbox.acceptGap(entry);
+    log.getEditor().mergeRecord(record);
+    if (record.isGap()) {
+      inbox.acceptGap(record);
     }
-    if (entry.note() == null) {
+    if (record.note() == null) {
       return false;
     }
-    FacilityNotes.Note note = notes.findNote(entry.messageId());
+    FacilityNotes.Note note = notes.findNote(record.messageId());
     if (note == null) {
-      return !inbox.hasEntry(entry.source(), entry.sequence());
+      return !inbox.hasEntry(record.source(), record.sequence());
     } else if (inbox.isContentLost(note.header())) {
-      return entry.isNote();
+      return record.isNote();
     }
-    recordReplication(entry, false);
+    recordReplication(record, false);
     return false;
   }
 
   @Override
   public byte @Nullable [] exportItem(byte[] key) {
-    InboxReplica entry = findEntry(key);
+    StoredRecord stored = findByKey(key);
     FacilityNotes.Note note =
-        entry == null || entry.note() == null ? null : notes.findNote(entry.messageId());
-    if (entry == null || note == null) {
+        stored == null || stored.record.note() == null
+            ? null
+            : notes.findNote(stored.record.messageId());
+    if (stored == null || note == null || !isOffered(stored)) {
       return null;
     }
-    byte[] content = entry.isNote() ? log.readContent(entry) : note.receipt();
-    return content == null
-        ? null
-        : new CopiedNote(
-                entry,
-                note.header(),
-                content,
-                listGapsBefore(note.index()),
-                log.getContents().findRetractionId(entry))
-            .encode();
+    NoteResolver.Retraction retraction = log.getResolver().findRetraction(stored.record);
+    return new CopiedNote(
+            exportRecord(stored),
+            note.header(),
+            Objects.requireNonNullElse(
+                log.getPayloads().findPayload(stored.record), note.receipt()),
+            listGapsBefore(note.index()))
+        .encode(
+            this::encodeRecord,
+            retraction != null && retraction.verdict() == NoteResolver.Verdict.APPLIED
+                ? retraction.messageId()
+                : null);
   }
 
   @Override
@@ -179,63 +177,68 @@ public final class SharedEntries implements SharedItems {
     Member sender = membership.findHandset(stream.sender(), stream.senderIncarnation());
     if (sender != null && copy.isAuthentic(facility, membership.getKeys(sender))) {
       inbox.acceptCopy(copy);
-      applyRetraction(copy);
-      recordReplication(copy.entry(), true);
+      recordReplication(copy.record(), true);
     }
     return sender != null;
   }
 
-  /** A retraction that this member would quarantine applies only once a person accepts it. */
-  private void applyRetraction(CopiedNote copy) {
-    SenderStatus status = log.getView().getSenderStatus(copy.header().stream());
-    if (copy.retractionId() != null
-        && (status == SenderStatus.ENROLLED || status == SenderStatus.REPLACED)) {
-      log.getContents().markRetracted(copy.entry(), copy.retractionId());
-    }
-  }
-
-  /** {@code imported} is true if this member has just copied {@code entry}. */
-  private void recordReplication(InboxReplica entry, boolean imported) {
-    FacilityNotes.Note note = notes.findNote(entry.messageId());
-    // The tombstone of a local deletion is no second copy of a note that colleagues still need.
-    if (note == null
-        || note.replicated()
-        || (!entry.marks().deleted() && isDeletedOnlyLocally(log.exportEntry(note.index())))) {
+  /** {@code imported} is true if this member has just copied {@code record}. */
+  private void recordReplication(InboxRecord record, boolean imported) {
+    FacilityNotes.Note note = notes.findNote(record.messageId());
+    if (note == null || note.replicated()) {
       return;
     }
-    notes.markReplicated(entry.messageId(), note);
+    StoredRecord own = log.getRecords().findAt(note.index());
+    boolean deleted = record.facts().isSet(Fact.DELETED);
+    // The tombstone of a local deletion is no second copy of a note that colleagues still need.
+    if (own != null && own.isUnshared() && !deleted) {
+      return;
+    }
+    notes.markReplicated(record.messageId(), note);
     long offerMicros = note.header().ttlSeconds() * Micros.SECOND + SecondReceipt.GRACE_MICROS;
     // A tombstone's delay does not advance, so only the member who had the note knows its age.
     boolean recent =
-        entry.isTombstone()
-            ? entry.marks().deleted()
-                || (!imported && log.estimateAgeMicros(note.index()) < offerMicros)
-            : Objects.requireNonNull(entry.note()).delay().minimumMicros() < offerMicros;
+        record.erased()
+            ? deleted || (!imported && (own == null || log.estimateAgeMicros(own) < offerMicros))
+            : record.requireNote().delay().minimumMicros() < offerMicros;
     if (recent) {
       replicationListener.accept(note.header(), note.receipt());
     }
   }
 
-  private List<InboxReplica> listGapsBefore(long index) {
-    List<InboxReplica> gaps = new ArrayList<>();
-    for (InboxReplica entry = log.exportEntry(index - 1);
-        entry != null
-            && entry.isGap()
-            && !log.getView().getEntry(index - 1 - gaps.size()).outOfOrder();
-        entry = log.exportEntry(index - 1 - gaps.size())) {
-      gaps.add(entry);
+  private List<InboxRecord> listGapsBefore(long index) {
+    Deque<InboxRecord> gaps = new ArrayDeque<>();
+    for (StoredRecord stored = log.getRecords().findAt(index - 1);
+        stored != null && stored.record.isGap() && !stored.outOfOrder;
+        stored = log.getRecords().findAt(index - 1 - gaps.size())) {
+      gaps.addFirst(stored.record);
     }
-    Collections.reverse(gaps);
-    return gaps;
+    return new ArrayList<>(gaps);
   }
 
-  private @Nullable InboxReplica findEntry(byte[] key) {
-    InboxReplica entry = log.exportEntry(new ByteReader(key).readVarint());
-    // A member that took such a tombstone would refuse the note.
-    return isDeletedOnlyLocally(entry) ? null : entry;
+  /** A peer would take a damaged note for a second copy, and refuse a note after its tombstone. */
+  private boolean isOffered(@Nullable StoredRecord stored) {
+    return stored != null && !stored.isUnshared() && !log.getPayloads().isLost(stored.record);
   }
 
-  private static boolean isDeletedOnlyLocally(@Nullable InboxReplica entry) {
-    return entry != null && entry.marks().deletedByFormerMember() && !entry.marks().deleted();
+  /** Returns the record with its note's present age as its delay. */
+  private InboxRecord exportRecord(StoredRecord stored) {
+    NoteMetadata note = stored.record.note();
+    return note == null
+        ? stored.record
+        : stored.record.withNote(note.withDelay(log.getAge(stored)));
+  }
+
+  private byte[] encodeRecord(InboxRecord record) {
+    return Release050Fields.writeFields(record, log.getResolver()).toByteArray();
+  }
+
+  private @Nullable StoredRecord findFacilityRecord(long messageId) {
+    FacilityNotes.Note note = notes.findNote(messageId);
+    return note == null ? null : log.getRecords().findAt(note.index());
+  }
+
+  private @Nullable StoredRecord findByKey(byte[] key) {
+    return log.getRecords().findAt(new ByteReader(key).readVarint());
   }
 }

@@ -1,7 +1,6 @@
 package org.vikela.core.message.inbox;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -41,11 +40,6 @@ final class StreamAppender {
   private final FacilityGaps facilityGaps;
   private final Consumer<ArrivedNote> appendListener;
 
-  /**
-   * The sorted ids of the notes that earlier incarnations appended; null until one is looked up.
-   */
-  private long @Nullable [] earlierIds;
-
   StreamAppender(
       Kernel kernel,
       int selfIndex,
@@ -70,7 +64,9 @@ final class StreamAppender {
     if (transaction
         .getLostRows()
         .affectsAny(MessageTables.INBOUND_STREAM, MessageTables.PACKED_INBOUND_STREAM)) {
-      log.scanRows(row -> advanceCursor(row.source(), row.lastSequence() + 1));
+      log.getRecords()
+          .scanRecords(
+              stored -> advanceCursor(stored.record.source(), stored.record.lastSequence() + 1));
     }
   }
 
@@ -130,14 +126,15 @@ final class StreamAppender {
   /** Appends a note whose content is saved, unless this inbox has had another form of it. */
   void appendNote(ArrivedNote note) {
     NoteHeader header = note.header();
-    if (isReaddressedRepeat(note)) {
-      discardRepeat(note);
-    } else {
-      log.appendMessage(note, isOvertaken(header));
+    StoredRecord earlier = findEarlierForm(note);
+    if (earlier != null) {
+      discardRepeat(note, earlier);
     }
+    long index = earlier == null ? log.appendMessage(note, isOvertaken(header)) : 0;
     advanceCursor(header.getSource(), header.sequence() + 1);
     if (isForFacility(header.stream())) {
-      recordFacilityNote(note.messageId(), header, Objects.requireNonNull(log.findReceipt(header)));
+      byte[] receipt = Objects.requireNonNull(log.findReceipt(header));
+      recordFacilityNote(note.messageId(), header, receipt, index);
     }
     appendListener.accept(note);
   }
@@ -151,23 +148,19 @@ final class StreamAppender {
     }
     log.getCancelledNotes().resolveRestatedRanges(header);
     appendPredecessors(header, copy.getLastShownPredecessor());
-    copy.gaps().forEach(log::mergeEntry);
-    log.appendReplica(
-        copy.entry(), copy.entry().isNote() ? copy.content() : null, isOvertaken(header));
+    copy.gaps().forEach(log.getEditor()::mergeRecord);
+    long index = log.appendCopy(copy, isOvertaken(header));
     advanceCursor(header.getSource(), header.sequence() + 1);
-    recordFacilityNote(copy.entry().messageId(), header, copy.getReceipt());
+    recordFacilityNote(copy.record().messageId(), header, copy.getReceipt(), index);
   }
 
-  /** Records the facility note that is the last entry of the log. */
-  private void recordFacilityNote(long messageId, NoteHeader header, byte[] receipt) {
-    long index = log.getEntryCount();
-    log.getContents().chooseFacilityOriginal(index, log.getRows());
+  private void recordFacilityNote(long messageId, NoteHeader header, byte[] receipt, long index) {
     facilityNotes.addNote(messageId, header, receipt, index);
     facilityGaps.appendPassedGaps(header);
   }
 
   /** Appends another member's {@code gap}, once this member has passed its positions. */
-  void mergeGap(InboxReplica gap) {
+  void mergeGap(InboxRecord gap) {
     facilityGaps.mergeGap(gap);
   }
 
@@ -175,33 +168,28 @@ final class StreamAppender {
    * A sender readdresses a note that was saved after a fence. If that fence was of a copy or a lost
    * branch of this store, the first form may be in this inbox, or deleted from it.
    */
-  private boolean isReaddressedRepeat(ArrivedNote note) {
-    if (note.messageId() == note.sealedId() || isForFacility(note.header().stream())) {
-      return false;
-    }
-    if (earlierIds == null) {
-      LongStream.Builder ids = LongStream.builder();
-      log.scanRows(
-          row -> {
-            if (row.entry().note() != null
-                && row.source().stream().destinationIncarnation() != kernel.getIncarnation()) {
-              ids.add(row.entry().messageId());
-            }
-          });
-      earlierIds = ids.build().sorted().toArray();
-    }
-    return Arrays.binarySearch(earlierIds, note.messageId()) >= 0;
+  private @Nullable StoredRecord findEarlierForm(ArrivedNote note) {
+    StreamId stream = note.header().stream();
+    StoredRecord earlier =
+        note.messageId() == note.sealedId() || isForFacility(stream)
+            ? null
+            : log.getRecords().findNote(stream.sender(), note.messageId());
+    return earlier != null
+            && earlier.record.stream().destinationIncarnation() != kernel.getIncarnation()
+        ? earlier
+        : null;
   }
 
-  private void discardRepeat(ArrivedNote repeat) {
-    log.getContents().keepOnlyReceipt(repeat.encodeKey());
-    if (!log.hasNote(repeat.header().stream().sender(), repeat.messageId())) {
+  private void discardRepeat(ArrivedNote repeat, StoredRecord earlier) {
+    log.getPayloads().keepOnlyReceipt(repeat.encodeKey());
+    log.getEditor().mergeFacts(earlier, Facts.NONE.with(Fact.RECEIVED));
+    if (earlier.record.erased()) {
       // The text of a deleted note is on flash again if its repeat was held back.
       transaction.requireErasure();
     }
   }
 
-  private boolean isPassed(InboxReplica entry) {
+  private boolean isPassed(InboxRecord entry) {
     return entry.lastSequence() < readCursor(entry.source(), 0)
         || entry.lastSequence() <= findLastOmitted(entry.source().stream());
   }
@@ -222,7 +210,7 @@ final class StreamAppender {
         .anyMatch(held -> held.header().sequence() < oldest.firstSequence())) {
       return;
     }
-    long firstMissing = log.getRows().findLastSequence(stream) + 1;
+    long firstMissing = log.findLastSequence(stream) + 1;
     if (firstMissing < oldest.firstSequence()
         && (firstMissing > 1 || kernel.getIncarnation() == 1 || isForFacility(stream))) {
       cancelled.visitUncancelledRuns(
@@ -292,7 +280,7 @@ final class StreamAppender {
 
   private void appendGap(EpochStream source, long sequence, long lastSequence) {
     if (isForFacility(source.stream())) {
-      facilityGaps.appendGap(InboxReplica.ofGap(source, sequence, lastSequence));
+      facilityGaps.appendGap(InboxRecord.ofGap(source, sequence, lastSequence));
     } else {
       log.appendGap(source, sequence, lastSequence, false);
     }
@@ -318,7 +306,7 @@ final class StreamAppender {
   }
 
   /** Each start of a sender adds a cursor, which is rarely read once its last entry is erased. */
-  private void packCursorIfLast(InboxRow erased) {
+  private void packCursorIfLast(InboxRecord erased) {
     if (readCursor(erased.source(), 0) == erased.lastSequence() + 1) {
       cursors.packRow(erased.source().encodeKey());
     }

@@ -28,10 +28,7 @@ public final class MessageTables {
   public static final Table ANNOUNCEMENT = new Table(22, "announcement");
   public static final Table RESET_NOTICE = new Table(23, "reset_notice");
 
-  /**
-   * Sender and request digest: the id of the first note in the inbox that had them. The key ends
-   * with the destination for each facility after the first that has such a note.
-   */
+  /** Sender and request digest: the ids of the notes in the inbox that have them. */
   public static final Table SHOWN_REQUEST = new Table(24, "shown_request");
 
   /**
@@ -43,8 +40,14 @@ public final class MessageTables {
   /** Sealed id: a {@link Placeholder} with a successor in the buffer. */
   public static final Table PLACEHOLDER = new Table(66, "placeholder");
 
-  /** Sender and message id: the id of the retraction of that note. */
+  /** Sender and message id: the ids of the retractions of that note. */
   public static final Table RETRACTION = new Table(67, "retraction");
+
+  /** Sender and message id: the ids of the received corrections of that note. */
+  public static final Table CORRECTION = new Table(1001, "received_correction");
+
+  /** Sender: the standings of its handsets when the inbox last examined its notes. */
+  public static final Table SEEN_STANDING = new Table(1002, "seen_standing");
 
   /**
    * The sealed id of an own copy: the devices that confirmed a copy, and the time of its export.
@@ -58,9 +61,10 @@ public final class MessageTables {
 
   public static final Table REPAIR_REQUEST = new Table(29, "repair_request");
 
-  /** The id of a received note, or the position of a gap: the index of its latest entry. */
+  /** The id of a received note, or the position of a gap: the index of its first entry. */
   public static final Table INBOX_INDEX = new Table(80, "inbox_index");
 
+  public static final Table PACKED_INBOX_INDEX = new Table(1000, "packed_inbox_index");
   public static final Table INBOX_SUMMARY = new Table(81, "inbox_summary");
   public static final Table SEARCH_INDEX = new Table(69, "search_index");
   public static final Table INBOX_TOMBSTONE = new Table(82, "inbox_tombstone");

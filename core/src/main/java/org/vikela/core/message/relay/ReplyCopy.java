@@ -15,10 +15,8 @@ import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
-import org.vikela.core.message.inbox.InboxView;
 import org.vikela.core.message.note.Correspondents;
 import org.vikela.core.message.note.NoteEnvelope;
-import org.vikela.core.message.note.StreamId;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.FieldWriter;
@@ -215,7 +213,7 @@ record ReplyCopy(
     return keys.verify(SIGNATURE_PURPOSE, computeDigest(messageId, noteId, body), signature);
   }
 
-  MemberReply decodeBody(Membership membership, InboxView inbox, @Nullable Long retractionId) {
+  MemberReply decodeBody(Membership membership, @Nullable Long retractionId) {
     FieldReader fields = new FieldReader(body);
     NoteEnvelope envelope = NoteEnvelope.decode(fields.getSection(ENVELOPE_TAG));
     if (envelope.content() == null) {
@@ -224,7 +222,7 @@ record ReplyCopy(
     return new MemberReply(
         messageId,
         Correspondents.describeMember(membership, sender),
-        inbox.getSenderStatus(new StreamId(sender, fields.getVarint(INCARNATION_TAG), facility, 0)),
+        membership.getStanding(sender, fields.getVarint(INCARNATION_TAG)),
         Correspondents.describeMember(
             membership, fields.getBounded(DESTINATION_TAG, Member.MAX_VERSION)),
         fields.getBoolean(URGENT_TAG) ? Priority.URGENT : Priority.ROUTINE,

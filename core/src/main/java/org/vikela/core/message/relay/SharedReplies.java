@@ -2,8 +2,6 @@ package org.vikela.core.message.relay;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
@@ -43,7 +41,6 @@ public final class SharedReplies implements SharedItems {
   private final ReceivedAttachments fragments;
   private final ChangeLog changeLog;
   private final ReplyRows rows;
-  private BiConsumer<Long, @Nullable MemberReply> importListener = (noteId, reply) -> {};
 
   SharedReplies(
       Kernel kernel,
@@ -66,14 +63,6 @@ public final class SharedReplies implements SharedItems {
     inbox.addDeletionListener(this::eraseReplies);
     inbox.addDeletionListener(this::eraseLocalCopy);
     outbox.addStateListener(this::mergeState);
-  }
-
-  /**
-   * Passes to {@code listener} each imported reply, or null for a deleted one, after the id of its
-   * note.
-   */
-  public void setImportListener(BiConsumer<Long, @Nullable MemberReply> listener) {
-    importListener = listener;
   }
 
   /** Shares a sent note if it answers a facility's note, or a shared reply. A repeat is ignored. */
@@ -139,22 +128,7 @@ public final class SharedReplies implements SharedItems {
     ReplyCopy reply = rows.findReply(messageId);
     return reply == null || !reply.hasBody() || outbox.findEntry(messageId) != null
         ? null
-        : reply.applyExpiry(clock).decodeBody(membership, inbox.getView(), findRetractionId(reply));
-  }
-
-  /**
-   * Returns whether another member has an unretracted reply to the note with {@code noteId} that
-   * satisfies {@code filter}. A deleted one has no destination, and counts if it was delivered.
-   */
-  public boolean hasValidReply(long noteId, Predicate<MemberReply> filter) {
-    return listReplies(noteId, new ReplyCopy.Reference(noteId, false)).stream()
-        .anyMatch(
-            reply ->
-                outbox.findEntry(reply.messageId()) == null
-                    && (reply.hasBody()
-                        ? filter.test(reply.decodeBody(membership, inbox.getView(), null))
-                        : reply.state() == OutboxState.DELIVERED)
-                    && findRetractionId(reply) == null);
+        : reply.applyExpiry(clock).decodeBody(membership, findRetractionId(reply));
   }
 
   private @Nullable Long findRetractionId(ReplyCopy reply) {
@@ -203,8 +177,7 @@ public final class SharedReplies implements SharedItems {
     }
     Member signer = reply.findSigner(membership);
     if (signer != null && reply.isSignedBy(membership.getKeys(signer))) {
-      MemberReply decoded = reply.decodeBody(membership, inbox.getView(), null);
-      NoteContent content = decoded.content();
+      NoteContent content = reply.decodeBody(membership, null).content();
       fragments.linkSharedCopy(
           new StreamId(reply.sender(), 0, facility, 0),
           reply.messageId(),
@@ -212,7 +185,6 @@ public final class SharedReplies implements SharedItems {
           Priority.ROUTINE.getDefaultTtlMicros());
       saveReply(reply.withStoredMicros(clock.getAgeMicros()));
       shareFragments(reply, content);
-      importListener.accept(reply.noteId(), decoded);
     }
     return signer != null;
   }
@@ -232,7 +204,6 @@ public final class SharedReplies implements SharedItems {
       eraseAttachments(received);
       if (!noteErased) {
         saveReply(received.toTombstone());
-        importListener.accept(received.noteId(), null);
       }
     } else if (stored.facility() == facility && !stored.deleted()) {
       mergeState(received.messageId(), received.state());

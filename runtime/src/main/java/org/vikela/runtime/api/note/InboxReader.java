@@ -8,7 +8,7 @@ import org.vikela.core.message.Messages;
 import org.vikela.core.platform.StoreFullException;
 import org.vikela.runtime.http.Request;
 
-/** Reads inbox entries for a client with a cursor, and records the damaged ones that it passes. */
+/** Reads inbox entries for a client with a cursor, and records the withheld ones that it passes. */
 record InboxReader(Request request) implements LogListing.BatchReader {
   @Override
   public List<ObjectNode> readBatch(Messages messages, long afterIndex, int count) {
@@ -19,7 +19,8 @@ record InboxReader(Request request) implements LogListing.BatchReader {
 
   @Override
   public Optional<ObjectNode> completeEntry(ObjectNode entry) {
-    if (!entry.path("reason").asText().equals("damaged")) {
+    if (!entry.path("reason").asText().equals("damaged")
+        && !entry.path("kind").asText().equals("quarantined")) {
       return Optional.of(entry);
     }
     long index = entry.path("index").asLong();
@@ -35,9 +36,9 @@ record InboxReader(Request request) implements LogListing.BatchReader {
     }
   }
 
-  /** Encodes the entry again, as a repair may have followed its batch. */
+  /** Encodes the entry again, as a repair or an acceptance may have followed its batch. */
   private ObjectNode recordListing(Messages messages, long index) {
     return InboxJson.encodeEntry(
-        messages.getInbox().recordDamagedListing(index), messages, request);
+        messages.getInbox().recordWithheldListing(index), messages, request);
   }
 }

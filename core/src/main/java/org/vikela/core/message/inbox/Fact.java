@@ -1,0 +1,53 @@
+package org.vikela.core.message.inbox;
+
+/**
+ * The kinds of {@link Facts}. A code is stored and sent, so it keeps its meaning for good. A
+ * <i>mark</i> counts its changes in its version, and is set while that is odd. Any other fact has
+ * version 1 unless it states otherwise.
+ */
+public enum Fact {
+  /** A mark. */
+  READ(1),
+  /** A mark, which a reply sets and its recall clears. See {@link #ANSWERED_BY}. */
+  ANSWERED(2),
+  /** A mark. */
+  FORWARDED(3),
+  /** A mark, whose detail is the reason for which a records system refused the note. */
+  SET_ASIDE(4),
+  /** A member deleted the note for all. Retention states no fact. */
+  DELETED(5),
+  /** A member got the note from a peer, or a person accepted the copy from a restored store. */
+  RECEIVED(6),
+  /** A member read, answered or forwarded the note while it was not quarantined. */
+  HANDLED(7),
+  /**
+   * The decisions about a revoked handset's note: an odd version accepts, and an even one rejects.
+   * A subject names a retraction of this note, to which the decision then applies.
+   */
+  DECIDED(8),
+  /** The version counts the retries of a note that was set aside. */
+  RETRIED(9),
+  /** The subject is a member that marked the note while it had a registered forwarder. */
+  FORWARDED_BY(10),
+  /** The subject is a reply to the note's sender. Version 2 states that it was recalled. */
+  ANSWERED_BY(11),
+  /** The subject is a retraction by the note's sender, and the version its sender's incarnation. */
+  RETRACTED_BY(12),
+  /** A post of the note to a records system got no answer, and will not be repeated. */
+  POSSIBLY_FORWARDED(13),
+  /**
+   * The version is {@link Member#MAX_VERSION} plus 1, minus the version of the roster entry that
+   * names the sender, so the earliest entry wins.
+   */
+  SENDER_ENTRY(14);
+
+  private final int code;
+
+  Fact(int code) {
+    this.code = code;
+  }
+
+  int getCode() {
+    return code;
+  }
+}

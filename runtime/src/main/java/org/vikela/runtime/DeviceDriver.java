@@ -66,7 +66,7 @@ final class DeviceDriver implements DeviceAccess, AutoCloseable {
   void startDevice(StepListener listener) {
     stepListener = listener;
     runStep();
-    radio.startReporting(this::handleEvents);
+    radio.startReporting(new BulkGate(this::handleEvents));
     DaemonThreads.startThread("device-timer", this::runTimers);
   }
 

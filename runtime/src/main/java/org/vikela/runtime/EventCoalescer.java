@@ -20,6 +20,16 @@ final class EventCoalescer {
   private long queuedBytes;
   private long intervalEndMicros = IMMEDIATE;
 
+  static long countFrameBytes(List<RadioEvent> events) {
+    long byteCount = 0;
+    for (RadioEvent event : events) {
+      if (event instanceof RadioEvent.FramesReceived received) {
+        byteCount += received.frames().stream().mapToLong(frame -> frame.length).sum();
+      }
+    }
+    return byteCount;
+  }
+
   /** Sets the monotonic time until which events may stay queued. */
   void setIntervalEnd(long endMicros) {
     intervalEndMicros = endMicros;
@@ -28,11 +38,7 @@ final class EventCoalescer {
   /** Queues {@code added}, and returns the monotonic time at which their step is due. */
   long addEvents(List<RadioEvent> added) {
     events.addAll(added);
-    for (RadioEvent event : added) {
-      if (event instanceof RadioEvent.FramesReceived received) {
-        received.frames().forEach(frame -> queuedBytes += frame.length);
-      }
-    }
+    queuedBytes += countFrameBytes(added);
     return queuedBytes < MAX_QUEUED_BYTES ? intervalEndMicros : IMMEDIATE;
   }
 

@@ -2,6 +2,7 @@ package org.vikela.runtime.lan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -9,7 +10,9 @@ import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -165,6 +168,45 @@ class LanRadioTest {
                 }
                 return first.events.contains(new RadioEvent.LinkProgressed(linkId));
               });
+    }
+  }
+
+  /** The server's echo of a keepalive is queued behind the frames of a slow link. */
+  @Test
+  void uplinkStaysUpWhileItsLinkMovesBytes() throws Exception {
+    try (ServerSocket server = new ServerSocket(0, 2, LOOPBACK)) {
+      second.radio.close();
+      second =
+          new Peer(
+              new LanSettings(
+                  FREE_PORT,
+                  List.of(),
+                  List.of(new InetSocketAddress(LOOPBACK, server.getLocalPort())),
+                  InetAddress::getAllByName));
+      try (Socket control = server.accept()) {
+        byte[] advert = new Datagram(1, Datagram.UNICAST_ADVERT, new byte[] {7}).encode();
+        control.getOutputStream().write(advert.length);
+        control.getOutputStream().write(advert);
+        second.takeEvent(RadioEvent.AdvertHeard.class);
+        second.executeCommand(new RadioCommand.Connect(1));
+        try (Socket link = server.accept()) {
+          link.getOutputStream()
+              .write(ByteBuffer.allocate(13).put((byte) 1).putLong(0).putInt(9_000).array());
+
+          await()
+              .during(Uplink.TIMEOUT_MILLIS + 2_000, TimeUnit.MILLISECONDS)
+              .atMost(1, TimeUnit.MINUTES)
+              .until(
+                  () -> {
+                    link.getOutputStream().write(0);
+                    return true;
+                  });
+          control.setSoTimeout(100);
+
+          assertThatThrownBy(control.getInputStream()::readAllBytes)
+              .isInstanceOf(SocketTimeoutException.class);
+        }
+      }
     }
   }
 

@@ -16,7 +16,7 @@ from pathlib import Path
 from .programme import Programme, wait_until
 
 AGES = ("old", "new")
-ROLES = ("worker", "carrier", "clinic", "nurse", "stolen")
+ROLES = ("worker", "carrier", "clinic", "nurse", "stolen", "editor")
 FACILITY = "maseno"
 PHOTO = random.Random(1).randbytes(20_000)
 
@@ -32,12 +32,12 @@ class MixedFleet:
         self.programme = Programme(directory, launchers["old"])
         self.connect_nodes = self.programme.connect_nodes
         names = [f"{role}-{age}" for role in ROLES for age in AGES]
-        publishers = [f"--publisher=clinic-{age}" for age in AGES]
+        publishers = [f"--publisher={role}-{age}" for role in ("clinic", "editor") for age in AGES]
         members = [f"nurse-{age}" for age in AGES]
         self.programme.run_command("program", "init", "program", *names, *publishers)
         self.programme.run_command("program", "facility", "create", "program", FACILITY, *members)
         # For each role: its node of each age.
-        self.workers, self.carriers, self.clinics, self.nurses, self.stolen = (
+        self.workers, self.carriers, self.clinics, self.nurses, self.stolen, self.editors = (
             {age: self.programme.create_node(f"{role}-{age}", launchers[age]) for age in AGES}
             for role in ROLES
         )
@@ -51,6 +51,7 @@ class MixedFleet:
         checks += [(self.check_carried_notes, age) for age in AGES]
         checks += [(self.check_carried_titles, *ages) for ages in itertools.product(AGES, AGES)]
         checks += [(self.check_retraction_at_other_member, age) for age in AGES]
+        checks += [(self.check_cut,)]
         checks += [(self.check_revocation, age) for age in AGES]
         return checks + [(self.check_upgrade,)]
 
@@ -128,6 +129,39 @@ class MixedFleet:
         with self.connect_nodes(first, second):
             for message_id, retraction_id in retraction_ids.items():
                 first.wait_for_entry(message_id, retracted_by=retraction_id)
+
+    def check_cut(self):
+        """Old nodes relay a cut, obey a retirement, and refuse the entries that a cut suspends."""
+        stolen, returned = self.editors["new"], self.editors["old"]
+        first, carrier, worker = self.clinics["new"], self.carriers["old"], self.workers["new"]
+        with self.connect_nodes(stolen, first, carrier):
+            sha256 = stolen.publish_file("chart.pdf", PHOTO)
+            first.fetch_file(sha256)
+            carrier.fetch_file(sha256)
+        with self.connect_nodes(stolen, worker):
+            stolen.call_api("DELETE", f"/v1/files/{sha256}")
+            alert = {"text": "forged", "assigned_to": "everyone"}
+            alert_id = stolen.call_api("POST", "/v1/alerts", alert)["alert_id"]
+            wait_for_alert(worker, alert_id, "active")
+        self.programme.launcher = self.launchers["new"]
+        self.programme.run_command("program", "retention", "program", "--days=400")
+        self.programme.run_command("program", "revoke", "program", stolen.device_id)
+        self.programme.run_command("program", "retire", "program", returned.device_id)
+        with self.connect_nodes(first, carrier):
+            self.programme.push_roster(first)
+            self.wait_for_roster(first, [carrier])
+            carrier.wait_for_fields("/v1/roster", retention_s=400 * 86400)
+        with self.connect_nodes(carrier, worker):
+            self.wait_for_roster(carrier, [worker])
+            require(worker.fetch_file(sha256) == PHOTO, "the genuine title is served again")
+            # The worker offers her suspended entries again in the session of this note.
+            self.verify_receipts(worker, [worker.send_note(carrier.device_id, "probe", PHOTO)])
+            for node in (carrier, worker):
+                alerts = node.read_json("/v1/alerts")["alerts"]
+                require(all(a["alert_id"] != alert_id for a in alerts), f"{node.name} has {alerts}")
+                node.wait_for_fields(f"/v1/files/{sha256}", state="complete")
+        with self.connect_nodes(carrier, returned):
+            returned.wait_for_fields("/v1/status", revoked=True)
 
     def check_revocation(self, laptop_age):
         """The laptop pushes to a node of its age, and a carrier of the other age spreads that."""

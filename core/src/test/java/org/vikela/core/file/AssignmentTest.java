@@ -9,6 +9,7 @@ import static org.vikela.core.file.FileFixture.getInfo;
 import static org.vikela.core.file.FileFixture.getState;
 import static org.vikela.core.file.FileFixture.requestFile;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -24,10 +25,10 @@ import org.vikela.core.file.model.FileInfo;
 import org.vikela.core.file.model.FileState;
 import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.file.model.RequestState;
+import org.vikela.core.identity.Hashes;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.RequestRejectedException.Reason;
 import org.vikela.core.platform.MemoryStore;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
 
@@ -174,10 +175,15 @@ class AssignmentTest {
   }
 
   @Test
-  @ExpectedToFail(message = "the form whose media file was withdrawn")
   void formWithoutAContentKeyIsNotReceivedAfterTheWithdrawalOfItsMediaFile() {
     TestFile media = publishFile(publisher, "form-media/dose.png", 1, null, null);
-    TestFile form = publishFile(publisher, "form.xml", 1, null, null);
+    TestFile unused = publishFile(publisher, "form-media/old-dose.png", 1, null, null);
+    byte[] xml = fixture.createFile(CHUNK_BYTES).content();
+    byte[] reference = "<value>jr://images/dose.png</value>".getBytes(StandardCharsets.UTF_8);
+    System.arraycopy(reference, 0, xml, 0, reference.length);
+    TestFile form = new TestFile(FileId.fromBytes(Hashes.computeSha256(xml)), CHUNK_BYTES, xml);
+    fixture.publishFile(publisher, form, "form.xml");
+    callFiles(publisher, files -> files.withdrawFile(unused.id()));
     callFiles(publisher, files -> files.assignFile(form.id(), KISIAN));
     assertThat(isReceived(publisher, form)).isTrue();
 

@@ -30,6 +30,12 @@ final class OwnVersions {
   /** The entries' expiries by {@link Listing#getCatalogKey}. A withdrawal expires on arrival. */
   private final Map<Long, Long> expiriesMicros = new HashMap<>();
 
+  /** The sequence of each statement in its signer's log, by {@link Listing#getCatalogKey}. */
+  private final Map<Long, Integer> sequences = new HashMap<>();
+
+  /** For each version: the sequence of its last live statement in each log. */
+  private final Map<Key, Map<LogId, Integer>> liveSequences = new HashMap<>();
+
   private final Function<Listing, Title> titleFinder;
   private final Predicate<LogId> isOwnLog;
 
@@ -41,8 +47,10 @@ final class OwnVersions {
   /** Adds the entry at {@code sequence} of its log, which states {@code listing}. */
   void addListing(Listing listing, int sequence, long expiryMicros) {
     expiriesMicros.put(listing.getCatalogKey(), expiryMicros);
+    sequences.put(listing.getCatalogKey(), sequence);
     if (!listing.isRetracted()) {
       LogId log = listing.log();
+      liveSequences.computeIfAbsent(createKey(listing), key -> new HashMap<>()).put(log, sequence);
       maxIncarnations.merge(createKey(listing), log.incarnation(), Math::max);
       positions.merge(
           createKey(listing),
@@ -78,7 +86,17 @@ final class OwnVersions {
     // A second retraction shows that the signer's view of the name may have been outdated.
     return (listing.followsListing(ended)
             && titleFinder.apply(listing).countRetractions(listing) == 1)
-        || hasOutlived(listing, ended);
+        || hasOutlived(listing, ended)
+        || wasLiveAfter(listing, ended);
+  }
+
+  /** Returns whether the log that has retracted {@code ended} lists {@code listing} later. */
+  private boolean wasLiveAfter(Listing listing, Listing ended) {
+    // The statements of release 0.3.0 about one title have equal keys.
+    return ended.isRetracted()
+        && !ended.signer().isVersion1()
+        && liveSequences.getOrDefault(createKey(listing), Map.of()).getOrDefault(ended.signer(), -1)
+            > Objects.requireNonNull(sequences.get(ended.getCatalogKey()));
   }
 
   /**

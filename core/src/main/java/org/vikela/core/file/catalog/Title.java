@@ -118,12 +118,13 @@ public final class Title {
 
   /**
    * Returns the old name under which release 0.4.0 lists this title as live, although that release
-   * has retracted its new name. On loading, it skips each version 1 entry whose name has a later
-   * statement, so that the entry ends no earlier name.
+   * has retracted its new name, or that has expired. On loading, it skips each version 1 entry
+   * whose name has a later statement, so that the entry ends no earlier name.
    */
   public @Nullable Listing findRevivedListing(int publisherIndex, long ageMicros) {
     if (live
-        || retractions.stream().allMatch(listing -> listing.signer().isVersion1())
+        || (hasRetractions()
+            && retractions.stream().allMatch(listing -> listing.signer().isVersion1()))
         || retractions.stream().anyMatch(Listing::statesRetractionCount)) {
       return null;
     }

@@ -1,12 +1,17 @@
 package org.vikela.core.file.local;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.app.FormArchive;
 import org.vikela.core.file.catalog.Catalog;
 import org.vikela.core.file.catalog.Listing;
 import org.vikela.core.file.catalog.Title;
@@ -16,7 +21,9 @@ import org.vikela.core.file.model.Audience;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileNames;
 import org.vikela.core.file.model.MediaNames;
+import org.vikela.core.file.storage.ContentReader;
 import org.vikela.core.file.storage.Copies;
+import org.vikela.core.wire.ByteWriter;
 
 /**
  * Derives from the catalog who must have each title, and stores nothing. A version passes its
@@ -25,11 +32,17 @@ import org.vikela.core.file.storage.Copies;
 final class AssignedTitles {
   private final Catalog catalog;
   private final Copies copies;
+  private final ContentReader reader;
   private final Audiences audiences;
+
+  /** By a form and an ended media name: whether the form's text has the name. */
+  private final Map<List<Object>, Boolean> mentions = new HashMap<>();
+
   private @Nullable Map<Title, VillageSet> villagesByTitle;
   private long catalogChangeCount;
 
-  AssignedTitles(Catalog catalog, Copies copies, Audiences audiences) {
+  AssignedTitles(Catalog catalog, Copies copies, ContentReader reader, Audiences audiences) {
+    this.reader = reader;
     this.catalog = catalog;
     this.copies = copies;
     this.audiences = audiences;
@@ -74,7 +87,8 @@ final class AssignedTitles {
                             && catalog.listRequiredTitles(title).stream().allMatch(copies::isWhole)
                             && title.getListings().stream()
                                 .anyMatch(
-                                    listing -> listing.isLive() && !lacksUnlistedMedia(listing)),
+                                    listing ->
+                                        listing.isLive() && !lacksUnlistedMedia(title, listing)),
                         false));
               }
             });
@@ -82,27 +96,56 @@ final class AssignedTitles {
   }
 
   /**
-   * Returns whether {@code form} has no content key, as under release 0.3.0, and a live name in its
-   * media directory has no whole version. Such a listing requires no names.
+   * Returns whether {@code form} has no content key, as under release 0.3.0, and lacks a file of
+   * its media directory: a live one, or an ended one that it mentions. Its listing requires none.
    */
-  private boolean lacksUnlistedMedia(Listing form) {
+  private boolean lacksUnlistedMedia(Title formTitle, Listing form) {
     if (!FormArchiver.hasFormSuffix(form) || !form.labels().contentKey().isEmpty()) {
       return false;
     }
     String prefix = MediaNames.getMediaPrefix(form.name());
     Map<String, Boolean> isWholeByName = new HashMap<>();
+    Set<String> endedNames = new HashSet<>();
     for (Title title : catalog.getTitles()) {
       for (Listing listing : title.getListings()) {
         String name = FileNames.toKey(listing.name());
-        if (listing.isLive()
-            && listing.getPublisherIndex() == form.getPublisherIndex()
+        if (listing.getPublisherIndex() == form.getPublisherIndex()
             && name.startsWith(prefix)
             && MediaNames.isMediaName(name.substring(prefix.length()))) {
-          isWholeByName.merge(name, copies.isWhole(title), Boolean::logicalOr);
+          List<Title> versions =
+              listing.isLive() ? List.of(title) : catalog.listSuccessors(listing);
+          if (versions.isEmpty()) {
+            endedNames.add(name);
+          } else {
+            isWholeByName.merge(name, copies.isWhole(versions.get(0)), Boolean::logicalOr);
+          }
         }
       }
     }
-    return isWholeByName.containsValue(false);
+    endedNames.removeAll(isWholeByName.keySet());
+    return isWholeByName.containsValue(false)
+        || endedNames.stream()
+            .anyMatch(name -> mayMention(formTitle, name.substring(prefix.length())));
+  }
+
+  /** Searches the text for the end of a {@code jr://} address. An unreadable form may have any. */
+  private boolean mayMention(Title form, String mediaName) {
+    List<Object> key = List.of(form, mediaName);
+    Boolean known = mentions.get(key);
+    if (known != null || form.getSizeBytes() > FormArchive.MAX_FORM_BYTES) {
+      return !Boolean.FALSE.equals(known);
+    }
+    ByteWriter content = new ByteWriter();
+    for (int chunkIndex = 0; chunkIndex < form.getLayout().getChunkCount(); chunkIndex++) {
+      byte[] chunk = reader.readChunk(form, chunkIndex, /* readAgain= */ false);
+      if (chunk == null) {
+        return true;
+      }
+      content.writeRaw(chunk);
+    }
+    String text = FileNames.toKey(new String(content.toByteArray(), StandardCharsets.UTF_8));
+    mentions.put(key, text.contains("/" + mediaName));
+    return Objects.requireNonNull(mentions.get(key));
   }
 
   private Map<Title, VillageSet> getVillagesByTitle() {

@@ -2,7 +2,6 @@ package org.vikela.core.file.local;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -66,6 +65,19 @@ public final class CatalogEditor {
     }
     // An assignment that release 0.4.0 signed does not pass through a withdrawn version.
     laterVillages.forEach(catalog::assignTitle);
+  }
+
+  /** Refuses if a new version has taken {@code name} from title {@code id}. */
+  public void requireUnreplaced(FileId id, String name) {
+    List<Listing> named = new ArrayList<>(getTitle(id).getListings());
+    named.removeIf(listing -> !listing.hasName(name));
+    if (named.stream().noneMatch(Listing::isLive)
+        && named.stream().anyMatch(listing -> !catalog.listSuccessors(listing).isEmpty())) {
+      throw new RequestRejectedException(
+          Reason.CONFLICT,
+          "title_replaced",
+          "sha256 " + id + " has been replaced under name '" + name + "'");
+    }
   }
 
   /** Replaces the audience of a live title. */
@@ -288,19 +300,16 @@ public final class CatalogEditor {
     return sources.isEmpty() && isNewName ? listEndedVersions(options.name()) : sources;
   }
 
-  /** Returns none if the name's last titles have no order, and their labels or villages differ. */
+  /** Returns several if the name's last titles have no order, so their villages are united. */
   private List<Predecessor> listEndedVersions(String name) {
-    Map<List<Object>, Predecessor> versionsByFields = new HashMap<>();
+    List<Predecessor> versions = new ArrayList<>();
     for (Title title : catalog.listLatestTitles(name)) {
       Listing listing = title.findListing(membership.getSelf().index(), name);
       if (listing != null && listing.replacedBy() == null) {
-        VillageSet villages = catalog.getAssignments().getVillages(title.getId());
-        versionsByFields.put(
-            List.of(listing.labels().course(), listing.labels().language(), villages),
-            new Predecessor(title, listing));
+        versions.add(new Predecessor(title, listing));
       }
     }
-    return versionsByFields.size() == 1 ? new ArrayList<>(versionsByFields.values()) : List.of();
+    return versions;
   }
 
   /** Prefers the same name, then a live listing, then this device's, and then the same content. */
@@ -314,7 +323,23 @@ public final class CatalogEditor {
         Comparator.comparing((Listing listing) -> !listing.hasName(options.name()))
             .thenComparing(listing -> !listing.isLive())
             .thenComparing(listing -> listing.getPublisherIndex() != ownIndex));
-    return sources.isEmpty() ? new Labels("", "", "", "") : sources.get(0).labels();
+    if (sources.isEmpty()) {
+      return new Labels("", "", "", "");
+    }
+    Labels labels = sources.get(0).labels();
+    if (known != null || options.replaces() != null || sources.get(0).isLive()) {
+      return labels;
+    }
+    // These are ended versions with no order, so only their common labels are known to be the last.
+    return labels.applyChanges(
+        labels.name(),
+        sources.stream().allMatch(other -> other.labels().course().equals(labels.course()))
+            ? null
+            : "",
+        sources.stream().allMatch(other -> other.labels().language().equals(labels.language()))
+            ? null
+            : "",
+        labels.contentKey());
   }
 
   private Title getTitle(FileId id) {

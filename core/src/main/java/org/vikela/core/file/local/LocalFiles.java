@@ -60,6 +60,9 @@ public final class LocalFiles implements ContentWriter.Listener {
   /** The titles whose requests stay open until an entry, possibly of another title, arrives. */
   private final Set<Title> unresolvedTitles = new LinkedHashSet<>();
 
+  /** See {@link Publisher#findRevivedListing}. Their copies stay until the catalog is confirmed. */
+  private final Set<Title> revivedTitles = new LinkedHashSet<>();
+
   private int registeredTitleCount;
   private long changeCount;
 
@@ -76,7 +79,7 @@ public final class LocalFiles implements ContentWriter.Listener {
     writer = new ContentWriter(kernel, copies, reader, this);
     requests = new Requests(kernel, catalog, ownIndex);
     Audiences audiences = new Audiences(membership);
-    assignedTitles = new AssignedTitles(catalog, copies, audiences);
+    assignedTitles = new AssignedTitles(catalog, copies, reader, audiences);
     alerts = new AlertInbox(kernel, membership, catalog, audiences);
     editor = new CatalogEditor(membership, kernel.getEntropy(), catalog, audiences);
     PinQuota quota = new PinQuota(copies, knowledge, cacheBytes);
@@ -112,7 +115,10 @@ public final class LocalFiles implements ContentWriter.Listener {
     catalog.getTitles().forEach(this::registerTitle);
     maintenance.loadKnowledge();
     new CopyRecovery(transaction, catalog, copies, writer).recoverCopies();
-    catalog.getTitles().forEach(publisher::restateRevivedListing);
+    catalog.getTitles().stream()
+        .filter(title -> publisher.findRevivedListing(title) != null)
+        .forEach(revivedTitles::add);
+    restateRevivedTitles();
     catalog.getTitles().forEach(this::onTitleChanged);
     catalog.setListener(this::onTitleChanged);
     // Another round fetches the pages that a new publisher's entry makes verifiable.
@@ -289,6 +295,23 @@ public final class LocalFiles implements ContentWriter.Listener {
     if (catalog.getConfirmation().isConfirmed()) {
       endedCopies.listRetainedTitles().forEach(publisher::breakReplacementCycle);
     }
+    restateRevivedTitles().forEach(this::onTitleChanged);
+  }
+
+  /** Returns the titles that no longer wait. A peer's entries may have ended their old names. */
+  private List<Title> restateRevivedTitles() {
+    if (!catalog.getConfirmation().isConfirmed()) {
+      return List.of();
+    }
+    List<Title> titles = new ArrayList<>(revivedTitles);
+    revivedTitles.clear();
+    for (Title title : titles) {
+      Listing revived = publisher.findRevivedListing(title);
+      if (revived != null) {
+        catalog.relabelListing(revived, revived.labels());
+      }
+    }
+    return titles;
   }
 
   /** Commits partial downloads, and acts on the evidence that the session brought. */
@@ -327,6 +350,9 @@ public final class LocalFiles implements ContentWriter.Listener {
   private void onTitleChanged(Title title) {
     while (registeredTitleCount < catalog.getTitles().size()) {
       registerTitle(catalog.getTitle(registeredTitleCount));
+    }
+    if (revivedTitles.contains(title) && publisher.findRevivedListing(title) != null) {
+      return;
     }
     if (title.hasRetractions()) {
       // Custodians may have deleted their copies, even if the title is live again.

@@ -154,21 +154,21 @@ public final class Publisher {
   }
 
   /**
-   * Signs the old name under which release 0.4.0 served {@code title}, which would otherwise end
-   * with the upgrade. That release clears a copy's published flag when its title ends.
+   * Returns the old name under which release 0.4.0 served {@code title}, which ends with the
+   * upgrade unless it is signed again. That release clears a copy's published flag when its title
+   * ends.
    */
-  void restateRevivedListing(Title title) {
+  @Nullable Listing findRevivedListing(Title title) {
     Copy copy = copies.findCopy(title);
     Listing revived = title.findRevivedListing(ownIndex, kernel.getClock().getAgeMicros());
-    if (revived != null
-        && copy != null
-        && copy.isWhole()
-        && copy.isPublished()
-        && catalog.isPublishedLast(revived)
-        && catalog.getConfirmation().isConfirmed()
-        && editor.hasPublishingRight()) {
-      catalog.relabelListing(revived, revived.labels());
-    }
+    return revived != null
+            && copy != null
+            && copy.isWhole()
+            && copy.isPublished()
+            && catalog.isPublishedLast(revived)
+            && editor.hasPublishingRight()
+        ? revived
+        : null;
   }
 
   /** Refuses ended content, except a return to a version that this handset replaced itself. */

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.cache.CachePolicy;
 import org.vikela.core.file.content.ChunkHash;
 import org.vikela.core.file.local.LocalFiles;
+import org.vikela.core.file.local.Publisher;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileState;
 import org.vikela.core.file.model.PublishOptions;
@@ -22,7 +23,6 @@ import org.vikela.core.platform.MemoryCounter;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.platform.Platform;
 import org.vikela.core.platform.Reading;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestProgram;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -258,9 +258,10 @@ class PublisherLogsTest {
   }
 
   @Test
-  @ExpectedToFail(message = "latest titles after both withdrawals")
   void titleWithoutANameRevisionIsTheLatestAfterAWithdrawalWithoutOne() {
-    Catalog origin = createCatalogWithoutNameRevisions();
+    Catalog origin = createCatalog(PUBLISHER);
+    appendWithoutNameRevision(origin, 1, 1, 0);
+    appendWithoutNameRevision(origin, 2, 1, PublishOptions.NO_EXPIRY);
 
     appendWithoutNameRevision(origin, 2, 1_002, 0);
 
@@ -272,15 +273,15 @@ class PublisherLogsTest {
   @Test
   void expiredTitleThatAPeerReturnedOrdersNothing() {
     Catalog origin = createCatalog(PUBLISHER);
-    appendWithoutNameRevision(origin, 1, 1, 0);
     appendWithoutNameRevision(origin, 2, 1, 1);
+    appendWithoutNameRevision(origin, 1, 1, 0);
     Kernel kernel = createKernel(2);
     Catalog restored = new Catalog(kernel, new Membership(program.getIdentity(PUBLISHER), kernel));
     importPage(restored, exportPage(origin, 0));
 
-    restored.getTitle(1).expireListings(Long.MAX_VALUE - 1);
+    restored.getTitle(0).expireListings(Long.MAX_VALUE - 1);
 
-    assertThat(restored.getTitle(1).getMainListing().state()).isEqualTo(FileState.EXPIRED);
+    assertThat(restored.getTitle(0).getMainListing().state()).isEqualTo(FileState.EXPIRED);
     assertThat(restored.listLatestTitles("chart")).hasSize(2);
   }
 
@@ -316,6 +317,29 @@ class PublisherLogsTest {
     importOfficeLog(origin, office);
 
     assertThat(origin.listLatestTitles("chart")).hasSize(2);
+  }
+
+  @Test
+  void nextVersionInheritsEveryVillageOfUnorderedVersions() {
+    Kernel kernel = createKernel();
+    LocalFiles files =
+        new LocalFiles(
+            kernel,
+            new Membership(program.getIdentity(PUBLISHER), kernel),
+            CachePolicy.Factory.DEFAULT);
+    Catalog catalog = files.getCatalog();
+    appendWithoutNameRevision(catalog, 1, 1_002, 0);
+    appendWithoutNameRevision(catalog, 2, 1_002, 0);
+    catalog.assignTitle(createDescriptor(2).id(), VillageSet.ALL);
+    assertThat(catalog.listLatestTitles("chart")).hasSize(2);
+
+    Publisher publisher = files.getPublisher();
+    long uploadId =
+        publisher.beginUpload(new PublishOptions("chart", PublishOptions.NO_EXPIRY, 1, null));
+    publisher.appendBytes(uploadId, new byte[1]);
+    Title next = publisher.finishUpload(uploadId, 0).title();
+
+    assertThat(catalog.getAssignments().getVillages(next.getId())).isEqualTo(VillageSet.ALL);
   }
 
   @Test
@@ -376,18 +400,29 @@ class PublisherLogsTest {
     assertThat(origin.getAssignments().getVillages(secondId)).isEqualTo(VillageSet.EMPTY);
   }
 
-  /** Returns a catalog in which version 1 is withdrawn and version 2 is live. */
+  /**
+   * Returns a catalog in which version 1 is withdrawn in one log, and version 2 live in another.
+   */
   private Catalog createCatalogWithoutNameRevisions() {
-    Catalog origin = createCatalog(PUBLISHER);
-    appendWithoutNameRevision(origin, 1, 1, 0);
+    Catalog beforeRestart = createCatalog(PUBLISHER);
+    appendWithoutNameRevision(beforeRestart, 1, 1, 0);
+    Kernel kernel = createKernel();
+    // The next log then has another nonce.
+    kernel.getEntropy().nextBytes(Long.BYTES);
+    Catalog origin = new Catalog(kernel, new Membership(program.getIdentity(PUBLISHER), kernel));
+    importPage(origin, exportPage(beforeRestart, 0));
     appendWithoutNameRevision(origin, 2, 1, PublishOptions.NO_EXPIRY);
     return origin;
   }
 
   private Catalog createOfficeWithWithdrawal(Catalog origin) {
     Catalog office = createCatalog(OTHER_PUBLISHER);
-    importPage(office, exportPage(origin, 0));
-    office.withdrawListing(office.getTitle(1).getMainListing(), "");
+    origin
+        .getLogs()
+        .getHeads()
+        .keySet()
+        .forEach(log -> importPage(office, exportPage(origin, log)));
+    office.withdrawListing(office.findTitle(2).getMainListing(), "");
     return office;
   }
 

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.cache.CachePolicy;
 import org.vikela.core.file.local.LocalFiles;
 import org.vikela.core.file.local.Publisher;
+import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Membership;
@@ -20,10 +22,10 @@ import org.vikela.core.platform.MemoryCounter;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.platform.Platform;
 import org.vikela.core.platform.Reading;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestProgram;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.FieldWriter;
 
 /** A publisher whose catalog has its own log of release 0.3.0. */
 class Version1LogTest {
@@ -43,28 +45,45 @@ class Version1LogTest {
     restartPublisher();
     restartPublisher();
 
-    title = findTitle(title);
-    assertThat(files.getCopies().isWhole(title)).as("whole copy").isTrue();
-    assertThat(title.getListings())
-        .filteredOn(Listing::isLive)
-        .extracting(Listing::name)
-        .containsExactly("adult.pdf");
+    assertServedAs(title, "adult.pdf");
   }
 
-  /** The store is the same if the publisher meant the second name as a renaming. */
+  /** Release 0.3.0 defined a second name as a renaming, and release 0.5.0 lists it so. */
   @Test
-  @ExpectedToFail(message = "live names")
-  void upgradeKeepsBothNamesThatRelease040Served() {
+  void titleThatIsLiveUnderItsSecondNameKeepsOnlyThatNameAndItsCopy() {
     Title title = publishContent("child.pdf", "shared");
     importVersion1Log(encodeEntry(title, "adult.pdf"), encodeEntry(title, "child.pdf"));
 
     restartPublisher();
 
-    assertThat(findTitle(title).getListings())
-        .filteredOn(Listing::isLive)
-        .extracting(Listing::name)
-        .as("live names")
-        .contains("adult.pdf", "child.pdf");
+    assertServedAs(title, "child.pdf");
+  }
+
+  @Test
+  void upgradeKeepsATitleWhoseSecondNameHasExpired() {
+    Title title = publishRenamedTitle();
+    appendSecondNameStatement(title, 1, null, 0);
+    kernel.getClock().advance(new Reading(60_000_000, 60_000, 0, 0));
+
+    restartPublisher();
+
+    assertServedAs(title, "adult.pdf");
+  }
+
+  @Test
+  void unconfirmedPublisherKeepsTheCopyAndSignsTheOldNameOnceConfirmed() {
+    Title title = replaceRenamedTitle(0);
+    kernel
+        .getTransaction()
+        .put(Confirmation.TABLE, new byte[] {0}, new FieldWriter().writeVarint(1, 0).toByteArray());
+    restartPublisher();
+    restartPublisher();
+    assertThat(findTitle(title).isLive()).isFalse();
+
+    files.getCatalog().getConfirmation().recordReconciliation(1, true, true);
+    files.onCatalogReconciled();
+
+    assertServedAs(title, "adult.pdf");
   }
 
   @Test
@@ -87,11 +106,31 @@ class Version1LogTest {
     assertThat(files.getCatalog().isPublishedLast(listing)).as("published last").isFalse();
   }
 
-  /** Stores a replaced title with a published copy, as release 0.4.0 does for its old name. */
+  private void assertServedAs(Title published, String name) {
+    Title title = findTitle(published);
+    assertThat(files.getCopies().isWhole(title)).as("whole copy").isTrue();
+    assertThat(title.getListings())
+        .filteredOn(Listing::isLive)
+        .extracting(Listing::name)
+        .containsExactly(name);
+  }
+
   private Title replaceRenamedTitle(long retractionCount) {
-    Title title = publishContent("child.pdf", "shared");
+    Title title = publishRenamedTitle();
     Title successor = publishContent("new.pdf", "changed");
+    appendSecondNameStatement(title, PublishOptions.NO_EXPIRY, successor.getId(), retractionCount);
+    return title;
+  }
+
+  private Title publishRenamedTitle() {
+    Title title = publishContent("child.pdf", "shared");
     importVersion1Log(encodeEntry(title, "adult.pdf"), encodeEntry(title, "child.pdf"));
+    return title;
+  }
+
+  /** Leaves the copy published, as release 0.4.0 does for the old name. */
+  private void appendSecondNameStatement(
+      Title title, long ttlMicros, @Nullable FileId successorId, long retractionCount) {
     files.getCatalog().setListener(changed -> {});
     files
         .getCatalog()
@@ -101,8 +140,8 @@ class Version1LogTest {
                 title.getDescriptor(),
                 title.getMainListing().labels(),
                 2 + Catalog.END_REVISION_INCREMENT,
-                PublishOptions.NO_EXPIRY,
-                successor.getId(),
+                ttlMicros,
+                successorId,
                 List.of(),
                 "",
                 null,
@@ -114,7 +153,6 @@ class Version1LogTest {
                 0,
                 0,
                 List.of()));
-    return title;
   }
 
   private Title publishContent(String name, String text) {

@@ -2,6 +2,10 @@ import { translate } from '../text/translate.js';
 
 export const MAX_TEXT_LENGTH = 500;
 
+/** Returns the heading of the notice that a title was withdrawn. */
+export const describeTitleNotice = (alert) =>
+  translate(alert.current_sha256 ? 'alerts.stopUsingVersion' : 'alerts.stopUsing', { name: alert.text });
+
 export function describeAudience(audience) {
   return audience === 'everyone'
     ? translate('alerts.toEveryone')

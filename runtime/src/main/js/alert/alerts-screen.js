@@ -9,7 +9,7 @@ import { createElement, setAttributes } from '../ui/dom.js';
 import { PagedList } from '../ui/paged-list.js';
 import { INPUT_EVENTS, isAttended, isInView } from '../ui/visibility.js';
 import { createAlertForm } from './alert-form.js';
-import { describeAudience, describeWithdrawal, MAX_TEXT_LENGTH } from './alert-text.js';
+import { describeAudience, describeTitleNotice, describeWithdrawal, MAX_TEXT_LENGTH } from './alert-text.js';
 
 const PAGE_SIZE = 10;
 
@@ -31,9 +31,10 @@ function createAlertItem(alert) {
       alert.isNew && createBadge('new', translate('alerts.new')),
       alert.state === 'expired' && createBadge('neutral', translate('alerts.expired'))),
     alert.sha256
-      ? createElement('h3', translate('alerts.stopUsing', { name: alert.text }))
+      ? createElement('h3', describeTitleNotice(alert))
       : createUserText('p.note-body', withdrawal ? createElement('s', alert.text) : alert.text),
     createNotice('danger', withdrawal),
+    createNotice('neutral', alert.current_sha256 && translate('alerts.versionCurrent')),
     createNotice('warning', alert.unconfirmed && translate('alerts.unconfirmed')),
     createHint(joinParts(alert.publisher_name, describeAudience(alert.assigned_to),
       alert.sent_at && translate('alerts.sentAt', { time: formatTime(alert.sent_at) }), alert.arrival)),

@@ -144,7 +144,10 @@ function showWithdrawDialog(entry) {
   showFormDialog(entry.name,
     [createElement('p', translate('publish.withdrawExplanation')), createField(translate('publish.reason'), reason)],
     createElement('button#title-confirm-withdrawal.destructive', translate('publish.withdraw')),
-    () => callApi(`files/${entry.sha256}?${encodeQuery({ reason: reason.value.trim() })}`, { method: 'DELETE' }));
+    () => {
+      const query = encodeQuery({ reason: reason.value.trim(), if_current: hasEnded(entry) ? undefined : entry.name });
+      return callApi(`files/${entry.sha256}?${query}`, { method: 'DELETE' });
+    });
 }
 
 /** Any publisher may assign, replace or withdraw a title. Only its own publisher changes its labels. */

@@ -28,14 +28,25 @@ function createOutcomeNotices(titles) {
   });
 }
 
+/** Uploads `file` again if intact titles need the space of their outdated versions. */
+async function uploadTitles(file, progress) {
+  const { titles } = await uploadFile('library/import', file, progress);
+  const verified = titles.filter((title) => title.verified).map((title) => title.sha256);
+  if (verified.length === 0) {
+    return titles;
+  }
+  const repeated = await uploadFile(`library/import?verified=${verified.join(',')}`, file, progress);
+  return titles.filter((title) => !title.verified).concat(repeated.titles.filter((title) => verified.includes(title.sha256)));
+}
+
 export async function importTitles(file) {
   const heading = translate('library.import.action');
   const progress = createProgress(0, heading);
   const content = createElement('div#import-result.stack', progress);
   const body = createElement('div.stack', createElement('h2', heading), createHint(file.name), content);
   showDialog('dialog', heading, body);
-  const notices = await uploadFile('library/import', file, progress).then(
-    (result) => createOutcomeNotices(result.titles),
+  const notices = await uploadTitles(file, progress).then(
+    createOutcomeNotices,
     (error) => [createNotice('danger', translate(`library.import.refusal.${error.status}`) || error.message)]);
   setChildren(content, ...notices, createGroup(createButton('button#dialog-close', translate('action.close'), () => closeDialog())));
   reopenDialog(heading, body);

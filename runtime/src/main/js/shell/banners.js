@@ -1,4 +1,5 @@
 // What every screen shows: the header, the unread count and the warnings.
+import { describeTitleNotice } from '../alert/alert-text.js';
 import { describeDamageWarning } from '../device/damage.js';
 import { isPinResetUnseen } from '../device/pin-reset.js';
 import { clearInboxFilters, isInboxFiltered } from '../inbox/filters.js';
@@ -59,7 +60,7 @@ async function refreshOverdue() {
 async function refreshAlerts() {
   const { alerts } = await callApi('alerts?unopened=true');
   const text = alerts.length === 1 && alerts[0].sha256
-    ? translate('alerts.stopUsing', { name: alerts[0].text })
+    ? describeTitleNotice(alerts[0])
     : translate('banner.alerts', { count: alerts.length });
   showBanner('alert-banner', alerts.length > 0 && text);
 }

@@ -55,6 +55,7 @@ export const CATALOG = {
     'error.code.sender_revoked': 'This phone has been removed from the programme, and cannot send notes.',
     'error.code.destination_revoked': 'That recipient has left the programme. Choose another.',
     'error.code.answered_note_missing': 'The note that you are answering was deleted. Write a new note.',
+    'error.code.title_replaced': 'Nothing was withdrawn: a newer version has replaced this one. Open that version and check it.',
     'error.code.author_invalid': 'The author’s name cannot be used. Type it again.',
 
     'banner.unanswered': 'Vikela is not answering on this phone. Saved notes are safe.',
@@ -314,6 +315,8 @@ export const CATALOG = {
     'alerts.toEveryone': 'To everyone',
     'alerts.toVillages': 'To {villages}',
     'alerts.stopUsing': 'Stop using {name}',
+    'alerts.stopUsingVersion': 'Stop using the withdrawn version of {name}',
+    'alerts.versionCurrent': 'The version that is now in the library is valid.',
     'alerts.titleWithdrawn': 'It was withdrawn. Delete any copy that you saved or printed.',
     'alerts.unconfirmed': 'It may no longer apply: it has not been confirmed since this phone was restored.',
     'alerts.withdrawn': 'This alert no longer applies.',

@@ -55,6 +55,7 @@ export const CATALOG = {
     'error.code.sender_revoked': 'Ce téléphone a été retiré du programme, et ne peut plus envoyer de messages.',
     'error.code.destination_revoked': 'Ce destinataire a quitté le programme. Choisissez-en un autre.',
     'error.code.answered_note_missing': 'Le message auquel vous répondez a été supprimé. Écrivez un nouveau message.',
+    'error.code.title_replaced': 'Rien n’a été retiré : une version plus récente a remplacé celle-ci. Ouvrez-la et vérifiez-la.',
     'error.code.author_invalid': 'Le nom de l’auteur n’est pas valide. Saisissez-le de nouveau.',
 
     'banner.unanswered': 'Vikela ne répond pas sur ce téléphone. Les messages enregistrés ne sont pas perdus.',
@@ -316,6 +317,8 @@ export const CATALOG = {
     'alerts.toEveryone': 'À tout le monde',
     'alerts.toVillages': 'Pour {villages}',
     'alerts.stopUsing': 'N’utilisez plus {name}',
+    'alerts.stopUsingVersion': 'N’utilisez plus la version retirée de {name}',
+    'alerts.versionCurrent': 'La version qui est maintenant dans la bibliothèque est valable.',
     'alerts.titleWithdrawn': 'Ce fichier a été retiré. Supprimez toute copie enregistrée ou imprimée.',
     'alerts.unconfirmed': 'Elle ne s’applique peut-être plus : elle n’a pas été confirmée depuis la restauration de ce téléphone.',
     'alerts.withdrawn': 'Cette alerte ne s’applique plus.',

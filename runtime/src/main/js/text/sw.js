@@ -55,6 +55,7 @@ export const CATALOG = {
     'error.code.sender_revoked': 'Simu hii imeondolewa kwenye mpango, na haiwezi kutuma jumbe.',
     'error.code.destination_revoked': 'Mpokeaji huyo ameondolewa kwenye mpango. Chagua mwingine.',
     'error.code.answered_note_missing': 'Ujumbe unaoujibu umefutwa. Andika ujumbe mpya.',
+    'error.code.title_replaced': 'Hakuna kilichoondolewa: toleo jipya zaidi limechukua nafasi ya hili. Lifungue na ulikague.',
     'error.code.author_invalid': 'Jina la mwandishi haliwezi kutumika. Liandike upya.',
 
     'banner.unanswered': 'Vikela haijibu kwenye simu hii. Jumbe zilizohifadhiwa ziko salama.',
@@ -314,6 +315,8 @@ export const CATALOG = {
     'alerts.toEveryone': 'Kwa kila mtu',
     'alerts.toVillages': 'Kwa {villages}',
     'alerts.stopUsing': 'Acha kutumia {name}',
+    'alerts.stopUsingVersion': 'Acha kutumia toleo lililoondolewa la {name}',
+    'alerts.versionCurrent': 'Toleo lililopo sasa kwenye maktaba ni halali.',
     'alerts.titleWithdrawn': 'Imeondolewa. Futa nakala yoyote uliyohifadhi au kuchapisha.',
     'alerts.unconfirmed': 'Huenda haitumiki tena: haijathibitishwa tangu simu hii irejeshwe.',
     'alerts.withdrawn': 'Tahadhari hii haitumiki tena.',

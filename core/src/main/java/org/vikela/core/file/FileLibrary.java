@@ -119,6 +119,11 @@ public final class FileLibrary {
     return name == null ? view.getFile(id) : view.getNamedFile(id, name);
   }
 
+  /** Refuses with the code {@code title_replaced} if a live version has taken {@code name}. */
+  public void requireUnreplaced(FileId id, String name) {
+    files.getEditor().requireUnreplaced(id, name);
+  }
+
   /** Sets the devices that fetch and keep any publisher's live title, and its later versions. */
   public FileInfo assignFile(FileId id, Audience audience) {
     files.getEditor().assignTitle(id, audience);

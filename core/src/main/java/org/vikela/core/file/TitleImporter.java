@@ -25,8 +25,8 @@ import org.vikela.core.wire.MalformedDataException;
 
 /**
  * Stores the records of a title file. An import is a request that the file serves, so it has a
- * download's verification, admission and resumption. It never evicts the version that a title
- * replaces, because the unread part of the file may be damaged.
+ * download's verification, admission and resumption. The unread part of the file may be damaged, so
+ * it evicts the version that a title replaces only if the caller has {@code verified} the title.
  */
 public final class TitleImporter {
   private final Kernel kernel;
@@ -70,14 +70,14 @@ public final class TitleImporter {
   }
 
   /** Requests a title. Its chunks are required only if the result is {@code INCOMPLETE}. */
-  public ImportState beginTitle(FileId id, byte[] manifest) {
+  public ImportState beginTitle(FileId id, byte[] manifest, boolean verified) {
     Title title = files.getCatalog().findTitle(id);
     if (title == null) {
       return ImportState.UNVERIFIED;
     } else if (!title.isLive()) {
       return ImportState.ENDED;
     } else if (!files.getCopies().isWhole(title)
-        && !files.getSpace().canFit(createDownload(title), 0, false)) {
+        && !files.getSpace().canFit(createDownload(title), 0, verified)) {
       return ImportState.NO_SPACE;
     }
     files.openRequest(id, FileLibrary.DEFAULT_REQUEST_TTL_MICROS);
@@ -87,6 +87,11 @@ public final class TitleImporter {
     return files.getCopies().isWhole(title) ? ImportState.PRESENT : ImportState.INCOMPLETE;
   }
 
+  /** Returns whether a title fits if it is verified. */
+  public boolean canFitVerified(FileId id) {
+    return files.getSpace().canFit(createDownload(getTitle(id)), 0, true);
+  }
+
   /** Returns the stored length of each chunk of a begun title. */
   public int[] listChunkLengths(FileId id) {
     FileLayout layout = getTitle(id).getLayout();
@@ -94,7 +99,7 @@ public final class TitleImporter {
   }
 
   /** Stores {@code chunk} if it is missing and verifies, and returns whether the copy is whole. */
-  public boolean importChunk(FileId id, int chunkIndex, byte[] chunk) {
+  public boolean importChunk(FileId id, int chunkIndex, byte[] chunk, boolean verified) {
     Title title = getTitle(id);
     Copy copy = files.getCopies().findCopy(title);
     if (copy == null) {
@@ -112,7 +117,7 @@ public final class TitleImporter {
     writer.storePiece(
         title,
         piece,
-        byteCount -> files.getSpace().allocateBytes(createDownload(title), byteCount, false));
+        byteCount -> files.getSpace().allocateBytes(createDownload(title), byteCount, verified));
     writer.commitProgress();
     boolean lastChunk = chunkIndex == layout.getChunkCount() - 1;
     files.getRequests().setImporting(id, !lastChunk);

@@ -139,7 +139,7 @@ class UplinkGatewayTest {
     byte[] manifest = publisher.call(services -> services.files().getExporter().readManifest(id));
     manifest[0] ^= 1;
 
-    gateway.call(services -> services.files().getImporter().beginTitle(id, manifest));
+    gateway.call(services -> services.files().getImporter().beginTitle(id, manifest, false));
     importChunk(id, new byte[1_000]);
     network.runFor(10 * Micros.MINUTE);
 
@@ -220,11 +220,11 @@ class UplinkGatewayTest {
 
   private void beginImport(FileId id) {
     byte[] manifest = publisher.call(services -> services.files().getExporter().readManifest(id));
-    gateway.call(services -> services.files().getImporter().beginTitle(id, manifest));
+    gateway.call(services -> services.files().getImporter().beginTitle(id, manifest, false));
   }
 
   private void importChunk(FileId id, byte[] chunk) {
-    gateway.call(services -> services.files().getImporter().importChunk(id, 0, chunk));
+    gateway.call(services -> services.files().getImporter().importChunk(id, 0, chunk, false));
   }
 
   private FileId publishFile(int sizeBytes) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.Arrays;
@@ -14,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.program.ProgramDirectory;
 import org.vikela.node.testing.Reply;
 import org.vikela.node.testing.TestNode;
@@ -47,7 +47,8 @@ class LibraryApiTest {
       amina.callApi("PUT", path + "/request");
     }
 
-    importTitles(amina, damaged);
+    assertThat(amina.callApi("POST", IMPORT_PATH, damaged).getJson().findValues("verified"))
+        .isEmpty();
 
     assertThat(amina.callApi("GET", outdatedPath).getJson().path("file_state").asText())
         .isEqualTo("outdated");
@@ -57,15 +58,35 @@ class LibraryApiTest {
   }
 
   @Test
-  @ExpectedToFail(message = "no_space")
-  void importedVersionTakesTheSpaceOfTheOneThatItReplaces() throws Exception {
+  void verifiedVersionTakesTheSpaceOfTheOneThatItReplaces() throws Exception {
     TestNode amina = program.startNode("amina", 1_000_000);
-    for (int sizeBytes : List.of(700_000, 700_001)) {
-      String path = clinic.publishFile("dosage.pdf", new byte[sizeBytes]);
+    String outdatedPath = clinic.publishFile("dosage.pdf", new byte[700_000]);
+    importTitles(amina, exportTitles(clinic));
+    String path = clinic.publishFile("dosage.pdf", new byte[700_001]);
+    byte[] card = exportTitles(clinic);
 
-      assertThat(importTitles(amina, exportTitles(clinic))).containsExactly("imported");
-      assertThat(amina.callApi("GET", path + "/content").getBytes()).hasSize(sizeBytes);
-    }
+    JsonNode title = amina.callApi("POST", IMPORT_PATH, card).getJson().at("/titles/0");
+    assertThat(title.path("outcome").asText()).isEqualTo("no_space");
+    assertThat(title.path("verified").asBoolean()).isTrue();
+    assertThat(amina.callApi("GET", outdatedPath + "/content").getBytes()).hasSize(700_000);
+    Reply repeated =
+        amina.callApi("POST", IMPORT_PATH + "?verified=" + title.path("sha256").asText(), card);
+
+    assertThat(repeated.getJson().findValuesAsText("outcome")).containsExactly("imported");
+    assertThat(amina.callApi("GET", path + "/content").getBytes()).hasSize(700_001);
+  }
+
+  @Test
+  void withdrawalIsRefusedIfItsNameMustBeCurrentAndWasReplaced() throws Exception {
+    String replacedPath = clinic.publishFile("dosage.pdf", new byte[1]);
+    String path = clinic.publishFile("dosage.pdf", new byte[2]);
+
+    Reply refusal = clinic.callApi("DELETE", replacedPath + "?if_current=dosage.pdf");
+
+    assertThat(refusal.getJson().path("code").asText()).isEqualTo("title_replaced");
+    clinic.waitForValue(replacedPath, "/file_state", "replaced");
+    assertThat(clinic.callApi("DELETE", path + "?if_current=dosage.pdf").getStatus())
+        .isEqualTo(200);
   }
 
   @Test

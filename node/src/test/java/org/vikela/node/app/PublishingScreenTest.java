@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
@@ -115,6 +116,48 @@ class PublishingScreenTest {
 
     assertThat(listCurrentValues("language")).containsExactly("");
     assertThat(listCurrentValues("course")).containsExactly("Malaria");
+  }
+
+  @Test
+  void withdrawIsRefusedAfterAReplacementThatTheDialogMissed() throws Exception {
+    clinic.publishFile("chart.pdf", new byte[1]);
+    openManageDialog();
+    browser.clickElement("#title-withdraw");
+    clinic.publishFile("chart.pdf", new byte[2]);
+
+    browser.clickElement("#title-confirm-withdrawal");
+
+    browser.waitForText("dialog[open] #title-error", "newer version");
+  }
+
+  @Test
+  void noticeOfAWithdrawnVersionSaysThatAnotherIsCurrent() throws Exception {
+    TestNode amina = program.startNode("amina", clinic);
+    String withdrawnPath = clinic.publishFile("chart.pdf", new byte[1]);
+    amina.waitForState(withdrawnPath, "complete");
+    clinic.client().deleteResource(withdrawnPath);
+    clinic.publishFile("chart.pdf", new byte[2]);
+
+    browser.openApp(amina, "inbox");
+
+    browser.waitForText("#alert-banner", "Stop using the withdrawn version of chart.pdf");
+    browser.clickElement("#alert-banner");
+    browser.waitForText("#alert-list", "now in the library is valid");
+  }
+
+  @Test
+  void importReplacesAnOutdatedVersionThatLeavesNoRoom(@TempDir Path cards) throws Exception {
+    TestNode amina = program.startNode("amina", 1_000_000);
+    for (int sizeBytes : List.of(700_000, 700_001)) {
+      String path = clinic.publishFile("chart.pdf", new byte[sizeBytes]);
+      Path card = cards.resolve(sizeBytes + ".titles");
+      Files.write(card, clinic.callApi("GET", "/v1/library/export").getBytes());
+      browser.openApp(amina, "library");
+
+      browser.typeText("#library-import", card.toString());
+
+      amina.waitForState(path, "complete");
+    }
   }
 
   @Test

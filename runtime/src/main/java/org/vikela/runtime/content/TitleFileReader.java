@@ -7,14 +7,21 @@ import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.output.NullOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.ImportState;
+import org.vikela.core.identity.Hashes;
 import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.FieldWriter;
 import org.vikela.core.wire.MalformedDataException;
@@ -28,6 +35,9 @@ public final class TitleFileReader {
   public static final int HEAP_BYTES = 6 << 20;
 
   private static final int MAX_RECORD_BYTES = 2 << 20;
+
+  /** The client repeats these ids in a request line, which must stay under 8 KiB. */
+  private static final int MAX_VERIFIED_COUNT = 100;
 
   /** The length and the checksum. */
   private static final int RECORD_HEADER_BYTES = 2 * Integer.BYTES;
@@ -43,9 +53,13 @@ public final class TitleFileReader {
   private final DeviceAccess device;
   private final DataInputStream input;
   private final Map<FileId, ImportState> states = new LinkedHashMap<>();
+  private final Set<FileId> verifiedIds;
+  private final Set<FileId> newlyVerifiedIds = new HashSet<>();
   private boolean recordDamaged;
 
-  public TitleFileReader(DeviceAccess device, InputStream source) {
+  /** {@code verifiedIds} may evict the versions that they replace; see {@link #isVerified}. */
+  public TitleFileReader(DeviceAccess device, InputStream source, Set<FileId> verifiedIds) {
+    this.verifiedIds = verifiedIds;
     this.device = device;
     input = new DataInputStream(new BufferedInputStream(source));
   }
@@ -89,17 +103,41 @@ public final class TitleFileReader {
     }
   }
 
+  /**
+   * Returns whether {@code id} was intact, and would fit in place of the version that it replaces.
+   */
+  public boolean isVerified(FileId id) {
+    return newlyVerifiedIds.contains(id);
+  }
+
   private void importTitle(FieldReader header) throws IOException {
     FileId id = FileId.fromBytes(header.getBytes(TitleFileWriter.ID_TAG));
     byte[] manifest = header.getBytes(TitleFileWriter.MANIFEST_TAG);
     ImportState state =
-        device.call(services -> services.files().getImporter().beginTitle(id, manifest));
-    if (state != ImportState.INCOMPLETE) {
-      IOUtils.skipFully(input, header.getVarint(TitleFileWriter.CONTENT_BYTES_TAG));
+        device.call(
+            services ->
+                services.files().getImporter().beginTitle(id, manifest, verifiedIds.contains(id)));
+    long contentBytes = header.getVarint(TitleFileWriter.CONTENT_BYTES_TAG);
+    if (state == ImportState.NO_SPACE
+        && newlyVerifiedIds.size() < MAX_VERIFIED_COUNT
+        && device.query(services -> services.files().getImporter().canFitVerified(id))) {
+      verifyContent(id, contentBytes);
+    } else if (state != ImportState.INCOMPLETE) {
+      IOUtils.skipFully(input, contentBytes);
     } else if (importChunks(id)) {
       state = ImportState.IMPORTED;
     }
     states.put(id, state);
+  }
+
+  private void verifyContent(FileId id, long contentBytes) throws IOException {
+    MessageDigest digest = Hashes.createSha256();
+    OutputStream sink = new DigestOutputStream(NullOutputStream.INSTANCE, digest);
+    if (IOUtils.copyLarge(input, sink, 0, contentBytes) < contentBytes) {
+      throw new EOFException();
+    } else if (FileId.fromBytes(digest.digest()).equals(id)) {
+      newlyVerifiedIds.add(id);
+    }
   }
 
   /** Returns whether the copy is whole afterwards. */
@@ -112,7 +150,11 @@ public final class TitleFileReader {
       input.readFully(chunk);
       whole =
           device.call(
-              services -> services.files().getImporter().importChunk(id, chunkIndex, chunk));
+              services ->
+                  services
+                      .files()
+                      .getImporter()
+                      .importChunk(id, chunkIndex, chunk, verifiedIds.contains(id)));
     }
     return whole;
   }

@@ -148,8 +148,14 @@ public final class AlertCommand {
     String text =
         (alert.has("sha256") ? "Stop using " : "")
             + alert.path("text").asText()
+            + formatVersion(alert, "sha256", ", version %s")
+            + formatVersion(alert, "current_sha256", "; version %s is current")
             + (reason.isEmpty() ? "" : "\nReason: " + reason);
     return heading + text.indent(4).stripTrailing();
+  }
+
+  private static String formatVersion(JsonNode alert, String field, String format) {
+    return alert.has(field) ? format.formatted(alert.path(field).asText().substring(0, 8)) : "";
   }
 
   private static String formatAudience(JsonNode audience) {

@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -23,6 +25,8 @@ import org.vikela.runtime.http.Json;
 
 /** Exports titles to files for a memory card, and imports such files. */
 final class TitleFiles {
+  private static final String IMPORT_PATH = "/v1/library/import";
+
   /** Leaves room for the catalog within FAT32's limit of 4 GiB for a file. */
   static final long MAX_PART_BYTES = 4_000_000_000L;
 
@@ -72,8 +76,7 @@ final class TitleFiles {
     ArrayNode titles = report.putArray("titles");
     for (Path file : files) {
       try {
-        for (JsonNode title :
-            client.uploadFile("POST", "/v1/library/import", file).path("titles")) {
+        for (JsonNode title : uploadTitles(client, file)) {
           String problem = PROBLEMS_BY_OUTCOME.get(title.path("outcome").asText());
           titles.add(problem == null ? title : ((ObjectNode) title).put("problem", problem));
         }
@@ -91,6 +94,29 @@ final class TitleFiles {
       }
     }
     return report;
+  }
+
+  /** Uploads {@code file} again if intact titles need the space of their outdated versions. */
+  private static Collection<JsonNode> uploadTitles(DeviceClient client, Path file)
+      throws IOException {
+    Map<String, JsonNode> titlesById = new LinkedHashMap<>();
+    for (JsonNode title : client.uploadFile("POST", IMPORT_PATH, file).path("titles")) {
+      titlesById.put(title.path("sha256").asText(), title);
+    }
+    List<String> verifiedIds =
+        titlesById.values().stream()
+            .filter(title -> title.has("verified"))
+            .map(title -> title.path("sha256").asText())
+            .toList();
+    if (!verifiedIds.isEmpty()) {
+      String path = IMPORT_PATH + "?verified=" + String.join(",", verifiedIds);
+      for (JsonNode title : client.uploadFile("POST", path, file).path("titles")) {
+        if (verifiedIds.contains(title.path("sha256").asText())) {
+          titlesById.put(title.path("sha256").asText(), title);
+        }
+      }
+    }
+    return titlesById.values();
   }
 
   private static List<Integer> listPartOffsets(JsonNode files, long maxPartBytes) {

@@ -326,6 +326,7 @@ public final class AlertInbox {
     return new Alert(
         id,
         null,
+        null,
         withdrawal == null ? state : Alert.State.WITHDRAWN,
         alert.statement().text(),
         withdrawal == null ? "" : withdrawal.statement().text(),
@@ -347,11 +348,21 @@ public final class AlertInbox {
     if (title == null || withdrawal == null) {
       return null;
     }
+    Listing ended = findEndedListing(title, withdrawal).orElse(title.getMainListing());
     return new Alert(
         key,
         title.getId(),
+        catalog.getTitles().stream()
+            .filter(
+                other ->
+                    other.getListings().stream()
+                        .anyMatch(
+                            listing -> listing.isLive() && listing.nameHash() == ended.nameHash()))
+            .map(Title::getId)
+            .min(Comparator.naturalOrder())
+            .orElse(null),
         Alert.State.WITHDRAWN,
-        findEndedListing(title, withdrawal).orElse(title.getMainListing()).name(),
+        ended.name(),
         withdrawal.reason(),
         getEnrolment(withdrawal.signer().publisherIndex()),
         Audience.NOBODY,

@@ -8,6 +8,7 @@ import org.vikela.core.kernel.Micros;
  * A publisher's short text, or the notice that a title that this device held was withdrawn.
  *
  * @param fileId the withdrawn title; null for a publisher's text
+ * @param currentFileId another version that is live under the withdrawn title's name, if any
  * @param text the publisher's text, or the name of the withdrawn title
  * @param reason why it was withdrawn; may be empty
  * @param publisher the device that sent or withdrew it
@@ -20,6 +21,7 @@ import org.vikela.core.kernel.Micros;
 public record Alert(
     long id,
     @Nullable FileId fileId,
+    @Nullable FileId currentFileId,
     State state,
     String text,
     String reason,

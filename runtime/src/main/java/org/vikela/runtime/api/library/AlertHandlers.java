@@ -128,6 +128,8 @@ final class AlertHandlers {
       json.put("sent_at", Instant.ofEpochMilli(alert.sentWallMillis()).toString());
     }
     Optional.ofNullable(alert.fileId()).ifPresent(id -> json.put("sha256", id.toHex()));
+    Optional.ofNullable(alert.currentFileId())
+        .ifPresent(id -> json.put("current_sha256", id.toHex()));
     return AudienceJson.putAudience(json, alert.assignedTo());
   }
 }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.commons.io.function.IOFunction;
 import org.jspecify.annotations.Nullable;
@@ -125,6 +126,10 @@ final class FileHandlers {
     String name = query.findText("name").orElse(null);
     String reason = query.findText("reason").orElse("");
     DeviceAccess device = request.getDevice();
+    Optional<String> currentName = query.findText("if_current");
+    Consumer<FileLibrary> precondition =
+        files -> currentName.ifPresent(current -> files.requireUnreplaced(id, current));
+    device.run(services -> precondition.accept(services.files()));
     FormValidator.publishContentKey(device, id);
     for (Map.Entry<String, FileInfo> media :
         FormAliases.listCorrections(device, id, Objects.toString(name, "")).entrySet()) {
@@ -134,7 +139,12 @@ final class FileHandlers {
               media.getKey(), PublishOptions.NO_EXPIRY, PublishOptions.UNKNOWN_SIZE, null),
           FileContent.fromFile(device, media.getValue())::readFrom);
     }
-    return changeFile(request, files -> files.withdrawFile(id, name, reason));
+    return changeFile(
+        request,
+        files -> {
+          precondition.accept(files);
+          return files.withdrawFile(id, name, reason);
+        });
   }
 
   static Response removeContent(Request request) {

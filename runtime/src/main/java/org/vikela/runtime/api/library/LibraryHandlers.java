@@ -5,10 +5,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileInfo;
@@ -82,9 +84,16 @@ final class LibraryHandlers {
 
   static Response importTitles(Request request) throws IOException {
     DeviceAccess device = request.getDevice();
-    Map<FileId, ImportState> states =
-        new TitleFileReader(device, request.exchange().openBufferedBody(TitleFileReader.HEAP_BYTES))
-            .importTitles();
+    Set<FileId> verifiedIds = new HashSet<>();
+    for (String hex : request.parseQuery().findText("verified").orElse("").split(",", -1)) {
+      if (!hex.isEmpty()) {
+        verifiedIds.add(FileHandlers.parseFileId("verified", hex));
+      }
+    }
+    TitleFileReader reader =
+        new TitleFileReader(
+            device, request.exchange().openBufferedBody(TitleFileReader.HEAP_BYTES), verifiedIds);
+    Map<FileId, ImportState> states = reader.importTitles();
     Map<FileId, String> names = new HashMap<>();
     for (FileInfo file : device.query(services -> services.files().listFiles())) {
       Optional.ofNullable(file.listing())
@@ -93,12 +102,14 @@ final class LibraryHandlers {
     ObjectNode json = Json.createObject();
     ArrayNode titles = json.putArray("titles");
     states.forEach(
-        (id, state) ->
-            titles
-                .addObject()
-                .put("sha256", id.toHex())
-                .put("name", names.get(id))
-                .put("outcome", Json.formatEnum(state)));
+        (id, state) -> {
+          ObjectNode title =
+              titles.addObject().put("sha256", id.toHex()).put("name", names.get(id));
+          title.put("outcome", Json.formatEnum(state));
+          if (reader.isVerified(id)) {
+            title.put("verified", true);
+          }
+        });
     return Response.fromJson(Status.OK, json);
   }
 

@@ -57,14 +57,7 @@ class InboxApiTest {
       for (int count = 4; count < InboxFilter.DIGESTS_PER_PAGE; count++) {
         amina.sendNote("clinic", "filler");
       }
-      await()
-          .until(
-              () ->
-                  clinic
-                      .node()
-                      .getEndpoint()
-                      .device()
-                      .query(services -> services.messages().getInbox().hasDigests(0)));
+      clinic.waitForSearchIndex();
     }
     program.stopNodes();
     // A fenced device with no peer does not trust its catalog of forms.

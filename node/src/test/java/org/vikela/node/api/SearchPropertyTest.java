@@ -2,7 +2,6 @@ package org.vikela.node.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -89,14 +88,7 @@ class SearchPropertyTest {
       bodies.add(sendNote(amina, notes.get(index), index));
     }
     clinic.waitForValue("/v1/inbox/" + NOTE_COUNT, "/kind", "message");
-    await()
-        .until(
-            () ->
-                clinic
-                    .node()
-                    .getEndpoint()
-                    .device()
-                    .query(services -> services.messages().getInbox().hasDigests(0)));
+    clinic.waitForSearchIndex();
 
     for (int count = 0; count < QUERY_COUNT; count++) {
       Facts facts = selectFacts(notes.get(random.nextInt(NOTE_COUNT)));

@@ -2,7 +2,6 @@ package org.vikela.node.odk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -93,14 +92,7 @@ class FormFeaturesTest {
     }
 
     clinic.waitForValue("/v1/inbox/1/answers", "/answers/1/value", "Barasa, Neema");
-    await()
-        .until(
-            () ->
-                clinic
-                    .node()
-                    .getEndpoint()
-                    .device()
-                    .query(services -> services.messages().getInbox().hasDigests(0)));
+    clinic.waitForSearchIndex();
     JsonNode second = clinic.client().getJson("/v1/inbox/2/answers");
     assertThat(second.path("instance_name").asText()).isEqualTo("Visit of Rehema");
     assertThat(second.at("/answers/0/metadata").asBoolean()).isTrue();

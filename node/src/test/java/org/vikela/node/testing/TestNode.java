@@ -81,6 +81,16 @@ public record TestNode(LanNode node, DeviceClient client) {
                     .isEqualTo(expected));
   }
 
+  /** Waits until the first page of the inbox has its search digests. */
+  public void waitForSearchIndex() {
+    await()
+        .until(
+            () ->
+                node.getEndpoint()
+                    .device()
+                    .query(services -> services.messages().getInbox().hasDigests(0)));
+  }
+
   public List<String> readInboxTexts() throws IOException {
     return client.getJson("/v1/inbox").findValues("body_base64").stream()
         .map(
